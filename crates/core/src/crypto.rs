@@ -1,0 +1,206 @@
+//! Keys, signatures and public-key sealing. Each has one suite, and nothing is negotiated.
+
+use std::{fmt, sync::Arc};
+
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use zeroize::{Zeroize, Zeroizing};
+
+use crate::{
+    ids::{ClusterId, PublicKey, SealKey},
+    wire,
+};
+
+/// 32 secret bytes: wiped on drop, hidden from `Debug`, and exposed only by name.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SecretKey(Box<[u8; 32]>);
+
+impl SecretKey {
+    pub fn random(rng: &mut impl CryptoRng) -> Self {
+        let mut key = Self::from_bytes([0; 32]);
+        rng.fill_bytes(&mut key.0[..]);
+        key
+    }
+
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(Box::new(bytes))
+    }
+
+    pub fn expose(&self) -> &[u8; 32] {
+        &self.0
+    }
+
+    /// A key for the one purpose that `label` and `context` name.
+    pub fn subkey(&self, label: &str, context: &[u8]) -> Self {
+        let input = Zeroizing::new(wire::encode(&(label, context)));
+        Self::from_bytes(blake3::keyed_hash(&self.0, &input).into())
+    }
+}
+
+impl Drop for SecretKey {
+    fn drop(&mut self) {
+        self.0.zeroize();
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("SecretKey(..)")
+    }
+}
+
+/// Something that is signed. The label keeps a signature from standing for another type.
+pub trait Statement: Serialize {
+    const LABEL: &'static str;
+}
+
+/// An Ed25519 signature over a statement, within one cluster.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature([[u8; 32]; 2]);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("the signature is not by the expected key, or is for another cluster")]
+pub struct BadSignature;
+
+impl Signature {
+    pub fn verify<T: Statement>(
+        &self,
+        signer: &PublicKey,
+        cluster: &ClusterId,
+        statement: &T,
+    ) -> Result<(), BadSignature> {
+        UnparsedPublicKey::new(&ED25519, signer.0)
+            .verify(&signed_bytes(cluster, statement), self.0.as_flattened())
+            .map_err(|_| BadSignature)
+    }
+}
+
+fn signed_bytes<T: Statement>(cluster: &ClusterId, statement: &T) -> Vec<u8> {
+    wire::encode(&(T::LABEL, cluster, statement))
+}
+
+#[derive(Clone)]
+pub struct SigningKey(Arc<Ed25519KeyPair>);
+
+impl SigningKey {
+    pub fn from_seed(seed: &SecretKey) -> Self {
+        let pair = Ed25519KeyPair::from_seed_unchecked(seed.expose());
+        Self(Arc::new(pair.expect("any 32 bytes are an Ed25519 seed")))
+    }
+
+    pub fn public(&self) -> PublicKey {
+        let key = self.0.public_key().as_ref();
+        PublicKey(key.try_into().expect("an Ed25519 key has 32 bytes"))
+    }
+
+    pub fn signature<T: Statement>(&self, cluster: &ClusterId, statement: &T) -> Signature {
+        let signature = self.0.sign(&signed_bytes(cluster, statement));
+        let (halves, _) = signature.as_ref().as_chunks();
+        Signature([halves[0], halves[1]])
+    }
+
+    pub fn sign<T: Statement>(&self, cluster: &ClusterId, statement: T) -> Signed<T> {
+        let signature = self.signature(cluster, &statement);
+        Signed {
+            statement,
+            signature,
+        }
+    }
+}
+
+impl fmt::Debug for SigningKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SigningKey({:?})", self.public())
+    }
+}
+
+/// A statement with one signature.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signed<T> {
+    statement: T,
+    signature: Signature,
+}
+
+impl<T: Statement> Signed<T> {
+    pub fn verify(&self, signer: &PublicKey, cluster: &ClusterId) -> Result<&T, BadSignature> {
+        self.signature.verify(signer, cluster, &self.statement)?;
+        Ok(&self.statement)
+    }
+
+    pub fn unverified(&self) -> &T {
+        &self.statement
+    }
+}
+
+type Kem = hpke::kem::X25519HkdfSha256;
+type Kdf = hpke::kdf::HkdfSha256;
+type Aead = hpke::aead::ChaCha20Poly1305;
+
+/// A secret sealed with HPKE to one recipient, for one purpose.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealed {
+    encapsulated: Vec<u8>,
+    ciphertext: Vec<u8>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("the sealed secret is damaged, or is for another key or purpose")]
+pub struct BadSeal;
+
+impl Sealed {
+    pub fn new(
+        secret: &SecretKey,
+        recipient: &SealKey,
+        binding: &[u8],
+        rng: &mut impl CryptoRng,
+    ) -> Result<Self, BadSeal> {
+        let recipient = Deserializable::from_bytes(&recipient.0).map_err(|_| BadSeal)?;
+        let (encapsulated, ciphertext) = hpke::single_shot_seal_with_rng::<Aead, Kdf, Kem>(
+            &OpModeS::Base,
+            &recipient,
+            binding,
+            secret.expose(),
+            &[],
+            rng,
+        )
+        .map_err(|_| BadSeal)?;
+        Ok(Self {
+            encapsulated: encapsulated.to_bytes().to_vec(),
+            ciphertext,
+        })
+    }
+}
+
+/// The private half of a [`SealKey`].
+#[derive(Clone)]
+pub struct UnsealKey(<Kem as hpke::Kem>::PrivateKey);
+
+impl UnsealKey {
+    pub fn from_seed(seed: &SecretKey) -> Self {
+        Self(Kem::derive_keypair(seed.expose()).0)
+    }
+
+    pub fn public(&self) -> SealKey {
+        SealKey(Kem::sk_to_pk(&self.0).to_bytes().into())
+    }
+
+    pub fn open(&self, sealed: &Sealed, binding: &[u8]) -> Result<SecretKey, BadSeal> {
+        let encapsulated = Deserializable::from_bytes(&sealed.encapsulated).map_err(|_| BadSeal)?;
+        let plain = hpke::single_shot_open::<Aead, Kdf, Kem>(
+            &OpModeR::Base,
+            &self.0,
+            &encapsulated,
+            binding,
+            &sealed.ciphertext,
+            &[],
+        )
+        .map(Zeroizing::new)
+        .map_err(|_| BadSeal)?;
+        plain[..]
+            .try_into()
+            .map(SecretKey::from_bytes)
+            .map_err(|_| BadSeal)
+    }
+}

@@ -1,0 +1,121 @@
+//! The master secret, and the keys derived from it.
+//!
+//! Users encrypt data under these keys, so the construction in `docs/derivation.md` can never change.
+
+use hkdf::Hkdf;
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use sha2::Sha256;
+
+use crate::{
+    crypto::SecretKey,
+    error::{Code, Error},
+    ids::{AppName, Hash},
+    limits,
+    log::DigestKey,
+    view::SecretState,
+};
+
+const SALT: &[u8] = b"kedge/v1/derive";
+
+#[derive(Debug, Clone)]
+pub struct MasterSecret(SecretKey);
+
+impl MasterSecret {
+    pub fn mint(rng: &mut impl CryptoRng) -> Self {
+        Self(SecretKey::random(rng))
+    }
+
+    pub fn from_key(key: SecretKey) -> Self {
+        Self(key)
+    }
+
+    pub fn key(&self) -> &SecretKey {
+        &self.0
+    }
+
+    // Internal keys come from keyed BLAKE3, not HKDF, so no request can reach one.
+    pub fn hash(&self) -> Hash {
+        Hash(*self.0.subkey("kedge secret hash", &[]).expose())
+    }
+
+    pub fn digest_key(&self) -> DigestKey {
+        DigestKey::new(&self.0.subkey("kedge digest key", &[]))
+    }
+
+    /// The only way to derive: succeeds if this is the secret that the registry has anchored.
+    pub fn prove(&self, state: &SecretState) -> Option<Deriver> {
+        match *state {
+            SecretState::Anchored { generation, hash } if hash == self.hash() => Some(Deriver {
+                hkdf: Hkdf::new(Some(SALT), self.0.expose()),
+                generation,
+            }),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeriveRequest<'a> {
+    pub path: &'a str,
+    pub context: &'a str,
+    pub length: usize,
+    pub generation: u32,
+}
+
+impl DeriveRequest<'_> {
+    pub fn check(&self) -> Result<(), Error> {
+        let invalid = |why: &str| Err(Error::new(Code::Invalid, why));
+        if self.path.is_empty() || self.path.len() > limits::MAX_PATH_BYTES {
+            return invalid("a path is 1 to 1,024 bytes");
+        }
+        if self.context.len() > limits::MAX_CONTEXT_BYTES {
+            return invalid("a context is at most 1,024 bytes");
+        }
+        if !limits::KEY_LENGTHS.contains(&self.length) {
+            return invalid("a key's length is 16 to 1,024 bytes");
+        }
+        Ok(())
+    }
+}
+
+/// Proof of holding the anchored secret, and the means to derive from it.
+#[derive(Clone)]
+pub struct Deriver {
+    hkdf: Hkdf<Sha256>,
+    generation: u32,
+}
+
+impl Deriver {
+    /// Appends the key to `out`.
+    pub fn derive(
+        &self,
+        app: &AppName,
+        request: &DeriveRequest<'_>,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Error> {
+        request.check()?;
+        if request.generation != self.generation {
+            let why = format!("the only generation is {}", self.generation);
+            return Err(Error::new(Code::Invalid, why));
+        }
+        let number = |n: usize| (n as u32).to_be_bytes();
+        let (app, path, context) = (app.as_str(), request.path, request.context);
+        let info: [&[u8]; 8] = [
+            &number(app.len()),
+            app.as_bytes(),
+            &self.generation.to_be_bytes(),
+            &number(path.len()),
+            path.as_bytes(),
+            &number(context.len()),
+            context.as_bytes(),
+            &number(request.length),
+        ];
+        let start = out.len();
+        out.resize(start + request.length, 0);
+        self.hkdf
+            .expand_multi_info(&info, &mut out[start..])
+            .expect("1,024 bytes are within HKDF's limit");
+        Ok(())
+    }
+}

@@ -1,0 +1,19 @@
+//! What every part of Kedge shares: names, cryptography, trust, the view, the log and the
+//! messages about them. Nothing here does I/O or reads a clock.
+
+pub mod attest;
+pub mod crypto;
+pub mod derive;
+pub mod error;
+pub mod ids;
+pub mod lease;
+pub mod limits;
+pub mod log;
+pub mod policy;
+pub mod seats;
+pub mod session;
+pub mod status;
+pub mod trust;
+pub mod view;
+pub mod wire;
+pub mod write;

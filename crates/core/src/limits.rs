@@ -1,0 +1,56 @@
+//! The published limits on requests, and the checks of names against them.
+
+use std::time::Duration;
+
+use crate::error::{Code, Error};
+
+pub const MAX_NAME_BYTES: usize = 512;
+pub const MAX_VALUE_BYTES: usize = 64 << 10;
+pub const MAX_PATH_BYTES: usize = 1024;
+pub const MAX_CONTEXT_BYTES: usize = 1024;
+pub const KEY_LENGTHS: std::ops::RangeInclusive<usize> = 16..=1024;
+pub const DEFAULT_KEY_LENGTH: usize = 32;
+pub const MAX_BATCH: usize = 1000;
+pub const MAX_PAGE: usize = 1000;
+pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
+/// How long, in cluster time, an `Idempotency-Key` is remembered at least.
+pub const IDEMPOTENCY_WINDOW: Duration = Duration::from_secs(15 * 60);
+
+pub fn check_name(name: &str) -> Result<(), Error> {
+    let invalid = |why: &str| Err(Error::new(Code::Invalid, why));
+    if name.len() > MAX_NAME_BYTES {
+        return invalid("a name is at most 512 bytes");
+    }
+    if name.contains(char::is_control) {
+        return invalid("a name may not contain control characters");
+    }
+    if name
+        .split('/')
+        .any(|segment| matches!(segment, "" | "." | ".."))
+    {
+        return invalid(
+            "a name may not be empty, or have an empty, '.' or '..' segment between slashes",
+        );
+    }
+    Ok(())
+}
+
+pub fn check_value_len(len: usize) -> Result<(), Error> {
+    if len > MAX_VALUE_BYTES {
+        return Err(Error::new(
+            Code::TooLarge,
+            "a value is at most 65,536 bytes",
+        ));
+    }
+    Ok(())
+}
+
+pub fn check_idempotency_key(key: &str) -> Result<(), Error> {
+    if key.is_empty() || key.len() > MAX_IDEMPOTENCY_KEY_BYTES {
+        return Err(Error::new(
+            Code::Invalid,
+            "an idempotency key is 1 to 255 bytes",
+        ));
+    }
+    Ok(())
+}

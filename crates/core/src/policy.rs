@@ -1,0 +1,220 @@
+//! The admins' rules: who administers, which code runs, and which clients may ask.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    error::{Code, Error},
+    ids::{AppId, AppName, Hash, NodeId, PublicKey},
+    trust::{AdminSet, Succession, TrustRoot},
+};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    pub admins: AdminSet,
+    /// How `admins` follows from the trust root.
+    pub successions: Vec<Succession>,
+    /// The platform pinned to each registry slot.
+    pub replicas: Vec<NodeId>,
+    pub min_nodes: u16,
+    pub releases: BTreeMap<Hash, ReleaseState>,
+    pub banned_platforms: BTreeSet<NodeId>,
+    pub revoked_issuers: BTreeSet<PublicKey>,
+    /// By the hash of the certificate.
+    pub client_cas: BTreeMap<Hash, Arc<ClientCa>>,
+    /// A revoked app stays, so that its name is never reused.
+    pub apps: BTreeMap<AppName, App>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReleaseState {
+    Allowed,
+    /// May only reboot existing slots.
+    Deprecated,
+    Revoked,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientCa {
+    pub der: Vec<u8>,
+    pub uris: UriScheme,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UriScheme {
+    /// `kedge://APP/INSTANCE/read` or `kedge://APP/INSTANCE/write`.
+    Native,
+    /// The first mapping that matches decides, and the whole URI is the instance's name.
+    Mapped(Vec<UriMapping>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UriMapping {
+    /// A URI in which a segment may be `*`, for any, or `{app}`, for the app's name.
+    pub pattern: String,
+    /// The app, if the pattern has no `{app}`.
+    pub app: Option<AppName>,
+    pub may_write: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct App {
+    pub id: AppId,
+    pub quota: Quota,
+    pub revoked: bool,
+    pub revoked_instances: BTreeSet<String>,
+}
+
+/// What an app may store, counting current values only.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    pub secrets: u64,
+    pub bytes: u64,
+}
+
+impl Default for Quota {
+    fn default() -> Self {
+        Self {
+            secrets: 1_000_000,
+            bytes: 2 << 30,
+        }
+    }
+}
+
+/// Who asks, as a verified client certificate says.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caller {
+    pub app: AppName,
+    pub instance: String,
+    pub may_write: bool,
+    /// Its key in [`Policy::client_cas`].
+    pub ca: Hash,
+    /// In cluster time.
+    pub expires_ms: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PolicyChange {
+    Admins(Succession),
+    Replica {
+        slot: u8,
+        platform: NodeId,
+    },
+    MinNodes(u16),
+    Release(Hash, ReleaseState),
+    BanPlatform(NodeId),
+    RevokeIssuer(PublicKey),
+    AddClientCa(ClientCa),
+    RemoveClientCa(Hash),
+    /// Creates the app, or sets its quota.
+    App(AppName, Quota),
+    RevokeApp(AppName),
+    RevokeInstance(AppName, String),
+}
+
+impl Policy {
+    pub fn first(root: &TrustRoot) -> Self {
+        let mut policy = Self {
+            admins: root.admins.clone(),
+            successions: Vec::new(),
+            replicas: root.replicas.clone(),
+            min_nodes: root.min_nodes,
+            releases: BTreeMap::new(),
+            banned_platforms: BTreeSet::new(),
+            revoked_issuers: BTreeSet::new(),
+            client_cas: BTreeMap::new(),
+            apps: BTreeMap::new(),
+        };
+        let ca = ClientCa {
+            der: root.client_ca.clone(),
+            uris: UriScheme::Native,
+        };
+        policy.apply(PolicyChange::AddClientCa(ca));
+        policy
+    }
+
+    /// Returns the caller's app if it may read and derive at cluster time `time_ms`.
+    pub fn authorize(&self, caller: &Caller, time_ms: u64) -> Result<&App, Error> {
+        let forbid = |why: &str| Err(Error::new(Code::Forbidden, why));
+        let Some(app) = self.apps.get(&caller.app) else {
+            return forbid(
+                "this certificate's app does not exist; an admin can run `kedge app create`",
+            );
+        };
+        if app.revoked {
+            return forbid("this app has been revoked");
+        }
+        if app.revoked_instances.contains(&caller.instance) {
+            return forbid(
+                "this instance has been revoked; ask for a certificate under a new instance name",
+            );
+        }
+        if !self.client_cas.contains_key(&caller.ca) {
+            return forbid("this certificate's CA is no longer trusted; ask for a new certificate");
+        }
+        if time_ms > caller.expires_ms {
+            return forbid("this certificate has expired; ask for a new one");
+        }
+        Ok(app)
+    }
+
+    pub fn authorize_write(&self, caller: &Caller, time_ms: u64) -> Result<&App, Error> {
+        let app = self.authorize(caller, time_ms)?;
+        if !caller.may_write {
+            let why = "this certificate may only read and derive; ask for one issued with --write";
+            return Err(Error::new(Code::Forbidden, why));
+        }
+        Ok(app)
+    }
+
+    /// The registry checks a change before it makes it; this only carries it out.
+    pub fn apply(&mut self, change: PolicyChange) {
+        match change {
+            PolicyChange::Admins(succession) => {
+                self.admins = succession.admins.clone();
+                self.successions.push(succession);
+            }
+            PolicyChange::Replica { slot, platform } => {
+                if let Some(pinned) = self.replicas.get_mut(usize::from(slot)) {
+                    *pinned = platform;
+                }
+            }
+            PolicyChange::MinNodes(count) => self.min_nodes = count,
+            PolicyChange::Release(measurement, state) => {
+                self.releases.insert(measurement, state);
+            }
+            PolicyChange::BanPlatform(node) => {
+                self.banned_platforms.insert(node);
+            }
+            PolicyChange::RevokeIssuer(key) => {
+                self.revoked_issuers.insert(key);
+            }
+            PolicyChange::AddClientCa(ca) => {
+                self.client_cas
+                    .insert(Hash::of_bytes(&ca.der), Arc::new(ca));
+            }
+            PolicyChange::RemoveClientCa(hash) => {
+                self.client_cas.remove(&hash);
+            }
+            PolicyChange::App(name, quota) => self.app_mut(name).quota = quota,
+            PolicyChange::RevokeApp(name) => self.app_mut(name).revoked = true,
+            PolicyChange::RevokeInstance(name, instance) => {
+                self.app_mut(name).revoked_instances.insert(instance);
+            }
+        }
+    }
+
+    fn app_mut(&mut self, name: AppName) -> &mut App {
+        self.apps.entry(name).or_insert_with_key(|name| App {
+            id: name.id(),
+            quota: Quota::default(),
+            revoked: false,
+            revoked_instances: BTreeSet::new(),
+        })
+    }
+}

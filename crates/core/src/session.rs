@@ -1,0 +1,166 @@
+//! What a key node and a registry replica say to each other.
+//!
+//! Any message may be lost or repeated, and the node asks again until it sees the effect. A node may
+//! talk to any replica, which passes on to the leader what it cannot answer itself.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    attest::Attestation,
+    crypto::SecretKey,
+    ids::{Hash, IncarnationId, Nonce},
+    lease::Lease,
+    log::{Head, Header},
+    status::{Refusal, Report},
+    view::{SignedView, Storers, ViewUpdate},
+};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum ToRegistry {
+    /// Answered at once by [`ToNode::Pong`], so that a node can find its nearest replica.
+    Ping {
+        id: u64,
+    },
+    /// Answered by [`ToNode::Admitted`] or [`ToNode::Denied`]. Repeated every second while waiting,
+    /// and again for the keys after a rotation.
+    Register(Box<Registration>),
+    /// Asks for the registry's state, from a quorum round that starts after this arrives.
+    Confirm(Confirm),
+    Claim {
+        hash: Hash,
+    },
+    /// The claimed secret is sealed on this node's disk.
+    Holding {
+        hash: Hash,
+    },
+    /// From the sequencer. Answered by a [`ToNode::Notice`] once it is decided. The same commit makes
+    /// members of the joiners in `storers.whole`, and completes a removal if the storers allow it.
+    Anchor(Anchor),
+    /// The sequencer gives up its term, and is not to be chosen for a while.
+    Resign {
+        term: u64,
+    },
+    /// Removes this node, unless that would leave fewer than `min_nodes`.
+    Leave,
+    /// Repeated until the node sees a higher era or [`ToNode::Unfence`].
+    Fenced(Box<Fenced>),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Registration {
+    /// Carries the nonce of a [`ToNode::Pong`] from this replica, unless the sender has its slot already.
+    pub attestation: Attestation,
+    /// The SubjectPublicKeyInfo behind the incarnation's id.
+    pub tls_key: Vec<u8>,
+    pub peer_address: String,
+    pub client_address: String,
+    /// More host names or addresses for its certificate, such as a load balancer's.
+    pub names: Vec<String>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Confirm {
+    pub id: u64,
+    /// The epoch of the node's view, or 0 to ask for the whole view.
+    pub epoch: u64,
+    /// The root of the clients' nonces that want a lease.
+    pub nonces: Option<Hash>,
+    pub report: Option<Report>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Anchor {
+    pub term: u64,
+    /// The head that came with the term. The term's blocks are one chain from it.
+    pub base: Head,
+    pub head: Head,
+    pub storers: Storers,
+}
+
+/// A node's promise to acknowledge no block until this recovery ends, with all that it knows.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Fenced {
+    pub attempt: Nonce,
+    /// The newest that it has seen, in this boot or an earlier one.
+    pub view: Option<SignedView>,
+    /// The newest that it has seen in this boot.
+    pub stamp: Option<Stamp>,
+    /// `None` until it has its keys and has checked its disk.
+    pub disk: Option<DiskReport>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskReport {
+    /// The highest block that it knows was anchored, even if it lacks the data.
+    pub anchored: Head,
+    /// The highest (term, height) block that it can build from a verified state, anchored or not.
+    pub tip: Option<Header>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum ToNode {
+    /// `nonce` stays the same for one node and one boot of the replica. `ready` is false while the
+    /// replica cannot confirm.
+    Pong {
+        id: u64,
+        nonce: Nonce,
+        ready: bool,
+    },
+    Admitted(Admission),
+    /// The sender of a message has no slot: `Waiting`, `Rejected`, `Revoked`, `Replaced` or
+    /// `Removed`, or `Registering` if it should register. Sent only after a quorum round.
+    Denied(Refusal),
+    Confirmed(Box<Confirmed>),
+    /// Committed state, pushed when the term or epoch changes. True, but not proof of freshness.
+    Notice(Stamp),
+    /// Sent to each attested node that talks to the registry during a recovery.
+    Fence {
+        attempt: Nonce,
+    },
+    /// That attempt is over, or is not known.
+    Unfence {
+        attempt: Nonce,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Admission {
+    /// One for each generation, oldest first.
+    pub node_keys: Vec<SecretKey>,
+    /// DER, for the client port.
+    pub certificate: Vec<u8>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Confirmed {
+    pub id: u64,
+    pub stamp: Stamp,
+    /// Brings the node's view to at least `stamp.epoch`. `None` if the node named that or a later one.
+    pub view: Option<ViewUpdate>,
+    /// For the root that the node sent, and for the view that `view` leads to.
+    pub lease: Option<Lease>,
+}
+
+/// The registry's state in a few numbers. Within an era, none of epoch, term and height ever falls.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub era: u32,
+    pub epoch: u64,
+    pub term: u64,
+    pub sequencer: Option<IncarnationId>,
+    pub head: Head,
+    /// Cluster time, at most about a second stale; 0 until a majority has voted.
+    pub time_ms: u64,
+    /// The slot of the replica that leads, as a hint.
+    pub leader: u8,
+}
+
+impl Stamp {
+    /// Whether a registry that says this now must have forgotten `seen`.
+    pub fn is_behind(&self, seen: &Self) -> bool {
+        let forked = self.head.height == seen.head.height && self.head != seen.head;
+        let fell =
+            self.epoch < seen.epoch || self.term < seen.term || self.head.height < seen.head.height;
+        self.era < seen.era || (self.era == seen.era && (fell || forked))
+    }
+}

@@ -1,0 +1,99 @@
+//! Why a node refuses, and what to do about it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Code, Error};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    #[error("it is not yet attested and registered")]
+    Registering,
+    #[error("the registry turned it away: {0}")]
+    Rejected(String),
+    #[error("it waits for its turn to join")]
+    Waiting,
+    #[error("the cluster has not yet anchored its secret")]
+    AwaitingGenesis,
+    #[error("it does not yet hold the secret")]
+    AwaitingSecret,
+    #[error("it is checking its disk")]
+    Opening,
+    #[error("it is copying the data from its peers")]
+    Copying,
+    #[error("it has not caught up with the anchored head")]
+    CatchingUp,
+    #[error("no node that it can reach has the anchored data")]
+    DataMissing,
+    #[error("it cannot reach a majority of the registry")]
+    NoRegistry,
+    #[error("no majority of key nodes is storing blocks")]
+    NoMajority,
+    #[error("the registry is behind what this node has already seen")]
+    RegistryRolledBack,
+    #[error("a recovery is under way")]
+    Fenced,
+    #[error("its disk fails: {0}")]
+    Disk(String),
+    #[error("it has been revoked")]
+    Revoked,
+    #[error("a newer boot of its platform has taken its slot")]
+    Replaced,
+    #[error("it has been removed from the cluster")]
+    Removed,
+    #[error("it is shutting down")]
+    Stopping,
+}
+
+impl Refusal {
+    pub fn remedy(&self) -> &'static str {
+        match self {
+            Self::Registering => "check that it can reach the authority and the registry",
+            Self::Rejected(_) => "give it a valid platform credential and release, and restart it",
+            Self::Waiting
+            | Self::Opening
+            | Self::Copying
+            | Self::CatchingUp
+            | Self::Fenced
+            | Self::Stopping => "wait; this passes by itself",
+            Self::AwaitingGenesis => "start at least min_nodes key nodes",
+            Self::AwaitingSecret => "check that it can reach a member that holds the secret",
+            Self::DataMissing => {
+                "bring back a node with a current disk, or accept the loss with `kedge recover`"
+            }
+            Self::NoRegistry => "bring back the registry's replicas, or mend the network",
+            Self::NoMajority => {
+                "bring back key nodes, or run `kedge node remove` on those that are gone for good"
+            }
+            Self::RegistryRolledBack => "run `kedge recover`",
+            Self::Disk(_) => "free space on the disk, or replace it",
+            Self::Revoked => "stop it; a new platform credential is needed to join again",
+            Self::Replaced => "stop it, and check who booted this platform twice",
+            Self::Removed => "stop it, or restart it to join again",
+        }
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        Self::new(
+            Code::Unavailable,
+            format!("this node is not serving, because {refusal}; try another node"),
+        )
+    }
+}
+
+/// What a node tells the registry about itself, a few times a second.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// `None` while it serves.
+    pub refusal: Option<Refusal>,
+    /// The height of its verified state, if it has one and could be the sequencer.
+    pub height: Option<u64>,
+    /// The share of a state copy that is done, in thousandths.
+    pub copied: Option<u16>,
+    /// Its wall clock, one vote for the cluster's time.
+    pub clock_ms: u64,
+    /// The term, if its sequencer leaves this node's forwarded writes unanswered.
+    pub stalled_term: Option<u64>,
+}

@@ -1,0 +1,178 @@
+//! Who is trusted: the trust root, the admins and what they endorse, and the registry's root.
+
+use std::collections::BTreeMap;
+
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    crypto::{BadSeal, Sealed, SecretKey, Signature, SigningKey, Statement, UnsealKey},
+    ids::{ClusterId, Hash, IncarnationId, NodeId, PublicKey, SealKey},
+};
+
+/// The public facts that `init` fixes. Its hash names the cluster, and is part of every attestation.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrustRoot {
+    pub admins: AdminSet,
+    pub authority: PublicKey,
+    /// Signs leases, views and replica passes.
+    pub registry: PublicKey,
+    /// DER of the CA that certifies key nodes to plain clients.
+    pub node_ca: Vec<u8>,
+    /// The first platform of each registry slot.
+    pub replicas: Vec<NodeId>,
+    /// DER of the CA behind `app issue`.
+    pub client_ca: Vec<u8>,
+    pub min_nodes: u16,
+}
+
+impl TrustRoot {
+    pub fn cluster(&self) -> ClusterId {
+        ClusterId(Hash::of("kedge trust root", self).0)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdminSet {
+    /// 0 in the trust root, and one more at each succession.
+    pub generation: u32,
+    pub keys: Vec<PublicKey>,
+    pub threshold: u8,
+}
+
+impl Statement for AdminSet {
+    const LABEL: &'static str = "kedge admin set";
+}
+
+pub type Signatures = BTreeMap<PublicKey, Signature>;
+
+impl AdminSet {
+    /// How many of these admins have signed the statement.
+    pub fn signers<T: Statement>(
+        &self,
+        cluster: &ClusterId,
+        statement: &T,
+        signatures: &Signatures,
+    ) -> usize {
+        let signed = |(key, signature): &(&PublicKey, &Signature)| {
+            self.keys.contains(key) && signature.verify(key, cluster, statement).is_ok()
+        };
+        signatures.iter().filter(signed).count()
+    }
+
+    fn check<T: Statement>(
+        &self,
+        cluster: &ClusterId,
+        statement: &T,
+        signatures: &Signatures,
+    ) -> Result<(), NotEndorsed> {
+        let signed = self.signers(cluster, statement, signatures);
+        let needed = usize::from(self.threshold.max(1));
+        if signed < needed {
+            return Err(NotEndorsed::TooFewSigners { signed, needed });
+        }
+        Ok(())
+    }
+}
+
+/// A new admin set, signed by the one before it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Succession {
+    pub admins: AdminSet,
+    pub signatures: Signatures,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum NotEndorsed {
+    #[error("{signed} of this cluster's admins signed it, and {needed} must")]
+    TooFewSigners { signed: usize, needed: usize },
+    #[error("its admin sets do not follow one another")]
+    BrokenSuccession,
+}
+
+/// A statement that the admins signed, with the successions that lead to them from the trust root,
+/// so that it can be checked while the registry is down.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endorsed<T> {
+    pub statement: T,
+    pub successions: Vec<Succession>,
+    pub signatures: Signatures,
+}
+
+impl<T: Statement> Endorsed<T> {
+    pub fn unsigned(statement: T, successions: Vec<Succession>) -> Self {
+        Self {
+            statement,
+            successions,
+            signatures: Signatures::new(),
+        }
+    }
+
+    pub fn signed_by(mut self, admin: &SigningKey, cluster: &ClusterId) -> Self {
+        self.signatures
+            .insert(admin.public(), admin.signature(cluster, &self.statement));
+        self
+    }
+
+    /// Returns the admin set that endorsed it. Only the registry knows if that set is still current.
+    pub fn verify<'a>(&'a self, root: &'a TrustRoot) -> Result<&'a AdminSet, NotEndorsed> {
+        let cluster = root.cluster();
+        let mut admins = &root.admins;
+        for next in &self.successions {
+            if admins.generation.checked_add(1) != Some(next.admins.generation) {
+                return Err(NotEndorsed::BrokenSuccession);
+            }
+            admins.check(&cluster, &next.admins, &next.signatures)?;
+            admins = &next.admins;
+        }
+        admins.check(&cluster, &self.statement, &self.signatures)?;
+        Ok(admins)
+    }
+}
+
+/// The secret from which all of the registry's keys derive.
+#[derive(Debug, Clone)]
+pub struct RegistryRoot(SecretKey);
+
+const ROOT_BINDING: &[u8] = b"kedge registry root";
+
+impl RegistryRoot {
+    pub fn random(rng: &mut impl CryptoRng) -> Self {
+        Self(SecretKey::random(rng))
+    }
+
+    pub fn seal_to(&self, keeper: &SealKey, rng: &mut impl CryptoRng) -> Result<Sealed, BadSeal> {
+        Sealed::new(&self.0, keeper, ROOT_BINDING, rng)
+    }
+
+    pub fn unseal(sealed: &Sealed, key: &UnsealKey) -> Result<Self, BadSeal> {
+        key.open(sealed, ROOT_BINDING).map(Self)
+    }
+
+    pub fn signing_key(&self) -> SigningKey {
+        SigningKey::from_seed(&self.0.subkey("kedge registry signing key", &[]))
+    }
+
+    pub fn node_ca_seed(&self) -> SecretKey {
+        self.0.subkey("kedge node ca", &[])
+    }
+
+    /// A node's keys, one for each generation up to `newest`.
+    pub fn node_keys(&self, node: &NodeId, newest: u32) -> Vec<SecretKey> {
+        let base = self.0.subkey("kedge node key", &node.0);
+        (0..=newest)
+            .map(|generation| base.subkey("generation", &generation.to_be_bytes()))
+            .collect()
+    }
+}
+
+/// Signed with the registry's key, it shows that a link ends in one of this cluster's replicas.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaPass {
+    pub slot: u8,
+    pub incarnation: IncarnationId,
+}
+
+impl Statement for ReplicaPass {
+    const LABEL: &'static str = "kedge replica pass";
+}

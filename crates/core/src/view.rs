@@ -1,0 +1,231 @@
+//! The view: the policy, the registered nodes and the secret's hash, at one epoch.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    crypto::{Signed, Statement},
+    ids::{Hash, IncarnationId, NodeId, PublicKey, SealKey},
+    policy::{Policy, PolicyChange},
+    seats::{Seat, Seats},
+    trust::TrustRoot,
+};
+
+/// Cheap to clone. Waiting and revoked nodes have no slot.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// Rises with each `recover`.
+    pub era: u32,
+    /// Rises with each batch of changes, and never falls, not even across eras.
+    pub epoch: u64,
+    pub policy: Arc<Policy>,
+    pub slots: BTreeMap<Seat, Arc<Slot>>,
+    pub secret: SecretState,
+    /// The newest generation of per-node keys. Revoking a release raises it.
+    pub key_generation: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slot {
+    pub node: NodeId,
+    pub region: String,
+    pub issuer: Option<PublicKey>,
+    pub state: SlotState,
+    /// A `remove` that names this slot waits for the remaining members' acks.
+    pub leaving: bool,
+    /// Holds the claimed secret. Means nothing once the secret is anchored.
+    pub holds_claim: bool,
+    /// `None` after its release was revoked; the slot still counts.
+    pub incarnation: Option<Incarnation>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SlotState {
+    Joining,
+    Member,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incarnation {
+    pub id: IncarnationId,
+    pub seal_key: SealKey,
+    pub release: Hash,
+    /// `host:port` for other key nodes.
+    pub peer_address: String,
+    /// `host:port` for clients.
+    pub client_address: String,
+    /// The first epoch of this process's present stay in this seat.
+    pub since_epoch: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SecretState {
+    Unclaimed,
+    Claimed(Hash),
+    Anchored { generation: u32, hash: Hash },
+}
+
+impl SecretState {
+    pub fn hash(&self) -> Option<Hash> {
+        match *self {
+            Self::Unclaimed => None,
+            Self::Claimed(hash) | Self::Anchored { hash, .. } => Some(hash),
+        }
+    }
+
+    pub fn is_anchored(&self) -> bool {
+        matches!(self, Self::Anchored { .. })
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    Policy(PolicyChange),
+    Slot(Seat, Arc<Slot>),
+    Vacate(Seat),
+    Secret(SecretState),
+    RotateKeys,
+}
+
+/// The registry's word that a view was its own. Nodes keep it, so that `recover` can trust them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewSeal {
+    pub epoch: u64,
+    pub hash: Hash,
+}
+
+impl Statement for ViewSeal {
+    const LABEL: &'static str = "kedge view";
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedView {
+    pub view: Arc<View>,
+    pub seal: Signed<ViewSeal>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ViewUpdate {
+    Whole(SignedView),
+    /// One batch for each epoch after `after`.
+    Changes {
+        after: u64,
+        batches: Vec<Arc<Vec<Change>>>,
+        seal: Signed<ViewSeal>,
+    },
+}
+
+/// Who has stored a block, by their seats in the view of `epoch`.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Storers {
+    pub epoch: u64,
+    /// Durably hold a verified anchored state, and every block from there through this one.
+    pub whole: Seats,
+    /// Durably hold every block from an anchored head through this one, but not yet the state.
+    pub tail: Seats,
+}
+
+impl View {
+    pub fn first(root: &TrustRoot) -> Self {
+        Self {
+            era: 0,
+            epoch: 1,
+            policy: Arc::new(Policy::first(root)),
+            slots: BTreeMap::new(),
+            secret: SecretState::Unclaimed,
+            key_generation: 0,
+        }
+    }
+
+    /// Makes one batch of changes, as one epoch.
+    pub fn advance(&mut self, batch: &[Change]) {
+        self.epoch += 1;
+        for change in batch.iter().cloned() {
+            match change {
+                Change::Policy(change) => Arc::make_mut(&mut self.policy).apply(change),
+                Change::Slot(seat, slot) => drop(self.slots.insert(seat, slot)),
+                Change::Vacate(seat) => drop(self.slots.remove(&seat)),
+                Change::Secret(secret) => self.secret = secret,
+                Change::RotateKeys => self.key_generation += 1,
+            }
+        }
+    }
+
+    pub fn seal(&self) -> ViewSeal {
+        ViewSeal {
+            epoch: self.epoch,
+            hash: Hash::of("kedge view", self),
+        }
+    }
+
+    pub fn seat_of_node(&self, node: &NodeId) -> Option<Seat> {
+        self.slots
+            .iter()
+            .find(|(_, slot)| slot.node == *node)
+            .map(|(&seat, _)| seat)
+    }
+
+    pub fn seat_of(&self, id: &IncarnationId) -> Option<Seat> {
+        self.incarnations()
+            .find(|(_, _, current)| current.id == *id)
+            .map(|(seat, ..)| seat)
+    }
+
+    pub fn incarnations(&self) -> impl Iterator<Item = (Seat, &Slot, &Incarnation)> {
+        self.slots
+            .iter()
+            .filter_map(|(&seat, slot)| Some((seat, &**slot, slot.incarnation.as_ref()?)))
+    }
+
+    pub fn incarnation(&self, seat: Seat) -> Option<&Incarnation> {
+        self.slots.get(&seat)?.incarnation.as_ref()
+    }
+
+    /// Whether the process now in `seat` is the one that was there at `epoch`.
+    pub fn seated_since(&self, seat: Seat, epoch: u64) -> bool {
+        epoch <= self.epoch
+            && self
+                .incarnation(seat)
+                .is_some_and(|current| current.since_epoch <= epoch)
+    }
+
+    /// Whether a block with these storers may be anchored.
+    pub fn is_quorum(&self, storers: &Storers) -> bool {
+        self.is_quorum_among(storers, |_| true)
+    }
+
+    /// Whether some slots are leaving, and these storers are a quorum of those that remain.
+    pub fn completes_removal(&self, storers: &Storers) -> bool {
+        self.slots.values().any(|slot| slot.leaving)
+            && self.is_quorum_among(storers, |slot| !slot.leaving)
+    }
+
+    fn is_quorum_among(&self, storers: &Storers, counts: impl Fn(&Slot) -> bool) -> bool {
+        let (mut slots, mut stored, mut members, mut members_stored) = (0, 0, 0, 0);
+        let (mut regions, mut regions_stored) = (BTreeSet::new(), BTreeSet::new());
+        for (&seat, slot) in self.slots.iter().filter(|(_, slot)| counts(slot)) {
+            let member = slot.state == SlotState::Member;
+            let acked = storers.whole.contains(seat) || (!member && storers.tail.contains(seat));
+            // † An ack from a replaced incarnation says nothing about the disk that is there now.
+            let acked = acked && self.seated_since(seat, storers.epoch);
+            slots += 1;
+            stored += usize::from(acked);
+            if member {
+                members += 1;
+                regions.insert(&slot.region);
+                if acked {
+                    members_stored += 1;
+                    regions_stored.insert(&slot.region);
+                }
+            }
+        }
+        2 * stored > slots
+            && 2 * members_stored > members
+            && (regions.len() < 3 || regions_stored.len() >= 2)
+    }
+}

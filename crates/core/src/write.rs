@@ -1,0 +1,141 @@
+//! A client's write, and what becomes of it.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    error::{Code, Error},
+    ids::Nonce,
+    limits,
+};
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    pub name: String,
+    pub action: Action,
+    pub condition: Condition,
+    pub idempotency_key: Option<String>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    Put {
+        value: Bytes,
+        ttl_seconds: Option<u32>,
+    },
+    Delete,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    Always,
+    Absent,
+    Present,
+    Version(u64),
+}
+
+impl Write {
+    pub fn check(&self) -> Result<(), Error> {
+        limits::check_name(&self.name)?;
+        if let Some(key) = &self.idempotency_key {
+            limits::check_idempotency_key(key)?;
+        }
+        match &self.action {
+            Action::Put {
+                ttl_seconds: Some(0),
+                ..
+            } => Err(Error::new(Code::Invalid, "a lifetime is at least 1 second")),
+            Action::Put { value, .. } => limits::check_value_len(value.len()),
+            Action::Delete => Ok(()),
+        }
+    }
+
+    /// Roughly the memory that it holds, for bounding queues.
+    pub fn weight(&self) -> usize {
+        let value = match &self.action {
+            Action::Put { value, .. } => value.len(),
+            Action::Delete => 0,
+        };
+        256 + self.name.len() + value
+    }
+}
+
+impl fmt::Debug for Write {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Write({:?}, ..)", self.condition)
+    }
+}
+
+/// Makes retries of one write apply at most once. Each retry carries the same id.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteId {
+    /// An anchored height known before the first attempt: no earlier block can hold this write.
+    pub birth: u64,
+    pub nonce: Nonce,
+}
+
+/// The sequencer's decision on one write, which counts once its block is anchored.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// Tells the node that forwarded the write which of its requests this answers.
+    pub ticket: u64,
+    /// A hash of the app and the [`WriteId`].
+    pub write: [u8; 16],
+    /// A hash of the [`Write`].
+    pub request: [u8; 16],
+    pub outcome: Outcome,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done {
+        version: u64,
+    },
+    VersionMismatch {
+        current: Option<u64>,
+    },
+    NotFound,
+    QuotaExceeded,
+    Forbidden,
+    IdReused,
+    /// The id was born before the receipts that the sequencer keeps. This attempt did nothing, so a
+    /// client whose every other attempt certainly failed too may try again under a new id.
+    IdTooOld,
+}
+
+impl Outcome {
+    /// The new version, or the error that the client gets.
+    pub fn into_result(self) -> Result<u64, Error> {
+        let (code, message) = match self {
+            Self::Done { version } => return Ok(version),
+            Self::VersionMismatch {
+                current: Some(version),
+            } => {
+                return Err(Error::new(
+                    Code::VersionMismatch,
+                    format!("the secret is at version {version}"),
+                ));
+            }
+            Self::VersionMismatch { current: None } => {
+                (Code::VersionMismatch, "the secret does not exist")
+            }
+            Self::NotFound => (Code::NotFound, "no secret has this name"),
+            Self::QuotaExceeded => (
+                Code::QuotaExceeded,
+                "the app's storage quota is used up; delete secrets, or ask an admin to raise it",
+            ),
+            Self::Forbidden => (Code::Forbidden, "this certificate may no longer write"),
+            Self::IdReused => (
+                Code::IdempotencyKeyReused,
+                "this idempotency key was used for a different request; use a new one",
+            ),
+            Self::IdTooOld => (
+                Code::OutcomeUnknown,
+                "this retry is too late to be checked; read the secret to see if the write applied",
+            ),
+        };
+        Err(Error::new(code, message))
+    }
+}
