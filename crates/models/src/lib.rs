@@ -1,0 +1,27 @@
+//! Small models of Kedge's protocols, explored completely with stateright.
+//!
+//! Each model takes a set of [`Rules`] that can be switched off. A [`Case`] is a model at one size with the result
+//! that it must give: no violation with every rule on, or a counterexample with one rule off. The models share no
+//! code with the product. They check the rules, and the simulator checks the code.
+
+pub mod anchor;
+pub mod genesis;
+pub mod membership;
+pub mod registry;
+
+mod case;
+mod set;
+
+pub use case::{Case, Outcome, Rules};
+
+/// Every case of every model.
+pub fn cases() -> Vec<Case> {
+    let models = [
+        anchor::cases,
+        membership::cases,
+        genesis::cases,
+        registry::cases,
+        registry::confirm_cases,
+    ];
+    models.into_iter().flat_map(|cases| cases()).collect()
+}

@@ -1,0 +1,310 @@
+//! The registry's own replication: Raft with one identity a process, cold starts, and the one-round-trip confirm.
+//!
+//! Hosts may restart any replica at any time, but may have only a minority rolled back or cloned at once. A slot
+//! counts as rolled back until its new process votes in a commit, and as cloned for ever. A process that gives up
+//! on a cold start and rejoins under a new identity is the same as one restarted with its disk.
+
+mod cases;
+mod cold_start;
+mod confirm;
+mod raft;
+
+use stateright::{Model, Property};
+
+use crate::Rules;
+use crate::set::Set;
+pub use cases::{cases, confirm_cases};
+use cold_start::Attempt;
+use confirm::Round;
+use raft::{Config, Entry, Reign};
+
+const KEPT: &str = "no commit is lost";
+const UNDISTURBED: &str = "a minority of hosts can't start a cold start";
+const FRESH: &str = "an accepted head has every earlier commit";
+const SWAPPED: &str = "a restarted replica replaces its old self";
+const COLD_STARTED: &str = "a new group commits despite a rollback";
+const COLD_STARTED_TWICE: &str = "a third group commits";
+const JOINT_CONFIRM: &str = "a confirm succeeds in a joint configuration";
+const COLD_CONFIRM: &str = "a confirm succeeds in a new group";
+const DEPOSED: &str = "a deposed leader answers a confirm";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Rule {
+    /// A restarted replica never resumes its old Raft identity.
+    IdentityPerProcess,
+    NeverLowerRank,
+    Probe,
+    EverySlotAnswers,
+    LeaveForGood,
+    /// The third step of a cold start.
+    ConfirmPromises,
+    /// A leader answers confirms only after it has committed an entry of its own term.
+    OwnTermCommit,
+    /// In a joint configuration, a confirm needs a majority of the outgoing voters too.
+    BothHalves,
+    /// Answers to a confirm are counted by Raft identity, not by slot.
+    CountIdentities,
+    /// A process that has left its group answers no confirm.
+    LeftStaySilent,
+    /// Answers to a confirm must match the leader's group as well as its term.
+    SameGroup,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Size {
+    pub slots: u8,
+    pub boots: u8,
+    pub elections: u8,
+    pub swaps: u8,
+    /// Besides the entry that each election and each step of a swap appends.
+    pub writes: u8,
+    pub cold_starts: u8,
+    /// Lets a cold start begin at any time, as it may after a probe whose answers have gone stale.
+    pub stale_probes: bool,
+    pub confirm: bool,
+}
+
+#[derive(Clone)]
+pub struct Registry {
+    pub size: Size,
+    pub rules: Rules<Rule>,
+}
+
+/// Entries and processes are numbered as they are made, and a log is named by its last entry.
+#[derive(Clone, Default, PartialEq, Hash)]
+pub struct State {
+    entries: Vec<Entry>,
+    processes: Vec<Process>,
+    attempts: Vec<Attempt>,
+    round: Option<Round>,
+    rolled_back: Set,
+    cloned: Set,
+    used: Used,
+    /// The newest entry that any leader has committed.
+    committed: u8,
+    lost_commit: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Hash)]
+struct Used {
+    boots: u8,
+    elections: u8,
+    swaps: u8,
+    writes: u8,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Hash)]
+struct Process {
+    slot: u8,
+    alive: bool,
+    disk: Disk,
+    reign: Reign,
+    /// Raft's own log, apart from the sealed one on disk.
+    log: u8,
+    commit: u8,
+    /// For a leader, the processes that have acked its last entry.
+    acks: Option<Set>,
+    /// The group that this process answered a cold start for, and has not yet joined.
+    pledged: Option<u8>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Hash)]
+struct Disk {
+    log: u8,
+    promised: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    Boot {
+        from: u8,
+        rolled_back: bool,
+        cloned: bool,
+    },
+    Raft(raft::Step),
+    ColdStart(cold_start::Step),
+    Confirm(confirm::Step),
+}
+
+impl Model for Registry {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let reign = Reign { group: 0, term: 1 };
+        let config = Config {
+            voters: Set::below(self.size.slots),
+            outgoing: Set::default(),
+        };
+        let process = |slot| Process {
+            slot,
+            alive: true,
+            reign,
+            acks: (slot == 0).then(Set::default),
+            ..Process::default()
+        };
+        vec![State {
+            entries: vec![Entry {
+                reign,
+                chain: Set::below(1),
+                config,
+            }],
+            processes: (0..self.size.slots).map(process).collect(),
+            ..State::default()
+        }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        for from in state
+            .alive()
+            .iter()
+            .filter(|_| state.used.boots < self.size.boots)
+        {
+            actions.push(Action::Boot {
+                from,
+                rolled_back: false,
+                cloned: false,
+            });
+            let faulty = state
+                .rolled_back
+                .union(state.cloned)
+                .with(state.process(from).slot);
+            if 2 * faulty.len() < self.size.slots {
+                let faults = [(true, false), (false, true), (true, true)];
+                actions.extend(faults.map(|(rolled_back, cloned)| Action::Boot {
+                    from,
+                    rolled_back,
+                    cloned,
+                }));
+            }
+        }
+        self.raft_steps(state, &mut |step| actions.push(Action::Raft(step)));
+        self.cold_start_steps(state, &mut |step| actions.push(Action::ColdStart(step)));
+        if self.size.confirm {
+            self.confirm_steps(state, &mut |step| actions.push(Action::Confirm(step)));
+        }
+    }
+
+    fn next_state(&self, before: &State, action: Action) -> Option<State> {
+        let mut state = before.clone();
+        match action {
+            Action::Boot {
+                from,
+                rolled_back,
+                cloned,
+            } => self.boot(&mut state, from, rolled_back, cloned),
+            Action::Raft(step) => self.take_raft_step(&mut state, step),
+            Action::ColdStart(step) => self.take_cold_start_step(&mut state, step),
+            Action::Confirm(step) => state.take_confirm_step(step),
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(KEPT, |_, state| !state.lost_commit),
+            Property::<Self>::always(UNDISTURBED, |model, state| {
+                let booted: Set = state.processes[model.size.slots.into()..]
+                    .iter()
+                    .map(|process| process.slot)
+                    .collect();
+                model.size.stale_probes
+                    || state.attempts.is_empty()
+                    || booted.is_majority_of(model.slots())
+            }),
+            Property::<Self>::always(FRESH, |model, state| !model.accepted_stale_head(state)),
+            Property::<Self>::sometimes(SWAPPED, |model, state| {
+                let Entry { reign, config, .. } = state.entry(state.committed);
+                reign.group == 0 && config.outgoing.is_empty() && config.voters != model.slots()
+            }),
+            Property::<Self>::sometimes(COLD_STARTED, |_, state| {
+                state.entry(state.committed).reign.group > 0 && !state.rolled_back.is_empty()
+            }),
+            Property::<Self>::sometimes(COLD_STARTED_TWICE, |_, state| {
+                let groups: Set = state
+                    .entry(state.committed)
+                    .chain
+                    .iter()
+                    .map(|entry| state.entry(entry).reign.group)
+                    .collect();
+                groups.len() == 3
+            }),
+            Property::<Self>::sometimes(JOINT_CONFIRM, |model, state| {
+                model
+                    .confirmable(state)
+                    .any(|head| !head.config.outgoing.is_empty())
+            }),
+            Property::<Self>::sometimes(COLD_CONFIRM, |model, state| {
+                model.confirmable(state).any(|head| head.reign.group > 0)
+            }),
+            Property::<Self>::sometimes(DEPOSED, |_, state| state.has_stale_answer()),
+        ]
+    }
+}
+
+impl Registry {
+    fn slots(&self) -> Set {
+        Set::below(self.size.slots)
+    }
+
+    fn boot(&self, state: &mut State, from: u8, rolled_back: bool, cloned: bool) {
+        let Process { slot, mut disk, .. } = *state.process(from);
+        state.used.boots += 1;
+        if rolled_back {
+            disk = Disk::default();
+            state.rolled_back = state.rolled_back.with(slot);
+        }
+        if cloned {
+            state.cloned = state.cloned.with(slot);
+        } else {
+            *state.process_mut(from) = Process {
+                slot,
+                ..Process::default()
+            };
+        }
+        let booted = Process {
+            slot,
+            alive: true,
+            disk,
+            ..Process::default()
+        };
+        if self.rules.on(Rule::IdentityPerProcess) {
+            state.processes.push(booted);
+        } else {
+            *state.process_mut(from) = Process {
+                log: disk.log,
+                reign: state.entry(disk.log).reign,
+                ..booted
+            };
+        }
+    }
+}
+
+impl State {
+    fn process(&self, process: u8) -> &Process {
+        &self.processes[usize::from(process)]
+    }
+
+    fn process_mut(&mut self, process: u8) -> &mut Process {
+        &mut self.processes[usize::from(process)]
+    }
+
+    fn entry(&self, entry: u8) -> Entry {
+        self.entries[usize::from(entry)]
+    }
+
+    fn alive(&self) -> Set {
+        Set::positions(&self.processes, |process| process.alive)
+    }
+
+    fn leaders(&self) -> Set {
+        Set::positions(&self.processes, |process| process.acks.is_some())
+    }
+
+    fn slots_of(&self, processes: Set) -> Set {
+        processes
+            .iter()
+            .map(|process| self.process(process).slot)
+            .collect()
+    }
+}

@@ -1,0 +1,194 @@
+//! The sizes at which the registry model is checked.
+
+use super::{
+    COLD_CONFIRM, COLD_STARTED, COLD_STARTED_TWICE, DEPOSED, FRESH, JOINT_CONFIRM, KEPT, Registry,
+    Rule, SWAPPED, Size, UNDISTURBED,
+};
+use crate::{Case, Rules};
+
+const QUIET: Size = Size {
+    slots: 3,
+    boots: 0,
+    elections: 0,
+    swaps: 0,
+    writes: 0,
+    cold_starts: 0,
+    stale_probes: false,
+    confirm: false,
+};
+
+/// Restarts, swaps and cold starts.
+pub fn cases() -> Vec<Case> {
+    let swap = Size {
+        boots: 1,
+        elections: 1,
+        swaps: 1,
+        ..QUIET
+    };
+    let cold = Size {
+        boots: 2,
+        elections: 1,
+        cold_starts: 1,
+        ..QUIET
+    };
+    let healing = Size {
+        boots: 2,
+        swaps: 1,
+        writes: 1,
+        cold_starts: 1,
+        stale_probes: true,
+        ..QUIET
+    };
+    let twice = Size {
+        elections: 2,
+        cold_starts: 2,
+        stale_probes: true,
+        ..QUIET
+    };
+    let needs = |rule, invariant, size| {
+        Case::needs("registry", rule, invariant, |rules| Registry {
+            size,
+            rules,
+        })
+    };
+    vec![
+        safe("registry/swap", swap, &[SWAPPED]),
+        safe("registry/cold-start", cold, &[COLD_STARTED]),
+        safe("registry/old-group-heals", healing, &[SWAPPED]).large(),
+        safe(
+            "registry/swap-two-elections",
+            Size {
+                elections: 2,
+                writes: 1,
+                ..swap
+            },
+            &[SWAPPED],
+        )
+        .large(),
+        safe(
+            "registry/cold-start-three-boots",
+            Size { boots: 3, ..cold },
+            &[COLD_STARTED],
+        )
+        .large(),
+        safe(
+            "registry/two-cold-starts-one-boot",
+            Size { boots: 1, ..twice },
+            &[COLD_STARTED_TWICE],
+        )
+        .large(),
+        safe(
+            "registry/five-slots",
+            Size {
+                slots: 5,
+                stale_probes: true,
+                boots: 1,
+                ..cold
+            },
+            &[COLD_STARTED],
+        )
+        .large(),
+        safe("registry/two-cold-starts", twice, &[COLD_STARTED_TWICE]),
+        needs(
+            Rule::IdentityPerProcess,
+            KEPT,
+            Size {
+                boots: 1,
+                elections: 1,
+                writes: 1,
+                ..QUIET
+            },
+        ),
+        needs(Rule::NeverLowerRank, KEPT, cold),
+        needs(Rule::Probe, UNDISTURBED, cold),
+        needs(
+            Rule::EverySlotAnswers,
+            KEPT,
+            Size {
+                elections: 0,
+                writes: 1,
+                ..cold
+            },
+        ),
+        needs(
+            Rule::LeaveForGood,
+            KEPT,
+            Size {
+                boots: 0,
+                ..healing
+            },
+        ),
+        needs(Rule::ConfirmPromises, KEPT, healing),
+    ]
+}
+
+/// The one-round-trip confirm, during swaps and cold starts.
+pub fn confirm_cases() -> Vec<Case> {
+    let swap = Size {
+        boots: 1,
+        elections: 1,
+        swaps: 1,
+        confirm: true,
+        ..QUIET
+    };
+    let cold = Size {
+        swaps: 0,
+        cold_starts: 1,
+        stale_probes: true,
+        ..swap
+    };
+    let needs = |rule, size| Case::needs("confirm", rule, FRESH, |rules| Registry { size, rules });
+    vec![
+        safe(
+            "confirm/swap",
+            Size { writes: 1, ..swap },
+            &[JOINT_CONFIRM, DEPOSED],
+        ),
+        safe(
+            "confirm/cold-start",
+            Size { writes: 1, ..cold },
+            &[COLD_CONFIRM, DEPOSED],
+        ),
+        safe(
+            "confirm/swap-two-elections",
+            Size {
+                elections: 2,
+                ..swap
+            },
+            &[JOINT_CONFIRM, DEPOSED],
+        )
+        .large(),
+        safe(
+            "confirm/swap-and-cold-start",
+            Size { swaps: 1, ..cold },
+            &[JOINT_CONFIRM, COLD_CONFIRM, DEPOSED],
+        )
+        .large(),
+        safe(
+            "confirm/two-swaps",
+            Size {
+                boots: 2,
+                swaps: 2,
+                ..swap
+            },
+            &[JOINT_CONFIRM, DEPOSED],
+        )
+        .large(),
+        needs(Rule::OwnTermCommit, swap),
+        needs(Rule::BothHalves, swap),
+        needs(Rule::CountIdentities, swap),
+        needs(Rule::LeftStaySilent, cold),
+        needs(Rule::SameGroup, cold),
+    ]
+}
+
+fn safe(name: &str, size: Size, reaches: &'static [&'static str]) -> Case {
+    Case::safe(
+        name,
+        Registry {
+            size,
+            rules: Rules::all(),
+        },
+        reaches,
+    )
+}

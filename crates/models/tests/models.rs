@@ -1,0 +1,37 @@
+//! Every model is safe with all its rules on, and has a counterexample with any one of them off.
+
+use kedge_models::{Case, anchor, genesis, membership, registry};
+
+#[test]
+fn anchoring_is_safe_and_needs_each_rule() {
+    check(anchor::cases());
+}
+
+#[test]
+fn membership_changes_are_safe_and_need_each_rule() {
+    check(membership::cases());
+}
+
+#[test]
+fn genesis_is_safe_and_needs_each_rule() {
+    check(genesis::cases());
+}
+
+#[test]
+fn registry_restarts_are_safe_and_need_each_rule() {
+    check(registry::cases());
+}
+
+#[test]
+fn one_round_trip_confirms_are_safe_and_need_each_rule() {
+    check(registry::confirm_cases());
+}
+
+fn check(cases: Vec<Case>) {
+    let complaints: Vec<_> = cases
+        .iter()
+        .filter(|case| !case.large)
+        .filter_map(|case| case.run(1).err())
+        .collect();
+    assert!(complaints.is_empty(), "{}", complaints.join("\n"));
+}
