@@ -5,6 +5,7 @@ pub mod attest;
 pub mod crypto;
 pub mod derive;
 pub mod error;
+pub mod frames;
 pub mod ids;
 pub mod lease;
 pub mod limits;

@@ -1,0 +1,288 @@
+//! The client library's protocol: length-prefixed frames inside mutual TLS, on a node's HTTPS port.
+//!
+//! A frame is a little-endian `u32` length, then that many bytes in the [`wire`] encoding. The
+//! client numbers its requests, and replies come in any order. Each request gets exactly one reply,
+//! except a watch, which gets replies until an error or a cancel, and a cancel, which gets none.
+//! A frame that is too long or does not decode ends the connection. Decoding borrows from the
+//! buffer, so a derive allocates nothing.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::{
+    derive::DeriveRequest,
+    error::Error,
+    ids::{Hash, NodeId, Nonce},
+    lease::{Lease, Roster, RosterEntry},
+    wire::{self, DecodeError},
+    write::{Outcome, Write, WriteId},
+};
+
+pub const ALPN: &[u8] = b"kedge/1";
+/// Holds the largest batch: 1,000 paths and contexts of 1 KiB each.
+pub const MAX_FRAME_BYTES: usize = 2 << 20;
+/// A client sends something at least this often, so a node may close a connection that is silent
+/// for several times as long.
+pub const KEEPALIVE: Duration = Duration::from_secs(10);
+/// A watch gets a reply at least this often.
+pub const WATCH_HEARTBEAT: Duration = Duration::from_secs(1);
+
+const PREFIX_BYTES: usize = size_of::<u32>();
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestFrame<'a> {
+    pub id: u64,
+    /// The epoch of the client's lease, or 0 before it has one. The node answers only from a view
+    /// that is at least as new.
+    pub epoch: u64,
+    #[serde(borrow)]
+    pub request: Request<'a>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request<'a> {
+    /// Answered by [`Reply::Keys`], with no confirm.
+    Derive(#[serde(borrow)] DeriveRequest<'a>),
+    /// Answered by [`Reply::Keys`], with no confirm. One bad request fails them all.
+    Batch(#[serde(borrow)] Vec<DeriveRequest<'a>>),
+    /// Answered by [`Reply::Lease`]. `roster` is the hash of the one that the client holds.
+    Lease { nonce: Nonce, roster: Option<Hash> },
+    /// Answered by [`Reply::Secret`].
+    Get { name: &'a str, which: Which },
+    /// Answered by [`Reply::Page`].
+    List {
+        prefix: &'a str,
+        after: Option<&'a str>,
+        limit: u32,
+    },
+    /// Answered by [`Reply::Written`]. Any error but `OutcomeUnknown` promises that this attempt
+    /// was not applied and never will be.
+    Write { id: WriteId, write: Write },
+    /// Answered by [`Reply::Changes`], the first time at once. Without `after`, it starts now.
+    Watch { prefix: &'a str, after: Option<u64> },
+    /// Ends the watch that has this frame's id.
+    Cancel,
+    /// Answered by [`Reply::Status`].
+    Status,
+    /// Answered at once by [`Reply::Pong`], or by an error if the node would refuse a derive.
+    Ping,
+}
+
+/// Which of a secret's two values to read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Which {
+    Current,
+    Previous,
+    Version(u64),
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplyFrame<'a> {
+    pub id: u64,
+    #[serde(borrow)]
+    pub reply: Reply<'a>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply<'a> {
+    /// The keys, end to end, in the order asked.
+    Keys(#[serde(serialize_with = "as_bytes")] &'a [u8]),
+    Error(Error),
+    /// `roster` leads to the one whose hash the lease names.
+    Lease {
+        lease: Lease,
+        roster: RosterUpdate,
+    },
+    Secret {
+        version: u64,
+        #[serde(serialize_with = "as_bytes")]
+        value: &'a [u8],
+    },
+    Page(Page),
+    Written(Outcome),
+    /// With earlier replies, every change up to version `through`, in order. Empty as a heartbeat.
+    Changes {
+        changes: Vec<Change>,
+        through: u64,
+    },
+    /// The JSON of `GET /v1/status`.
+    Status(&'a str),
+    Pong,
+    /// Unasked, with id 0: the node will stop soon. It still answers, but the client should move.
+    GoingAway,
+}
+
+/// One page of a listing, in name order.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    pub secrets: Vec<Listed>,
+    /// The next page's `after`.
+    pub next: Option<String>,
+    /// Where a watch can start.
+    pub version: u64,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listed {
+    pub name: String,
+    pub version: u64,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    pub name: String,
+    pub version: u64,
+    pub deleted: bool,
+}
+
+/// How to get from the roster that a client holds to a newer one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RosterUpdate {
+    Same,
+    Changes {
+        put: Vec<RosterEntry>,
+        removed: Vec<NodeId>,
+    },
+    Whole(Roster),
+}
+
+impl RosterUpdate {
+    pub fn between(old: &Roster, new: &Roster) -> Self {
+        let mut gone = by_node(old);
+        let mut put = Vec::new();
+        for entry in &new.0 {
+            if gone.remove(&entry.node) != Some(entry) {
+                put.push(entry.clone());
+            }
+        }
+        if put.is_empty() && gone.is_empty() {
+            return Self::Same;
+        }
+        let removed = gone.into_keys().collect();
+        Self::Changes { put, removed }
+    }
+
+    /// The caller checks the result against its lease.
+    pub fn apply(&self, old: &Roster) -> Roster {
+        match self {
+            Self::Same => old.clone(),
+            Self::Whole(roster) => roster.clone(),
+            Self::Changes { put, removed } => {
+                let mut entries = by_node(old);
+                for node in removed {
+                    entries.remove(node);
+                }
+                entries.extend(put.iter().map(|entry| (entry.node, entry)));
+                Roster(entries.into_values().cloned().collect())
+            }
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    #[error("a frame of {0} bytes is over the limit")]
+    TooLong(usize),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+}
+
+/// Appends a [`RequestFrame`] or a [`ReplyFrame`].
+pub fn encode(frame: &impl Serialize, buffer: &mut Vec<u8>) {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; PREFIX_BYTES]);
+    *buffer = wire::encode_onto(frame, std::mem::take(buffer));
+    let (prefix, body) = buffer[start..].split_at_mut(PREFIX_BYTES);
+    prefix.copy_from_slice(&(body.len() as u32).to_le_bytes());
+}
+
+/// The first frame of `buffer` and how many bytes it took, or `None` if it has not all arrived.
+pub fn decode<'a, T: Deserialize<'a>>(buffer: &'a [u8]) -> Result<Option<(T, usize)>, FrameError> {
+    let Some((prefix, rest)) = buffer.split_first_chunk() else {
+        return Ok(None);
+    };
+    let length = u32::from_le_bytes(*prefix) as usize;
+    if length > MAX_FRAME_BYTES {
+        return Err(FrameError::TooLong(length));
+    }
+    match rest.get(..length) {
+        Some(body) => Ok(Some((wire::decode(body)?, PREFIX_BYTES + length))),
+        None => Ok(None),
+    }
+}
+
+fn by_node(roster: &Roster) -> BTreeMap<NodeId, &RosterEntry> {
+    roster.0.iter().map(|entry| (entry.node, entry)).collect()
+}
+
+/// Serde would otherwise write a slice one byte at a time.
+fn as_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{ids::IncarnationId, limits};
+
+    fn roster(nodes: &BTreeMap<u8, u8>) -> Roster {
+        let entry = |(&node, &boot): (&u8, &u8)| RosterEntry {
+            node: NodeId([node; 16]),
+            incarnation: IncarnationId([boot; 32]),
+            region: "a".into(),
+            address: format!("node{node}:443"),
+        };
+        Roster(nodes.iter().map(entry).collect())
+    }
+
+    #[test]
+    fn a_reply_keeps_its_bytes_and_waits_for_its_end() {
+        let frame = ReplyFrame {
+            id: 7,
+            reply: Reply::Keys(b"key"),
+        };
+        let mut bytes = Vec::new();
+        encode(&frame, &mut bytes);
+        assert_eq!(bytes, b"\x07\0\0\0\x01\x07\0\x03key");
+        for cut in 0..bytes.len() {
+            assert!(decode::<ReplyFrame>(&bytes[..cut]) == Ok(None));
+        }
+        assert!(decode(&bytes) == Ok(Some((frame, bytes.len()))));
+    }
+
+    #[test]
+    fn the_largest_batch_fits_and_a_longer_frame_is_refused_unread() {
+        let text = "x".repeat(limits::MAX_PATH_BYTES);
+        let request = DeriveRequest {
+            path: &text,
+            context: &text,
+            length: *limits::KEY_LENGTHS.end(),
+            generation: u32::MAX,
+        };
+        let frame = RequestFrame {
+            id: u64::MAX,
+            epoch: u64::MAX,
+            request: Request::Batch(vec![request; limits::MAX_BATCH]),
+        };
+        let mut bytes = Vec::new();
+        encode(&frame, &mut bytes);
+        assert!(decode(&bytes) == Ok(Some((frame, bytes.len()))));
+
+        let prefix = (MAX_FRAME_BYTES as u32 + 1).to_le_bytes();
+        assert!(decode::<RequestFrame>(&prefix) == Err(FrameError::TooLong(MAX_FRAME_BYTES + 1)));
+    }
+
+    proptest! {
+        #[test]
+        fn an_update_leads_to_the_new_roster(
+            old in prop::collection::btree_map(0..8u8, 0..2u8, 0..8),
+            new in prop::collection::btree_map(0..8u8, 0..2u8, 0..8),
+        ) {
+            let (old, new) = (roster(&old), roster(&new));
+            prop_assert_eq!(RosterUpdate::between(&old, &new).apply(&old), new);
+        }
+    }
+}
