@@ -1,0 +1,234 @@
+//! Measures the service: waits, refusals and outages, in total and second by second.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fmt::Write;
+
+use hdrhistogram::Histogram;
+
+use crate::record::{Micros, Record, Request, SECOND, Stage, seconds};
+use crate::timeline::Span;
+
+/// No answer by then is a refusal.
+pub const DEADLINE: Micros = 2 * SECOND;
+const DERIVE_DEADLINE: Micros = SECOND / 4;
+/// A second in which this share of requests was on time counts as serving again.
+const SERVING_SHARE: f64 = 0.99;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    Derive,
+    Get,
+    /// Conditional writes and deletes too.
+    Put,
+    List,
+    Connect,
+}
+
+#[derive(Clone)]
+pub struct Tally {
+    pub requests: u64,
+    pub on_time: u64,
+    /// The waits of answered requests, to three digits.
+    waits: Histogram<u32>,
+}
+
+#[derive(Default)]
+pub struct Waits {
+    /// By the Unix second in which the request was due.
+    by_second: BTreeMap<(u64, Class), Tally>,
+    /// When each write was due, and when it was answered.
+    writes: Vec<(Micros, Option<Micros>)>,
+    /// When each node last answered anything.
+    pub last_answer: HashMap<u32, Micros>,
+    pub worst_lag: Micros,
+}
+
+impl Class {
+    pub const ALL: [Self; 5] = [
+        Self::Derive,
+        Self::Get,
+        Self::Put,
+        Self::List,
+        Self::Connect,
+    ];
+
+    pub fn name(self) -> &'static str {
+        ["derive", "get", "put", "list", "connect"][self as usize]
+    }
+}
+
+impl Waits {
+    pub fn add(&mut self, record: &Record) {
+        if record.answer.is_answer() {
+            let last = self.last_answer.entry(record.node).or_default();
+            *last = record.ended().max(*last);
+        }
+        let class = match (record.stage, record.request) {
+            (Stage::Unmeasured, _) => return,
+            (Stage::Connecting, _) => Class::Connect,
+            (_, Request::Derive { .. }) => Class::Derive,
+            (_, Request::Get { .. }) => Class::Get,
+            (_, Request::Put { .. } | Request::Delete { .. }) => Class::Put,
+            (_, Request::List { .. }) => Class::List,
+        };
+        let wait = Some(u64::from(record.wait))
+            .filter(|&wait| record.answer.is_answer() && wait <= DEADLINE);
+        let deadline = if class == Class::Derive {
+            DERIVE_DEADLINE
+        } else {
+            DEADLINE
+        };
+        self.by_second
+            .entry((record.due / SECOND, class))
+            .or_default()
+            .add(wait, deadline);
+        self.worst_lag = self.worst_lag.max(record.lag.into());
+        if record.request.is_write() {
+            self.writes
+                .push((record.due, wait.map(|wait| record.due + wait)));
+        }
+    }
+
+    pub fn merge(mut self, mut other: Self) -> Self {
+        for (key, tally) in other.by_second {
+            self.by_second.entry(key).or_default().merge(&tally);
+        }
+        for (node, at) in other.last_answer {
+            let last = self.last_answer.entry(node).or_default();
+            *last = at.max(*last);
+        }
+        self.writes.append(&mut other.writes);
+        self.worst_lag = self.worst_lag.max(other.worst_lag);
+        self
+    }
+
+    /// The sum over the seconds (given by their start) and classes that `wanted` accepts.
+    pub fn total(&self, wanted: impl Fn(Micros, Class) -> bool) -> Tally {
+        let mut total = Tally::default();
+        for (_, tally) in self
+            .by_second
+            .iter()
+            .filter(|((second, class), _)| wanted(second * SECOND, *class))
+        {
+            total.merge(tally);
+        }
+        total
+    }
+
+    /// The start of the first whole second after `time` in which the cluster served, if there was one.
+    pub fn serving_again(&self, time: Micros) -> Option<Micros> {
+        let later: Vec<_> = self
+            .by_second
+            .range((time.div_ceil(SECOND), Class::Derive)..)
+            .collect();
+        let serves = |tally: &Tally| tally.on_time as f64 >= SERVING_SHARE * tally.requests as f64;
+        let mut seconds = later.chunk_by(|a, b| a.0.0 == b.0.0);
+        seconds
+            .find(|classes| classes.iter().all(|(_, tally)| serves(tally)))
+            .map(|classes| classes[0].0.0 * SECOND)
+    }
+
+    /// The longest time for which a write waited and none at all was answered.
+    pub fn write_outage_s(&self, apart: &[Span]) -> Option<f64> {
+        let mut answers: Vec<Micros> = self
+            .writes
+            .iter()
+            .filter_map(|&(_, answered)| answered)
+            .collect();
+        answers.sort_unstable();
+        let end = self.writes.iter().map(|&(due, _)| due + DEADLINE).max()?;
+        let counted = self
+            .writes
+            .iter()
+            .filter(|(due, _)| !apart.iter().any(|span| span.contains(*due)));
+        let outage = |&(due, _): &(Micros, _)| {
+            let answered = answers
+                .get(answers.partition_point(|&at| at < due))
+                .copied()
+                .unwrap_or(end);
+            apart
+                .iter()
+                .map(|span| span.from)
+                .filter(|&from| from > due)
+                .fold(answered, Micros::min)
+                - due
+        };
+        counted.map(outage).max().map(seconds)
+    }
+
+    pub fn first_second(&self) -> Option<Micros> {
+        self.by_second
+            .keys()
+            .next()
+            .map(|(second, _)| second * SECOND)
+    }
+
+    pub fn csv(&self) -> String {
+        let first = self.first_second().unwrap_or(0) / SECOND;
+        let mut csv = String::from("second,class,requests,answered,on_time,p50_ms,p99_ms,max_ms\n");
+        for ((second, class), tally) in &self.by_second {
+            let [p50, p99, max] = [0.5, 0.99, 1.0].map(|q| {
+                tally
+                    .quantile_ms(q)
+                    .map_or(String::new(), |ms| ms.to_string())
+            });
+            let counts = format!("{},{},{}", tally.requests, tally.answered(), tally.on_time);
+            _ = writeln!(
+                csv,
+                "{},{},{counts},{p50},{p99},{max}",
+                second - first,
+                class.name()
+            );
+        }
+        csv
+    }
+}
+
+impl Tally {
+    /// Counts a request, with its wait if it was answered.
+    pub fn add(&mut self, wait: Option<Micros>, deadline: Micros) {
+        self.requests += 1;
+        if let Some(wait) = wait {
+            self.on_time += u64::from(wait <= deadline);
+            self.waits.record(wait).expect("the histogram grows to fit");
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.requests += other.requests;
+        self.on_time += other.on_time;
+        self.waits
+            .add(&other.waits)
+            .expect("the histogram grows to fit");
+    }
+
+    pub fn answered(&self) -> u64 {
+        self.waits.len()
+    }
+
+    pub fn quantile_ms(&self, quantile: f64) -> Option<f64> {
+        (!self.waits.is_empty()).then(|| self.waits.value_at_quantile(quantile) as f64 / 1000.0)
+    }
+
+    pub fn on_time_share(&self) -> Option<f64> {
+        self.share(self.on_time)
+    }
+
+    pub fn refused_share(&self) -> Option<f64> {
+        self.share(self.requests - self.answered())
+    }
+
+    fn share(&self, count: u64) -> Option<f64> {
+        (self.requests > 0).then(|| count as f64 / self.requests as f64)
+    }
+}
+
+impl Default for Tally {
+    fn default() -> Self {
+        Self {
+            requests: 0,
+            on_time: 0,
+            waits: Histogram::new(3).expect("three digits are supported"),
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! What was done to the servers during a run, and what their hosts saw. The checker reads it beside the records.
+
+use serde::{Deserialize, Serialize};
+
+use crate::record::Micros;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Timeline {
+    pub events: Vec<Event>,
+    pub revocations: Vec<Revocation>,
+    /// Times during which a majority of the key nodes or of the registry was down or rolled back.
+    pub majority_down: Vec<Span>,
+    /// From adding a node until it served.
+    pub joins: Vec<Span>,
+    /// From a fault's end until a node that it hit served again.
+    pub recoveries: Vec<Span>,
+    /// Servers that ended without being told to.
+    pub crashes: Vec<String>,
+    pub servers: Vec<ServerUsage>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Event {
+    pub at: Micros,
+    pub what: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Revocation {
+    /// The node's client address, as clients dial it.
+    pub node: String,
+    pub acknowledged: Micros,
+    /// When another key node last sent it more than a handshake; 0 if never, or not watched.
+    #[serde(default)]
+    pub last_sent_to: Micros,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Span {
+    pub from: Micros,
+    /// Absent if it never ended.
+    pub to: Option<Micros>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServerUsage {
+    pub name: String,
+    pub cpu_s: f64,
+    pub peak_resident_bytes: u64,
+    /// Bytes to and from other servers.
+    pub peer_bytes: u64,
+}
+
+impl Span {
+    pub fn contains(&self, time: Micros) -> bool {
+        self.from <= time && self.to.is_none_or(|to| time < to)
+    }
+
+    pub fn seconds(&self) -> f64 {
+        self.to.map_or(f64::INFINITY, |to| {
+            crate::record::seconds(to.saturating_sub(self.from))
+        })
+    }
+}

@@ -1,0 +1,504 @@
+//! The workload file: a cluster's size, the load on it, the faults, and the figures expected.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::value;
+
+/// A parsed and checked workload. `workloads/harborline.toml` explains every key.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    pub name: String,
+    #[serde(default)]
+    pub seed: u64,
+    pub nodes: usize,
+    #[serde(default = "default_registries")]
+    pub registries: usize,
+    #[serde(default = "default_regions")]
+    pub regions: Vec<String>,
+    #[serde(default)]
+    pub round_trip_ms: BTreeMap<String, f64>,
+    pub apps: u32,
+    #[serde(default)]
+    pub app_skew: f64,
+    pub clients: u32,
+    /// The share of clients that use plain HTTP instead of the library.
+    #[serde(default)]
+    pub plain_share: f64,
+    #[serde(default)]
+    pub secrets: u64,
+    #[serde(default)]
+    pub value_bytes: ValueBytes,
+    #[serde(rename = "phase")]
+    pub phases: Vec<Phase>,
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<Fault>,
+    pub random_faults: Option<RandomFaults>,
+    /// Bounds by figure name: a minimum if the name starts with `min_`, otherwise a maximum.
+    #[serde(default)]
+    pub expect: BTreeMap<String, f64>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValueBytes {
+    pub min: u32,
+    pub median: u32,
+    pub max: u32,
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Phase {
+    pub seconds: f64,
+    pub derive_per_s: f64,
+    pub get_per_s: f64,
+    pub get_previous_per_s: f64,
+    pub put_per_s: f64,
+    pub cas_per_s: f64,
+    pub delete_per_s: f64,
+    pub list_per_s: f64,
+    pub reconnect_per_s: f64,
+    /// Clients that come to life each second. If any phase sets it, no client is connected beforehand.
+    pub start_per_s: f64,
+    pub key_skew: f64,
+    pub fresh_context_share: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_s: f64,
+    #[serde(rename = "do")]
+    pub action: Action,
+    pub target: Target,
+    pub for_s: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Kill,
+    Restart,
+    Pause,
+    Slow,
+    Clone,
+    PowerLoss,
+    Add,
+    Revoke,
+    Partition,
+    PartitionOneWay,
+    PartitionPartial,
+    TamperNetwork,
+    RedirectNetwork,
+    RollbackDisk,
+    WipeDisk,
+    CorruptDisk,
+    TruncateDisk,
+    SwapDisk,
+    SpliceDisk,
+    RollbackLiveDisk,
+    WipeLiveDisk,
+    CorruptLiveDisk,
+    TruncateLiveDisk,
+    SwapLiveDisk,
+    SpliceLiveDisk,
+    FillDisk,
+    SkewClock,
+    JumpClock,
+    SlowClock,
+    FreezeClock,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Target {
+    Nodes(usize),
+    Registry(usize),
+    Region(String),
+    Sequencer,
+    RegistryLeader,
+    /// Every key node.
+    All,
+    /// Every key node and every registry replica.
+    Everything,
+}
+
+/// Faults drawn from the seed, one after another, for as long as the phases last.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct RandomFaults {
+    pub mean_gap_s: f64,
+    pub max_for_s: f64,
+    /// The actions to draw from; all of them if empty.
+    #[serde(default, rename = "do")]
+    pub actions: Vec<Action>,
+}
+
+/// Changes to a workload's size from the command line.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Overrides {
+    /// Multiply every rate by this.
+    #[arg(long, value_name = "F")]
+    pub scale: Option<f64>,
+    /// Key nodes at the start; the faults' node counts scale with it.
+    #[arg(long, value_name = "N")]
+    pub nodes: Option<usize>,
+    /// Secrets loaded before the first phase.
+    #[arg(long, value_name = "N")]
+    pub secrets: Option<u64>,
+    /// Client identities.
+    #[arg(long, value_name = "N")]
+    pub clients: Option<u32>,
+    /// The seed of the traffic and the faults.
+    #[arg(long, value_name = "N")]
+    pub seed: Option<u64>,
+}
+
+/// The figures that `[expect]` may bound, in the order in which reports print them.
+pub const FIGURES: [&str; 11] = [
+    "min_on_time_share",
+    "derive_p99_ms",
+    "get_p99_ms",
+    "put_p99_ms",
+    "connect_p99_ms",
+    "max_refused_share",
+    "max_derive_refused_share",
+    "max_write_outage_s",
+    "max_revocation_s",
+    "max_join_s",
+    "max_recovery_s",
+];
+
+/// Regions are told apart by three bits of a loopback address.
+pub const MAX_REGIONS: usize = 8;
+/// A year: far beyond any run, and safe to turn into a `Duration`.
+const MAX_SECONDS: f64 = 365.0 * 86_400.0;
+
+impl Workload {
+    pub fn read(path: &Path, overrides: &Overrides) -> Result<Self> {
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read the workload {}", path.display()))?;
+        Self::parse(&text)
+            .and_then(|workload| workload.resized(overrides))
+            .with_context(|| {
+                let path = path.display();
+                format!(
+                    "{path} is not a valid workload (workloads/harborline.toml explains each key)"
+                )
+            })
+    }
+
+    pub fn parse(text: &str) -> Result<Self> {
+        let workload: Self = toml::from_str(text.trim_start_matches('\u{feff}'))?;
+        workload.validate()?;
+        Ok(workload)
+    }
+
+    pub fn resized(mut self, overrides: &Overrides) -> Result<Self> {
+        let scale = overrides.scale.unwrap_or(1.0);
+        ensure!(scale.is_finite() && scale > 0.0, "--scale must be above 0");
+        for rate in self.phases.iter_mut().flat_map(Phase::rates_mut) {
+            *rate *= scale;
+        }
+        if let Some(nodes) = overrides.nodes {
+            let ratio = nodes as f64 / self.nodes as f64;
+            for fault in &mut self.faults {
+                if let Target::Nodes(count) = &mut fault.target {
+                    *count = ((*count as f64 * ratio).round() as usize).max(1);
+                }
+            }
+            self.nodes = nodes;
+        }
+        self.secrets = overrides.secrets.unwrap_or(self.secrets);
+        self.clients = overrides.clients.unwrap_or(self.clients);
+        self.seed = overrides.seed.unwrap_or(self.seed);
+        self.validate()?;
+        Ok(self)
+    }
+
+    pub fn seconds(&self) -> f64 {
+        self.phases.iter().map(|phase| phase.seconds).sum()
+    }
+
+    pub fn starts_cold(&self) -> bool {
+        self.phases.iter().any(|phase| phase.start_per_s > 0.0)
+    }
+
+    /// Round trips in milliseconds between regions, by their positions in `regions`.
+    pub fn round_trips(&self) -> Result<Vec<Vec<f64>>> {
+        let mut matrix = vec![vec![0.0; self.regions.len()]; self.regions.len()];
+        for (pair, &ms) in &self.round_trip_ms {
+            let Some((a, b)) = pair.split_once('/') else {
+                bail!("round_trip_ms key {pair:?} must be two regions with a / between them");
+            };
+            ensure!(
+                (0.0..=60_000.0).contains(&ms),
+                "round_trip_ms {pair:?} must be 0 to 60000"
+            );
+            let (a, b) = (self.region_index(a)?, self.region_index(b)?);
+            matrix[a][b] = ms;
+            matrix[b][a] = ms;
+        }
+        Ok(matrix)
+    }
+
+    pub fn region_index(&self, name: &str) -> Result<usize> {
+        let position = self.regions.iter().position(|region| region == name);
+        position.with_context(|| format!("{name:?} is not one of the regions {:?}", self.regions))
+    }
+
+    fn validate(&self) -> Result<()> {
+        ensure!(
+            self.nodes > 0 && self.apps > 0,
+            "nodes and apps must be at least 1"
+        );
+        ensure!(
+            self.clients > 0 && self.registries > 0,
+            "clients and registries must be at least 1"
+        );
+        ensure!(
+            self.secrets <= u64::from(u32::MAX),
+            "secrets must be at most {}",
+            u32::MAX
+        );
+        ensure!(
+            (1..=MAX_REGIONS).contains(&self.regions.len()),
+            "name 1 to {MAX_REGIONS} regions"
+        );
+        for (index, region) in self.regions.iter().enumerate() {
+            ensure!(
+                self.region_index(region)? == index,
+                "the region {region:?} is named twice"
+            );
+        }
+        self.round_trips()?;
+        within("app_skew", self.app_skew, 10.0)?;
+        within("plain_share", self.plain_share, 1.0)?;
+        let ValueBytes { min, median, max } = self.value_bytes;
+        ensure!(
+            value::MIN_BYTES <= min && min <= median && median <= max && max <= value::MAX_BYTES,
+            "value_bytes needs {} <= min <= median <= max <= {}",
+            value::MIN_BYTES,
+            value::MAX_BYTES
+        );
+        ensure!(!self.phases.is_empty(), "add at least one [[phase]]");
+        for (index, phase) in self.phases.iter().enumerate() {
+            phase
+                .validate()
+                .with_context(|| format!("in phase {}", index + 1))?;
+        }
+        for (index, fault) in self.faults.iter().enumerate() {
+            self.validate_fault(fault)
+                .with_context(|| format!("in fault {}", index + 1))?;
+        }
+        if let Some(random) = &self.random_faults {
+            let usable = |seconds| (1.0..=MAX_SECONDS).contains(&seconds);
+            let both = usable(random.mean_gap_s) && usable(random.max_for_s);
+            ensure!(both, "mean_gap_s and max_for_s must be at least 1");
+        }
+        for (name, &bound) in &self.expect {
+            ensure!(
+                FIGURES.contains(&name.as_str()),
+                "[expect] has no {name:?}; use one of {FIGURES:?}"
+            );
+            within(name, bound, f64::MAX)?;
+        }
+        Ok(())
+    }
+
+    fn validate_fault(&self, fault: &Fault) -> Result<()> {
+        within("at_s", fault.at_s, self.seconds())?;
+        within("for_s", fault.for_s.unwrap_or(0.0), MAX_SECONDS)?;
+        match (&fault.target, fault.action) {
+            (Target::Nodes(_), _) => {}
+            (_, Action::Add) => bail!("add needs the target \"nodes:N\""),
+            (Target::Registry(_) | Target::RegistryLeader | Target::Everything, Action::Revoke) => {
+                bail!("only key nodes can be revoked")
+            }
+            (Target::Registry(count), _) => {
+                ensure!(
+                    *count <= self.registries,
+                    "the registry has {} replicas",
+                    self.registries
+                )
+            }
+            (Target::Region(name), _) => _ = self.region_index(name)?,
+            _ => {}
+        }
+        let permanent = matches!(fault.action, Action::Add | Action::Revoke);
+        ensure!(
+            !(permanent && fault.for_s.is_some()),
+            "{} cannot be undone; remove for_s",
+            fault.action
+        );
+        Ok(())
+    }
+}
+
+impl Phase {
+    fn rates_mut(&mut self) -> [&mut f64; 9] {
+        [
+            &mut self.derive_per_s,
+            &mut self.get_per_s,
+            &mut self.get_previous_per_s,
+            &mut self.put_per_s,
+            &mut self.cas_per_s,
+            &mut self.delete_per_s,
+            &mut self.list_per_s,
+            &mut self.reconnect_per_s,
+            &mut self.start_per_s,
+        ]
+    }
+
+    fn validate(&self) -> Result<()> {
+        ensure!(self.seconds > 0.0, "seconds must be above 0");
+        within("seconds", self.seconds, MAX_SECONDS)?;
+        for rate in self.clone().rates_mut() {
+            within("every rate", *rate, 1e8)?;
+        }
+        within("key_skew", self.key_skew, 10.0)?;
+        within("fresh_context_share", self.fresh_context_share, 1.0)
+    }
+}
+
+fn within(name: &str, value: f64, max: f64) -> Result<()> {
+    ensure!(value >= 0.0, "{name} must be 0 or more, not {value}");
+    ensure!(value <= max, "{name} must be at most {max}, not {value}");
+    Ok(())
+}
+
+fn default_registries() -> usize {
+    5
+}
+
+fn default_regions() -> Vec<String> {
+    vec!["local".into()]
+}
+
+impl Default for ValueBytes {
+    fn default() -> Self {
+        Self {
+            min: 1000,
+            median: 1000,
+            max: 1000,
+        }
+    }
+}
+
+impl TryFrom<String> for Target {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let count = |digits: &str| digits.parse().ok().filter(|&count| count > 0);
+        let target = match text.split_once(':') {
+            Some(("nodes", digits)) => count(digits).map(Self::Nodes),
+            Some(("registry", digits)) => count(digits).map(Self::Registry),
+            Some(("region", name)) => Some(Self::Region(name.into())),
+            _ => [
+                Self::Sequencer,
+                Self::RegistryLeader,
+                Self::All,
+                Self::Everything,
+            ]
+            .into_iter()
+            .find(|target| target.to_string() == text),
+        };
+        target.ok_or_else(|| {
+            format!(
+                "{text:?} is not a target; use nodes:N, registry:N, region:NAME, sequencer, \
+                 registry-leader, all or everything"
+            )
+        })
+    }
+}
+
+impl From<Target> for String {
+    fn from(target: Target) -> Self {
+        target.to_string()
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Nodes(count) => write!(f, "nodes:{count}"),
+            Self::Registry(count) => write!(f, "registry:{count}"),
+            Self::Region(name) => write!(f, "region:{name}"),
+            Self::Sequencer => f.write_str("sequencer"),
+            Self::RegistryLeader => f.write_str("registry-leader"),
+            Self::All => f.write_str("all"),
+            Self::Everything => f.write_str("everything"),
+        }
+    }
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HARBORLINE: &str = include_str!("../../../workloads/harborline.toml");
+
+    #[test]
+    fn every_shipped_workload_parses() {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+        for entry in std::fs::read_dir(folder).unwrap() {
+            Workload::read(&entry.unwrap().path(), &Overrides::default()).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_byte_order_mark_and_crlf_change_nothing() {
+        let workload =
+            Workload::parse(&format!("\u{feff}{}", HARBORLINE.replace('\n', "\r\n"))).unwrap();
+        assert_eq!(workload.round_trips().unwrap()[2][1], 140.0);
+        assert_eq!(workload.faults, Workload::parse(HARBORLINE).unwrap().faults);
+    }
+
+    #[test]
+    fn mistakes_are_refused_by_name() {
+        for (right, wrong, named) in [
+            ("app_skew =", "ap_skew =", "ap_skew"),
+            ("list_per_s =", "lists_per_s =", "lists_per_s"),
+            ("max_join_s =", "max_joins_s =", "max_joins_s"),
+            ("do = \"pause\"", "do = \"nap\"", "nap"),
+            ("\"region:us-west\"", "\"region:mars\"", "mars"),
+            ("\"nodes:3\"", "\"nodes:0\"", "nodes:0"),
+            ("put_per_s = 800", "put_per_s = nan", "rate"),
+            ("at_s = 190", "at_s = 900", "at_s"),
+        ] {
+            let error = Workload::parse(&HARBORLINE.replace(right, wrong)).unwrap_err();
+            assert!(format!("{error:#}").contains(named), "{error:#}");
+        }
+    }
+
+    #[test]
+    fn overrides_scale_rates_and_fault_sizes() {
+        let overrides = Overrides {
+            scale: Some(0.1),
+            nodes: Some(12),
+            ..Overrides::default()
+        };
+        let workload = Workload::parse(HARBORLINE)
+            .unwrap()
+            .resized(&overrides)
+            .unwrap();
+        assert_eq!(workload.phases[0].derive_per_s, 12_000.0);
+        assert!(
+            workload.faults[2..6]
+                .iter()
+                .all(|fault| fault.target == Target::Nodes(1))
+        );
+    }
+}
