@@ -1,0 +1,143 @@
+//! The small files that operators carry between machines: credentials, the trust root and releases.
+//!
+//! Each is one PEM block, so it survives editors, terminals and secret stores, and names its own kind.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use kedge_core::{
+    attest::{Issuer, PlatformCredential, Release},
+    crypto::{Sealed, SecretKey},
+    ids::Hash,
+    trust::{Endorsed, TrustRoot},
+    wire,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use zeroize::Zeroizing;
+
+/// A value with a file of its own.
+pub trait Stored: Serialize + DeserializeOwned {
+    /// Lower case, for messages. The PEM label is this in upper case, after `KEDGE`.
+    const KIND: &'static str;
+
+    fn read(path: &Path) -> Result<Self> {
+        let context = || format!("cannot use {} as the {}", path.display(), Self::KIND);
+        let text = Zeroizing::new(fs::read_to_string(path).with_context(context)?);
+        Self::from_text(&text).with_context(context)
+    }
+
+    fn write(&self, path: &Path) -> Result<()> {
+        write_private(path, Zeroizing::new(self.to_text()).as_bytes())
+    }
+
+    fn to_text(&self) -> String {
+        pem_text(&label(Self::KIND), &Zeroizing::new(wire::encode(self)))
+    }
+
+    fn from_text(text: &str) -> Result<Self> {
+        // The parser's own error can quote a byte of a key.
+        let block = pem::parse(text).map_err(|_| anyhow!("it is not PEM; copy it again"))?;
+        let (found, wanted) = (block.tag(), label(Self::KIND));
+        ensure!(found == wanted, "it holds {found:?}, not {wanted:?}");
+        Ok(wire::decode(&Zeroizing::new(block.into_contents()))?)
+    }
+}
+
+/// The seed of the key that signs attestations.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AuthorityKey(pub SecretKey);
+
+/// The registry's root, sealed to one replica's platform or to one admin.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SealedRoot(pub Sealed);
+
+/// What lets an autoscaler issue platform credentials.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct IssuerCredential {
+    pub seed: SecretKey,
+    pub issuer: Endorsed<Issuer>,
+}
+
+impl Stored for TrustRoot {
+    const KIND: &'static str = "trust root";
+}
+
+impl Stored for PlatformCredential {
+    const KIND: &'static str = "platform credential";
+}
+
+impl Stored for Endorsed<Release> {
+    const KIND: &'static str = "release";
+}
+
+impl Stored for AuthorityKey {
+    const KIND: &'static str = "authority key";
+}
+
+impl Stored for SealedRoot {
+    const KIND: &'static str = "sealed registry root";
+}
+
+impl Stored for IssuerCredential {
+    const KIND: &'static str = "issuer credential";
+}
+
+/// Replaces `path` atomically and durably with a file that only its owner can read.
+pub fn write_private(path: &Path, contents: &[u8]) -> Result<()> {
+    let folder = folder_of(path);
+    let write = || -> std::io::Result<()> {
+        let mut folders = fs::DirBuilder::new();
+        folders.recursive(true).mode(0o700).create(folder)?;
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.write_all(contents)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(folder)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// The folder that holds `path`, also when that is a bare name.
+pub fn folder_of(path: &Path) -> &Path {
+    let parent = path.parent().filter(|it| !it.as_os_str().is_empty());
+    parent.unwrap_or(Path::new("."))
+}
+
+/// Where a `releases` folder keeps the admins' endorsement of one executable.
+pub fn release_path(releases: &Path, measurement: &Hash) -> PathBuf {
+    releases.join(format!("{measurement}.release"))
+}
+
+/// The BLAKE3 hash of an executable.
+pub fn measure(executable: &Path) -> Result<Hash> {
+    let hash = || -> std::io::Result<Hash> {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update_reader(File::open(executable)?)?;
+        Ok(Hash(hasher.finalize().into()))
+    };
+    hash().with_context(|| format!("cannot measure {}", executable.display()))
+}
+
+/// The measurement of this process.
+pub fn measure_self() -> Result<Hash> {
+    // Linux's link opens the running image even after an upgrade has replaced the file.
+    let image = Path::new("/proc/self/exe");
+    if image.exists() {
+        return measure(image);
+    }
+    measure(&std::env::current_exe().context("cannot find the running executable")?)
+}
+
+pub(crate) fn pem_text(label: &str, bytes: &[u8]) -> String {
+    let style = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+    pem::encode_config(&pem::Pem::new(label, bytes), style)
+}
+
+fn label(kind: &str) -> String {
+    format!("KEDGE {}", kind.to_uppercase())
+}

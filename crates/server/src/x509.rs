@@ -1,0 +1,165 @@
+//! The certificates of the client port: two CAs, and the nodes' and clients' certificates under them.
+//!
+//! All carry key identifiers and key usages, which strict verifiers such as Python's require.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use kedge_core::{
+    crypto::SecretKey,
+    ids::{AppName, Hash},
+    trust::RegistryRoot,
+};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName,
+    DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData,
+    SanType, SubjectPublicKeyInfo,
+};
+use time::OffsetDateTime;
+use zeroize::Zeroizing;
+
+/// A client's certificate starts this far in the past, for verifiers whose clocks are behind.
+const BACKDATE: Duration = Duration::from_secs(24 * 60 * 60);
+const MAX_INSTANCE_BYTES: usize = 128;
+
+/// A P-256 CA. One seed always gives the same key and name, so any holder can issue under it.
+pub struct Ca {
+    params: CertificateParams,
+    key: KeyPair,
+}
+
+/// What a client's certificate says.
+#[derive(Debug, Clone)]
+pub struct ClientGrant {
+    pub app: AppName,
+    pub instance: String,
+    pub may_write: bool,
+    pub lifetime: Duration,
+}
+
+/// Both in PEM.
+pub struct ClientCredential {
+    pub certificate: String,
+    pub key: Zeroizing<String>,
+}
+
+impl Ca {
+    pub fn for_nodes(root: &RegistryRoot) -> Self {
+        Self::from_seed("node", &root.node_ca_seed())
+    }
+
+    pub fn for_clients(seed: &SecretKey) -> Self {
+        Self::from_seed("client", seed)
+    }
+
+    /// The CA's own certificate in DER. Its signature differs at each call, so keep the first.
+    pub fn certificate(&self) -> Result<Vec<u8>> {
+        Ok(self.params.self_signed(&self.key)?.der().to_vec())
+    }
+
+    /// A key node's certificate in DER. Its dates are fixed, because no server's clock is trusted.
+    pub fn issue_node(&self, spki: &[u8], names: &[String]) -> Result<Vec<u8>> {
+        let key = SubjectPublicKeyInfo::from_der(spki).context("the TLS key is not valid")?;
+        let mut params = leaf("Kedge key node", ExtendedKeyUsagePurpose::ServerAuth);
+        params.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
+        Ok(self.sign(&params, &key)?.der().to_vec())
+    }
+
+    /// Makes a client's key, and certifies it.
+    pub fn issue_client(&self, grant: &ClientGrant) -> Result<ClientCredential> {
+        let key = KeyPair::generate()?;
+        Ok(ClientCredential {
+            certificate: self.sign(&grant.params()?, &key)?.pem(),
+            key: Zeroizing::new(key.serialize_pem()),
+        })
+    }
+
+    /// Certifies the key of a PEM signing request, and ignores all else that it asks for.
+    pub fn issue_client_for_request(&self, grant: &ClientGrant, request: &str) -> Result<String> {
+        let request = CertificateSigningRequestParams::from_pem(request)
+            .context("the certificate signing request is not valid PEM with a good signature")?;
+        Ok(self.sign(&grant.params()?, &request.public_key)?.pem())
+    }
+
+    fn from_seed(purpose: &str, seed: &SecretKey) -> Self {
+        let key = (0u32..)
+            .find_map(|attempt| p256_key(&seed.subkey("kedge ca key", &attempt.to_be_bytes())))
+            .expect("all but one in 2^32 scalars are P-256 keys");
+        // Names differ between clusters, so that one bundle can hold several clusters' CAs.
+        let tag = Hash::of_bytes(key.der_bytes());
+        let mut params = named(&format!("Kedge {purpose} CA {tag:.16}"));
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        Self { params, key }
+    }
+
+    fn sign(
+        &self,
+        params: &CertificateParams,
+        key: &impl PublicKeyData,
+    ) -> Result<rcgen::Certificate> {
+        // Two certificates for one key must differ in serial number, which rcgen takes from the key.
+        let mut params = params.clone();
+        params.serial_number = Some(rand::random::<[u8; 16]>().to_vec().into());
+        Ok(params.signed_by(key, &Issuer::from_params(&self.params, &self.key))?)
+    }
+}
+
+impl ClientGrant {
+    fn params(&self) -> Result<CertificateParams> {
+        let Self { app, instance, .. } = self;
+        let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+        ensure!(
+            instance.len() <= MAX_INSTANCE_BYTES
+                && instance.starts_with(|first: char| first.is_ascii_alphanumeric())
+                && instance.bytes().all(plain),
+            "an instance's name is 1 to 128 letters, digits, '-', '_' and '.', starting with a letter or digit"
+        );
+        let access = if self.may_write { "write" } else { "read" };
+        let uri = format!("kedge://{app}/{instance}/{access}");
+        let mut params = leaf(app.as_str(), ExtendedKeyUsagePurpose::ClientAuth);
+        params.subject_alt_names = vec![SanType::URI(uri.try_into()?)];
+        let now = OffsetDateTime::from(SystemTime::now());
+        let lifetime = time::Duration::try_from(self.lifetime).ok();
+        params.not_before = now - BACKDATE;
+        params.not_after = lifetime
+            .and_then(|lifetime| now.checked_add(lifetime))
+            .context("the certificate's lifetime is too long")?;
+        Ok(params)
+    }
+}
+
+/// A DER certificate as PEM.
+pub fn certificate_pem(der: &[u8]) -> String {
+    crate::files::pem_text("CERTIFICATE", der)
+}
+
+fn named(common_name: &str) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name = DistinguishedName::new();
+    params
+        .distinguished_name
+        .push(DnType::CommonName, common_name);
+    params.not_before = rcgen::date_time_ymd(1975, 1, 1);
+    params.not_after = rcgen::date_time_ymd(4096, 1, 1);
+    params
+}
+
+fn leaf(common_name: &str, purpose: ExtendedKeyUsagePurpose) -> CertificateParams {
+    let mut params = named(common_name);
+    params.is_ca = IsCa::ExplicitNoCa;
+    params.use_authority_key_identifier_extension = true;
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages = vec![purpose];
+    params
+}
+
+/// `None` if the scalar is out of the curve's range.
+fn p256_key(scalar: &SecretKey) -> Option<KeyPair> {
+    // An RFC 5915 ECPrivateKey without its optional public half, which the library computes.
+    const BEFORE: &[u8] = b"\x30\x31\x02\x01\x01\x04\x20";
+    const CURVE: &[u8] = b"\xa0\x0a\x06\x08\x2a\x86\x48\xce\x3d\x03\x01\x07";
+    let der = Zeroizing::new([BEFORE, scalar.expose(), CURVE].concat());
+    let der = rustls::pki_types::PrivateSec1KeyDer::from(&der[..]).into();
+    KeyPair::from_der_and_sign_algo(&der, &rcgen::PKCS_ECDSA_P256_SHA256).ok()
+}
