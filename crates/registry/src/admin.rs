@@ -1,0 +1,333 @@
+//! What an admin and a replica say to each other.
+//!
+//! A request may be lost. Repeat it, unchanged, until the answer is not [`Answer::Pending`].
+
+use std::{fmt, sync::Arc};
+
+use kedge_core::{
+    crypto::{Signature, SigningKey, Statement},
+    ids::{AppName, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
+    policy::{ClientCa, Quota},
+    session::Stamp,
+    status::{Refusal, Report},
+    trust::{Endorsed, Succession},
+    view::View,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Request {
+    /// Repeated in the reply.
+    pub id: u64,
+    pub session: Session,
+    pub call: Call,
+}
+
+/// One admin's signature over the caller's end of the link.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Session {
+    pub admin: PublicKey,
+    pub signature: Signature,
+    /// Lets a replica that has lost its state recognise a later admin.
+    pub successions: Vec<Succession>,
+}
+
+#[derive(Serialize)]
+pub(crate) struct SessionLink(pub IncarnationId);
+
+impl Statement for SessionLink {
+    const LABEL: &'static str = "kedge admin session";
+}
+
+impl Session {
+    /// `link` is the id of the caller's own TLS key.
+    pub fn new(
+        admin: &SigningKey,
+        cluster: &ClusterId,
+        link: IncarnationId,
+        successions: Vec<Succession>,
+    ) -> Self {
+        Self {
+            admin: admin.public(),
+            signature: admin.signature(cluster, &SessionLink(link)),
+            successions,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Call {
+    /// Answered without a quorum too, after about a second.
+    Status,
+    /// The newest admin actions, oldest first.
+    Actions,
+    Order(Box<Endorsed<Order>>),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Reply {
+    pub id: u64,
+    pub answer: Answer,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Answer {
+    Status(Box<Status>),
+    Actions(Vec<ActionRecord>),
+    /// The order was carried out, now or earlier, by this epoch.
+    Done {
+        epoch: u64,
+    },
+    /// The cause and the next step. Nothing was changed.
+    Refused(String),
+    /// What the order waits for. It may still be carried out.
+    Pending(String),
+}
+
+/// An action, made unique so that it is carried out at most once.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    pub nonce: Nonce,
+    /// With `after`, from a [`Status`]. The order lapses at a recovery, or 1,024 actions later.
+    /// Permanent revocations and recoveries ignore both.
+    pub era: u32,
+    pub after: u64,
+    pub action: Action,
+}
+
+impl Statement for Order {
+    const LABEL: &'static str = "kedge order";
+}
+
+impl Order {
+    pub fn new(action: Action, status: &Status, nonce: Nonce) -> Self {
+        Self {
+            nonce,
+            era: status.view.era,
+            after: status.actions,
+            action,
+        }
+    }
+
+    pub fn hash(&self) -> Hash {
+        Hash::of(Self::LABEL, self)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// All or none. An app that exists with the same quota is left as it is.
+    CreateApps(Vec<(AppName, Quota)>),
+    SetQuota(AppName, Quota),
+    AllowRelease(Hash),
+    DeprecateRelease(Hash),
+    AddClientCa(ClientCa),
+    ReplaceAdmins(Succession),
+    ReplaceReplica {
+        slot: u8,
+        platform: NodeId,
+    },
+    SetMinNodes(u16),
+    /// Done once it is pending. [`Status::removal`] shows it until an anchor completes it.
+    Remove(Vec<NodeId>),
+    CancelRemoval,
+    /// Needs one admin, whatever the threshold.
+    Revoke(Revocation),
+    /// Send it to the replica whose challenge it carries.
+    Recover(Recover),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Revocation {
+    App(AppName),
+    Instance(AppName, String),
+    Node(NodeId),
+    /// Also takes the slots of the platforms that it certified.
+    Issuer(PublicKey),
+    Release(Hash),
+    /// By the hash of its certificate. The only one that a later order can undo.
+    ClientCa(Hash),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recover {
+    /// From [`Status::challenge`].
+    pub challenge: Nonce,
+    /// The admin's Unix time. It numbers the new group above any that a lost disk may name.
+    pub clock_ms: u64,
+    /// Registry slots to answer for.
+    pub dead: Vec<u8>,
+    /// Go on although the registry's disks are empty.
+    pub accept_empty: bool,
+    /// Go on although acknowledged writes may be missing.
+    pub accept_loss: bool,
+}
+
+/// One link in the chain of admin actions.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActionRecord {
+    /// Counts from 1.
+    pub number: u64,
+    /// The hash of the record before.
+    pub previous: Hash,
+    pub order: Hash,
+    pub signers: Vec<PublicKey>,
+    pub description: String,
+    /// In cluster time.
+    pub time_ms: u64,
+    pub epoch: u64,
+    /// Why it changed nothing, if so.
+    pub refusal: Option<String>,
+}
+
+impl ActionRecord {
+    pub fn hash(&self) -> Hash {
+        Hash::of("kedge admin action", self)
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Status {
+    /// False if the replica reached no quorum, so that all of this may be stale.
+    pub confirmed: bool,
+    /// The slot of the replica that answers.
+    pub replica: u8,
+    /// For a [`Recover`] sent to that replica.
+    pub challenge: Nonce,
+    /// How many admin actions there have been.
+    pub actions: u64,
+    pub view: Arc<View>,
+    pub stamp: Stamp,
+    pub sequencer: Option<NodeId>,
+    /// Since this replica last saw the head move.
+    pub anchor_age_ms: Option<u64>,
+    pub leader: Option<u8>,
+    /// One for each registry slot.
+    pub replicas: Vec<ReplicaStatus>,
+    /// Why the registry can't form a group, with the next step.
+    pub blocked: Option<String>,
+    /// One for each slot of the view.
+    pub nodes: Vec<NodeStatus>,
+    /// Nodes that asked lately and have no slot: waiting, or turned away.
+    pub outsiders: Vec<Outsider>,
+    pub margin: Margin,
+    pub removal: Option<Removal>,
+    /// What a recovery under way waits for.
+    pub recovery: Option<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub slot: u8,
+    pub platform: NodeId,
+    /// None if it is silent, and several if it is cloned.
+    pub processes: Vec<ReplicaProcess>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaProcess {
+    pub incarnation: IncarnationId,
+    pub region: String,
+    pub release: Hash,
+    /// `leader`, `voter`, `learner` or `outside`.
+    pub role: String,
+    pub applied: u64,
+    pub round_trip_ms: Option<u64>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The rest is in its slot of the view.
+    pub node: NodeId,
+    /// Whether its current process was heard from in the last few seconds.
+    pub live: bool,
+    pub age_ms: Option<u64>,
+    pub report: Option<Report>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outsider {
+    /// Only a claim if its attestation is what failed.
+    pub node: NodeId,
+    pub region: String,
+    pub address: String,
+    pub refusal: Refusal,
+    pub age_ms: u64,
+}
+
+/// How close the key nodes are to losing their majority.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Margin {
+    pub slots: u32,
+    pub members: u32,
+    /// Members that are live and hold a verified state.
+    pub members_storing: u32,
+    /// How many more of those can fail. Negative if that many must come back.
+    pub spare: i32,
+    /// Regions whose loss would stop writes.
+    pub critical_regions: Vec<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    pub leaving: Vec<NodeId>,
+    /// How many of the remaining members must hold the head.
+    pub needed: u32,
+    /// Remaining members that are silent or hold no verified state.
+    pub missing: Vec<NodeId>,
+    /// The highest height that a remaining member reports. If it stays below the head's, the
+    /// blocks in between are only on the nodes that leave.
+    pub best_height: Option<u64>,
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::CreateApps(apps) => {
+                write!(f, "create {} apps:", apps.len())?;
+                apps.iter().try_for_each(|(app, _)| write!(f, " {app}"))
+            }
+            Self::SetQuota(app, Quota { secrets, bytes }) => {
+                write!(f, "limit app {app} to {secrets} secrets and {bytes} bytes")
+            }
+            Self::AllowRelease(release) => write!(f, "allow release {release}"),
+            Self::DeprecateRelease(release) => write!(f, "deprecate release {release}"),
+            Self::AddClientCa(ca) => {
+                let hash = Hash::of_bytes(&ca.der);
+                write!(f, "trust client CA {hash} with {:?}", ca.uris)
+            }
+            Self::ReplaceAdmins(Succession { admins, .. }) => {
+                write!(f, "make admins of any {} of:", admins.threshold)?;
+                admins.keys.iter().try_for_each(|key| write!(f, " {key}"))
+            }
+            Self::ReplaceReplica { slot, platform } => {
+                write!(f, "give registry slot {slot} to platform {platform}")
+            }
+            Self::SetMinNodes(count) => write!(f, "set min_nodes to {count}"),
+            Self::Remove(nodes) => {
+                write!(f, "remove {} nodes:", nodes.len())?;
+                nodes.iter().try_for_each(|node| write!(f, " {node}"))
+            }
+            Self::CancelRemoval => f.write_str("cancel the pending removal"),
+            Self::Revoke(revocation) => write!(f, "revoke {revocation}"),
+            Self::Recover(recover) => write!(
+                f,
+                "recover (dead slots: {:?}, accept empty disks: {}, accept loss: {})",
+                recover.dead, recover.accept_empty, recover.accept_loss
+            ),
+        }
+    }
+}
+
+impl fmt::Display for Revocation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::App(app) => write!(f, "app {app}"),
+            Self::Instance(app, instance) => write!(f, "instance {instance:?} of app {app}"),
+            Self::Node(node) => write!(f, "node {node}"),
+            Self::Issuer(key) => write!(f, "issuer {key}"),
+            Self::Release(release) => write!(f, "release {release}"),
+            Self::ClientCa(hash) => write!(f, "client CA {hash}"),
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! The values that pass between a [`Registry`](crate::Registry) and its driver.
+
+use std::time::Duration;
+
+pub use kedge_consensus::Ticket;
+use kedge_core::{
+    attest::{AttestError, Attestation},
+    crypto::SecretKey,
+    ids::{IncarnationId, NodeId},
+    session::ToNode,
+    trust::{RegistryRoot, TrustRoot},
+};
+
+use crate::{PeerMessage, admin};
+
+pub struct Config {
+    pub trust: TrustRoot,
+    pub root: RegistryRoot,
+    pub sealing_key: SecretKey,
+    pub incarnation: IncarnationId,
+    /// This process's own, with any nonce. It names the slot and the region.
+    pub attestation: Attestation,
+    /// Fresh at each boot.
+    pub seed: SecretKey,
+}
+
+/// Neither clock decides a promise.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Clock {
+    pub since_boot: Duration,
+    /// One vote for the cluster's time.
+    pub unix_ms: u64,
+}
+
+/// What the driver must do. A message goes to the process at the end of a link, and may be lost.
+#[derive(Debug)]
+pub enum Output {
+    ToNode(IncarnationId, ToNode),
+    /// Issue the certificate, and send it with the keys as [`ToNode::Admitted`].
+    Admit(IncarnationId, Box<Admit>),
+    ToReplica(IncarnationId, PeerMessage),
+    ToAdmin(IncarnationId, admin::Reply),
+    /// Write and sync, then call `stored`. If that fails, stop the process. One at a time.
+    Store(Store),
+}
+
+#[derive(Debug)]
+pub struct Admit {
+    pub node: NodeId,
+    pub node_keys: Vec<SecretKey>,
+    /// The SubjectPublicKeyInfo to certify.
+    pub tls_key: Vec<u8>,
+    /// The certificate is for this address's host, and for `names`.
+    pub client_address: String,
+    pub names: Vec<String>,
+}
+
+/// A change to the one log file. The bytes are already framed and encrypted.
+#[derive(Debug)]
+pub struct Store {
+    pub ticket: Ticket,
+    /// Atomically replace the whole file; otherwise append.
+    pub replace: bool,
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("this replica's attestation fails: {0}")]
+    Attestation(#[from] AttestError),
+    #[error("the platform credential is a key node's: use one issued for a registry slot")]
+    NotReplica,
+    #[error("the registry root is another cluster's: use the one that `kedge init` made")]
+    WrongRoot,
+    #[error(transparent)]
+    Consensus(#[from] kedge_consensus::StartError),
+}
