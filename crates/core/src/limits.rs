@@ -35,6 +35,15 @@ pub fn check_name(name: &str) -> Result<(), Error> {
     Ok(())
 }
 
+/// For a listing's or a watch's prefix, and for the name after which a page starts.
+pub fn check_name_part(part: &str) -> Result<(), Error> {
+    if part.len() > MAX_NAME_BYTES {
+        let why = "a prefix, like a name, is at most 512 bytes";
+        return Err(Error::new(Code::Invalid, why));
+    }
+    Ok(())
+}
+
 pub fn check_value_len(len: usize) -> Result<(), Error> {
     if len > MAX_VALUE_BYTES {
         return Err(Error::new(

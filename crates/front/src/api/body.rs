@@ -1,0 +1,114 @@
+//! Reading a request's body within a limit, and the body of a response.
+
+use std::{
+    convert::Infallible,
+    future::poll_fn,
+    pin::Pin,
+    task::{Context, Poll, ready},
+};
+
+use bytes::Bytes;
+use hyper::body::{Body as _, Frame, Incoming, SizeHint};
+use kedge_core::error::{Code, Error};
+use tokio::{sync::mpsc, time::Instant};
+
+use super::invalid;
+
+pub type Response = hyper::Response<Body>;
+
+pub enum Body {
+    Whole(Bytes),
+    /// Ends when its sender is dropped.
+    Stream(mpsc::Receiver<Bytes>),
+}
+
+impl hyper::body::Body for Body {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        let chunk = match self.get_mut() {
+            Self::Whole(bytes) => (!bytes.is_empty()).then(|| std::mem::take(bytes)),
+            Self::Stream(chunks) => ready!(chunks.poll_recv(cx)),
+        };
+        Poll::Ready(chunk.map(|chunk| Ok(Frame::data(chunk))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        matches!(self, Self::Whole(bytes) if bytes.is_empty())
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        match self {
+            Self::Whole(bytes) => SizeHint::with_exact(bytes.len() as u64),
+            Self::Stream(_) => SizeHint::default(),
+        }
+    }
+}
+
+pub struct BodyReader {
+    body: Incoming,
+    limit: usize,
+    read: Vec<u8>,
+    ended: bool,
+}
+
+impl BodyReader {
+    /// Refuses a declared length over the limit, before any of the body is read.
+    pub fn new(body: Incoming, limit: usize) -> Result<Self, Error> {
+        if body.size_hint().lower() > limit as u64 {
+            return Err(too_large(limit));
+        }
+        Ok(Self {
+            ended: body.is_end_stream(),
+            body,
+            limit,
+            read: Vec::new(),
+        })
+    }
+
+    /// The most memory that the body can take.
+    pub fn most_bytes(&self) -> usize {
+        let declared = self.body.size_hint().exact();
+        declared.map_or(self.limit, |rest| self.read.len() + rest as usize)
+    }
+
+    /// Takes the bytes that came with the head, without waiting, and says if they are all.
+    pub async fn take_arrived(&mut self) -> Result<bool, Error> {
+        let taken = poll_fn(|cx| Poll::Ready(self.poll_end(cx))).await?;
+        Ok(taken.is_ready())
+    }
+
+    pub async fn finish(mut self, deadline: Instant) -> Result<Bytes, Error> {
+        if !self.take_arrived().await? {
+            let late =
+                |_| invalid("the body did not arrive in time; nothing changed, so resend it");
+            let end = tokio::time::timeout_at(deadline, poll_fn(|cx| self.poll_end(cx)));
+            end.await.map_err(late)??;
+        }
+        Ok(self.read.into())
+    }
+
+    fn poll_end(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Error>> {
+        while !self.ended {
+            let frame = ready!(Pin::new(&mut self.body).poll_frame(cx)).transpose();
+            let frame = frame.map_err(|_| invalid("the body is malformed or was cut short"))?;
+            self.ended = frame.is_none() || self.body.is_end_stream();
+            if let Some(data) = frame.as_ref().and_then(Frame::data_ref) {
+                if self.read.len() + data.len() > self.limit {
+                    return Poll::Ready(Err(too_large(self.limit)));
+                }
+                self.read.extend_from_slice(data);
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+fn too_large(limit: usize) -> Error {
+    let message = format!("this request's body is at most {limit} bytes; send a smaller one");
+    Error::new(Code::TooLarge, message)
+}

@@ -1,0 +1,30 @@
+//! The HTTP interface as plain functions: from a request to what it asks, and from an answer to
+//! its response. Nothing here knows who answers, so a key node and the agent behave alike.
+//!
+//! In order: [`Route::parse`] the head; for a route with a [`Route::body_limit`], read the body
+//! with a [`BodyReader`], then parse it with [`parse_derive`], [`parse_batch`] or
+//! [`PendingWrite::with_value`]; answer with a function of [`render`]. [`listen`] runs connections.
+
+mod body;
+mod conditions;
+mod derives;
+pub mod listen;
+pub mod render;
+mod route;
+mod target;
+
+use std::time::Duration;
+
+pub use body::{Body, BodyReader, Response};
+pub use conditions::{Preconditions, Verdict};
+pub use derives::{DeriveJson, parse_batch, parse_derive};
+use kedge_core::error::{Code, Error};
+pub use route::{PendingWrite, Rejection, Route};
+pub use target::{decode_path, decode_query};
+
+/// How long a request may wait, in all. It leaves room to send the error within the published 5 s.
+pub const DEADLINE: Duration = Duration::from_millis(4500);
+
+fn invalid(message: impl Into<String>) -> Error {
+    Error::new(Code::Invalid, message)
+}

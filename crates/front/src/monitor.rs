@@ -1,0 +1,132 @@
+//! The plain port of any Kedge server: `/healthz`, `/readyz`, `/metrics` and the server's own pages.
+//!
+//! It asks for no credential, so nothing on it may show a secret's name, a value or a key.
+
+use std::{collections::BTreeMap, convert::Infallible, future::ready, sync::Arc, time::Duration};
+
+use hyper::{Method, Request, StatusCode, body::Incoming, service::service_fn};
+use hyper_util::rt::TokioIo;
+use prometheus_client::{encoding::text, registry::Registry};
+use tokio::{net::TcpListener, sync::Semaphore, time::timeout};
+
+use crate::api::{Rejection, Response, listen, render};
+
+/// Far more than probes and scrapers need, and few enough to leave files for clients.
+const MAX_CONNECTIONS: usize = 128;
+/// Each connection answers one request, so a silent one holds its place no longer than this.
+const CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
+const TEXT: &str = "text/plain; charset=utf-8";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type Handler = Box<dyn Fn() -> Response + Send + Sync>;
+
+pub struct Monitor {
+    routes: BTreeMap<&'static str, Handler>,
+}
+
+impl Monitor {
+    /// `ready` says why the server refuses work, if it does. No handler may block.
+    pub fn new(
+        metrics: Registry,
+        ready: impl Fn() -> Result<(), String> + Send + Sync + 'static,
+    ) -> Self {
+        let readyz = move || match ready() {
+            Ok(()) => render::whole(TEXT, "ready\n"),
+            Err(why) => render::with_status(
+                StatusCode::SERVICE_UNAVAILABLE,
+                render::whole(TEXT, format!("not ready: {why}\n")),
+            ),
+        };
+        let encode = move || {
+            let mut page = String::new();
+            text::encode(&mut page, &metrics).expect("a string takes any text");
+            page
+        };
+        let mut routes = BTreeMap::new();
+        routes.insert("/readyz", Box::new(readyz) as Handler);
+        Self { routes }
+            .page("/healthz", TEXT, || "ok\n".into())
+            .page("/metrics", OPEN_METRICS, encode)
+    }
+
+    pub fn page(
+        mut self,
+        path: &'static str,
+        content_type: &'static str,
+        body: impl Fn() -> String + Send + Sync + 'static,
+    ) -> Self {
+        let handler = move || render::whole(content_type, body());
+        self.routes.insert(path, Box::new(handler));
+        self
+    }
+
+    /// Serves until the future is dropped.
+    pub async fn serve(self, listener: TcpListener) {
+        let monitor = Arc::new(self);
+        let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        while let Ok(place) = places.clone().acquire_owned().await {
+            let stream = TokioIo::new(listen::accept(&listener).await);
+            let monitor = monitor.clone();
+            let answer = move |request| ready(Ok::<_, Infallible>(monitor.answer(&request)));
+            let connection = listen::http1(None)
+                .keep_alive(false)
+                .serve_connection(stream, service_fn(answer));
+            tokio::spawn(async move {
+                let _ = timeout(CONNECTION_LIFETIME, connection).await;
+                drop(place);
+            });
+        }
+    }
+
+    fn answer(&self, request: &Request<Incoming>) -> Response {
+        match (self.routes.get(request.uri().path()), request.method()) {
+            (Some(handler), &Method::GET | &Method::HEAD) => handler(),
+            (Some(_), _) => render::rejection(&Rejection::Method("GET, HEAD")),
+            (None, _) => {
+                let paths: Vec<_> = self.routes.keys().copied().collect();
+                let hint = format!("no such page; try {}\n", paths.join(", "));
+                render::with_status(StatusCode::NOT_FOUND, render::whole(TEXT, hint))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prometheus_client::metrics::counter::Counter;
+    use tokio::{
+        io::{AsyncReadExt as _, AsyncWriteExt as _},
+        net::TcpStream,
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_server_that_refuses_is_alive_but_not_ready() {
+        let mut metrics = Registry::with_prefix("kedge");
+        metrics.register("boots", "Boots", Counter::<u64>::default());
+        let monitor = Monitor::new(metrics, || Err("no quorum".into()));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(monitor.page("/map", TEXT, || "here".into()).serve(listener));
+
+        for (path, status, body) in [
+            ("/healthz", 200, "ok"),
+            ("/readyz", 503, "no quorum"),
+            ("/metrics", 200, "kedge_boots_total 0"),
+            ("/map", 200, "here"),
+            ("/other", 404, "/healthz, /map"),
+        ] {
+            let mut stream = TcpStream::connect(address).await.unwrap();
+            let request = format!("GET {path} HTTP/1.1\r\nHost: kedge\r\n\r\n");
+            stream.write_all(request.as_bytes()).await.unwrap();
+            let mut answer = String::new();
+            stream.read_to_string(&mut answer).await.unwrap();
+            assert!(
+                answer.starts_with(&format!("HTTP/1.1 {status}")),
+                "{answer}"
+            );
+            assert!(answer.contains(body), "{answer}");
+        }
+    }
+}
