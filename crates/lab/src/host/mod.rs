@@ -1,0 +1,7 @@
+//! What a hostile host can do to the unmodified server that it runs: to its process, clocks, disk and network.
+
+pub mod disk;
+pub mod network;
+pub mod process;
+pub mod proxy;
+pub mod shim;
