@@ -1,0 +1,252 @@
+//! A process's identity, and the handshake that learns another's.
+//!
+//! The cluster and the role travel inside the certificate, and the lane in ALPN, so a link can carry messages as soon
+//! as TLS is up, without a further round trip.
+
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
+
+use kedge_core::{
+    crypto::Signed,
+    ids::{ClusterId, IncarnationId, PublicKey},
+    trust::ReplicaPass,
+    wire,
+};
+use rcgen::{CertificateParams, KeyPair, PublicKeyData, SanType};
+use rustls::{
+    CommonState,
+    crypto::aws_lc_rs::sign::any_ecdsa_type,
+    pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer},
+    server::ParsedCertificate,
+    sign::{CertifiedKey, SigningKey},
+};
+use serde::{Deserialize, Serialize};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use x509_parser::{extensions::GeneralName, parse_x509_certificate};
+
+use crate::tls;
+
+const BADGE_URI: &str = "kedge-badge:";
+
+pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
+
+/// The P-256 key that a process makes when it boots, and never stores.
+pub struct BootKey(KeyPair);
+
+/// What a process says that it is. Only a replica's claim comes with proof.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Badge {
+    Node,
+    Replica(Signed<ReplicaPass>),
+    Authority,
+    Admin,
+}
+
+/// A checked [`Badge`]. Anyone may claim any role but `Replica`; it only says which messages to expect.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Node,
+    Replica { slot: u8 },
+    Authority,
+    Admin,
+}
+
+/// The process at the other end of a link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Peer {
+    pub id: IncarnationId,
+    pub role: Role,
+}
+
+/// Each lane has its own connection, so that a state copy never queues ahead of a block or an ack.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Lane {
+    Fast,
+    Bulk,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error("{0}")]
+    Io(#[from] io::Error),
+    #[error("it did not answer in time")]
+    Silent,
+    #[error("it is not a Kedge server's peer port, or speaks another version")]
+    NotKedge,
+    #[error("it belongs to another cluster; check the trust root")]
+    OtherCluster,
+    #[error("it claims to be a registry replica, without a valid pass")]
+    BadPass,
+    #[error("another process answers there: {:?}", .0.role)]
+    Unexpected(Peer),
+    #[error("a message of {0} bytes is over the limit")]
+    TooLarge(usize),
+}
+
+/// One process's end of all its links.
+#[derive(Clone)]
+pub struct Endpoint {
+    cluster: ClusterId,
+    registry: PublicKey,
+    source: Option<IpAddr>,
+    acceptor: TlsAcceptor,
+    fast: TlsConnector,
+    bulk: TlsConnector,
+}
+
+impl BootKey {
+    pub fn generate() -> Self {
+        Self(KeyPair::generate().expect("the system's random generator works"))
+    }
+
+    pub fn id(&self) -> IncarnationId {
+        IncarnationId::of_tls_key(&self.spki())
+    }
+
+    /// The DER of its SubjectPublicKeyInfo.
+    pub fn spki(&self) -> Vec<u8> {
+        self.0.subject_public_key_info()
+    }
+
+    pub fn private_key(&self) -> PrivateKeyDer<'static> {
+        PrivatePkcs8KeyDer::from(self.0.serialize_der()).into()
+    }
+
+    pub fn signer(&self) -> Arc<dyn SigningKey> {
+        any_ecdsa_type(&self.private_key()).expect("rcgen makes P-256 keys")
+    }
+
+    fn certify(&self, cluster: ClusterId, badge: Badge) -> Result<CertifiedKey, rcgen::Error> {
+        let badge = hex::encode(wire::encode(&(cluster, badge)));
+        let mut params = CertificateParams::default();
+        params.subject_alt_names = vec![SanType::URI(format!("{BADGE_URI}{badge}").try_into()?)];
+        let certificate = params.self_signed(&self.0)?;
+        Ok(CertifiedKey::new(vec![certificate.into()], self.signer()))
+    }
+}
+
+impl Lane {
+    /// The digit is the version of the framing.
+    fn protocol(self) -> &'static [u8] {
+        match self {
+            Self::Fast => b"kedge-link/1",
+            Self::Bulk => b"kedge-bulk/1",
+        }
+    }
+}
+
+impl Endpoint {
+    /// `registry` is the trust root's key that signs replicas' passes.
+    pub fn new(key: &BootKey, badge: Badge, cluster: ClusterId, registry: PublicKey) -> Self {
+        let own = Arc::new(key.certify(cluster, badge).expect("hex is a valid URI"));
+        Self {
+            cluster,
+            registry,
+            source: None,
+            acceptor: tls::server(&own, &[Lane::Fast.protocol(), Lane::Bulk.protocol()]).into(),
+            fast: tls::client(&own, Lane::Fast.protocol()).into(),
+            bulk: tls::client(&own, Lane::Bulk.protocol()).into(),
+        }
+    }
+
+    /// Makes outgoing connections come from the listener's address, so that firewalls see one address a process.
+    pub fn dialling_from(mut self, listen: IpAddr) -> Self {
+        self.source = Some(listen).filter(|ip| !ip.is_unspecified());
+        self
+    }
+
+    pub(crate) async fn connect(
+        &self,
+        address: &str,
+        lane: Lane,
+    ) -> Result<(Stream, Peer), LinkError> {
+        let socket = self.connect_tcp(address).await?;
+        socket.set_nodelay(true)?;
+        let connector = match lane {
+            Lane::Fast => &self.fast,
+            Lane::Bulk => &self.bulk,
+        };
+        let name = socket.peer_addr()?.ip().into();
+        let stream = Stream::from(connector.connect(name, socket).await?);
+        let (peer, _) = self.identify(stream.get_ref().1)?;
+        Ok((stream, peer))
+    }
+
+    pub(crate) async fn accept(
+        &self,
+        socket: TcpStream,
+    ) -> Result<(Stream, Peer, Lane), LinkError> {
+        socket.set_nodelay(true)?;
+        let stream = Stream::from(self.acceptor.accept(socket).await?);
+        let (peer, lane) = self.identify(stream.get_ref().1)?;
+        Ok((stream, peer, lane))
+    }
+
+    async fn connect_tcp(&self, address: &str) -> io::Result<TcpStream> {
+        let mut outcome = Err(io::Error::other("the name has no address"));
+        for target in lookup_host(address).await? {
+            outcome = self.connect_socket(target).await;
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+
+    async fn connect_socket(&self, target: SocketAddr) -> io::Result<TcpStream> {
+        let socket = match target {
+            SocketAddr::V4(_) => TcpSocket::new_v4()?,
+            SocketAddr::V6(_) => TcpSocket::new_v6()?,
+        };
+        let reaches = |source: &IpAddr| {
+            source.is_ipv4() == target.is_ipv4()
+                && source.is_loopback() == target.ip().is_loopback()
+        };
+        if let Some(source) = self.source.filter(reaches) {
+            socket.bind(SocketAddr::new(source, 0))?;
+        }
+        socket.connect(target).await
+    }
+
+    fn identify(&self, tls: &CommonState) -> Result<(Peer, Lane), LinkError> {
+        let lane = [Lane::Fast, Lane::Bulk]
+            .into_iter()
+            .find(|lane| tls.alpn_protocol() == Some(lane.protocol()))
+            .ok_or(LinkError::NotKedge)?;
+        let certificate = tls.peer_certificates().and_then(<[_]>::first);
+        let (id, cluster, badge) = certificate
+            .and_then(read_certificate)
+            .ok_or(LinkError::NotKedge)?;
+        if cluster != self.cluster {
+            return Err(LinkError::OtherCluster);
+        }
+        let role = match badge {
+            Badge::Node => Role::Node,
+            Badge::Authority => Role::Authority,
+            Badge::Admin => Role::Admin,
+            Badge::Replica(pass) => match pass.verify(&self.registry, &self.cluster) {
+                Ok(pass) if pass.incarnation == id => Role::Replica { slot: pass.slot },
+                _ => return Err(LinkError::BadPass),
+            },
+        };
+        Ok((Peer { id, role }, lane))
+    }
+}
+
+fn read_certificate(der: &CertificateDer<'_>) -> Option<(IncarnationId, ClusterId, Badge)> {
+    // The key comes from the parser that checked the handshake, so the two can't disagree.
+    let verified = ParsedCertificate::try_from(der).ok()?;
+    let id = IncarnationId::of_tls_key(&verified.subject_public_key_info());
+    let (_, certificate) = parse_x509_certificate(der).ok()?;
+    let names = certificate.subject_alternative_name().ok()??;
+    let GeneralName::URI(uri) = names.value.general_names.first()? else {
+        return None;
+    };
+    let badge = hex::decode(uri.strip_prefix(BADGE_URI)?).ok()?;
+    let (cluster, badge) = wire::decode(&badge).ok()?;
+    Some((id, cluster, badge))
+}

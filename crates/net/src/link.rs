@@ -1,0 +1,232 @@
+//! One link: its queue, its health, and the loops that move its frames.
+//!
+//! A sender that hears nothing pings, and a receiver answers without consulting its clock. So an idle link carries
+//! nothing, and a peer whose clock is frozen still looks alive. Time is counted in ticks, not read from a clock, so a
+//! pause of this process does not make every peer look silent.
+
+use std::{
+    collections::VecDeque,
+    io,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter},
+    sync::Notify,
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Inbox, Peer,
+    endpoint::Stream,
+    frame::{self, Frame, HEADER_BYTES, RECORD_BYTES},
+    network::Shared,
+};
+
+pub(crate) const TICK: Duration = Duration::from_millis(100);
+/// Longer than a reply takes between any two regions, so that ordinary exchanges need no pings.
+const PING_TICKS: u32 = 4;
+/// After this much silence, and the time that its handshake took, a link is passed over but stays open: a peer that
+/// was only slow loses nothing.
+const SUSPECT_TICKS: u32 = 9;
+const DEAD_TICKS: u32 = 100;
+const IDLE_TICKS: u32 = 1200;
+/// A ping can wait behind megabytes on a slow path, so the receiver also reports progress this often.
+const PROGRESS_BYTES: usize = 128 << 10;
+/// What a queued message costs beyond its bytes.
+const MESSAGE_OVERHEAD: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Link {
+    queue: Mutex<Queue>,
+    queued: Notify,
+    pub(crate) closed: CancellationToken,
+    /// Ticks, from 1, since the oldest message that nothing has come back after. 0 if there is none.
+    unanswered: AtomicU32,
+    /// Ticks since a message went either way.
+    idle: AtomicU32,
+    handshake_ticks: AtomicU32,
+}
+
+#[derive(Default)]
+struct Queue {
+    messages: VecDeque<Bytes>,
+    bytes: usize,
+    ping: bool,
+    pong: bool,
+}
+
+impl Link {
+    /// Refuses once `limit` bytes wait, so that an empty queue takes a message of any size.
+    pub(crate) fn push(&self, message: Bytes, limit: usize) -> bool {
+        let _ = self.unanswered.compare_exchange(0, 1, Relaxed, Relaxed);
+        self.idle.store(0, Relaxed);
+        self.enqueue(|queue| {
+            let fits = queue.bytes < limit;
+            if fits {
+                queue.bytes += message.len() + MESSAGE_OVERHEAD;
+                queue.messages.push_back(message);
+            }
+            fits
+        })
+    }
+
+    pub(crate) fn ping(&self) {
+        self.enqueue(|queue| queue.ping = true);
+    }
+
+    pub(crate) fn discard_queue(&self) {
+        *self.queue.lock() = Queue::default();
+    }
+
+    pub(crate) async fn until_queued(&self) {
+        while self.queue.lock().is_empty() {
+            self.queued.notified().await;
+        }
+    }
+
+    pub(crate) fn connected(&self, handshake: Duration) {
+        let ticks = handshake.as_millis() / TICK.as_millis();
+        self.handshake_ticks.store(ticks as u32, Relaxed);
+        self.unanswered.fetch_min(1, Relaxed);
+    }
+
+    pub(crate) fn is_suspect(&self) -> bool {
+        self.unanswered.load(Relaxed) > SUSPECT_TICKS + self.handshake_ticks.load(Relaxed)
+    }
+
+    pub(crate) fn idle_ticks(&self) -> u32 {
+        self.idle.load(Relaxed)
+    }
+
+    pub(crate) fn tick(&self) {
+        let age = |ticks| (ticks > 0).then_some(ticks + 1);
+        let unanswered = self.unanswered.fetch_update(Relaxed, Relaxed, age);
+        if unanswered == Ok(PING_TICKS - 1) {
+            self.ping();
+        }
+        if unanswered == Ok(DEAD_TICKS) || self.idle.fetch_add(1, Relaxed) >= IDLE_TICKS {
+            self.closed.cancel();
+        }
+    }
+
+    /// Moves frames until the link fails or is closed.
+    pub(crate) async fn run(
+        &self,
+        stream: Stream,
+        peer: Peer,
+        shared: &Shared,
+        inbox: &impl Inbox,
+    ) -> io::Result<()> {
+        let (reader, writer) = tokio::io::split(stream);
+        tokio::select! {
+            biased;
+            () = self.closed.cancelled() => Ok(()),
+            ended = self.write_frames(writer, shared) => ended,
+            ended = self.read_frames(reader, peer, shared, inbox) => ended,
+        }
+    }
+
+    async fn write_frames(
+        &self,
+        writer: impl AsyncWrite + Unpin,
+        shared: &Shared,
+    ) -> io::Result<()> {
+        let mut writer = BufWriter::with_capacity(RECORD_BYTES, writer);
+        loop {
+            self.until_queued().await;
+            while let Some(frame) = self.pop() {
+                frame.write(&mut writer).await?;
+                let body = match &frame {
+                    Frame::Message(body) => body.len(),
+                    Frame::Ping | Frame::Pong => 0,
+                };
+                shared.count_sent(HEADER_BYTES + body);
+            }
+            writer.flush().await?;
+        }
+    }
+
+    async fn read_frames(
+        &self,
+        reader: impl AsyncRead + Unpin,
+        peer: Peer,
+        shared: &Shared,
+        inbox: &impl Inbox,
+    ) -> io::Result<()> {
+        let mut reader = BufReader::with_capacity(RECORD_BYTES / 4, reader);
+        let (mut body, mut unreported) = (Vec::new(), 0);
+        loop {
+            let header = frame::read_header(&mut reader).await?;
+            self.heard(HEADER_BYTES, &mut unreported, shared);
+            let mut remaining = match header {
+                Frame::Message(length) => length,
+                Frame::Pong => continue,
+                Frame::Ping => {
+                    self.pong();
+                    continue;
+                }
+            };
+            // Skipped, not fatal: the sender may be a member that this process has yet to hear of.
+            let allowed = shared.may_send(&peer, remaining);
+            while remaining > 0 {
+                let size = frame::read_piece(&mut reader, remaining, &mut body).await?;
+                remaining -= size;
+                self.heard(size, &mut unreported, shared);
+                if !allowed {
+                    body.clear();
+                }
+            }
+            self.idle.store(0, Relaxed);
+            if allowed {
+                inbox.deliver(peer, &body).await;
+            } else {
+                shared.count_dropped();
+            }
+            body.clear();
+            body.shrink_to(RECORD_BYTES);
+        }
+    }
+
+    fn heard(&self, bytes: usize, unreported: &mut usize, shared: &Shared) {
+        self.unanswered.store(0, Relaxed);
+        shared.count_received(bytes);
+        *unreported += bytes;
+        if *unreported >= PROGRESS_BYTES {
+            *unreported = 0;
+            self.pong();
+        }
+    }
+
+    fn pong(&self) {
+        self.enqueue(|queue| queue.pong = true);
+    }
+
+    fn enqueue<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> T {
+        let outcome = change(&mut self.queue.lock());
+        self.queued.notify_one();
+        outcome
+    }
+
+    fn pop(&self) -> Option<Frame> {
+        let mut queue = self.queue.lock();
+        if std::mem::take(&mut queue.pong) {
+            return Some(Frame::Pong);
+        }
+        if std::mem::take(&mut queue.ping) {
+            return Some(Frame::Ping);
+        }
+        let message = queue.messages.pop_front()?;
+        queue.bytes -= message.len() + MESSAGE_OVERHEAD;
+        Some(Frame::Message(message))
+    }
+}
+
+impl Queue {
+    fn is_empty(&self) -> bool {
+        self.messages.is_empty() && !self.ping && !self.pong
+    }
+}

@@ -1,0 +1,329 @@
+//! All of a server's links: it accepts them, dials them on demand, and closes those that fall silent.
+
+use std::{
+    collections::{HashSet, VecDeque},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use kedge_core::ids::IncarnationId;
+use parking_lot::Mutex;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
+    task::AbortHandle,
+    time::{Instant, sleep, timeout},
+};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::{
+    Endpoint, Lane, LinkError, MAX_FRAME_BYTES, Peer,
+    dial::{HANDSHAKE_TIMEOUT, dial},
+    endpoint::Stream,
+    link::{Link, TICK},
+    table::{Route, Table},
+};
+
+/// About a quarter of a second of a gigabit link. Messages are shared, so many queues cost little more than one.
+const QUEUE_BYTES: usize = 32 << 20;
+/// A stranger is only ever sent short answers.
+const STRANGER_QUEUE_BYTES: usize = 256 << 10;
+/// Room for the largest planned cluster to dial at once. Beyond it the oldest goes, so idle sockets keep nobody out.
+const MAX_HANDSHAKES: usize = 1024;
+const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+/// Where a network's messages go.
+pub trait Inbox: Send + Sync + 'static {
+    /// The largest message taken from a process that is neither a replica nor in [`Network::set_known`].
+    const STRANGER_MESSAGE_BYTES: usize;
+
+    /// Runs on the link's own task, which reads no more until this returns.
+    fn deliver(&self, from: Peer, message: &[u8]) -> impl Future<Output = ()> + Send;
+}
+
+/// A handle for sending, from any thread, without waiting. Dropping the last one closes every link.
+#[derive(Clone)]
+pub struct Network {
+    shared: Arc<Shared>,
+    dials: mpsc::UnboundedSender<Dial>,
+    _stop: Arc<DropGuard>,
+}
+
+/// Bytes count frames, without TLS's and TCP's overhead.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Traffic {
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    /// For a full queue, a size limit, or want of a link.
+    pub dropped_messages: u64,
+    pub links: usize,
+}
+
+pub(crate) struct Shared {
+    endpoint: Endpoint,
+    table: Mutex<Table>,
+    stranger_message_bytes: usize,
+    sent: AtomicU64,
+    received: AtomicU64,
+    dropped: AtomicU64,
+}
+
+/// At most one waits for each route, which bounds their queue.
+struct Dial {
+    route: Route,
+    address: String,
+    link: Arc<Link>,
+}
+
+impl Network {
+    /// Call inside a tokio runtime.
+    pub fn start<I: Inbox>(endpoint: Endpoint, listener: TcpListener, inbox: I) -> Self {
+        let shared = Arc::new(Shared {
+            endpoint,
+            table: Mutex::default(),
+            stranger_message_bytes: I::STRANGER_MESSAGE_BYTES,
+            sent: AtomicU64::new(0),
+            received: AtomicU64::new(0),
+            dropped: AtomicU64::new(0),
+        });
+        let (dials, requests) = mpsc::unbounded_channel();
+        let stop = CancellationToken::new();
+        let tasks = Arc::new(Tasks {
+            shared: shared.clone(),
+            inbox,
+            stop: stop.clone(),
+        });
+        tasks.spawn(tasks.clone().accept_all(listener));
+        tasks.spawn(tasks.clone().dial_all(requests));
+        tasks.spawn(tasks.clone().watch_all());
+        Self {
+            shared,
+            dials,
+            _stop: Arc::new(stop.drop_guard()),
+        }
+    }
+
+    /// Sends to exactly this process, dialling `address` if no link to it is healthy.
+    pub fn send(&self, to: IncarnationId, address: &str, lane: Lane, message: Bytes) {
+        self.send_on(Route::Process(to, lane), Some(address), message);
+    }
+
+    /// Sends to exactly this process, if a link to it is open.
+    pub fn reply(&self, to: IncarnationId, message: Bytes) {
+        self.send_on(Route::Process(to, Lane::Fast), None, message);
+    }
+
+    /// Sends to one process that holds a pass for the registry slot.
+    pub fn send_to_slot(&self, slot: u8, address: &str, message: Bytes) {
+        self.send_on(Route::Slot(slot), Some(address), message);
+    }
+
+    /// Sends to the slot's process `only`, or else to each of its processes: a cloned replica has several.
+    pub fn send_within_slot(
+        &self,
+        slot: u8,
+        address: &str,
+        only: Option<IncarnationId>,
+        message: Bytes,
+    ) {
+        let route = Route::Slot(slot);
+        let mut table = self.shared.table.lock();
+        let healthy = table.on(route).filter(|(_, link)| !link.is_suspect());
+        let mut processes: Vec<_> = healthy.map(|(peer, _)| peer.id).collect();
+        if processes.is_empty() {
+            // Who will answer is not known yet, so a message for one process can't wait in this queue.
+            let link = self.dialling(&mut table, route, address);
+            match only {
+                Some(_) => link.ping(),
+                None => self.push(&link, message.clone(), QUEUE_BYTES),
+            }
+        }
+        drop(table);
+        processes.sort_unstable();
+        processes.dedup();
+        for to in only.map_or(processes, |only| vec![only]) {
+            self.reply(to, message.clone());
+        }
+    }
+
+    /// Names the processes that may send large messages, and whose links no stranger can push out.
+    /// Returns those that were known until now, and are not any more.
+    pub fn set_known(&self, known: HashSet<IncarnationId>) -> Vec<IncarnationId> {
+        let mut table = self.shared.table.lock();
+        let gone = table.known.difference(&known).copied().collect();
+        table.known = known;
+        gone
+    }
+
+    /// Closes every link to a process, and discards what waits for it.
+    pub fn close(&self, to: IncarnationId) {
+        let mut table = self.shared.table.lock();
+        for route in [Lane::Fast, Lane::Bulk].map(|lane| Route::Process(to, lane)) {
+            let dialling = table.dialling.remove(&route);
+            for link in table.on(route).map(|(_, link)| link).chain(&dialling) {
+                link.discard_queue();
+                link.closed.cancel();
+            }
+        }
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        Traffic {
+            sent_bytes: self.shared.sent.load(Relaxed),
+            received_bytes: self.shared.received.load(Relaxed),
+            dropped_messages: self.shared.dropped.load(Relaxed),
+            links: self.shared.table.lock().links().count(),
+        }
+    }
+
+    fn send_on(&self, route: Route, address: Option<&str>, message: Bytes) {
+        let mut table = self.shared.table.lock();
+        let open = match address {
+            Some(_) => table.healthy(route),
+            None => table.healthy(route).or_else(|| table.on(route).next()),
+        };
+        let (link, limit) = match (open, address) {
+            (Some((peer, link)), None) if !table.knows(peer) => {
+                (link.clone(), STRANGER_QUEUE_BYTES)
+            }
+            (Some((_, link)), _) => (link.clone(), QUEUE_BYTES),
+            (None, Some(address)) => (self.dialling(&mut table, route, address), QUEUE_BYTES),
+            (None, None) => return self.shared.count_dropped(),
+        };
+        drop(table);
+        self.push(&link, message, limit);
+    }
+
+    fn push(&self, link: &Link, message: Bytes, limit: usize) {
+        if message.len() > MAX_FRAME_BYTES || !link.push(message, limit) {
+            self.shared.count_dropped();
+        }
+    }
+
+    fn dialling(&self, table: &mut Table, route: Route, address: &str) -> Arc<Link> {
+        let start = || {
+            let link = Arc::<Link>::default();
+            // This fails only while the runtime shuts down.
+            let _ = self.dials.send(Dial {
+                route,
+                address: address.to_owned(),
+                link: link.clone(),
+            });
+            link
+        };
+        table.dialling.entry(route).or_insert_with(start).clone()
+    }
+}
+
+impl Shared {
+    pub(crate) fn may_send(&self, peer: &Peer, bytes: usize) -> bool {
+        bytes <= self.stranger_message_bytes || self.table.lock().knows(peer)
+    }
+
+    pub(crate) fn count_sent(&self, bytes: usize) {
+        self.sent.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub(crate) fn count_received(&self, bytes: usize) {
+        self.received.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub(crate) fn count_dropped(&self) {
+        self.dropped.fetch_add(1, Relaxed);
+    }
+}
+
+struct Tasks<I> {
+    shared: Arc<Shared>,
+    inbox: I,
+    stop: CancellationToken,
+}
+
+impl<I: Inbox> Tasks<I> {
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task)).abort_handle()
+    }
+
+    async fn accept_all(self: Arc<Self>, listener: TcpListener) {
+        let mut handshakes = VecDeque::<AbortHandle>::new();
+        loop {
+            let Ok((socket, _)) = listener.accept().await else {
+                // Usually out of descriptors, which closing links give back.
+                sleep(ACCEPT_RETRY).await;
+                continue;
+            };
+            handshakes.retain(|handshake| !handshake.is_finished());
+            if handshakes.len() >= MAX_HANDSHAKES
+                && let Some(oldest) = handshakes.pop_front()
+            {
+                oldest.abort();
+            }
+            handshakes.push_back(self.spawn(self.clone().accept_one(socket)));
+        }
+    }
+
+    async fn accept_one(self: Arc<Self>, socket: TcpStream) {
+        let started = Instant::now();
+        let accepted = timeout(HANDSHAKE_TIMEOUT, self.shared.endpoint.accept(socket)).await;
+        match accepted.unwrap_or(Err(LinkError::Silent)) {
+            Ok((stream, peer, lane)) => {
+                let link = Arc::<Link>::default();
+                link.connected(started.elapsed());
+                self.shared.table.lock().insert(peer, lane, &link);
+                self.spawn(self.clone().carry(stream, peer, lane, link));
+            }
+            Err(error) => tracing::debug!("refused a connection: {error}"),
+        }
+    }
+
+    async fn dial_all(self: Arc<Self>, mut requests: mpsc::UnboundedReceiver<Dial>) {
+        while let Some(request) = requests.recv().await {
+            self.spawn(self.clone().dial_one(request));
+        }
+    }
+
+    async fn dial_one(self: Arc<Self>, request: Dial) {
+        let (route, address, link) = (request.route, request.address, request.link);
+        let mut warned = false;
+        let report = |error: &LinkError| {
+            // Peers come and go, but a wrong address in the configuration needs a person.
+            let passing = matches!(error, LinkError::Io(_) | LinkError::Silent);
+            match route {
+                Route::Slot(slot) if !passing && !std::mem::replace(&mut warned, true) => {
+                    tracing::warn!("{address:?} is not registry slot {slot}: {error}");
+                }
+                _ => tracing::debug!("cannot reach {address:?}: {error}"),
+            }
+        };
+        let dialled = dial(&self.shared.endpoint, route, &address, &link, report).await;
+        let mut table = self.shared.table.lock();
+        // `close` has already removed a closed link, and another may be in its place.
+        if link.closed.is_cancelled() {
+            return;
+        }
+        table.dialling.remove(&route);
+        if let Some((stream, peer)) = dialled {
+            table.insert(peer, route.lane(), &link);
+            self.spawn(self.clone().carry(stream, peer, route.lane(), link));
+        }
+    }
+
+    async fn carry(self: Arc<Self>, stream: Stream, peer: Peer, lane: Lane, link: Arc<Link>) {
+        if let Err(error) = link.run(stream, peer, &self.shared, &self.inbox).await {
+            tracing::debug!("the link to {peer:?} ended: {error}");
+        }
+        self.shared.table.lock().remove(peer, lane, &link);
+    }
+
+    async fn watch_all(self: Arc<Self>) {
+        loop {
+            sleep(TICK).await;
+            let table = self.shared.table.lock();
+            table.links().for_each(|(_, link)| link.tick());
+        }
+    }
+}
