@@ -29,6 +29,8 @@ pub enum Rule {
     CheckHash,
     LosersWipe,
     Window,
+    /// Joiners that cost the majority go back to waiting. The window alone holds only at admission.
+    EvictJoiners,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -60,7 +62,7 @@ pub fn cases() -> Vec<Case> {
         min_nodes: 2,
         secrets: 1,
         claims: 1,
-        reboots: 0,
+        reboots: 1,
     };
     let safe = |name, size, reaches| {
         Case::safe(
@@ -97,6 +99,7 @@ pub fn cases() -> Vec<Case> {
         needs(Rule::CheckHash, WIPED, rivals),
         needs(Rule::LosersWipe, WIPED, rivals),
         needs(Rule::Window, WINDOW, crowd),
+        needs(Rule::EvictJoiners, WINDOW, crowd),
     ]
 }
 
@@ -186,7 +189,10 @@ impl Model for Genesis {
     fn next_state(&self, before: &State, action: Action) -> Option<State> {
         let mut state = before.clone();
         match action {
-            Action::Register { node } => state.registered = state.registered.with(node),
+            Action::Register { node } => {
+                state.registered = state.registered.with(node);
+                self.learn_current_view(&mut state, node);
+            }
             Action::Mint { node } => {
                 state.nodes[usize::from(node)].candidate = Some(state.minted);
                 state.minted += 1;
@@ -213,10 +219,10 @@ impl Model for Genesis {
                 if rolled_back && state.members.has(node) {
                     state.erased = state.erased.with(node);
                 }
-                // Registering the new incarnation returns the current view.
-                if let Some(claim) = state.claim() {
-                    self.learn(&mut state, node, claim);
+                if self.rules.on(Rule::EvictJoiners) && state.joiners_cost_majority() {
+                    state.registered = state.ready();
                 }
+                self.learn_current_view(&mut state, node);
             }
         }
         Some(state)
@@ -239,12 +245,7 @@ impl Model for Genesis {
                     || informed
                         .all(|node| node.sealed.into_iter().chain(node.candidate).all(is_winner))
             }),
-            Property::<Self>::always(WINDOW, |_, state| {
-                let ready = state.ready();
-                state.members.is_empty()
-                    || state.registered.minus(ready).len() <= 1
-                    || ready.is_majority_of(state.registered)
-            }),
+            Property::<Self>::always(WINDOW, |_, state| !state.joiners_cost_majority()),
             Property::<Self>::sometimes(REPLACED, |_, state| {
                 !state.served.is_empty() && state.claims.first() != state.claims.last()
             }),
@@ -299,6 +300,13 @@ impl Genesis {
         }
     }
 
+    /// Registering an incarnation returns the current view.
+    fn learn_current_view(&self, state: &mut State, node: u8) {
+        if let Some(claim) = state.claim() {
+            self.learn(state, node, claim);
+        }
+    }
+
     fn learn(&self, state: &mut State, node: u8, claim: u8) {
         let winner = state.claims[usize::from(claim)];
         let node = &mut state.nodes[usize::from(node)];
@@ -337,6 +345,13 @@ impl State {
         Set::positions(&self.nodes, |node| {
             node.sealed.is_some() && node.sealed == self.claims.last().copied()
         })
+    }
+
+    fn joiners_cost_majority(&self) -> bool {
+        let ready = self.ready();
+        !self.members.is_empty()
+            && self.registered.minus(ready).len() > 1
+            && !ready.is_majority_of(self.registered)
     }
 
     /// The registered slots that can store blocks, as far as the registry knows.
