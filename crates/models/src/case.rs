@@ -32,7 +32,7 @@ pub struct Case {
     /// Too slow for the test suite.
     pub large: bool,
     expected: Expected,
-    explore: Box<dyn Fn(usize) -> Outcome>,
+    explore: Box<dyn Fn(Search) -> Outcome>,
 }
 
 /// What the checker found.
@@ -51,9 +51,12 @@ enum Expected {
 }
 
 impl Case {
-    /// Explores the model. On one thread the result is repeatable and a counterexample is a shortest one.
+    /// Explores the model. On one thread the result is repeatable, and a small case's counterexample is a shortest one.
     pub fn run(&self, threads: usize) -> Result<Outcome, String> {
-        let outcome = (self.explore)(threads);
+        let outcome = (self.explore)(Search {
+            threads,
+            depth_first: self.large,
+        });
         let complaint = match self.expected {
             Expected::Safe { .. } if !outcome.violations.is_empty() => {
                 Some("an invariant broke".to_owned())
@@ -106,13 +109,20 @@ impl Case {
             name,
             large: false,
             expected,
-            explore: Box::new(move |threads| model.explore(threads)),
+            explore: Box::new(move |search| model.explore(search)),
         }
     }
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct Search {
+    threads: usize,
+    /// Needs far less memory, but its counterexamples are long.
+    depth_first: bool,
+}
+
 pub(crate) trait Explore: 'static {
-    fn explore(&self, threads: usize) -> Outcome;
+    fn explore(&self, search: Search) -> Outcome;
 }
 
 impl<M> Explore for M
@@ -121,34 +131,43 @@ where
     M::State: Clone + Hash + PartialEq + Send + Sync,
     M::Action: Clone + Debug + PartialEq,
 {
-    fn explore(&self, threads: usize) -> Outcome {
+    fn explore(&self, search: Search) -> Outcome {
         let builder = self
             .clone()
             .checker()
-            .threads(threads)
+            .threads(search.threads)
             .finish_when(HasDiscoveries::AnyFailures);
-        let checker = builder.spawn_bfs().join();
-        let mut found = checker.discoveries();
-        let mut outcome = Outcome {
-            states: checker.unique_state_count(),
-            violations: Vec::new(),
-            reached: Vec::new(),
-        };
-        for property in self.properties() {
-            let Some(path) = found.remove(property.name) else {
-                continue;
-            };
-            if property.expectation == Expectation::Sometimes {
-                outcome.reached.push(property.name);
-            } else {
-                let steps = path
-                    .into_actions()
-                    .iter()
-                    .map(|step| format!("{step:?}"))
-                    .collect();
-                outcome.violations.push((property.name, steps));
-            }
+        if search.depth_first {
+            outcome(builder.spawn_dfs().join())
+        } else {
+            outcome(builder.spawn_bfs().join())
         }
-        outcome
     }
+}
+
+fn outcome<M: Model<State: Clone + PartialEq, Action: Clone + Debug + PartialEq>>(
+    checker: impl Checker<M>,
+) -> Outcome {
+    let mut found = checker.discoveries();
+    let mut outcome = Outcome {
+        states: checker.unique_state_count(),
+        violations: Vec::new(),
+        reached: Vec::new(),
+    };
+    for property in checker.model().properties() {
+        let Some(path) = found.remove(property.name) else {
+            continue;
+        };
+        if property.expectation == Expectation::Sometimes {
+            outcome.reached.push(property.name);
+        } else {
+            let steps = path
+                .into_actions()
+                .iter()
+                .map(|step| format!("{step:?}"))
+                .collect();
+            outcome.violations.push((property.name, steps));
+        }
+    }
+    outcome
 }

@@ -89,6 +89,26 @@ pub fn cases() -> Vec<Case> {
         )
         .large(),
         safe("registry/two-cold-starts", twice, &[COLD_STARTED_TWICE]),
+        safe(
+            "registry/swap-and-cold-start",
+            Size {
+                elections: 1,
+                writes: 0,
+                ..healing
+            },
+            &[SWAPPED, COLD_STARTED],
+        )
+        .large(),
+        safe(
+            "registry/overlapping-cold-starts",
+            Size {
+                boots: 2,
+                elections: 1,
+                ..twice
+            },
+            &[COLD_STARTED],
+        )
+        .large(),
         needs(
             Rule::IdentityPerProcess,
             KEPT,
