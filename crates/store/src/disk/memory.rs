@@ -1,0 +1,255 @@
+//! A [`Disk`] in memory, with the powers of a hostile host, for tests and the simulator.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Disk, File};
+
+/// Share it through an `Arc`. `clone` makes an independent copy, as a host copying the folder would.
+#[derive(Default)]
+pub struct MemDisk {
+    folder: Mutex<Folder>,
+    full: Arc<AtomicBool>,
+}
+
+#[derive(Default)]
+struct Folder {
+    files: Files,
+    /// The names as of the last sync of the folder.
+    durable: Files,
+}
+
+type Files = BTreeMap<String, Arc<MemFile>>;
+
+struct MemFile {
+    content: Mutex<Content>,
+    full: Arc<AtomicBool>,
+}
+
+/// Files only ever grow, so one length says what is durable.
+#[derive(Default)]
+struct Content {
+    bytes: Vec<u8>,
+    durable: usize,
+}
+
+impl MemDisk {
+    pub fn new() -> Arc<Self> {
+        Arc::default()
+    }
+
+    /// Replaces every file with those of `other`. Files that are open keep their old content.
+    pub fn restore(&self, other: &MemDisk) {
+        let contents = other.contents();
+        self.replace_all(contents);
+    }
+
+    /// Loses power: everything that was not synced is gone.
+    pub fn crash(&self) {
+        self.lose_power(|_| {}, false);
+    }
+
+    /// Loses power while some of the unsynced writes, in any order, have reached the disk.
+    pub fn crash_torn(&self, seed: u64) {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let keep_names = rng.random();
+        let tear = |content: &mut Content| {
+            let kept = rng.random_range(content.durable..=content.bytes.len());
+            let hole = rng.random_range(content.durable..=kept);
+            content.bytes[hole..kept.min(hole + rng.random_range(0..512))].fill(0);
+            content.durable = kept;
+        };
+        self.lose_power(tear, keep_names);
+    }
+
+    /// Inverts one byte, at `offset` modulo the file's size. Says whether there was a byte to invert.
+    pub fn corrupt(&self, name: &str, offset: u64) -> bool {
+        self.edit(name, |bytes| {
+            let at = offset.checked_rem(bytes.len() as u64);
+            at.map(|at| bytes[at as usize] ^= 0xff).is_some()
+        })
+        .unwrap_or(false)
+    }
+
+    pub fn truncate(&self, name: &str, size: u64) {
+        self.edit(name, |bytes| bytes.truncate(size as usize));
+    }
+
+    /// Changes a file in place, durably, also for those who have it open.
+    pub fn edit<T>(&self, name: &str, change: impl FnOnce(&mut Vec<u8>) -> T) -> Option<T> {
+        let file = self.folder.lock().files.get(name)?.clone();
+        let mut content = file.content.lock();
+        let outcome = change(&mut content.bytes);
+        content.durable = content.bytes.len();
+        Some(outcome)
+    }
+
+    /// Durably puts a new file in place of any of that name.
+    pub fn plant(&self, name: &str, bytes: Vec<u8>) {
+        let file = self.file(bytes);
+        let mut folder = self.folder.lock();
+        folder.files.insert(name.to_owned(), file.clone());
+        folder.durable.insert(name.to_owned(), file);
+    }
+
+    /// While the disk is full, files can't be created, and a write that grows one stops half way.
+    pub fn set_full(&self, full: bool) {
+        self.full.store(full, Relaxed);
+    }
+
+    /// A copy of every file, by name.
+    pub fn contents(&self) -> BTreeMap<String, Vec<u8>> {
+        let folder = self.folder.lock();
+        let copy = |(name, file): (&String, &Arc<MemFile>)| {
+            (name.clone(), file.content.lock().bytes.clone())
+        };
+        folder.files.iter().map(copy).collect()
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        let folder = self.folder.lock();
+        folder
+            .files
+            .values()
+            .map(|file| file.content.lock().bytes.len() as u64)
+            .sum()
+    }
+
+    fn lose_power(&self, mut tear: impl FnMut(&mut Content), keep_names: bool) {
+        let folder = std::mem::take(&mut *self.folder.lock());
+        let files = if keep_names {
+            folder.files
+        } else {
+            folder.durable
+        };
+        let survive = |(name, file): (String, Arc<MemFile>)| {
+            let mut content = file.content.lock();
+            tear(&mut content);
+            (name, content.bytes[..content.durable].to_vec())
+        };
+        self.replace_all(files.into_iter().map(survive).collect());
+    }
+
+    fn replace_all(&self, contents: BTreeMap<String, Vec<u8>>) {
+        let files: Files = contents
+            .into_iter()
+            .map(|(name, bytes)| (name, self.file(bytes)))
+            .collect();
+        *self.folder.lock() = Folder {
+            durable: files.clone(),
+            files,
+        };
+    }
+
+    fn file(&self, bytes: Vec<u8>) -> Arc<MemFile> {
+        let content = Mutex::new(Content {
+            durable: bytes.len(),
+            bytes,
+        });
+        Arc::new(MemFile {
+            content,
+            full: self.full.clone(),
+        })
+    }
+}
+
+impl Clone for MemDisk {
+    fn clone(&self) -> Self {
+        let copy = Self::default();
+        copy.restore(self);
+        copy
+    }
+}
+
+impl Disk for MemDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.folder.lock().files.keys().cloned().collect())
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        if self.full.load(Relaxed) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let file = self.file(Vec::new());
+        self.folder
+            .lock()
+            .files
+            .insert(name.to_owned(), file.clone());
+        Ok(file)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self
+            .folder
+            .lock()
+            .files
+            .get(name)
+            .ok_or(io::ErrorKind::NotFound)?
+            .clone())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut folder = self.folder.lock();
+        let file = folder.files.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        folder.files.insert(to.to_owned(), file);
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.folder.lock().files.remove(name);
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut folder = self.folder.lock();
+        folder.durable = folder.files.clone();
+        Ok(())
+    }
+}
+
+impl File for MemFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.content.lock().bytes.len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let (content, start) = (self.content.lock(), offset as usize);
+        let stored = content.bytes.get(start..start + buffer.len());
+        buffer.copy_from_slice(stored.ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let (stored, start) = (&mut self.content.lock().bytes, offset as usize);
+        let no_room = self.full.load(Relaxed) && start + bytes.len() > stored.len();
+        let written = if no_room {
+            &bytes[..bytes.len() / 2]
+        } else {
+            bytes
+        };
+        let end = start + written.len();
+        stored.resize(end.max(stored.len()), 0);
+        stored[start..end].copy_from_slice(written);
+        if no_room {
+            Err(io::ErrorKind::StorageFull.into())
+        } else {
+            Ok(())
+        }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut content = self.content.lock();
+        content.durable = content.bytes.len();
+        Ok(())
+    }
+}

@@ -1,0 +1,34 @@
+//! The only way in which the store touches the outside world: one flat folder of files.
+//!
+//! Nothing that a disk returns is trusted.
+
+mod fs;
+mod memory;
+
+use std::{io, sync::Arc};
+
+pub use fs::FsDisk;
+pub use memory::MemDisk;
+
+/// A folder. Creations, renames and removals are durable only after [`Disk::sync`].
+pub trait Disk: Send + Sync {
+    /// The names of all files, in order.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Makes an empty file, in place of any of that name.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Opens a file for reading and syncing.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Succeeds also when there is no such file.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// An open file. It stays usable after its name is removed. Writes are durable only after [`File::sync`].
+pub trait File: Send + Sync {
+    fn size(&self) -> io::Result<u64>;
+    /// Fills the whole buffer, or fails.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}

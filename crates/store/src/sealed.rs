@@ -1,0 +1,58 @@
+//! Small files that are encrypted, authenticated and replaced as a whole.
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use kedge_core::{crypto::SecretKey, ids, wire};
+use rand::CryptoRng;
+
+use crate::{Disk, DiskError};
+
+/// A host can plant a file of any size, so larger ones are not even read.
+const MAX_BYTES: u64 = 16 << 20;
+
+/// Replaces the file `name` atomically and durably.
+pub fn write_sealed(
+    disk: &dyn Disk,
+    name: &str,
+    key: &SecretKey,
+    bytes: &[u8],
+    rng: &mut impl CryptoRng,
+) -> Result<(), DiskError> {
+    let salt = ids::Nonce::random(rng);
+    let mut sealed = bytes.to_vec();
+    cipher(key, &salt)
+        .seal_in_place_append_tag(only_nonce(), Aad::from(name), &mut sealed)
+        .expect("a small file is within the cipher's limit");
+    let draft = format!("{name}.new");
+    let file = disk.create(&draft)?;
+    file.write_at(0, &[wire::encode(&salt), sealed].concat())?;
+    file.sync()?;
+    disk.rename(&draft, name)?;
+    Ok(disk.sync()?)
+}
+
+/// `None` if the file is missing, damaged, or sealed under another name or none of these keys.
+/// It may be any version that was ever written.
+pub fn read_sealed(disk: &dyn Disk, name: &str, keys: &[SecretKey]) -> Option<Vec<u8>> {
+    let file = disk.open(name).ok()?;
+    let size = file.size().ok().filter(|size| *size <= MAX_BYTES)?;
+    let mut bytes = vec![0; size as usize];
+    file.read_at(0, &mut bytes).ok()?;
+    let (salt, sealed) = wire::decode_prefix(&bytes).ok()?;
+    keys.iter().rev().find_map(|key| {
+        let mut plain = sealed.to_vec();
+        let opened = cipher(key, &salt).open_in_place(only_nonce(), Aad::from(name), &mut plain);
+        let len = opened.ok()?.len();
+        plain.truncate(len);
+        Some(plain)
+    })
+}
+
+fn cipher(key: &SecretKey, salt: &ids::Nonce) -> LessSafeKey {
+    let key = key.subkey("sealed file", &salt.0);
+    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key.expose()).expect("the key has 32 bytes"))
+}
+
+/// Each salt gives a new key, which is used once.
+fn only_nonce() -> Nonce {
+    Nonce::assume_unique_for_key([0; 12])
+}
