@@ -216,6 +216,12 @@ impl Position {
     }
 }
 
+pub(crate) const MAX_GROUP: u64 = u32::MAX as u64 - 1;
+
+pub(crate) fn first_term_of(group: u64) -> u64 {
+    group << 32
+}
+
 pub(crate) fn group_of(term: u64) -> u64 {
     term >> 32
 }

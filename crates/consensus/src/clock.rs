@@ -1,0 +1,81 @@
+//! Turns the host's clock, which may jump or stop, into one that timers can use.
+
+use std::time::Duration;
+
+use crate::{Slot, membership::MAX_SLOTS, peers::PING_INTERVAL};
+
+/// A longer gap is a jump or a pause of this process, and says nothing about the others.
+const MAX_STEP: Duration = Duration::from_millis(100);
+
+/// This many pings from one slot may arrive within one reading of a working clock.
+const PINGS_IN_A_BURST: u32 = 3;
+
+/// Never falls, and keeps moving while any peer's clock does.
+#[derive(Default)]
+pub(crate) struct Clock {
+    now: Duration,
+    reading: Duration,
+    /// Pings from each slot since the reading last changed.
+    pings: [u32; MAX_SLOTS],
+    /// How many ping intervals were added since then.
+    borrowed: u32,
+}
+
+impl Clock {
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// Whether time now comes from peers' pings.
+    pub fn is_frozen(&self) -> bool {
+        self.borrowed > 0
+    }
+
+    pub fn read(&mut self, reading: Duration) {
+        if reading != self.reading {
+            let now = self.now + reading.saturating_sub(self.reading).min(MAX_STEP);
+            *self = Self {
+                now,
+                reading,
+                ..Self::default()
+            };
+        }
+    }
+
+    /// Notes a ping from a peer whose own clock runs. Two frozen peers must not drive each other.
+    pub fn count_ping(&mut self, slot: Slot) {
+        let pings = &mut self.pings[usize::from(slot)];
+        *pings = pings.saturating_add(1);
+        if *pings > self.borrowed.saturating_add(PINGS_IN_A_BURST) {
+            self.borrowed += 1;
+            self.now += PING_INTERVAL;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn jumps_are_cut_short() {
+        let mut clock = Clock::default();
+        clock.read(Duration::from_secs(3600));
+        clock.read(Duration::from_secs(1));
+        clock.read(Duration::from_millis(1010));
+        assert_eq!(clock.now(), Duration::from_millis(110));
+    }
+
+    #[test]
+    fn a_frozen_clock_follows_one_peer_not_their_sum() {
+        let mut clock = Clock::default();
+        for _ in 0..PINGS_IN_A_BURST + 10 {
+            clock.count_ping(1);
+            clock.count_ping(2);
+        }
+        assert!(clock.is_frozen());
+        assert_eq!(clock.now(), PING_INTERVAL * 10);
+        clock.read(Duration::from_millis(1));
+        assert!(!clock.is_frozen());
+    }
+}

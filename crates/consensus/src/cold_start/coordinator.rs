@@ -1,0 +1,274 @@
+//! Starts a cold start when the probe calls for one, and takes it through steps 2 and 3.
+
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::probe::{Probe, enough_logs};
+use crate::{
+    Authorisation, Blocked, Peer, StateMachine,
+    context::Context,
+    log::Log,
+    membership::{NodeId, fresh_id},
+    message::{Attempt, Body, Reply, Report, Request},
+    peers::SILENT_AFTER,
+};
+
+/// Slots start in order, this far apart. If two overlap even so, the higher group number wins.
+const STAGGER: Duration = Duration::from_millis(40);
+
+const RESEND_AFTER: Duration = Duration::from_millis(300);
+
+/// Doubled after each attempt that runs out of time, for slow disks, up to `MAX_DOUBLINGS` times.
+const TIME_OUT: Duration = Duration::from_secs(3);
+const MAX_DOUBLINGS: u32 = 4;
+
+/// An unused authorisation lapses, so that it does not answer for a slot that has long been back.
+const AUTHORISED_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct Coordinator {
+    authorisation: Option<(Authorisation, Duration)>,
+    blocked: Option<Blocked>,
+    start_at: Option<Duration>,
+    quiet_until: Duration,
+    time_outs: u32,
+    running: Option<Running>,
+}
+
+struct Running {
+    attempt: Attempt,
+    leave: Authorisation,
+    step: Step,
+    participants: Vec<Participant>,
+    /// One for each slot. That of a dead slot belongs to nobody, but keeps every quorum a majority of all slots.
+    voters: Vec<NodeId>,
+    logs: usize,
+    best: Option<Log>,
+    send_at: Duration,
+    until: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    Promise,
+    StillThere,
+    Form,
+}
+
+struct Participant {
+    peer: Peer,
+    probed: NodeId,
+    /// Whether it has done the present step.
+    done: bool,
+}
+
+impl Coordinator {
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    pub fn blocked(&self) -> Option<Blocked> {
+        self.blocked.clone()
+    }
+
+    pub fn authorise(&mut self, now: Duration, authorisation: Authorisation) {
+        self.authorisation = Some((authorisation, now + AUTHORISED_FOR));
+    }
+
+    /// Starts nothing until reports from before now have been replaced.
+    pub fn keep_quiet(&mut self, now: Duration) {
+        self.quiet_until = now + SILENT_AFTER;
+    }
+
+    /// Looks at the latest reports, and starts or drops an attempt.
+    pub fn review<M: StateMachine>(&mut self, cx: &mut Context<M>, own: &Report) {
+        let now = cx.now();
+        self.authorisation.take_if(|(_, until)| now >= *until);
+        let leave = self
+            .authorisation
+            .as_ref()
+            .map(|(leave, _)| leave.clone())
+            .unwrap_or_default();
+        let probe = Probe {
+            slots: cx.slots,
+            reports: [(cx.me, own)].into_iter().chain(cx.peers.iter()).collect(),
+        };
+        let is_healthy = probe.finds_quorum() && probe.highest_group() > leave.group_above;
+        self.blocked = None;
+
+        if let Some(running) = &mut self.running {
+            let is_over = running.review(cx, own, is_healthy);
+            let is_late = now >= running.until;
+            self.time_outs = (self.time_outs + u32::from(is_late)).min(MAX_DOUBLINGS);
+            if is_over || is_late {
+                self.stop(cx);
+            }
+            return;
+        }
+        if is_healthy {
+            (self.authorisation, self.start_at, self.time_outs) = (None, None, 0);
+            return;
+        }
+        let participants = probe.participants(&leave);
+        self.blocked = participants.as_ref().err().cloned();
+        let is_free = now >= self.quiet_until
+            && !cx.retiring
+            && !cx.peers.iter().any(|(_, peer)| peer.coordinating);
+        let (Ok(participants), true) = (participants, is_free) else {
+            self.start_at = None;
+            return;
+        };
+        if now
+            >= *self
+                .start_at
+                .get_or_insert(now + STAGGER * u32::from(cx.me.slot))
+            && let Some(group) = probe.next_group(cx.me.slot, leave.group_above.unwrap_or(0))
+        {
+            self.running = Some(Running {
+                attempt: Attempt {
+                    group,
+                    nonce: cx.rng.random(),
+                },
+                leave,
+                step: Step::Promise,
+                participants: participants
+                    .into_iter()
+                    .flatten()
+                    .map(|(peer, probed)| Participant {
+                        peer,
+                        probed,
+                        done: false,
+                    })
+                    .collect(),
+                voters: (0..cx.slots)
+                    .map(|slot| fresh_id(slot, &mut cx.rng))
+                    .collect(),
+                logs: 0,
+                best: None,
+                send_at: now,
+                until: now + TIME_OUT * (1 << self.time_outs),
+            });
+        }
+    }
+
+    pub fn poll<M: StateMachine>(&mut self, cx: &mut Context<M>) {
+        if let Some(running) = self
+            .running
+            .as_mut()
+            .filter(|running| cx.now() >= running.send_at)
+        {
+            running.send(cx);
+        }
+    }
+
+    pub fn receive<M: StateMachine>(
+        &mut self,
+        cx: &mut Context<M>,
+        from: Peer,
+        attempt: Attempt,
+        reply: Reply,
+    ) {
+        let Some(running) = self
+            .running
+            .as_mut()
+            .filter(|running| running.attempt == attempt)
+        else {
+            return;
+        };
+        let Some(participant) = running
+            .participants
+            .iter_mut()
+            .find(|each| each.peer == from && !each.done)
+        else {
+            return;
+        };
+        match (running.step, reply) {
+            (Step::Promise, Reply::Promised { voter, log }) => {
+                running.voters[usize::from(from.slot)] = voter;
+                running.logs += usize::from(log.is_some());
+                if log.as_ref().map(Log::rank) > running.best.as_ref().map(Log::rank) {
+                    running.best = log;
+                }
+            }
+            (Step::StillThere, Reply::StillThere) => {}
+            (Step::Promise | Step::StillThere, Reply::Refused) => return self.stop(cx),
+            _ => return,
+        }
+        participant.done = true;
+        if !running.participants.iter().all(|each| each.done) {
+            return;
+        }
+        if running.step == Step::StillThere {
+            running
+                .best
+                .get_or_insert_with(|| Log::first(cx.machine.snapshot()));
+            self.authorisation = None;
+            running.begin(cx, Step::Form);
+        } else if enough_logs(
+            usize::from(cx.slots) - running.logs,
+            cx.slots,
+            &running.leave,
+        ) {
+            // † A slot may have been rolled back since it answered. Asking again, after the last answer, shows that
+            // all the promises were held at one moment.
+            running.begin(cx, Step::StillThere);
+        } else {
+            self.stop(cx);
+        }
+    }
+
+    fn stop<M: StateMachine>(&mut self, cx: &mut Context<M>) {
+        (self.running, self.start_at) = (None, None);
+        self.quiet_until = self.quiet_until.max(cx.now() + cx.jitter(SILENT_AFTER));
+    }
+}
+
+impl Running {
+    /// Whether the attempt is finished, can't finish, or is no longer needed.
+    fn review<M: StateMachine>(&mut self, cx: &Context<M>, own: &Report, is_healthy: bool) -> bool {
+        let report_of = |peer| {
+            if peer == cx.me {
+                Some(own)
+            } else {
+                cx.peers.get(peer)
+            }
+        };
+        let can_finish =
+            |peer| report_of(peer).is_some_and(|report| report.promised <= self.attempt.group);
+        if self.step != Step::Form {
+            return is_healthy || !self.participants.iter().all(|each| can_finish(each.peer));
+        }
+        for each in &mut self.participants {
+            let has_formed =
+                report_of(each.peer).is_some_and(|report| report.group == Some(self.attempt.group));
+            each.done |= has_formed || !can_finish(each.peer);
+        }
+        self.participants.iter().all(|each| each.done)
+    }
+
+    fn begin<M: StateMachine>(&mut self, cx: &mut Context<M>, step: Step) {
+        self.step = step;
+        self.participants
+            .iter_mut()
+            .for_each(|each| each.done = false);
+        self.send(cx);
+    }
+
+    fn send<M: StateMachine>(&mut self, cx: &mut Context<M>) {
+        self.send_at = cx.now() + RESEND_AFTER;
+        for each in self.participants.iter().filter(|each| !each.done) {
+            let request = match (self.step, &self.best) {
+                (Step::Promise, _) => Request::Promise {
+                    probed: each.probed,
+                },
+                (Step::Form, Some(log)) => Request::Form {
+                    voters: self.voters.clone(),
+                    log: log.clone(),
+                },
+                _ => Request::StillThere,
+            };
+            cx.send(each.peer, Body::Request(self.attempt, request));
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Step 1: decides from the latest reports whether a cold start is needed, and who would take part.
+
+use crate::{
+    Authorisation, Blocked, Peer, Slot, api::MAX_GROUP, membership::NodeId, message::Report,
+};
+
+/// The reports of this process, first, and of every other that answers.
+pub(super) struct Probe<'a> {
+    pub slots: u8,
+    pub reports: Vec<(Peer, &'a Report)>,
+}
+
+impl Probe<'_> {
+    /// Whether some group still has a quorum of running voters, so that one host can't break it up.
+    pub fn finds_quorum(&self) -> bool {
+        let members = || {
+            self.reports()
+                .filter(|report| !report.membership.voters.is_empty())
+        };
+        let Some(newest) = members().max_by_key(|report| (report.group, report.applied.index))
+        else {
+            return false;
+        };
+        let has_quorum = |report: &Report| report.membership.has_quorum(|id| self.is_running(id));
+        // A change that only learners know to be committed elects nobody.
+        let can_campaign =
+            |report: &Report| report.group == newest.group && report.membership.votes(report.id);
+        has_quorum(newest) && members().any(|report| can_campaign(report) && has_quorum(report))
+    }
+
+    pub fn highest_group(&self) -> Option<u64> {
+        self.reports().filter_map(|report| report.group).max()
+    }
+
+    /// A number above every promise, which no other slot would choose.
+    pub fn next_group(&self, slot: Slot, above: u64) -> Option<u64> {
+        let highest = self
+            .reports()
+            .map(|report| report.promised)
+            .fold(above, u64::max);
+        (highest.saturating_add(1)..=MAX_GROUP)
+            .find(|group| group % u64::from(self.slots) == u64::from(slot))
+    }
+
+    /// One process of each slot, with its identity; `None` where an admin has answered for the slot.
+    pub fn participants(
+        &self,
+        leave: &Authorisation,
+    ) -> Result<Vec<Option<(Peer, NodeId)>>, Blocked> {
+        let chosen: Vec<_> = (0..self.slots).map(|slot| self.best_of(slot)).collect();
+        let slots = || (0..self.slots).zip(&chosen);
+
+        // † Every slot must answer: with fewer, the only honest copy of a commit could be among the silent.
+        let silent: Vec<_> = slots()
+            .filter(|(_, best)| best.is_none())
+            .map(|(slot, _)| slot)
+            .collect();
+        if !silent.iter().all(|slot| leave.dead.contains(slot)) {
+            return Err(Blocked::Silent(silent));
+        }
+        let empty =
+            slots().filter(|(_, best)| best.is_none_or(|(_, report)| report.stored.is_none()));
+        let empty: Vec<_> = empty.map(|(slot, _)| slot).collect();
+        if !enough_logs(empty.len(), self.slots, leave) {
+            return Err(Blocked::Empty(empty));
+        }
+        Ok(chosen
+            .into_iter()
+            .map(|best| best.map(|(peer, report)| (peer, report.id)))
+            .collect())
+    }
+
+    /// Of clones, the one that votes, or else the one with the better log. This process speaks for its own slot.
+    fn best_of(&self, slot: Slot) -> Option<(Peer, &Report)> {
+        let me = self.reports[0].0;
+        let of_slot = self
+            .reports
+            .iter()
+            .copied()
+            .filter(|(peer, _)| peer.slot == slot);
+        of_slot.max_by_key(|&(peer, report)| {
+            (
+                peer == me,
+                report.membership.votes(report.id),
+                report.stored,
+            )
+        })
+    }
+
+    fn is_running(&self, id: NodeId) -> bool {
+        self.reports().any(|report| report.id == id)
+    }
+
+    fn reports(&self) -> impl Iterator<Item = &Report> {
+        self.reports.iter().map(|&(_, report)| report)
+    }
+}
+
+/// An empty disk is an answer, but a rolled-back one. A majority of them may have lost a commit, and it shows.
+pub(super) fn enough_logs(empty: usize, slots: u8, leave: &Authorisation) -> bool {
+    empty * 2 < usize::from(slots) || leave.accept_empty
+}

@@ -1,0 +1,75 @@
+//! What lasts as long as the process, shared by the parts of a replica.
+
+use std::{collections::VecDeque, time::Duration};
+
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    BadSnapshot, Event, Incarnation, Message, Peer, Position, Slot, StateMachine, clock::Clock,
+    disk::Disk, message::Body, peers::Peers,
+};
+
+pub(crate) struct Context<M: StateMachine> {
+    pub me: Peer,
+    pub slots: u8,
+    pub clock: Clock,
+    pub rng: ChaCha8Rng,
+    pub machine: M,
+    /// The position of `machine`, always a committed one.
+    pub applied: Position,
+    pub disk: Disk,
+    pub peers: Peers,
+    pub retiring: bool,
+    /// Each input adds a bounded number, and the caller drains them after each batch.
+    pub events: VecDeque<Event<M::Output>>,
+    /// Messages to this very process, drained within a poll.
+    pub loopback: VecDeque<Body>,
+}
+
+impl<M: StateMachine> Context<M> {
+    pub fn now(&self) -> Duration {
+        self.clock.now()
+    }
+
+    pub fn fit_to_lead(&self) -> bool {
+        !self.retiring && !self.clock.is_frozen() && !self.disk.is_stalled(self.now())
+    }
+
+    /// A random wait shorter than `limit`.
+    pub fn jitter(&mut self, limit: Duration) -> Duration {
+        limit * self.rng.random_range(0..1000) / 1000
+    }
+
+    pub fn restore(&mut self, position: Position, snapshot: &[u8]) -> Result<(), BadSnapshot> {
+        self.machine.restore(snapshot)?;
+        self.applied = position;
+        self.events.push_back(Event::Restored { position });
+        Ok(())
+    }
+
+    pub fn send(&mut self, to: Peer, body: Body) {
+        if to == self.me {
+            self.loopback.push_back(body);
+        } else {
+            self.send_to_slot(to.slot, Some(to.incarnation), body);
+        }
+    }
+
+    pub fn send_to_slot(&mut self, slot: Slot, incarnation: Option<Incarnation>, body: Body) {
+        self.events.push_back(Event::Send {
+            slot,
+            incarnation,
+            message: Message(body),
+        });
+    }
+
+    /// Sends to every process of every other slot.
+    pub fn broadcast(&mut self, body: &Body) {
+        for slot in 0..self.slots {
+            if slot != self.me.slot {
+                self.send_to_slot(slot, None, body.clone());
+            }
+        }
+    }
+}

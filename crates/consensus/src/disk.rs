@@ -1,0 +1,289 @@
+//! The stored log and promise, kept apart from Raft's own log, which truncations and snapshots can shorten.
+//!
+//! Invariants: the log's rank and the promised group never fall; one write is outstanding at most, and whatever
+//! changes meanwhile goes into the next one.
+
+use std::{borrow::Cow, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Position, StartError, StateMachine, Ticket, Write,
+    log::{Entry, Log},
+};
+
+const FORMAT: u8 = 1;
+
+/// Appending this much, or a snapshot's worth if that is more, makes it time to start again from a snapshot.
+const REWRITE_AFTER_BYTES: usize = 1 << 20;
+
+/// What the caller adds to a record for its length, nonce and tag, roughly.
+const RECORD_OVERHEAD: usize = 64;
+
+const STALLED_AFTER: Duration = Duration::from_secs(1);
+
+/// The one record of a new cluster's stored log. Give every slot the same, and they start unattended.
+pub fn first_record(machine: &impl StateMachine) -> Vec<u8> {
+    Record::Whole {
+        promised: 0,
+        log: Cow::Owned(Some(Log::first(machine.snapshot()))),
+    }
+    .encode()
+}
+
+#[derive(Default)]
+pub(crate) struct Disk {
+    log: Option<Log>,
+    promised: u64,
+    /// How many of the log's entries the writes so far hold.
+    written: usize,
+    needs_rewrite: bool,
+    appended_bytes: usize,
+    last_ticket: Ticket,
+    outstanding: Option<(Duration, Durable)>,
+    durable: Durable,
+}
+
+/// What a power cut would leave.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Durable {
+    pub rank: Position,
+    pub promised: u64,
+}
+
+/// Stored as the format byte, then postcard. A `Whole` comes first, and only first.
+#[derive(Serialize, Deserialize)]
+enum Record<'a> {
+    Whole {
+        promised: u64,
+        log: Cow<'a, Option<Log>>,
+    },
+    More {
+        after: Position,
+        entries: Cow<'a, [Entry]>,
+        committed: u64,
+    },
+}
+
+impl Disk {
+    /// Reads records up to the first that is damaged or out of place. Losing the rest is a rollback like any other.
+    pub fn load(records: &[Vec<u8>]) -> Result<Self, StartError> {
+        let mut disk = Self::default();
+        if let Some(&format) = records.first().and_then(|record| record.first())
+            && format != FORMAT
+        {
+            return Err(StartError::Format(format));
+        }
+        let mut records = records.iter().map_while(|record| Record::decode(record));
+        let Some(Record::Whole { promised, log }) = records.next() else {
+            return Ok(disk);
+        };
+        disk.promised = promised;
+        disk.log = log.into_owned();
+        while let Some(Record::More {
+            after,
+            entries,
+            committed,
+        }) = records.next()
+            && disk.rank() == Some(after)
+        {
+            disk.extend(entries.into_owned(), committed);
+        }
+        // What was read may not have been synced, and may end in a torn record.
+        disk.needs_rewrite = true;
+        Ok(disk)
+    }
+
+    pub fn log(&self) -> Option<&Log> {
+        self.log.as_ref()
+    }
+
+    /// `None` for an empty disk.
+    pub fn rank(&self) -> Option<Position> {
+        self.log.as_ref().map(Log::rank)
+    }
+
+    /// The highest group that this slot remembers promising or being in.
+    pub fn promised(&self) -> u64 {
+        self.promised.max(self.rank().map_or(0, Position::group))
+    }
+
+    pub fn durable(&self) -> Durable {
+        self.durable
+    }
+
+    pub fn is_stalled(&self, now: Duration) -> bool {
+        self.outstanding
+            .is_some_and(|(since, _)| now > since + STALLED_AFTER)
+    }
+
+    pub fn wants_snapshot(&self) -> bool {
+        self.log
+            .as_ref()
+            .is_none_or(|log| self.appended_bytes > REWRITE_AFTER_BYTES.max(log.snapshot.len()))
+    }
+
+    pub fn promise(&mut self, group: u64) {
+        self.promised = self.promised.max(group);
+        self.needs_rewrite = true;
+    }
+
+    /// Adds entries that follow the last one.
+    pub fn extend(&mut self, entries: Vec<Entry>, committed: u64) {
+        if let Some(log) = &mut self.log {
+            self.appended_bytes += entries.iter().map(Entry::size).sum::<usize>();
+            log.entries.extend(entries);
+            log.committed = log.committed.max(committed).min(log.rank().index);
+        }
+    }
+
+    /// † Never takes a log of lower rank: this disk may hold the last honest copy of a committed entry.
+    pub fn replace(&mut self, log: Log) {
+        if Some(log.rank()) > self.rank() {
+            self.log = Some(log);
+            self.needs_rewrite = true;
+            self.appended_bytes = 0;
+        }
+    }
+
+    pub fn next_write(&mut self, now: Duration) -> Option<Write> {
+        if self.outstanding.is_some() {
+            return None;
+        }
+        let replace = std::mem::take(&mut self.needs_rewrite);
+        let record = if replace {
+            Record::Whole {
+                promised: self.promised,
+                log: Cow::Borrowed(&self.log),
+            }
+        } else {
+            let log = self
+                .log
+                .as_ref()
+                .filter(|log| log.entries.len() > self.written)?;
+            self.appended_bytes += RECORD_OVERHEAD;
+            let entries = Cow::Borrowed(&log.entries[self.written..]);
+            Record::More {
+                after: self.durable.rank,
+                entries,
+                committed: log.committed,
+            }
+        }
+        .encode();
+        self.written = self.log.as_ref().map_or(0, |log| log.entries.len());
+        self.outstanding = Some((
+            now,
+            Durable {
+                rank: self.rank().unwrap_or_default(),
+                promised: self.promised,
+            },
+        ));
+        self.last_ticket.0 += 1;
+        Some(Write {
+            ticket: self.last_ticket,
+            replace,
+            record,
+        })
+    }
+
+    pub fn stored(&mut self, ticket: Ticket) {
+        if let Some((_, durable)) = self.outstanding.take_if(|_| ticket == self.last_ticket) {
+            self.durable = durable;
+        }
+    }
+}
+
+impl Record<'_> {
+    fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![FORMAT]).expect("every record can be encoded")
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn entry(term: u64) -> Entry {
+        Entry {
+            term,
+            command: Some(vec![7].into()),
+        }
+    }
+
+    fn flush(disk: &mut Disk) -> Vec<u8> {
+        let write = disk.next_write(Duration::ZERO).unwrap();
+        disk.stored(write.ticket);
+        write.record
+    }
+
+    fn three_records() -> Vec<Vec<u8>> {
+        let mut disk = Disk::default();
+        disk.replace(Log::first(vec![9]));
+        disk.promise(4);
+        let mut records = vec![flush(&mut disk)];
+        for committed in [1, 2] {
+            disk.extend(vec![entry(2)], committed);
+            records.push(flush(&mut disk));
+        }
+        records
+    }
+
+    fn last_index(records: &[Vec<u8>]) -> Option<u64> {
+        Disk::load(records).unwrap().rank().map(|rank| rank.index)
+    }
+
+    #[test]
+    fn the_format_is_pinned() {
+        let expected: [&[u8]; 3] = [
+            &[1, 0, 4, 1, 1, 1, 1, 9, 0, 1],
+            &[1, 1, 1, 1, 1, 2, 1, 1, 7, 1],
+            &[1, 1, 2, 2, 1, 2, 1, 1, 7, 2],
+        ];
+        assert_eq!(three_records(), expected);
+        assert_eq!(Disk::load(&[vec![2, 0]]).err(), Some(StartError::Format(2)));
+    }
+
+    #[test]
+    fn loading_stops_at_a_torn_or_misplaced_record() {
+        let [whole, second, third] = three_records().try_into().unwrap();
+        assert_eq!(
+            last_index(&[whole.clone(), second.clone(), third.clone()]),
+            Some(3)
+        );
+        for length in 0..third.len() {
+            assert_eq!(
+                last_index(&[whole.clone(), second.clone(), third[..length].to_vec()]),
+                Some(2)
+            );
+        }
+        assert_eq!(last_index(&[whole.clone(), third.clone()]), Some(1));
+        assert_eq!(
+            last_index(&[whole, second.clone(), second.clone(), third]),
+            Some(2)
+        );
+        assert_eq!(last_index(&[second]), None);
+    }
+
+    #[test]
+    fn what_was_loaded_is_durable_only_once_rewritten() {
+        let mut disk = Disk::load(&three_records()).unwrap();
+        let write = disk.next_write(Duration::ZERO).unwrap();
+        assert!(write.replace && disk.durable() == Durable::default());
+        disk.stored(write.ticket);
+        assert_eq!((disk.durable().rank.index, disk.durable().promised), (3, 4));
+    }
+
+    #[test]
+    fn a_longer_log_of_an_older_term_is_not_stored() {
+        let mut disk = Disk::load(&three_records()).unwrap();
+        disk.replace(Log {
+            entries: vec![entry(1); 9],
+            ..Log::first(Vec::new())
+        });
+        assert_eq!(disk.rank(), Some(Position { term: 2, index: 3 }));
+    }
+}

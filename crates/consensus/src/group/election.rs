@@ -1,0 +1,154 @@
+//! When to campaign, and when to ignore those who do. Nothing here affects safety.
+
+use std::time::Duration;
+
+use raft::{
+    StateRole,
+    eraftpb::{Message, MessageType},
+};
+
+use super::Group;
+use crate::{
+    Slot, StateMachine,
+    context::Context,
+    membership::{MAX_SLOTS, NodeId, slot_of},
+    message::{RaftKind, RaftMessage},
+};
+
+/// The first successor campaigns after missing six heartbeats. It is also longer than two of the longest round trips,
+/// which a campaign needs.
+const TIME_OUT: Duration = Duration::from_millis(300);
+
+/// Each further successor waits this much longer, so that the one before has reached it.
+const STAGGER: Duration = Duration::from_millis(100);
+
+/// A member that heard its leader this recently ignores pre-votes, so that one bad link or clock deposes nobody.
+const LOYAL_FOR: Duration = Duration::from_millis(200);
+
+/// Each term that a member starts, after the first, doubles its time-outs, so that slow machines finish an election.
+const MAX_DOUBLINGS: u32 = 4;
+
+/// This long under one leader takes one doubling back.
+const CALM_AFTER: Duration = Duration::from_secs(3);
+
+pub(super) struct Election {
+    campaign_at: Duration,
+    loyal_until: Duration,
+    /// This member's place among the last leader's successors.
+    place: u32,
+    /// Since a leader was last heard: campaigns made, and whether this member has stood back for another's.
+    campaigns: u32,
+    has_yielded: bool,
+    unrest: u32,
+    calm_at: Duration,
+    last_started_term: u64,
+}
+
+impl Election {
+    pub fn new(now: Duration, slot: Slot) -> Self {
+        let place = u32::from(slot);
+        Self {
+            campaign_at: now + TIME_OUT + STAGGER * place,
+            loyal_until: Duration::ZERO,
+            place,
+            campaigns: 0,
+            has_yielded: false,
+            unrest: 0,
+            calm_at: now,
+            last_started_term: 0,
+        }
+    }
+
+    /// What time-outs are multiplied by.
+    pub fn patience(&self) -> u32 {
+        1 << self.unrest.saturating_sub(1)
+    }
+
+    pub fn heard_leader<M: StateMachine>(&mut self, cx: &Context<M>, leader: NodeId) {
+        let now = cx.now();
+        if let Some((_, report)) = cx
+            .peers
+            .with_id(leader)
+            .filter(|(_, report)| !report.successors.is_empty())
+        {
+            let place = report
+                .successors
+                .iter()
+                .position(|&id| slot_of(id) == cx.me.slot);
+            self.place = place.unwrap_or(MAX_SLOTS - 1) as u32;
+        }
+        if now >= self.calm_at {
+            self.unrest = self.unrest.saturating_sub(1);
+            self.calm_at = now + CALM_AFTER;
+        }
+        (self.campaigns, self.has_yielded) = (0, false);
+        self.loyal_until = now + LOYAL_FOR;
+        self.campaign_at = now + TIME_OUT * self.patience() + STAGGER * self.place;
+    }
+
+    pub fn started_term<M: StateMachine>(&mut self, cx: &mut Context<M>, term: u64) {
+        if std::mem::replace(&mut self.last_started_term, term) != term {
+            self.unrest = (self.unrest + 1).min(MAX_DOUBLINGS + 1);
+            self.calm_at = cx.now() + CALM_AFTER * self.patience();
+            self.postpone(cx);
+        }
+    }
+
+    fn postpone<M: StateMachine>(&mut self, cx: &mut Context<M>) {
+        self.campaign_at = cx.now() + (TIME_OUT + cx.jitter(TIME_OUT / 2)) * self.patience();
+    }
+}
+
+impl Group {
+    pub fn campaign_soon(&mut self) {
+        self.election.campaign_at = Duration::ZERO;
+    }
+
+    pub(super) fn campaign_if_due<M: StateMachine>(&mut self, cx: &mut Context<M>) {
+        if self.raft.state == StateRole::Leader || cx.now() < self.election.campaign_at {
+            return;
+        }
+        self.election.postpone(cx);
+        if self.raft.promotable() && !cx.retiring {
+            self.election.campaigns += 1;
+            // Starting a campaign can't fail.
+            let _ = self.raft.step(Message {
+                msg_type: MessageType::MsgHup,
+                ..Message::default()
+            });
+        } else {
+            // It can't campaign, but should stop naming a silent leader.
+            self.stand_down();
+        }
+    }
+
+    /// Whether Raft should see this message. The library's own `check_quorum` is off, since it counts ticks.
+    pub(super) fn heeds<M: StateMachine>(&self, cx: &Context<M>, message: &RaftMessage) -> bool {
+        match message.kind {
+            RaftKind::TakeOver => !cx.retiring,
+            RaftKind::AskVote {
+                pre: true, last, ..
+            } => {
+                let loyal =
+                    self.raft.state == StateRole::Leader || cx.now() < self.election.loyal_until;
+                // Of two equal first campaigns, the lower slot's goes ahead, or they would split the vote.
+                let goes_first = self.raft.state == StateRole::PreCandidate
+                    && self.election.campaigns == 1
+                    && last == self.raft.store().last()
+                    && cx.me.slot < slot_of(message.from);
+                !loyal && !goes_first
+            }
+            _ => true,
+        }
+    }
+
+    /// Gives the candidate time to finish. For pre-votes only once, or one that hears no answers would block all.
+    pub(super) fn voted<M: StateMachine>(&mut self, cx: &mut Context<M>, pre: bool) {
+        if !pre || !std::mem::replace(&mut self.election.has_yielded, true) {
+            self.election.postpone(cx);
+            if self.raft.state == StateRole::PreCandidate {
+                self.stand_down();
+            }
+        }
+    }
+}

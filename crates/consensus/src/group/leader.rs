@@ -1,0 +1,246 @@
+//! What only a leader does: proposals, heartbeats, membership changes and handing over.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use raft::{
+    ProgressState, StateRole,
+    eraftpb::{Message, MessageType},
+};
+
+use super::{Group, convert, placement::Placement, roster};
+use crate::{
+    Event, Position, ProposalId, ProposeError, StateMachine,
+    context::Context,
+    membership::{Membership, NodeId},
+    message::Payload,
+};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A leader that hears from no quorum for this long stands down, so that its heartbeats hold no one's loyalty.
+const QUORUM_TIME_OUT: Duration = Duration::from_secs(1);
+
+/// Long enough to commit what is in flight and hold a vote. Proposals are refused meanwhile.
+const HAND_OVER_TIME_OUT: Duration = Duration::from_millis(600);
+
+/// A snapshot that is not acknowledged by then may be sent again.
+const SNAPSHOT_TIME_OUT: Duration = Duration::from_secs(1);
+
+/// Four seconds of proposals at the highest expected rate; by then the leader has stood down.
+const MAX_UNCOMMITTED: usize = 8192;
+
+/// A learner this close to the commit index is taking appends as they come.
+const CAUGHT_UP_WITHIN: u64 = 1024;
+
+/// The state of one term of leadership.
+pub(super) struct Leader {
+    term: u64,
+    /// Whether it has committed an entry of its term.
+    announced: bool,
+    elected_at: Duration,
+    heartbeat_at: Duration,
+    heard_at: BTreeMap<NodeId, Duration>,
+    snapshot_sent_at: BTreeMap<NodeId, Duration>,
+    /// Commands that the next poll appends together.
+    queued: Vec<Payload>,
+    /// The queued proposals, after those that are appended and not yet committed.
+    proposals: VecDeque<ProposalId>,
+    placement: Placement,
+    hand_over: Option<HandOver>,
+}
+
+struct HandOver {
+    to: NodeId,
+    until: Duration,
+    ask_at: Duration,
+}
+
+impl Leader {
+    fn new(term: u64, now: Duration) -> Self {
+        Self {
+            term,
+            announced: false,
+            elected_at: now,
+            heartbeat_at: now,
+            heard_at: BTreeMap::new(),
+            snapshot_sent_at: BTreeMap::new(),
+            queued: Vec::new(),
+            proposals: VecDeque::new(),
+            placement: Placement::default(),
+            hand_over: None,
+        }
+    }
+
+    pub fn heard(&mut self, id: NodeId, now: Duration, membership: &Membership) {
+        if self.heard_at.insert(id, now).is_none() {
+            self.heard_at.retain(|&id, _| membership.contains(id));
+        }
+    }
+
+    pub fn announce_if_first<M: StateMachine>(&mut self, cx: &mut Context<M>, applied: Position) {
+        if applied.term == self.term && !std::mem::replace(&mut self.announced, true) {
+            cx.events
+                .push_back(Event::StartedLeading { term: self.term });
+        }
+    }
+
+    /// The commands of a term are exactly its leader's proposals, in order.
+    pub fn take_proposal(&mut self, applied: Position) -> Option<ProposalId> {
+        self.proposals.pop_front_if(|_| applied.term == self.term)
+    }
+
+    pub fn resign<M: StateMachine>(self, cx: &mut Context<M>) {
+        cx.events
+            .extend(self.proposals.into_iter().map(Event::Abandoned));
+        if self.announced {
+            cx.events.push_back(Event::StoppedLeading);
+        }
+    }
+}
+
+impl Group {
+    pub fn is_leading(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.announced)
+    }
+
+    pub fn successors(&self) -> Vec<NodeId> {
+        self.leader
+            .as_ref()
+            .map(|leader| leader.placement.successors())
+            .unwrap_or_default()
+    }
+
+    pub fn propose(&mut self, id: ProposalId, command: Vec<u8>) -> Result<(), ProposeError> {
+        let leader = self
+            .leader
+            .as_mut()
+            .filter(|leader| leader.announced)
+            .ok_or(ProposeError::NotLeader)?;
+        if leader.hand_over.is_some() || leader.proposals.len() >= MAX_UNCOMMITTED {
+            return Err(ProposeError::Busy);
+        }
+        leader.proposals.push_back(id);
+        leader.queued.push(Payload::Command(command.into()));
+        Ok(())
+    }
+
+    /// Keeps `self.leader` in step with Raft.
+    pub(super) fn track_leadership<M: StateMachine>(&mut self, cx: &mut Context<M>) {
+        let term = (self.raft.state == StateRole::Leader).then_some(self.raft.term);
+        if let Some(leader) = self.leader.take_if(|leader| Some(leader.term) != term) {
+            leader.resign(cx);
+        }
+        if let (None, Some(term)) = (&self.leader, term) {
+            self.leader = Some(Leader::new(term, cx.now()));
+        }
+    }
+
+    pub(super) fn lead<M: StateMachine>(&mut self, cx: &mut Context<M>) {
+        let Some(mut leader) = self.leader.take() else {
+            return;
+        };
+        self.append(std::mem::take(&mut leader.queued));
+        if cx.now() >= leader.heartbeat_at {
+            leader.heartbeat_at = cx.now() + HEARTBEAT_INTERVAL;
+            self.beat(cx, &mut leader);
+        }
+        self.hand_over(cx.now(), &mut leader);
+        self.leader = Some(leader);
+    }
+
+    fn beat<M: StateMachine>(&mut self, cx: &Context<M>, leader: &mut Leader) {
+        let (now, me) = (cx.now(), self.raft.id);
+        let time_out = QUORUM_TIME_OUT * self.election.patience();
+        let is_heard = |id| {
+            id == me || now < *leader.heard_at.get(&id).unwrap_or(&leader.elected_at) + time_out
+        };
+        if !self.membership.has_quorum(is_heard) {
+            return self.stand_down();
+        }
+        self.raft.ping();
+        self.election.heard_leader(cx, me);
+        self.retry_snapshots(now, leader);
+
+        let better = leader
+            .placement
+            .review(cx, &self.membership, me, |id| self.is_caught_up(id));
+        if !leader.announced || leader.hand_over.is_some() {
+            return;
+        }
+        if let Some(to) = better {
+            leader.hand_over = Some(HandOver {
+                to,
+                until: now + HAND_OVER_TIME_OUT,
+                ask_at: now,
+            });
+        } else if !self.raft.has_pending_conf()
+            && let Some(change) = roster::next_change(self, &cx.peers)
+        {
+            self.append(vec![Payload::Change(change)]);
+            self.raft.pending_conf_index = self.raft.raft_log.last_index();
+        }
+    }
+
+    /// Waits until everything is committed, so that no proposal is abandoned.
+    fn hand_over(&mut self, now: Duration, leader: &mut Leader) {
+        leader.hand_over.take_if(|hand_over| now >= hand_over.until);
+        let last = self.raft.raft_log.last_index();
+        if let Some(hand_over) = &mut leader.hand_over
+            && now >= hand_over.ask_at
+            && self.raft.raft_log.committed == last
+            && self
+                .raft
+                .prs()
+                .get(hand_over.to)
+                .is_some_and(|progress| progress.matched == last)
+        {
+            hand_over.ask_at = now + HEARTBEAT_INTERVAL;
+            self.raft.send_timeout_now(hand_over.to);
+        }
+    }
+
+    fn append(&mut self, payloads: Vec<Payload>) {
+        let mut entries: Vec<_> = payloads
+            .into_iter()
+            .map(|payload| convert::entry(Position::default(), payload))
+            .collect();
+        // The library numbers the entries. It refuses them only over a size limit, and none is set.
+        if !entries.is_empty() && self.raft.append_entry(&mut entries) {
+            self.raft.bcast_append();
+        }
+    }
+
+    /// The library waits for ever to be told what became of a snapshot.
+    fn retry_snapshots(&mut self, now: Duration, leader: &mut Leader) {
+        let waiting = self
+            .raft
+            .prs()
+            .iter()
+            .filter(|(_, progress)| progress.state == ProgressState::Snapshot);
+        leader.snapshot_sent_at = waiting
+            .map(|(&id, _)| (id, *leader.snapshot_sent_at.get(&id).unwrap_or(&now)))
+            .collect();
+        for (from, _) in leader
+            .snapshot_sent_at
+            .extract_if(.., |_, sent_at| now >= *sent_at + SNAPSHOT_TIME_OUT)
+        {
+            // Reported as delivered, so that a probe goes first and a slow snapshot isn't sent twice.
+            let _ = self.raft.step(Message {
+                msg_type: MessageType::MsgSnapStatus,
+                from,
+                ..Message::default()
+            });
+        }
+    }
+
+    pub(super) fn is_caught_up(&self, id: NodeId) -> bool {
+        self.raft.prs().get(id).is_some_and(|progress| {
+            progress.state != ProgressState::Snapshot
+                && progress.matched > 0
+                && progress.matched + CAUGHT_UP_WITHIN >= self.raft.raft_log.committed
+        })
+    }
+}

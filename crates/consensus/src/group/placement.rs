@@ -1,0 +1,97 @@
+//! Which voter should lead, judged by measured round trips.
+
+use std::time::Duration;
+
+use crate::{
+    StateMachine,
+    context::Context,
+    membership::{MAX_SLOTS, Membership, NodeId, slot_of},
+};
+
+/// Another voter must be better by this and a twentieth, for `SETTLE`, so that noise moves nothing.
+const MARGIN: Duration = Duration::from_millis(5);
+const SETTLE: Duration = Duration::from_secs(2);
+
+/// The wait after a hand-over that was needed and failed.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+type RoundTrips = [Option<Duration>; MAX_SLOTS];
+
+#[derive(Default)]
+pub(super) struct Placement {
+    /// The other voters that are fit to lead, best first.
+    successors: Vec<(Duration, NodeId)>,
+    beaten_since: Option<Duration>,
+    retry_at: Duration,
+}
+
+impl Placement {
+    pub fn successors(&self) -> Vec<NodeId> {
+        self.successors.iter().map(|&(_, id)| id).collect()
+    }
+
+    /// Ranks the voters again, and returns one to hand over to now, if any.
+    pub fn review<M: StateMachine>(
+        &mut self,
+        cx: &Context<M>,
+        membership: &Membership,
+        me: NodeId,
+        is_caught_up: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        let now = cx.now();
+        let others = || {
+            membership
+                .voters
+                .iter()
+                .filter_map(|&id| Some(cx.peers.with_id(id)?.1))
+        };
+        let mut measured: Vec<_> = others()
+            .map(|report| (report.id, report.round_trips))
+            .collect();
+        measured.push((me, cx.peers.round_trips()));
+        let cost_of = |id| cost(id, &measured, cx.slots);
+
+        let fit = others().filter(|report| report.fit_to_lead && is_caught_up(report.id));
+        self.successors = fit
+            .filter_map(|report| Some((cost_of(report.id)?, report.id)))
+            .collect();
+        self.successors.sort_unstable();
+
+        let best = self.successors.first().copied();
+        let is_beaten = best
+            .zip(cost_of(me))
+            .is_some_and(|((best, _), own)| best + MARGIN + own / 20 < own);
+        self.beaten_since = is_beaten.then(|| self.beaten_since.unwrap_or(now));
+        let settled = self.beaten_since.is_some_and(|since| now >= since + SETTLE);
+        let (_, successor) =
+            best.filter(|_| (settled || !cx.fit_to_lead()) && now >= self.retry_at)?;
+        self.beaten_since = None;
+        self.retry_at = now + RETRY_AFTER;
+        Some(successor)
+    }
+}
+
+/// The round trip to a majority, which every commit waits for, plus half that to the farthest voter, whose confirms
+/// wait for the leader. `None` if it can't reach a majority.
+fn cost(id: NodeId, measured: &[(NodeId, RoundTrips)], slots: u8) -> Option<Duration> {
+    let (_, own) = measured.iter().find(|&&(voter, _)| voter == id)?;
+    let between = |(other, theirs): &(NodeId, RoundTrips)| {
+        let (there, back) = (
+            own.get(usize::from(slot_of(*other)))?,
+            theirs.get(usize::from(slot_of(id)))?,
+        );
+        // The longer of the two, so that a slow clock can't make its own replica look near.
+        Some((*there)?.max((*back)?))
+    };
+    let mut round_trips: Vec<_> = measured.iter().filter_map(between).collect();
+    // A voter that others hear and this one doesn't is as bad as a very distant one.
+    let unreached = (measured.len() - 1).saturating_sub(round_trips.len()) as u32;
+    round_trips.push(Duration::ZERO);
+    round_trips.sort_unstable();
+    let farthest = *round_trips.last()? / 2 + Duration::from_secs(1) * unreached;
+    Some(
+        round_trips
+            .get(usize::from(slots / 2))?
+            .saturating_add(farthest),
+    )
+}

@@ -1,0 +1,79 @@
+//! Raft identities, and which of them make a quorum.
+
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::Slot;
+
+pub(crate) const MAX_SLOTS: usize = 5;
+
+/// A Raft identity: random, with the slot in its low three bits.
+///
+/// † It belongs to one process in one group and is never stored, so no restart or clone can vote under it again.
+pub(crate) type NodeId = u64;
+
+pub(crate) fn fresh_id(slot: Slot, rng: &mut ChaCha8Rng) -> NodeId {
+    // The top bit keeps it from being Raft's invalid id, zero.
+    (rng.random::<u64>() << 3) | (1 << 63) | u64::from(slot)
+}
+
+pub(crate) fn slot_of(id: NodeId) -> Slot {
+    (id & 7) as Slot
+}
+
+/// A Raft configuration. `voters` has one identity for each slot, as has `outgoing` during a swap.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Membership {
+    pub voters: Vec<NodeId>,
+    pub outgoing: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+}
+
+/// One step from a configuration to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Change {
+    AddLearner(NodeId),
+    RemoveLearner(NodeId),
+    /// Enters a joint configuration, in which a learner takes the vote of its slot.
+    BeginSwap {
+        old: NodeId,
+        new: NodeId,
+    },
+    EndSwap,
+}
+
+impl Membership {
+    /// Whether those that `agrees` holds for are a majority, † of both halves during a swap.
+    pub fn has_quorum(&self, agrees: impl Fn(NodeId) -> bool) -> bool {
+        let majority =
+            |half: &[NodeId]| half.iter().filter(|&&id| agrees(id)).count() * 2 > half.len();
+        majority(&self.voters) && (self.outgoing.is_empty() || majority(&self.outgoing))
+    }
+
+    pub fn votes(&self, id: NodeId) -> bool {
+        self.voters.contains(&id) || self.outgoing.contains(&id)
+    }
+
+    pub fn contains(&self, id: NodeId) -> bool {
+        self.votes(id) || self.learners.contains(&id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_swap_needs_both_halves_and_learners_never_count() {
+        let joint = Membership {
+            voters: vec![1, 2, 4],
+            outgoing: vec![1, 2, 3],
+            learners: vec![5],
+        };
+        let quorum = |ids: &[NodeId]| joint.has_quorum(|id| ids.contains(&id));
+        assert!(quorum(&[1, 2]) && quorum(&[1, 3, 4]));
+        assert!(!quorum(&[1, 3]) && !quorum(&[1, 4]) && !quorum(&[1, 5]));
+        assert!(!Membership::default().has_quorum(|_| true));
+    }
+}

@@ -1,0 +1,174 @@
+//! Everything that replicas say to each other. Each message may be lost, repeated or late.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Position, Role,
+    log::Log,
+    membership::{Change, MAX_SLOTS, Membership, NodeId},
+};
+
+/// What one replica says to another. The link must authenticate the sender and carry a format version.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Message(pub(crate) Body);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Ping {
+        sent: Duration,
+        frozen: bool,
+    },
+    Pong {
+        sent: Duration,
+        report: Box<Report>,
+    },
+    Raft(RaftMessage),
+    Confirm {
+        round: u64,
+    },
+    Witness {
+        round: u64,
+        witness: Witness,
+    },
+    /// From the coordinator of a cold start.
+    Request(Attempt, Request),
+    Reply(Attempt, Reply),
+}
+
+/// What a process says of itself. It binds nobody, and no rule of safety rests on it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// Its identity in its group, or the one under which it would join.
+    pub id: NodeId,
+    pub role: Role,
+    pub group: Option<u64>,
+    /// As of `applied`; empty outside a group and before the first snapshot.
+    pub membership: Membership,
+    pub applied: Position,
+    pub stored: Option<Position>,
+    pub promised: u64,
+    pub coordinating: bool,
+    /// Its clock and disk work, and it is not about to stop.
+    pub fit_to_lead: bool,
+    pub round_trips: [Option<Duration>; MAX_SLOTS],
+    /// From a leader: who should try to follow it, in order.
+    pub successors: Vec<NodeId>,
+}
+
+/// A member's answer to a confirm.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Witness {
+    pub id: NodeId,
+    pub term: u64,
+    /// Only from the leader of that term, once it has committed in it.
+    pub committed: Option<Committed>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Committed {
+    pub position: Position,
+    pub summary: Bytes,
+    pub membership: Membership,
+}
+
+/// Names one try at a cold start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub group: u64,
+    pub nonce: u128,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Step 2. `probed` is the identity that the probe saw.
+    Promise {
+        probed: NodeId,
+    },
+    /// Step 3.
+    StillThere,
+    Form {
+        voters: Vec<NodeId>,
+        log: Log,
+    },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    /// `voter` is the sender's identity in the new group, should it form.
+    Promised {
+        voter: NodeId,
+        log: Option<Log>,
+    },
+    StillThere,
+    Refused,
+}
+
+/// The fields of the library's message that are in use, so that its protobuf parser never sees the network.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub term: u64,
+    pub kind: RaftKind,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum RaftKind {
+    Append {
+        after: Position,
+        entries: Vec<(u64, Payload)>,
+        commit: u64,
+    },
+    Appended {
+        index: u64,
+    },
+    Rejected {
+        index: u64,
+        hint: Position,
+    },
+    Heartbeat {
+        commit: u64,
+    },
+    Alive,
+    Snapshot {
+        position: Position,
+        membership: Membership,
+        state: Bytes,
+    },
+    AskVote {
+        pre: bool,
+        last: Position,
+        commit: Position,
+    },
+    Vote {
+        pre: bool,
+        granted: bool,
+        commit: Position,
+    },
+    TakeOver,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Payload {
+    Empty,
+    Command(Bytes),
+    Change(Change),
+}
+
+/// Shows only the kind, since commands and snapshots hold secrets.
+impl std::fmt::Debug for Message {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self.0 {
+            Body::Ping { .. } => "Ping",
+            Body::Pong { .. } => "Pong",
+            Body::Raft(_) => "Raft",
+            Body::Confirm { .. } => "Confirm",
+            Body::Witness { .. } => "Witness",
+            Body::Request(..) => "ColdStartRequest",
+            Body::Reply(..) => "ColdStartReply",
+        })
+    }
+}

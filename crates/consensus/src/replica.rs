@@ -1,0 +1,401 @@
+//! One process's share of the registry: routes inputs to the group, the cold start and the confirms.
+//!
+//! Invariants: a process is in one group at most, and holds no promise while it is; each identity serves in one group.
+
+use std::{collections::VecDeque, time::Duration};
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    api::*,
+    clock::Clock,
+    cold_start::{Coordinator, Promise},
+    confirm::Confirms,
+    context::Context,
+    disk::Disk,
+    group::Group,
+    membership::{NodeId, fresh_id, slot_of},
+    message::{Attempt, Body, Message, RaftKind, RaftMessage, Reply, Report, Request},
+    peers::{PING_INTERVAL, Peers},
+};
+
+/// How often the reports are searched for a reason to start cold.
+const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Far more than can be running at once. The oldest is forgotten first.
+const MAX_REFUSED: usize = 256;
+
+/// One process's share of the group.
+pub struct Replica<M: StateMachine> {
+    cx: Context<M>,
+    /// Its identity in `group`, or the unused one under which it would join.
+    id: NodeId,
+    group: Option<Group>,
+    promise: Option<Promise>,
+    coordinator: Coordinator,
+    confirms: Confirms,
+    refused: VecDeque<Incarnation>,
+    proposals: u64,
+    ping_at: Duration,
+    probe_at: Duration,
+}
+
+impl<M: StateMachine> Replica<M> {
+    /// `records` are the stored ones, in order, up to the first that fails to decrypt. `machine` is the state of a new
+    /// cluster; it is replaced by the last state that the records show as committed, which may be stale.
+    pub fn new(config: Config, mut machine: M, records: &[Vec<u8>]) -> Result<Self, StartError> {
+        let Config {
+            slots,
+            slot,
+            incarnation,
+        } = config;
+        if ![1, 3, 5].contains(&slots) || slot >= slots {
+            return Err(StartError::Slots { slot, slots });
+        }
+        let disk = Disk::load(records)?;
+        let applied = disk
+            .log()
+            .map(|log| log.replay(&mut machine))
+            .transpose()?
+            .unwrap_or_default();
+        let mut rng = ChaCha8Rng::from_seed(incarnation);
+        Ok(Self {
+            id: fresh_id(slot, &mut rng),
+            confirms: Confirms::new(rng.random()),
+            cx: Context {
+                me: Peer { slot, incarnation },
+                slots,
+                clock: Clock::default(),
+                rng,
+                machine,
+                applied,
+                disk,
+                peers: Peers::default(),
+                retiring: false,
+                events: VecDeque::new(),
+                loopback: VecDeque::new(),
+            },
+            group: None,
+            promise: None,
+            coordinator: Coordinator::default(),
+            refused: VecDeque::new(),
+            proposals: 0,
+            ping_at: Duration::ZERO,
+            probe_at: Duration::ZERO,
+        })
+    }
+
+    /// Takes a message from an authenticated process. Other processes of this replica's own slot are ignored.
+    pub fn receive(&mut self, now: Duration, from: Peer, message: Message) {
+        self.cx.clock.read(now);
+        if from.slot < self.cx.slots
+            && from.slot != self.cx.me.slot
+            && !self.refused.contains(&from.incarnation)
+        {
+            self.handle(from, message.0);
+        }
+    }
+
+    /// Reports that a write is durable.
+    pub fn stored(&mut self, ticket: Ticket) {
+        self.cx.disk.stored(ticket);
+    }
+
+    /// Ends in `Applied` or `Abandoned`. Proposals between two polls travel and are stored together.
+    pub fn propose(&mut self, command: Vec<u8>) -> Result<ProposalId, ProposeError> {
+        let id = ProposalId(self.proposals + 1);
+        self.group
+            .as_mut()
+            .ok_or(ProposeError::NotLeader)?
+            .propose(id, command)?;
+        self.proposals += 1;
+        Ok(id)
+    }
+
+    /// Starts a round at the next poll, and retries until `Confirmed`. It works outside the group too.
+    pub fn confirm(&mut self) -> ConfirmId {
+        self.confirms.ask()
+    }
+
+    /// Runs timers and returns the next event.
+    pub fn poll(&mut self, now: Duration) -> Option<Event<M::Output>> {
+        if self.cx.events.is_empty() {
+            self.cx.clock.read(now);
+            self.advance();
+        }
+        self.cx.events.pop_front()
+    }
+
+    /// Lets this replica run one cold start that needs an admin. It lapses after a minute, or as soon as the group
+    /// is seen to be healthy and high enough.
+    pub fn authorise(&mut self, mut authorisation: Authorisation) -> Result<(), AuthoriseError> {
+        authorisation.dead.sort_unstable();
+        authorisation.dead.dedup();
+        if let Some(&slot) = authorisation
+            .dead
+            .iter()
+            .find(|&&slot| slot >= self.cx.slots)
+        {
+            return Err(AuthoriseError::NoSuchSlot(slot));
+        }
+        if authorisation.dead.len() * 2 > usize::from(self.cx.slots) {
+            return Err(AuthoriseError::TooManyDead);
+        }
+        // Half of the numbers stay free for later cold starts.
+        if let Some(group) = authorisation
+            .group_above
+            .filter(|&group| group > MAX_GROUP / 2)
+        {
+            return Err(AuthoriseError::GroupTooLarge(group));
+        }
+        self.coordinator.authorise(self.cx.now(), authorisation);
+        Ok(())
+    }
+
+    /// Ignores a process from now on. Once the leader does, another process of that slot can take its vote.
+    pub fn refuse(&mut self, incarnation: Incarnation) {
+        if !self.refused.contains(&incarnation) {
+            self.refused.truncate(MAX_REFUSED - 1);
+            self.refused.push_front(incarnation);
+        }
+        (0..self.cx.slots).for_each(|slot| self.cx.peers.forget(Peer { slot, incarnation }));
+    }
+
+    /// Gives up leading, for good. Stop the process once `leader` names another, or after a second.
+    pub fn hand_over(&mut self) {
+        self.cx.retiring = true;
+    }
+
+    /// The state as of `applied`.
+    pub fn machine(&self) -> &M {
+        &self.cx.machine
+    }
+
+    pub fn applied(&self) -> Position {
+        self.cx.applied
+    }
+
+    /// The group that this process is in.
+    pub fn group(&self) -> Option<u64> {
+        self.group.as_ref().map(Group::number)
+    }
+
+    /// Whether `propose` can succeed.
+    pub fn is_leading(&self) -> bool {
+        self.group.as_ref().is_some_and(Group::is_leading)
+    }
+
+    /// The likely leader, perhaps this process.
+    pub fn leader(&self) -> Option<Peer> {
+        match &self.group {
+            Some(group) => group.leader(self.cx.me),
+            None => self
+                .cx
+                .peers
+                .iter()
+                .find(|(_, report)| report.role == Role::Leader)
+                .map(|(peer, _)| peer),
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        let own = self.report();
+        let reports = self.cx.peers.iter().chain([(self.cx.me, &own)]);
+        let mut processes: Vec<_> = reports
+            .map(
+                |(
+                    peer,
+                    &Report {
+                        role,
+                        applied,
+                        stored,
+                        ..
+                    },
+                )| {
+                    ProcessStatus {
+                        peer,
+                        role,
+                        applied,
+                        stored,
+                        round_trip: self.cx.peers.round_trip(peer),
+                    }
+                },
+            )
+            .collect();
+        processes.sort_by_key(|process| process.peer);
+        let blocked = self.coordinator.blocked();
+        Status {
+            group: self.group(),
+            leader: self.leader(),
+            applied: self.applied(),
+            blocked,
+            processes,
+        }
+    }
+
+    fn advance(&mut self) {
+        let now = self.cx.now();
+        if now >= self.ping_at {
+            self.ping_at = now + PING_INTERVAL;
+            self.cx.peers.forget_silent(now);
+            self.cx.broadcast(&Body::Ping {
+                sent: now,
+                frozen: self.cx.clock.is_frozen(),
+            });
+        }
+        if now >= self.probe_at {
+            self.probe_at = now + PROBE_INTERVAL;
+            let own = self.report();
+            self.coordinator.review(&mut self.cx, &own);
+        }
+        self.coordinator.poll(&mut self.cx);
+        if let Some(round) = self.confirms.start_round(now) {
+            self.cx.broadcast(&Body::Confirm { round });
+            self.cx.send(self.cx.me, Body::Confirm { round });
+        }
+        if let Some(promise) = &mut self.promise {
+            promise.poll(&mut self.cx);
+        }
+        while let Some(body) = self.cx.loopback.pop_front() {
+            self.handle(self.cx.me, body);
+        }
+        if let Some(group) = &mut self.group {
+            group.poll(&mut self.cx);
+        }
+        self.cx
+            .events
+            .extend(self.cx.disk.next_write(now).map(Event::Store));
+    }
+
+    fn handle(&mut self, from: Peer, body: Body) {
+        match body {
+            Body::Ping { sent, frozen } => {
+                if !frozen {
+                    self.cx.clock.count_ping(from.slot);
+                }
+                self.cx.send(
+                    from,
+                    Body::Pong {
+                        sent,
+                        report: Box::new(self.report()),
+                    },
+                );
+            }
+            Body::Pong { sent, report } if slot_of(report.id) == from.slot => {
+                // A higher group exists only once this one has lost its quorum for good.
+                if self.group.is_some() && report.group > self.group() {
+                    self.leave_group();
+                }
+                self.cx.peers.record(self.cx.now(), from, sent, *report);
+            }
+            Body::Raft(message) if message.to == self.id && slot_of(message.from) == from.slot => {
+                self.handle_raft(from, message);
+            }
+            Body::Confirm { round } => {
+                if let Some(witness) = self.group.as_ref().map(|group| group.witness(&self.cx)) {
+                    self.cx.send(from, Body::Witness { round, witness });
+                }
+            }
+            Body::Witness { round, witness } if slot_of(witness.id) == from.slot => {
+                self.cx
+                    .events
+                    .extend(self.confirms.record(round, witness).map(Event::Confirmed));
+            }
+            Body::Request(attempt, request) => self.take_part(from, attempt, request),
+            Body::Reply(attempt, reply) => {
+                self.coordinator.receive(&mut self.cx, from, attempt, reply)
+            }
+            Body::Pong { .. } | Body::Raft(_) | Body::Witness { .. } => {}
+        }
+    }
+
+    fn handle_raft(&mut self, from: Peer, message: RaftMessage) {
+        let number = group_of(message.term);
+        let is_from_leader = matches!(
+            message.kind,
+            RaftKind::Append { .. } | RaftKind::Heartbeat { .. }
+        );
+        // In a group below that of its stored log, this process would acknowledge entries that it never stores.
+        let may_join = number >= self.cx.disk.rank().map_or(0, Position::group);
+        if self.group.is_none() && is_from_leader && may_join {
+            // The leader has committed this identity, which is younger than any promise: its group still has a
+            // quorum, and the attempt is off.
+            self.promise = None;
+            self.group = Group::join(&mut self.cx, number, self.id);
+        }
+        if let Some(group) = &mut self.group
+            && group.receive(&mut self.cx, from, message).is_err()
+        {
+            self.leave_group();
+        }
+    }
+
+    /// A participant's side of a cold start.
+    fn take_part(&mut self, coordinator: Peer, attempt: Attempt, request: Request) {
+        if let Request::Promise { probed } = request {
+            // † Only a higher number. And a request from before this process joined its group is out of date.
+            if attempt.group > self.cx.disk.promised()
+                && (self.group.is_none() || probed == self.id)
+            {
+                // † It leaves before it answers, so the old group commits nothing more with its help.
+                self.leave_group();
+                self.promise = Some(Promise::make(&mut self.cx, attempt));
+            }
+        }
+        let Some(promise) = self
+            .promise
+            .as_mut()
+            .filter(|promise| promise.attempt == attempt)
+        else {
+            return self
+                .cx
+                .send(coordinator, Body::Reply(attempt, Reply::Refused));
+        };
+        self.coordinator.keep_quiet(self.cx.now());
+        match request {
+            Request::Promise { .. } => promise.asked_by(coordinator),
+            Request::StillThere => self
+                .cx
+                .send(coordinator, Body::Reply(attempt, Reply::StillThere)),
+            Request::Form { voters, log } => {
+                let voter = promise.voter;
+                self.promise = None;
+                self.group = Group::found(&mut self.cx, attempt.group, voter, voters, &log);
+                if let Some(group) = &mut self.group {
+                    self.id = voter;
+                    if coordinator == self.cx.me {
+                        group.campaign_soon();
+                    }
+                }
+            }
+        }
+    }
+
+    /// † For good: whatever this process does next, it does under a new identity.
+    fn leave_group(&mut self) {
+        if let Some(group) = self.group.take() {
+            group.leave(&mut self.cx);
+        }
+        self.id = fresh_id(self.cx.me.slot, &mut self.cx.rng);
+    }
+
+    fn report(&self) -> Report {
+        let group = self.group.as_ref();
+        Report {
+            id: self.id,
+            role: group.map_or(Role::Outside, Group::role),
+            group: self.group(),
+            membership: group
+                .map(|group| group.membership().clone())
+                .unwrap_or_default(),
+            applied: self.cx.applied,
+            stored: self.cx.disk.rank(),
+            promised: self.cx.disk.promised(),
+            coordinating: self.coordinator.is_running(),
+            fit_to_lead: self.cx.fit_to_lead(),
+            round_trips: self.cx.peers.round_trips(),
+            successors: group.map(Group::successors).unwrap_or_default(),
+        }
+    }
+}

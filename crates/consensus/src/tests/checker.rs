@@ -1,0 +1,70 @@
+//! A state machine whose state names its whole history, and the checks that this allows.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BadSnapshot, StateMachine};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Chain {
+    pub length: usize,
+    hash: u64,
+}
+
+impl StateMachine for Chain {
+    /// The command's number, and the state after it.
+    type Output = (u64, Chain);
+
+    fn apply(&mut self, command: &[u8]) -> Self::Output {
+        let number = u64::from_le_bytes(*command.first_chunk().unwrap());
+        let mut hasher = DefaultHasher::new();
+        (self.hash, number, command.len()).hash(&mut hasher);
+        self.hash = hasher.finish();
+        self.length += 1;
+        (number, *self)
+    }
+
+    fn snapshot(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).unwrap()
+    }
+
+    fn restore(&mut self, snapshot: &[u8]) -> Result<(), BadSnapshot> {
+        *self = postcard::from_bytes(snapshot).map_err(|error| BadSnapshot(error.to_string()))?;
+        Ok(())
+    }
+
+    fn summary(&self) -> Vec<u8> {
+        self.snapshot()
+    }
+}
+
+/// Every state that any replica has applied. A lost commit shows as a fork, or as a stale confirm.
+#[derive(Default)]
+pub struct History(Vec<Chain>);
+
+impl History {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn applied(&mut self, state: Chain) {
+        if state.length == self.len() + 1 {
+            self.0.push(state);
+        }
+        self.check(state);
+    }
+
+    pub fn check(&self, state: Chain) {
+        if let Some(index) = state.length.checked_sub(1) {
+            assert_eq!(self.0.get(index), Some(&state), "the history forked");
+        }
+    }
+
+    /// `floor` is the history's length when the confirm was asked for.
+    pub fn confirmed(&self, summary: &[u8], floor: usize) {
+        let state: Chain = postcard::from_bytes(summary).unwrap();
+        assert!(state.length >= floor, "stale confirm: {state:?} < {floor}");
+        self.check(state);
+    }
+}

@@ -1,0 +1,11 @@
+//! Whole groups of replicas on a simulated network. The `checker` watches every test.
+
+mod checker;
+mod service;
+mod world;
+
+use std::time::Duration;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
