@@ -202,6 +202,8 @@ impl Endpoint {
             SocketAddr::V4(_) => TcpSocket::new_v4()?,
             SocketAddr::V6(_) => TcpSocket::new_v6()?,
         };
+        // Or this connection's port, if it is a stopped server's, would keep that server from starting.
+        socket.set_reuseaddr(true)?;
         let reaches = |source: &IpAddr| {
             source.is_ipv4() == target.is_ipv4()
                 && source.is_loopback() == target.ip().is_loopback()

@@ -82,6 +82,10 @@ impl Link {
         *self.queue.lock() = Queue::default();
     }
 
+    pub(crate) fn is_sending(&self) -> bool {
+        !self.queue.lock().messages.is_empty()
+    }
+
     pub(crate) async fn until_queued(&self) {
         while self.queue.lock().is_empty() {
             self.queued.notified().await;

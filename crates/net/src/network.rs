@@ -14,6 +14,7 @@ use kedge_core::ids::IncarnationId;
 use parking_lot::Mutex;
 use tokio::{
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     sync::mpsc,
     task::AbortHandle,
     time::{Instant, sleep, timeout},
@@ -35,6 +36,7 @@ const STRANGER_QUEUE_BYTES: usize = 256 << 10;
 /// Room for the largest planned cluster to dial at once. Beyond it the oldest goes, so idle sockets keep nobody out.
 const MAX_HANDSHAKES: usize = 1024;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+const FLUSH_CHECK: Duration = Duration::from_millis(5);
 
 /// Where a network's messages go.
 pub trait Inbox: Send + Sync + 'static {
@@ -43,6 +45,16 @@ pub trait Inbox: Send + Sync + 'static {
 
     /// Runs on the link's own task, which reads no more until this returns.
     fn deliver(&self, from: Peer, message: &[u8]) -> impl Future<Output = ()> + Send;
+
+    /// A link is up, and has delivered nothing yet.
+    fn linked(&self, _peer: Peer) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+
+    /// The last fast link to a process is gone.
+    fn unlinked(&self, _peer: Peer) -> impl Future<Output = ()> + Send {
+        async {}
+    }
 }
 
 /// A handle for sending, from any thread, without waiting. Dropping the last one closes every link.
@@ -80,8 +92,14 @@ struct Dial {
 }
 
 impl Network {
-    /// Call inside a tokio runtime.
-    pub fn start<I: Inbox>(endpoint: Endpoint, listener: TcpListener, inbox: I) -> Self {
+    /// Fast links run on the caller's runtime. Bulk links and callers' handshakes run on `background`, so that
+    /// neither a state copy nor a stranger can hold them up.
+    pub fn start<I: Inbox>(
+        endpoint: Endpoint,
+        listener: TcpListener,
+        inbox: I,
+        background: Handle,
+    ) -> Self {
         let shared = Arc::new(Shared {
             endpoint,
             table: Mutex::default(),
@@ -96,10 +114,12 @@ impl Network {
             shared: shared.clone(),
             inbox,
             stop: stop.clone(),
+            foreground: Handle::current(),
+            background,
         });
-        tasks.spawn(tasks.clone().accept_all(listener));
-        tasks.spawn(tasks.clone().dial_all(requests));
-        tasks.spawn(tasks.clone().watch_all());
+        tasks.spawn(Lane::Fast, tasks.clone().accept_all(listener));
+        tasks.spawn(Lane::Fast, tasks.clone().dial_all(requests));
+        tasks.spawn(Lane::Fast, tasks.clone().watch_all());
         Self {
             shared,
             dials,
@@ -122,31 +142,20 @@ impl Network {
         self.send_on(Route::Slot(slot), Some(address), message);
     }
 
-    /// Sends to the slot's process `only`, or else to each of its processes: a cloned replica has several.
-    pub fn send_within_slot(
-        &self,
-        slot: u8,
-        address: &str,
-        only: Option<IncarnationId>,
-        message: Bytes,
-    ) {
+    /// Dials the registry slot, unless a link to it is healthy.
+    pub fn reach_slot(&self, slot: u8, address: &str) {
         let route = Route::Slot(slot);
         let mut table = self.shared.table.lock();
-        let healthy = table.on(route).filter(|(_, link)| !link.is_suspect());
-        let mut processes: Vec<_> = healthy.map(|(peer, _)| peer.id).collect();
-        if processes.is_empty() {
-            // Who will answer is not known yet, so a message for one process can't wait in this queue.
-            let link = self.dialling(&mut table, route, address);
-            match only {
-                Some(_) => link.ping(),
-                None => self.push(&link, message.clone(), QUEUE_BYTES),
-            }
+        if table.healthy(route).is_none() {
+            self.dialling(&mut table, route, address).ping();
         }
-        drop(table);
-        processes.sort_unstable();
-        processes.dedup();
-        for to in only.map_or(processes, |only| vec![only]) {
-            self.reply(to, message.clone());
+    }
+
+    /// Returns once healthy links have nothing left to send, so that a process's last words get out.
+    pub async fn flush(&self) {
+        let busy = |(_, link): &(Peer, Arc<Link>)| link.is_sending() && !link.is_suspect();
+        while self.shared.table.lock().links().any(busy) {
+            sleep(FLUSH_CHECK).await;
         }
     }
 
@@ -241,11 +250,18 @@ struct Tasks<I> {
     shared: Arc<Shared>,
     inbox: I,
     stop: CancellationToken,
+    foreground: Handle,
+    background: Handle,
 }
 
 impl<I: Inbox> Tasks<I> {
-    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
-        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task)).abort_handle()
+    fn spawn(&self, lane: Lane, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
+        let runtime = match lane {
+            Lane::Fast => &self.foreground,
+            Lane::Bulk => &self.background,
+        };
+        let task = self.stop.clone().run_until_cancelled_owned(task);
+        runtime.spawn(task).abort_handle()
     }
 
     async fn accept_all(self: Arc<Self>, listener: TcpListener) {
@@ -262,7 +278,7 @@ impl<I: Inbox> Tasks<I> {
             {
                 oldest.abort();
             }
-            handshakes.push_back(self.spawn(self.clone().accept_one(socket)));
+            handshakes.push_back(self.spawn(Lane::Bulk, self.clone().accept_one(socket)));
         }
     }
 
@@ -274,7 +290,7 @@ impl<I: Inbox> Tasks<I> {
                 let link = Arc::<Link>::default();
                 link.connected(started.elapsed());
                 self.shared.table.lock().insert(peer, lane, &link);
-                self.spawn(self.clone().carry(stream, peer, lane, link));
+                self.spawn(lane, self.clone().carry(stream, peer, lane, link));
             }
             Err(error) => tracing::debug!("refused a connection: {error}"),
         }
@@ -282,7 +298,7 @@ impl<I: Inbox> Tasks<I> {
 
     async fn dial_all(self: Arc<Self>, mut requests: mpsc::UnboundedReceiver<Dial>) {
         while let Some(request) = requests.recv().await {
-            self.spawn(self.clone().dial_one(request));
+            self.spawn(request.route.lane(), self.clone().dial_one(request));
         }
     }
 
@@ -308,15 +324,22 @@ impl<I: Inbox> Tasks<I> {
         table.dialling.remove(&route);
         if let Some((stream, peer)) = dialled {
             table.insert(peer, route.lane(), &link);
-            self.spawn(self.clone().carry(stream, peer, route.lane(), link));
+            self.spawn(
+                route.lane(),
+                self.clone().carry(stream, peer, route.lane(), link),
+            );
         }
     }
 
     async fn carry(self: Arc<Self>, stream: Stream, peer: Peer, lane: Lane, link: Arc<Link>) {
+        self.inbox.linked(peer).await;
         if let Err(error) = link.run(stream, peer, &self.shared, &self.inbox).await {
             tracing::debug!("the link to {peer:?} ended: {error}");
         }
-        self.shared.table.lock().remove(peer, lane, &link);
+        let was_last = self.shared.table.lock().remove(peer, lane, &link);
+        if was_last && lane == Lane::Fast {
+            self.inbox.unlinked(peer).await;
+        }
     }
 
     async fn watch_all(self: Arc<Self>) {

@@ -65,7 +65,8 @@ impl Table {
         }
     }
 
-    pub(crate) fn remove(&mut self, peer: Peer, lane: Lane, link: &Arc<Link>) {
+    /// Returns whether it was the process's last link in that lane.
+    pub(crate) fn remove(&mut self, peer: Peer, lane: Lane, link: &Arc<Link>) -> bool {
         for route in Route::all_to(&peer, lane) {
             let links = self.open.entry(route).or_default();
             links.retain(|(_, other)| !Arc::ptr_eq(link, other));
@@ -73,6 +74,7 @@ impl Table {
                 self.open.remove(&route);
             }
         }
+        !self.open.contains_key(&Route::Process(peer.id, lane))
     }
 
     /// Newest first, because a peer dials again when it has given up on the link before.

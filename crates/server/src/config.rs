@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use kedge_core::trust::TrustRoot;
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -39,6 +40,7 @@ pub struct ReplicaConfig {
     pub registry: Vec<String>,
     pub listen: SocketAddr,
     pub metrics: Option<SocketAddr>,
+    /// How many threads take handshakes.
     pub threads: Option<NonZeroUsize>,
 }
 
@@ -57,7 +59,7 @@ pub struct NodeConfig {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub names: Vec<String>,
     pub metrics: Option<SocketAddr>,
-    /// How many threads serve connections.
+    /// How many threads serve clients.
     pub threads: Option<NonZeroUsize>,
     /// Whether SIGTERM also removes the node from the cluster.
     #[serde(default)]
@@ -165,6 +167,16 @@ impl Port {
             None => Ok(()),
         }
     }
+}
+
+/// Checks a `registry` setting against the cluster's size.
+pub(crate) fn check_slots(registry: &[String], root: &TrustRoot) -> Result<()> {
+    let (listed, slots) = (registry.len(), root.replicas.len());
+    ensure!(
+        listed == slots,
+        "`registry` has {listed} addresses, and this cluster has {slots} replicas; list each, in slot order"
+    );
+    Ok(())
 }
 
 /// The host of a valid `host:port`, without an IPv6 address's brackets.

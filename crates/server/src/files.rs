@@ -5,7 +5,6 @@
 use std::{
     fs::{self, File},
     io::Write,
-    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
 
@@ -91,8 +90,7 @@ impl Stored for IssuerCredential {
 pub fn write_private(path: &Path, contents: &[u8]) -> Result<()> {
     let folder = folder_of(path);
     let write = || -> std::io::Result<()> {
-        let mut folders = fs::DirBuilder::new();
-        folders.recursive(true).mode(0o700).create(folder)?;
+        crate::data::make_folder(folder)?;
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
         file.write_all(contents)?;
         file.as_file().sync_all()?;

@@ -1,0 +1,60 @@
+//! Asks several servers that can give the same answer, without waiting long for any one.
+
+use std::{fmt, time::Duration};
+
+use anyhow::{Result, anyhow};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+/// How long one server has before the next is asked too.
+const STAGGER: Duration = Duration::from_millis(250);
+/// A handshake and a quorum round over slow links.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// What went wrong at each address.
+#[derive(Debug, Default)]
+pub(crate) struct Failures(Vec<(String, anyhow::Error)>);
+
+/// Returns the first answer that is `conclusive`, or failing that the first answer.
+pub(crate) async fn ask_each<T, F>(
+    questions: impl IntoIterator<Item = (String, F)>,
+    conclusive: impl Fn(&T) -> bool,
+) -> Result<T, Failures>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T>> + Send + 'static,
+{
+    let mut questions = questions.into_iter();
+    let (mut asked, mut failures, mut fallback) = (JoinSet::new(), Failures::default(), None);
+    loop {
+        if let Some((address, question)) = questions.next() {
+            asked.spawn(async { (address, timeout(PATIENCE, question).await) });
+        }
+        let finished = tokio::select! {
+            finished = asked.join_next() => finished,
+            () = sleep(STAGGER) => continue,
+        };
+        let Some(Ok((address, outcome))) = finished else {
+            return fallback.ok_or(failures);
+        };
+        match outcome.unwrap_or_else(|_| Err(anyhow!("it did not answer in time"))) {
+            Ok(answer) if conclusive(&answer) => return Ok(answer),
+            Ok(answer) => fallback = fallback.or(Some(answer)),
+            Err(error) => failures.0.push((address, error)),
+        }
+    }
+}
+
+impl fmt::Display for Failures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut lines: Vec<_> = self
+            .0
+            .iter()
+            .map(|(address, error)| format!("{address}: {error}"))
+            .collect();
+        lines.sort();
+        f.write_str(&lines.join("; "))
+    }
+}

@@ -1,0 +1,96 @@
+//! The attestation authority: it checks a booting process's evidence and signs the verdict. It keeps no state.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use kedge_core::{
+    attest::{Attestation, Evidence},
+    crypto::SigningKey,
+    trust::TrustRoot,
+    wire,
+};
+use kedge_front::monitor::Monitor;
+use kedge_net::{Badge, BootKey, Endpoint, Inbox, Network, Peer};
+use prometheus_client::metrics::counter::Counter;
+use tokio::sync::mpsc;
+
+use crate::{
+    config::{AuthorityConfig, ConfigFile},
+    files::{AuthorityKey, Stored},
+    metrics,
+    process::{self, StopSignals},
+};
+
+/// The reply to [`Evidence`]. An error says why it was refused.
+pub(crate) type Ruling = Result<Attestation, String>;
+
+/// Evidence and attestations are under 1 KiB, plus a few hundred bytes for each admin succession.
+pub(crate) const MESSAGE_BYTES: usize = 64 << 10;
+/// A ruling takes a fraction of a millisecond. Beyond this, links wait.
+const QUEUE: usize = 64;
+/// Handshakes cost more than rulings, and a whole cluster boots within a second on this many.
+const MAX_THREADS: usize = 4;
+
+/// Serves until SIGTERM or SIGINT.
+pub fn run(config: &Path) -> Result<()> {
+    process::run(serve(AuthorityConfig::load(config)?))
+}
+
+async fn serve(config: AuthorityConfig) -> Result<()> {
+    let mut signals = StopSignals::new()?;
+    let root = TrustRoot::read(&config.trust_root)?;
+    let key = SigningKey::from_seed(&AuthorityKey::read(&config.key)?.0);
+    ensure!(
+        key.public() == root.authority,
+        "{} is another cluster's authority key; use the one that `kedge init` made with this trust root",
+        config.key.display()
+    );
+    let listener = process::listen("listen", config.listen).await?;
+    tracing::info!("the authority listens on {}", listener.local_addr()?);
+    let endpoint = Endpoint::new(
+        &BootKey::generate(),
+        Badge::Authority,
+        root.cluster(),
+        root.registry,
+    );
+    let (requests, mut queue) = mpsc::channel(QUEUE);
+    let background = process::threads("background", process::cores().min(MAX_THREADS))?;
+    let network = Network::start(endpoint, listener, Requests(requests), background);
+
+    let (granted, refused) = (Counter::<u64>::default(), Counter::<u64>::default());
+    let links = network.clone();
+    let mut registry = metrics::registry(move || links.traffic());
+    registry.register("attestations", "Attestations signed", granted.clone());
+    registry.register(
+        "attestations_refused",
+        "Evidence that failed its checks",
+        refused.clone(),
+    );
+    if let Some(listener) = metrics::listen(config.metrics).await? {
+        tokio::spawn(Monitor::new(registry, || Ok(())).serve(listener));
+    }
+
+    loop {
+        let (from, evidence) = tokio::select! {
+            Some(request) = queue.recv() => request,
+            () = signals.next() => return Ok(()),
+        };
+        let ruling: Ruling = evidence
+            .attest(&root, &key)
+            .map_err(|error| error.to_string());
+        if ruling.is_ok() { &granted } else { &refused }.inc();
+        network.reply(from.id, wire::encode(&ruling).into());
+    }
+}
+
+struct Requests(mpsc::Sender<(Peer, Evidence)>);
+
+impl Inbox for Requests {
+    const STRANGER_MESSAGE_BYTES: usize = MESSAGE_BYTES;
+
+    async fn deliver(&self, from: Peer, message: &[u8]) {
+        if let Ok(evidence) = wire::decode(message) {
+            let _ = self.0.send((from, evidence)).await;
+        }
+    }
+}

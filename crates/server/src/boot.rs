@@ -1,0 +1,126 @@
+//! The first steps of a replica or a key node: measure, launch the enclave, make this boot's keys, and be attested.
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use kedge_core::{
+    attest::{AttestError, Attestation, BootKeys, Enclave, Platform, PlatformCredential, StandIn},
+    crypto::{SecretKey, UnsealKey},
+    ids::{IncarnationId, Nonce},
+    trust::{Endorsed, TrustRoot},
+    wire,
+};
+use kedge_net::{Badge, BootKey, Connection, Endpoint, LinkError, Role};
+use rand::seq::SliceRandom;
+
+use crate::{
+    ask::ask_each,
+    authority::{MESSAGE_BYTES, Ruling},
+    files::{self, Stored},
+};
+
+const FIRST_RETRY: Duration = Duration::from_millis(25);
+const MAX_RETRY: Duration = Duration::from_millis(400);
+
+pub(crate) struct Boot {
+    pub root: Arc<TrustRoot>,
+    pub platform: Platform,
+    pub enclave: StandIn,
+    pub tls_key: BootKey,
+    pub unseal_key: UnsealKey,
+}
+
+impl Boot {
+    pub(crate) fn new(trust_root: &Path, credential: &Path, releases: &Path) -> Result<Self> {
+        let root = TrustRoot::read(trust_root)?;
+        let credential = PlatformCredential::read(credential)?;
+        let measurement = files::measure_self()?;
+        let release = Endorsed::read(&files::release_path(releases, &measurement))
+            .context(AttestError::Measurement(measurement))?;
+        Ok(Self {
+            platform: credential.certificate.unverified().clone(),
+            enclave: StandIn::launch(credential, measurement, release, &root)?,
+            root: Arc::new(root),
+            tls_key: BootKey::generate(),
+            unseal_key: UnsealKey::from_seed(&fresh_seed()),
+        })
+    }
+
+    pub(crate) fn endpoint(&self, badge: Badge) -> Endpoint {
+        Endpoint::new(
+            &self.tls_key,
+            badge,
+            self.root.cluster(),
+            self.root.registry,
+        )
+    }
+
+    /// Asks the authorities, in a random order, until one attests this boot.
+    pub(crate) async fn attest(
+        &self,
+        endpoint: &Endpoint,
+        authorities: &[String],
+        nonce: Nonce,
+    ) -> Attestation {
+        let boot = BootKeys {
+            incarnation: self.tls_key.id(),
+            seal_key: self.unseal_key.public(),
+        };
+        let question = Question {
+            endpoint: endpoint.clone(),
+            root: self.root.clone(),
+            incarnation: boot.incarnation,
+            nonce,
+            evidence: wire::encode(&self.enclave.evidence(boot, nonce)).into(),
+        };
+        let mut authorities = authorities.to_vec();
+        authorities.shuffle(&mut rand::rng());
+        let (mut pause, mut logged) = (FIRST_RETRY, String::new());
+        loop {
+            let ask = |address: String| (address.clone(), question.clone().ask(address));
+            let why = match ask_each(authorities.clone().into_iter().map(ask), |_| true).await {
+                Ok(attestation) => return attestation,
+                Err(failures) => failures.to_string(),
+            };
+            // The first tries pass in silence, because a cluster's processes start in any order.
+            if pause == MAX_RETRY && why != logged {
+                tracing::warn!("no authority has attested this process, which keeps asking: {why}");
+                logged = why;
+            }
+            tokio::time::sleep(pause).await;
+            pause = MAX_RETRY.min(2 * pause);
+        }
+    }
+}
+
+pub(crate) fn fresh_seed() -> SecretKey {
+    SecretKey::random(&mut rand::rng())
+}
+
+#[derive(Clone)]
+struct Question {
+    endpoint: Endpoint,
+    root: Arc<TrustRoot>,
+    incarnation: IncarnationId,
+    nonce: Nonce,
+    evidence: Bytes,
+}
+
+impl Question {
+    /// Anyone can pose as an authority, so only the signature counts.
+    async fn ask(self, address: String) -> Result<Attestation> {
+        let mut connection = Connection::open(&self.endpoint, &address).await?;
+        let peer = connection.peer();
+        ensure!(peer.role == Role::Authority, LinkError::Unexpected(peer));
+        connection.send(self.evidence).await?;
+        let ruling: Ruling = wire::decode(&connection.receive(MESSAGE_BYTES).await?)?;
+        let attestation = ruling.map_err(|why| anyhow!("it refused: {why:?}"))?;
+        let attested = attestation.verify(&self.root, &self.incarnation)?;
+        ensure!(
+            attested.claims.nonce == self.nonce,
+            "it answered another question"
+        );
+        Ok(attestation)
+    }
+}

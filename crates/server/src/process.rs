@@ -1,0 +1,182 @@
+//! What every server needs from the operating system: logs, limits, threads, ports, signals and clocks.
+
+use std::{
+    io::{self, IsTerminal},
+    net::SocketAddr,
+    pin::Pin,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    runtime::{Builder, Handle},
+    signal::unix::{Signal, SignalKind, signal},
+    time::{Instant, Sleep, sleep},
+};
+use tracing::level_filters::LevelFilter;
+
+/// A whole fleet may connect at once. The kernel lowers this to `net.core.somaxconn`.
+const BACKLOG: u32 = 65_535;
+/// A killed process keeps its ports and its lock until the kernel has taken back its memory.
+const PREDECESSOR_TRIES: u32 = 150;
+const PREDECESSOR_CHECK: Duration = Duration::from_millis(20);
+
+/// Runs a server on this thread. Its protocol and its fast links share it, so a message changes no thread.
+pub(crate) fn run(server: impl Future<Output = Result<()>> + Send + 'static) -> Result<()> {
+    start_logging()?;
+    abort_on_panic();
+    raise_open_files_limit();
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    // Waking a task costs no system call, which waking the future in `block_on` does.
+    let outcome = runtime.block_on(runtime.spawn(server));
+    runtime.shutdown_background();
+    outcome?
+}
+
+/// Starts threads that last as long as the process.
+pub(crate) fn threads(name: &str, count: usize) -> Result<Handle> {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(count).thread_name(name).enable_all();
+    let runtime = builder.build().context("cannot start threads")?;
+    Ok(Box::leak(Box::new(runtime)).handle().clone())
+}
+
+/// How many cores the CPU affinity and the container's quota leave to this process.
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// `setting` is the address's name in the configuration.
+pub(crate) async fn listen(setting: &str, address: SocketAddr) -> Result<TcpListener> {
+    let bind = || {
+        let socket = match address {
+            SocketAddr::V4(_) => TcpSocket::new_v4()?,
+            SocketAddr::V6(_) => TcpSocket::new_v6()?,
+        };
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    let listener = outwait_predecessor(io::ErrorKind::AddrInUse, bind).await;
+    listener.with_context(|| format!("cannot listen on {address}; free it, or change `{setting}`"))
+}
+
+/// Tries again for a few seconds while the error is of the kind `held`.
+pub(crate) async fn outwait_predecessor<T>(
+    held: io::ErrorKind,
+    attempt: impl Fn() -> io::Result<T>,
+) -> io::Result<T> {
+    for _ in 0..PREDECESSOR_TRIES {
+        match attempt() {
+            Err(error) if error.kind() == held => sleep(PREDECESSOR_CHECK).await,
+            outcome => return outcome,
+        }
+    }
+    attempt()
+}
+
+/// SIGTERM and SIGINT.
+pub(crate) struct StopSignals([Signal; 2]);
+
+impl StopSignals {
+    pub(crate) fn new() -> io::Result<Self> {
+        Ok(Self([
+            signal(SignalKind::terminate())?,
+            signal(SignalKind::interrupt())?,
+        ]))
+    }
+
+    pub(crate) async fn next(&mut self) {
+        let [terminate, interrupt] = &mut self.0;
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    }
+
+    /// Gives a planned stop `limit` to finish, or until one more signal. Returns whether it did.
+    pub(crate) async fn allow(&mut self, limit: Duration, stop: impl Future<Output = ()>) -> bool {
+        tokio::select! {
+            () = stop => true,
+            () = sleep(limit) => false,
+            () = self.next() => false,
+        }
+    }
+}
+
+/// The host's clocks, and the one timer that a protocol needs.
+pub(crate) struct Timer {
+    boot: Instant,
+    alarm: Pin<Box<Sleep>>,
+}
+
+impl Timer {
+    /// Bounds a protocol's "never", which would overflow an instant.
+    const LONGEST: Duration = Duration::from_secs(1);
+
+    pub(crate) fn new() -> Self {
+        Self {
+            boot: Instant::now(),
+            alarm: Box::pin(sleep(Duration::ZERO)),
+        }
+    }
+
+    /// The time since boot, and the Unix time in milliseconds.
+    pub(crate) fn now(&self) -> (Duration, u64) {
+        let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        (self.boot.elapsed(), unix.as_millis() as u64)
+    }
+
+    /// Returns at `since_boot`, or earlier: moving the alarm forward costs a system call, and an early poll does not.
+    pub(crate) async fn until(&mut self, since_boot: Duration) {
+        let due = self.boot + since_boot.min(self.boot.elapsed() + Self::LONGEST);
+        if self.alarm.is_elapsed() || due < self.alarm.deadline() {
+            self.alarm.as_mut().reset(due);
+        }
+        self.alarm.as_mut().await;
+    }
+}
+
+fn start_logging() -> Result<()> {
+    let level = match std::env::var("KEDGE_LOG") {
+        Ok(level) => level
+            .trim()
+            .parse()
+            .context("KEDGE_LOG is not a level, such as info or debug")?,
+        Err(_) => LevelFilter::INFO,
+    };
+    let logs = tracing_subscriber::fmt()
+        .with_max_level(level)
+        .with_target(false);
+    // A full disk or a closed pipe loses log lines, and must not stop the server.
+    let logs = logs
+        .log_internal_errors(false)
+        .with_ansi(io::stderr().is_terminal());
+    // This fails only if the caller has set up its own.
+    let _ = logs.with_writer(io::stderr).try_init();
+    Ok(())
+}
+
+/// A server that has lost one thread would look alive and do nothing.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+fn raise_open_files_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    ) {
+        tracing::warn!("cannot raise the limit on open files, which bounds connections: {error}");
+    }
+}

@@ -1,0 +1,202 @@
+//! The loop that feeds a [`Registry`] and carries out what it asks for.
+
+use std::{collections::HashSet, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use kedge_core::{
+    ids::IncarnationId,
+    session::{Admission, ToNode, ToRegistry},
+    status::Refusal,
+    wire,
+};
+use kedge_net::{Inbox, Network, Peer, Role};
+use kedge_registry::{Admit, Clock, Output, PeerMessage, Registry, Ticket, admin};
+use serde::Serialize;
+use tokio::sync::mpsc;
+
+use super::{Health, QUEUE, STRANGER_MESSAGE_BYTES, log};
+use crate::{config::host_of, process::Timer, x509::Ca};
+
+const LINK_CHECK: Duration = Duration::from_millis(100);
+
+pub(super) enum Input {
+    Node(IncarnationId, ToRegistry),
+    Replica(IncarnationId, PeerMessage),
+    Admin(IncarnationId, admin::Request),
+    ReplicaLinked(IncarnationId),
+    Unlinked(IncarnationId),
+    Stored(Result<Ticket>),
+    HandOver,
+}
+
+pub(super) struct Driver {
+    registry: Registry,
+    network: Network,
+    log: log::Writer,
+    ca: Ca,
+    health: Arc<Health>,
+    /// Linked nodes whose attestation the registry has accepted.
+    attested: HashSet<IncarnationId>,
+}
+
+impl Driver {
+    pub(super) fn new(
+        registry: Registry,
+        network: Network,
+        log: log::Writer,
+        ca: Ca,
+        health: Arc<Health>,
+    ) -> Self {
+        Self {
+            registry,
+            network,
+            log,
+            ca,
+            health,
+            attested: HashSet::new(),
+        }
+    }
+
+    /// Returns only when the disk fails.
+    pub(super) async fn run(mut self, mut queue: mpsc::Receiver<Input>) -> anyhow::Error {
+        let (mut timer, mut batch) = (Timer::new(), Vec::new());
+        loop {
+            let (since_boot, unix_ms) = timer.now();
+            let clock = Clock {
+                since_boot,
+                unix_ms,
+            };
+            if let Err(error) = batch
+                .drain(..)
+                .try_for_each(|input| self.feed(clock, input))
+            {
+                return error;
+            }
+            while let Some(output) = self.registry.poll(clock) {
+                self.act(output);
+            }
+            self.report();
+            tokio::select! {
+                biased;
+                _ = queue.recv_many(&mut batch, QUEUE) => {}
+                () = timer.until(self.registry.wake_at()) => {}
+            }
+        }
+    }
+
+    fn feed(&mut self, clock: Clock, input: Input) -> Result<()> {
+        match input {
+            Input::Node(from, message) => self.registry.receive_node(clock, from, message),
+            Input::Replica(from, message) => self.registry.receive_replica(clock, from, message),
+            Input::Admin(from, request) => self.registry.receive_admin(clock, from, request),
+            Input::ReplicaLinked(peer) => self.registry.replica_connected(peer),
+            Input::Unlinked(peer) => {
+                self.registry.disconnected(peer);
+                if self.attested.remove(&peer) {
+                    self.network.set_known(self.attested.clone());
+                }
+            }
+            Input::Stored(ticket) => {
+                self.registry.stored(ticket?);
+                self.health.log_writes.inc();
+            }
+            Input::HandOver => self.registry.hand_over(),
+        }
+        Ok(())
+    }
+
+    fn act(&mut self, output: Output) {
+        match output {
+            Output::ToNode(to, message) => self.tell_node(to, &message),
+            Output::Admit(to, admit) => {
+                let answer = match self.certify(*admit) {
+                    Ok(admission) => ToNode::Admitted(admission),
+                    Err(error) => ToNode::Denied(Refusal::Rejected(format!("{error:#}"))),
+                };
+                self.tell_node(to, &answer);
+            }
+            Output::ToReplica(to, message) => self.send(to, &message),
+            Output::ToAdmin(to, reply) => self.send(to, &reply),
+            Output::Store(store) => self.log.write(store),
+        }
+    }
+
+    fn certify(&self, admit: Admit) -> Result<Admission> {
+        let mut names = admit.names;
+        names.insert(0, host_of(&admit.client_address)?.to_owned());
+        Ok(Admission {
+            certificate: self.ca.issue_node(&admit.tls_key, &names)?,
+            node_keys: admit.node_keys,
+        })
+    }
+
+    fn tell_node(&mut self, to: IncarnationId, message: &ToNode) {
+        let vouched_for = matches!(
+            message,
+            ToNode::Admitted(_) | ToNode::Confirmed(_) | ToNode::Fence { .. }
+        );
+        if vouched_for && self.attested.insert(to) {
+            self.network.set_known(self.attested.clone());
+        }
+        self.send(to, message);
+    }
+
+    fn send(&self, to: IncarnationId, message: &impl Serialize) {
+        self.network.reply(to, wire::encode(message).into());
+    }
+
+    fn report(&self) {
+        let (ready, leading) = (self.registry.is_ready(), self.registry.is_leading());
+        match (self.health.ready.set(ready.into()), ready) {
+            (0, true) => tracing::info!("reaches a quorum"),
+            (1, false) => tracing::warn!("reaches no quorum; `kedge status` says why"),
+            _ => {}
+        }
+        match (self.health.leading.set(leading.into()), leading) {
+            (0, true) => tracing::info!("leads the registry"),
+            (1, false) => tracing::info!("no longer leads"),
+            _ => {}
+        }
+    }
+}
+
+/// Every replica dials every other, so one direction of a broken path, or one right address, is enough.
+pub(super) async fn keep_links(network: Network, own: u8, addresses: Vec<String>) {
+    loop {
+        for (slot, address) in (0..).zip(&addresses).filter(|(slot, _)| *slot != own) {
+            network.reach_slot(slot, address);
+        }
+        tokio::time::sleep(LINK_CHECK).await;
+    }
+}
+
+pub(super) struct Inputs(pub mpsc::Sender<Input>);
+
+impl Inbox for Inputs {
+    const STRANGER_MESSAGE_BYTES: usize = STRANGER_MESSAGE_BYTES;
+
+    async fn deliver(&self, Peer { id, role }: Peer, message: &[u8]) {
+        let input = match role {
+            Role::Node => wire::decode(message).map(|message| Input::Node(id, message)),
+            Role::Replica { .. } => {
+                wire::decode(message).map(|message| Input::Replica(id, message))
+            }
+            Role::Admin => wire::decode(message).map(|request| Input::Admin(id, request)),
+            Role::Authority => return,
+        };
+        match input {
+            Ok(input) => _ = self.0.send(input).await,
+            Err(error) => tracing::debug!("dropped a message from {role:?} {id:?}: {error}"),
+        }
+    }
+
+    async fn linked(&self, peer: Peer) {
+        if let Role::Replica { .. } = peer.role {
+            let _ = self.0.send(Input::ReplicaLinked(peer.id)).await;
+        }
+    }
+
+    async fn unlinked(&self, peer: Peer) {
+        let _ = self.0.send(Input::Unlinked(peer.id)).await;
+    }
+}

@@ -1,0 +1,175 @@
+//! A registry replica: its boot, its metrics port and its planned stop. `driver` runs it in between.
+
+mod driver;
+mod log;
+
+use std::{
+    path::Path,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use kedge_core::{
+    attest::{Enclave, Role},
+    ids::Nonce,
+    trust::RegistryRoot,
+};
+use kedge_front::monitor::Monitor;
+use kedge_net::{Badge, Network};
+use kedge_registry::{Config, Registry, StartError};
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use tokio::{sync::mpsc, time::sleep};
+
+use self::driver::{Driver, Input, Inputs};
+pub use self::log::log_path;
+use crate::{
+    boot::{Boot, fresh_seed},
+    config::{ConfigFile, ReplicaConfig, check_slots},
+    data::DataLock,
+    files::{SealedRoot, Stored},
+    metrics,
+    process::{self, StopSignals},
+    x509::Ca,
+};
+
+/// The largest message from an admin, or from a node that the registry has not yet answered.
+pub(crate) const STRANGER_MESSAGE_BYTES: usize = 1 << 20;
+/// One confirm from each node of a large cluster. Beyond this, links wait.
+const QUEUE: usize = 256;
+/// A hand-over takes a few round trips, unless the other replicas are stopping too.
+const HAND_OVER_LIMIT: Duration = Duration::from_secs(2);
+const HAND_OVER_CHECK: Duration = Duration::from_millis(10);
+/// Lets a replica that has just stepped down vote for its successor, and answer what it was asked.
+const AFTER_HAND_OVER: Duration = Duration::from_millis(300);
+
+/// Serves until SIGTERM or SIGINT.
+pub fn run(config: &Path) -> Result<()> {
+    process::run(serve(ReplicaConfig::load(config)?))
+}
+
+/// What the metrics port shows.
+#[derive(Default)]
+struct Health {
+    network: OnceLock<Network>,
+    ready: Gauge,
+    leading: Gauge,
+    log_writes: Counter,
+}
+
+async fn serve(config: ReplicaConfig) -> Result<()> {
+    let mut signals = StopSignals::new()?;
+    let boot = Boot::new(&config.trust_root, &config.credential, &config.releases)?;
+    let Role::Replica { slot } = boot.platform.role else {
+        return Err(StartError::NotReplica.into());
+    };
+    check_slots(&config.registry, &boot.root)?;
+    let root = unseal_root(&config.sealed_root, &boot)?;
+    let _lock = DataLock::take(&config.data).await?;
+    let listener = process::listen("listen", config.listen).await?;
+    let background = process::threads("background", config.threads.map_or(1, usize::from))?;
+    let health = Arc::<Health>::default();
+    if let Some(listener) = metrics::listen(config.metrics).await? {
+        background.spawn(health.monitor().serve(listener));
+    }
+    tracing::info!("registry slot {slot} listens on {}", listener.local_addr()?);
+
+    // It has no pass to show yet.
+    let endpoint = boot.endpoint(Badge::Node).dialling_from(config.listen.ip());
+    let attestation = tokio::select! {
+        attestation = boot.attest(&endpoint, &config.authorities, Nonce::default()) => attestation,
+        () = signals.next() => return Ok(()),
+    };
+    let ca = Ca::for_nodes(&root);
+    let setup = Config {
+        trust: (*boot.root).clone(),
+        root,
+        sealing_key: boot.enclave.sealing_key(),
+        incarnation: boot.tls_key.id(),
+        attestation,
+        seed: fresh_seed(),
+    };
+    let registry = Registry::new(setup, &log::read(&config.data)?)?;
+
+    let endpoint = boot
+        .endpoint(Badge::Replica(registry.pass().clone()))
+        .dialling_from(config.listen.ip());
+    let (inputs, queue) = mpsc::channel(QUEUE);
+    let network = Network::start(endpoint, listener, Inputs(inputs.clone()), background);
+    let _ = health.network.set(network.clone());
+    tokio::spawn(driver::keep_links(network.clone(), slot, config.registry));
+    let log = log::Writer::start(config.data, inputs.clone())?;
+    let driver = Driver::new(registry, network.clone(), log, ca, health.clone());
+    let driver = tokio::spawn(driver.run(queue));
+
+    let stop = async {
+        signals.next().await;
+        let hand_over = async {
+            let led = health.leading.get() == 1;
+            let _ = inputs.send(Input::HandOver).await;
+            while health.leading.get() == 1 {
+                sleep(HAND_OVER_CHECK).await;
+            }
+            if led {
+                sleep(AFTER_HAND_OVER).await;
+            }
+            network.flush().await;
+        };
+        signals.allow(HAND_OVER_LIMIT, hand_over).await;
+        tracing::info!("stopped");
+    };
+    tokio::select! {
+        failed = driver => Err(failed?),
+        () = stop => Ok(()),
+    }
+}
+
+fn unseal_root(path: &Path, boot: &Boot) -> Result<RegistryRoot> {
+    let SealedRoot(sealed) = SealedRoot::read(path)?;
+    let root = RegistryRoot::unseal(&sealed, &boot.enclave.keeper_key());
+    let root = root.with_context(|| {
+        format!(
+            "{} is not sealed to this platform; use the file that came with its credential",
+            path.display()
+        )
+    })?;
+    ensure!(
+        root.signing_key().public() == boot.root.registry,
+        StartError::WrongRoot
+    );
+    Ok(root)
+}
+
+impl Health {
+    fn monitor(self: &Arc<Self>) -> Monitor {
+        let health = self.clone();
+        let mut metrics = metrics::registry(move || {
+            health
+                .network
+                .get()
+                .map(Network::traffic)
+                .unwrap_or_default()
+        });
+        metrics.register(
+            "registry_ready",
+            "1 while this replica reaches a quorum",
+            self.ready.clone(),
+        );
+        metrics.register(
+            "registry_leading",
+            "1 while this replica leads",
+            self.leading.clone(),
+        );
+        metrics.register(
+            "registry_log_writes",
+            "Synced writes to the log",
+            self.log_writes.clone(),
+        );
+        let health = self.clone();
+        Monitor::new(metrics, move || match health.network.get() {
+            None => Err("no authority has attested it".into()),
+            Some(_) if health.ready.get() == 0 => Err("it reaches no quorum of replicas".into()),
+            Some(_) => Ok(()),
+        })
+    }
+}
