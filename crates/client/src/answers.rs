@@ -1,0 +1,120 @@
+//! What requests return. Each answer names the node that gave it, and none shows a secret in `Debug`.
+
+use std::{fmt, ops::Deref};
+
+use bytes::Bytes;
+use kedge_core::{error::Code, frames::Listed, ids::NodeId};
+use zeroize::Zeroizing;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    /// Of a write, every code but [`Code::OutcomeUnknown`] means that it was not applied.
+    pub code: Code,
+    pub message: String,
+    /// The node whose answer this is, if any.
+    pub node: Option<NodeId>,
+}
+
+impl Error {
+    pub fn new(code: Code, message: impl Into<String>) -> Self {
+        kedge_core::error::Error::new(code, message).into()
+    }
+
+    pub(crate) fn by(mut self, node: NodeId) -> Self {
+        self.node = Some(node);
+        self
+    }
+}
+
+impl From<kedge_core::error::Error> for Error {
+    fn from(error: kedge_core::error::Error) -> Self {
+        Self {
+            code: error.code,
+            message: error.message,
+            node: None,
+        }
+    }
+}
+
+impl From<Error> for kedge_core::error::Error {
+    fn from(error: Error) -> Self {
+        Self::new(error.code, error.message)
+    }
+}
+
+/// A derived key, wiped when dropped. It dereferences to its bytes.
+#[derive(Clone)]
+pub struct Key {
+    pub(crate) bytes: Zeroizing<Vec<u8>>,
+    pub node: NodeId,
+}
+
+impl Deref for Key {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// The keys of a batch, wiped when dropped.
+#[derive(Clone)]
+pub struct Keys {
+    pub(crate) bytes: Zeroizing<Vec<u8>>,
+    pub(crate) lengths: Vec<usize>,
+    pub node: NodeId,
+}
+
+impl Keys {
+    /// In the order asked.
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.bytes[..];
+        let lengths = self.lengths.iter();
+        lengths.map_while(move |&length| rest.split_off(..length))
+    }
+}
+
+#[derive(Clone)]
+pub struct Secret {
+    pub value: Bytes,
+    pub version: u64,
+    pub node: NodeId,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Written {
+    pub version: u64,
+    pub node: NodeId,
+}
+
+/// Secrets in name order.
+#[derive(Clone)]
+pub struct Listing {
+    pub secrets: Vec<Listed>,
+    /// The next page's `after`.
+    pub next: Option<String>,
+    /// A watch that starts here misses no change that the listing lacks.
+    pub version: u64,
+    pub node: NodeId,
+}
+
+#[derive(Debug, Clone)]
+pub struct Status {
+    /// As from `GET /v1/status`.
+    pub json: String,
+    pub node: NodeId,
+}
+
+macro_rules! redacted_debug {
+    ($($name:ident),*) => {$(
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                let mut fields = f.debug_struct(stringify!($name));
+                fields.field("node", &self.node).finish_non_exhaustive()
+            }
+        }
+    )*};
+}
+
+redacted_debug!(Key, Keys, Secret, Listing);

@@ -1,0 +1,271 @@
+//! The handle through which a program makes requests.
+
+use std::{net::IpAddr, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use kedge_core::{
+    derive::DeriveRequest,
+    error::Code,
+    frames::Which,
+    limits,
+    write::{Action, Condition, Write},
+};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{
+    Credential, Error, Key, Keys, Listing, Profile, ProfileError, Secret, Status, Trust, Watch,
+    Written,
+    driver::{self, Answer, Command, Derive, Operation},
+};
+
+/// How often a profile's files are read again for a new credential.
+const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub struct Config {
+    /// `HOST:PORT` of some key nodes, or of a TCP load balancer in front of them.
+    pub seeds: Arc<[String]>,
+    /// Clients that share one also share their lists of nodes.
+    pub trust: Arc<Trust>,
+    pub credential: Credential,
+    /// The region to use first. Without it, the client measures which is nearest.
+    pub region: Option<String>,
+    /// The local address from which to connect.
+    pub source: Option<IpAddr>,
+    /// How long one request may take, retries included.
+    pub timeout: Duration,
+}
+
+impl Config {
+    pub fn new(seeds: impl Into<Arc<[String]>>, trust: Arc<Trust>, credential: Credential) -> Self {
+        Self {
+            seeds: seeds.into(),
+            trust,
+            credential,
+            region: None,
+            source: None,
+            // Longer than the loss of a region takes to mend, and inside HTTP's 5 s for the agent.
+            timeout: Duration::from_millis(4800),
+        }
+    }
+}
+
+/// Cheap to clone, and made to be shared. Its connections close when the last clone is dropped.
+///
+/// Dropping a request's future abandons it; a write may still be applied.
+#[derive(Clone)]
+pub struct Client {
+    commands: mpsc::Sender<Command>,
+}
+
+impl Client {
+    /// Returns at once and connects in the background, on the current Tokio runtime.
+    pub fn new(config: Config) -> Self {
+        Self {
+            commands: driver::spawn(config),
+        }
+    }
+
+    /// Like [`Client::new`], and takes up a new credential whenever the profile's files hold one.
+    pub fn from_profile(profile: &Profile) -> Result<Self, ProfileError> {
+        let config = profile.config()?;
+        let credential = config.credential.clone();
+        let client = Self::new(config);
+        let commands = client.commands.downgrade();
+        tokio::spawn(reload(profile.clone(), credential, commands));
+        Ok(client)
+    }
+
+    /// Moves to connections made with this credential, as soon as nodes accept it.
+    pub async fn set_credential(&self, credential: Credential) -> Result<(), Error> {
+        let sent = self.commands.send(Command::Credential(credential)).await;
+        sent.map_err(|_| stopped(Code::Unavailable))
+    }
+
+    /// Waits until the client holds a lease and a node serves it.
+    pub async fn ready(&self) -> Result<(), Error> {
+        self.call(Operation::Ping).await.map(drop)
+    }
+
+    /// The same app, path, context and length always give the same key.
+    pub async fn derive(&self, path: &str, context: &str, length: usize) -> Result<Key, Error> {
+        self.derive_request(&DeriveRequest {
+            path,
+            context,
+            length,
+            generation: 0,
+        })
+        .await
+    }
+
+    pub async fn derive_request(&self, request: &DeriveRequest<'_>) -> Result<Key, Error> {
+        match self.call(Operation::Derive(Derive::new(request)?)).await? {
+            Answer::Key(key) => Ok(key),
+            _ => unreachable!("the driver matches answers to operations"),
+        }
+    }
+
+    /// Up to 1,000 keys in one request.
+    pub async fn derive_batch(&self, requests: &[DeriveRequest<'_>]) -> Result<Keys, Error> {
+        if requests.len() > limits::MAX_BATCH {
+            let why = "a batch is at most 1,000 requests; split it";
+            return Err(Error::new(Code::TooLarge, why));
+        }
+        let batch = requests.iter().map(Derive::new).collect::<Result<_, _>>()?;
+        match self.call(Operation::Batch(batch)).await? {
+            Answer::Key(Key { bytes, node }) => Ok(Keys {
+                bytes,
+                lengths: requests.iter().map(|request| request.length).collect(),
+                node,
+            }),
+            _ => unreachable!("the driver matches answers to operations"),
+        }
+    }
+
+    pub async fn get(&self, name: &str) -> Result<Secret, Error> {
+        self.get_version(name, Which::Current).await
+    }
+
+    pub async fn get_version(&self, name: &str, which: Which) -> Result<Secret, Error> {
+        limits::check_name(name)?;
+        let name = name.into();
+        match self.call(Operation::Get { name, which }).await? {
+            Answer::Secret(secret) => Ok(secret),
+            _ => unreachable!("the driver matches answers to operations"),
+        }
+    }
+
+    pub async fn put(&self, name: &str, value: impl Into<Bytes>) -> Result<Written, Error> {
+        self.put_if(name, value, Condition::Always).await
+    }
+
+    pub async fn put_if(
+        &self,
+        name: &str,
+        value: impl Into<Bytes>,
+        condition: Condition,
+    ) -> Result<Written, Error> {
+        let action = Action::Put {
+            value: value.into(),
+            ttl_seconds: None,
+        };
+        self.write(plain_write(name, action, condition)).await
+    }
+
+    pub async fn delete(&self, name: &str) -> Result<Written, Error> {
+        self.delete_if(name, Condition::Always).await
+    }
+
+    pub async fn delete_if(&self, name: &str, condition: Condition) -> Result<Written, Error> {
+        let write = plain_write(name, Action::Delete, condition);
+        self.write(write).await
+    }
+
+    /// Any write. It is applied at most once, however often the client has to retry it.
+    pub async fn write(&self, write: Write) -> Result<Written, Error> {
+        write.check()?;
+        match self.call(Operation::write(write)).await? {
+            Answer::Written(written) => Ok(written),
+            _ => unreachable!("the driver matches answers to operations"),
+        }
+    }
+
+    /// Every secret whose name starts with `prefix`. The pages are read at different moments.
+    pub async fn list(&self, prefix: &str) -> Result<Listing, Error> {
+        let mut all = self.list_page(prefix, None, limits::MAX_PAGE).await?;
+        while let Some(after) = all.next.take() {
+            let page = self.list_page(prefix, Some(&after), limits::MAX_PAGE);
+            let Listing { secrets, next, .. } = page.await?;
+            all.secrets.extend(secrets);
+            all.next = next;
+        }
+        Ok(all)
+    }
+
+    pub async fn list_page(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Listing, Error> {
+        limits::check_name_part(prefix)?;
+        after.map(limits::check_name_part).transpose()?;
+        if !(1..=limits::MAX_PAGE).contains(&limit) {
+            return Err(Error::new(Code::Invalid, "a page's limit is 1 to 1,000"));
+        }
+        let list = Operation::List {
+            prefix: prefix.into(),
+            after: after.map(Into::into),
+            limit: limit as u32,
+        };
+        match self.call(list).await? {
+            Answer::Listing(listing) => Ok(listing),
+            _ => unreachable!("the driver matches answers to operations"),
+        }
+    }
+
+    /// Follows the changes after version `after`, or from now.
+    pub async fn watch(&self, prefix: &str, after: Option<u64>) -> Result<Watch, Error> {
+        limits::check_name_part(prefix)?;
+        Watch::start(self.clone(), prefix, after).await
+    }
+
+    /// The status of the node that serves this client.
+    pub async fn status(&self) -> Result<Status, Error> {
+        match self.call(Operation::Status).await? {
+            Answer::Status(status) => Ok(status),
+            _ => unreachable!("the driver matches answers to operations"),
+        }
+    }
+
+    pub(crate) async fn call(&self, operation: Operation) -> Result<Answer, Error> {
+        let if_lost = match operation {
+            Operation::Write(_) => Code::OutcomeUnknown,
+            _ => Code::Unavailable,
+        };
+        let (caller, answer) = oneshot::channel();
+        let sent = self.commands.send(Command::call(operation, caller)).await;
+        sent.map_err(|_| stopped(Code::Unavailable))?;
+        answer.await.map_err(|_| stopped(if_lost))?
+    }
+}
+
+fn plain_write(name: &str, action: Action, condition: Condition) -> Write {
+    Write {
+        name: name.into(),
+        action,
+        condition,
+        idempotency_key: None,
+    }
+}
+
+fn stopped(code: Code) -> Error {
+    Error::new(
+        code,
+        "the runtime on which this client was made has stopped",
+    )
+}
+
+/// A file that is unusable, perhaps only half written, leaves the old credential in place.
+async fn reload(profile: Profile, mut current: Credential, commands: mpsc::WeakSender<Command>) {
+    let profile = Arc::new(profile);
+    let mut warned = false;
+    loop {
+        tokio::time::sleep(RELOAD_INTERVAL).await;
+        let profile = profile.clone();
+        let read = tokio::task::spawn_blocking(move || profile.reread_credential()).await;
+        let (Ok(read), Some(commands)) = (read, commands.upgrade()) else {
+            return;
+        };
+        let already_warned = std::mem::replace(&mut warned, read.is_err());
+        match read {
+            Ok(credential) if credential != current => {
+                tracing::info!("moving to a new credential");
+                current = credential.clone();
+                let _ = commands.send(Command::Credential(credential)).await;
+            }
+            Err(error) if !already_warned => tracing::warn!("keeping the old credential: {error}"),
+            _ => {}
+        }
+    }
+}

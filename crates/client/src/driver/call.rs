@@ -1,0 +1,187 @@
+//! One request's attempts: when to hedge, when to retry, and when to give up.
+
+use std::time::Duration;
+
+use kedge_core::error::Code;
+use smallvec::SmallVec;
+use tokio::{sync::oneshot, time::Instant};
+
+use super::{
+    Answer, Operation, jittered,
+    lease::Leaseholder,
+    link::{Health, LinkId, Pace},
+    pool::Pool,
+};
+use crate::Error;
+
+pub(super) type Caller = oneshot::Sender<Result<Answer, Error>>;
+
+/// The node in use, the spare, and two other regions.
+const MAX_OPEN_ATTEMPTS: usize = 4;
+const MAX_PATIENCE: Duration = Duration::from_millis(1200);
+/// A hiccup shorter than this is not worth a handshake.
+const DIAL_AFTER: Duration = Duration::from_millis(30);
+/// The pause after every node has refused. It doubles each time, up to 16 times this.
+const RETRY: Duration = Duration::from_millis(20);
+
+pub(super) struct Call {
+    pub operation: Operation,
+    /// `None` for the client's own lease.
+    pub caller: Option<Caller>,
+    /// When to advance it next.
+    pub due: Instant,
+    /// It waits for a lease or for a link.
+    pub starved: bool,
+    /// An attempt at this write ended without word of its outcome.
+    pub in_doubt: bool,
+    /// The sequencer has decided this write, for all of its attempts.
+    pub decided: bool,
+    started: Instant,
+    deadline: Instant,
+    /// In the order made.
+    attempts: SmallVec<[Attempt; 2]>,
+    rounds: u8,
+    second_opinions: u8,
+    trouble: Option<Box<Error>>,
+}
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    link: LinkId,
+    open: bool,
+}
+
+impl Call {
+    pub fn new(
+        operation: Operation,
+        caller: Option<Caller>,
+        now: Instant,
+        deadline: Instant,
+    ) -> Self {
+        Self {
+            operation,
+            caller,
+            due: now,
+            starved: false,
+            in_doubt: false,
+            decided: false,
+            started: now,
+            deadline,
+            attempts: SmallVec::new(),
+            rounds: 0,
+            second_opinions: 0,
+            trouble: None,
+        }
+    }
+
+    /// Makes one more attempt if it can, and sets when the next is due.
+    pub fn advance(&mut self, id: u64, now: Instant, pool: &mut Pool, lease: &mut Leaseholder) {
+        let (pace, open) = (self.operation.pace(), self.open().count());
+        let untried = |link| self.attempts.iter().all(|attempt| attempt.link != link);
+        self.starved = true;
+        let due = if now >= self.deadline || (pace != Pace::Lease && !lease.is_good()) {
+            self.deadline
+        } else if open >= MAX_OPEN_ATTEMPTS {
+            self.starved = false;
+            self.deadline
+        } else if let Some((link, patience)) = pool.choose(pace, now, untried) {
+            let epoch = lease.epoch();
+            link.ask(id, epoch, self.operation.request(link.id, lease), pace, now);
+            self.attempts.push(Attempt {
+                link: link.id,
+                open: true,
+            });
+            self.starved = false;
+            now + (patience * (1 + 2 * open as u32)).min(MAX_PATIENCE)
+        } else if open > 0 && now < self.started + DIAL_AFTER {
+            self.started + DIAL_AFTER
+        } else {
+            let reach_at = pool.reach_further(lease.is_good(), now);
+            let refused = self.attempts.len() > open;
+            self.attempts.retain(|attempt| attempt.open);
+            self.rounds = self.rounds.saturating_add(1);
+            let retry_at = now + jittered(RETRY * (1 << (self.rounds - 1).min(4)));
+            if refused {
+                retry_at
+            } else {
+                reach_at.min(retry_at)
+            }
+        };
+        self.due = due.min(self.deadline);
+    }
+
+    pub fn is_over(&self, now: Instant) -> bool {
+        now >= self.deadline || self.caller.as_ref().is_some_and(Caller::is_closed)
+    }
+
+    pub fn awaits(&self, link: LinkId) -> bool {
+        self.open().any(|open| open == link)
+    }
+
+    pub fn open(&self) -> impl Iterator<Item = LinkId> {
+        let open = self.attempts.iter().filter(|attempt| attempt.open);
+        open.map(|attempt| attempt.link)
+    }
+
+    /// Ends the attempt on `winner`, and blames the nodes that had the request before it.
+    pub fn won(&mut self, winner: LinkId, pool: &mut Pool, now: Instant) {
+        for link in self.open().take_while(|&link| link != winner) {
+            if let Some(index) = pool.index_of(link) {
+                pool.blame(index, self.operation.pace(), Health::Slow, now);
+            }
+        }
+        self.close(winner);
+    }
+
+    /// Ends the attempt on `link`. Returns the error if it is the call's last word.
+    pub fn failed(&mut self, link: LinkId, error: Error, now: Instant) -> Option<Error> {
+        self.close(link);
+        self.in_doubt |= error.code == Code::OutcomeUnknown;
+        let second_opinions = match error.code {
+            Code::Unavailable | Code::OutcomeUnknown => u8::MAX,
+            // A lease may be asked of a node that is not trusted, or has not heard of a new app.
+            Code::Forbidden if self.operation.pace() == Pace::Lease => 1,
+            // Retrying any harder would feed the overload.
+            Code::Overloaded => 1,
+            // A node that has just restarted remembers few changes.
+            Code::TooOld => 3,
+            _ => return Some(error),
+        };
+        if second_opinions != u8::MAX {
+            self.second_opinions = self.second_opinions.saturating_add(1);
+            if self.second_opinions > second_opinions && self.open().next().is_none() {
+                return Some(error);
+            }
+        }
+        self.trouble = Some(Box::new(error));
+        self.due = now;
+        None
+    }
+
+    /// Whether some attempt at this write may have been applied, or may yet be.
+    pub fn may_have_applied(&self) -> bool {
+        let unsettled = self.in_doubt || self.open().next().is_some();
+        self.operation.pace() == Pace::Write && unsettled && !self.decided
+    }
+
+    pub fn timed_out(&self, pool: &Pool, lease: &Leaseholder) -> Error {
+        let unleased = lease.trouble.as_ref().filter(|_| !lease.is_good());
+        let unconnected = pool.trouble.as_ref().filter(|_| pool.links.is_empty());
+        let cause = unconnected.or(unleased).or(self.trouble.as_deref());
+        let cause = match cause {
+            Some(cause) if !matches!(cause.code, Code::Unavailable | Code::OutcomeUnknown) => {
+                return cause.clone();
+            }
+            Some(cause) => format!(" ({cause})"),
+            None => String::new(),
+        };
+        let why = format!("no node answered in time{cause}; check the network and `kedge status`");
+        Error::new(Code::Unavailable, why)
+    }
+
+    fn close(&mut self, link: LinkId) {
+        for attempt in self.attempts.iter_mut() {
+            attempt.open &= attempt.link != link;
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! One TLS connection to a node, with its buffers.
+
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use kedge_core::{error::Code, frames, ids::IncarnationId};
+use rustls::{AlertDescription as Alert, ClientConfig, server::ParsedCertificate};
+use tokio::{
+    io::{AsyncBufRead, AsyncWrite},
+    net::{TcpSocket, TcpStream},
+};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+
+use crate::Error;
+
+/// Long, because others are dialled meanwhile, and giving up wastes a busy node's work.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
+/// The most that is read before other connections and callers get a turn.
+const READ_BYTES: usize = 256 << 10;
+/// What an idle connection keeps of each buffer.
+const IDLE_BYTES: usize = 512;
+
+pub(super) struct Connection {
+    stream: TlsStream<TcpStream>,
+    pub incarnation: IncarnationId,
+    pub inbox: Vec<u8>,
+    pub outbox: Vec<u8>,
+    written: usize,
+}
+
+impl Connection {
+    pub async fn dial(
+        address: String,
+        source: Option<IpAddr>,
+        tls: Arc<ClientConfig>,
+    ) -> Result<Box<Self>, Error> {
+        let dial = async {
+            let tcp = connect(&address, source).await?;
+            tcp.set_nodelay(true)?;
+            let name = tcp.peer_addr()?.ip().into();
+            let stream = TlsConnector::from(tls).connect(name, tcp).await?;
+            Ok(Box::new(Self {
+                incarnation: identify(stream.get_ref().1)?,
+                stream,
+                inbox: Vec::new(),
+                outbox: Vec::new(),
+                written: 0,
+            }))
+        };
+        let dialled = tokio::time::timeout(DIAL_TIMEOUT, dial).await;
+        let dialled = dialled.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
+        dialled.map_err(|error| explain(&address, &error))
+    }
+
+    /// Appends what has arrived to the inbox. Ready means that there may be more.
+    pub fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let enough = self.inbox.len() + READ_BYTES;
+        while self.inbox.len() < enough {
+            let mut stream = Pin::new(&mut self.stream);
+            let bytes = ready!(stream.as_mut().poll_fill_buf(cx))?;
+            let count = bytes.len();
+            if count == 0 {
+                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+            }
+            self.inbox.extend_from_slice(bytes);
+            stream.consume(count);
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    pub fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.written > self.outbox.len() / 2 {
+            self.outbox.drain(..std::mem::take(&mut self.written));
+        }
+        while let unwritten @ [_, ..] = &self.outbox[self.written..] {
+            match ready!(Pin::new(&mut self.stream).poll_write(cx, unwritten))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                count => self.written += count,
+            }
+        }
+        self.outbox.clear();
+        self.written = 0;
+        if self.stream.get_ref().1.wants_write() {
+            return Pin::new(&mut self.stream).poll_flush(cx);
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    pub fn shrink(&mut self) {
+        for buffer in [&mut self.inbox, &mut self.outbox] {
+            if buffer.is_empty() {
+                buffer.shrink_to(IDLE_BYTES);
+            }
+        }
+    }
+}
+
+/// Says what a failed connection means for the user.
+pub(super) fn explain(address: &str, error: &io::Error) -> Error {
+    let tls = error.get_ref().and_then(|inner| inner.downcast_ref());
+    let why = match tls {
+        Some(rustls::Error::AlertReceived(
+            alert @ (Alert::BadCertificate
+            | Alert::UnsupportedCertificate
+            | Alert::CertificateRevoked
+            | Alert::CertificateExpired
+            | Alert::CertificateUnknown
+            | Alert::UnknownCA
+            | Alert::AccessDenied),
+        )) => {
+            let why = format!(
+                "the cluster refuses this client's certificate ({alert:?}); get a new one with `kedge app issue`"
+            );
+            return Error::new(Code::Forbidden, why);
+        }
+        Some(rustls::Error::InvalidCertificate(_)) => {
+            "it is not a node of this profile's cluster".into()
+        }
+        _ if error.kind() == io::ErrorKind::UnexpectedEof => "it closed the connection".into(),
+        _ => error.to_string(),
+    };
+    Error::new(Code::Unavailable, format!("{address:?}: {why}"))
+}
+
+/// Starts at a random one of a name's addresses, so that one dead machine can't hide the rest.
+async fn connect(address: &str, source: Option<IpAddr>) -> io::Result<TcpStream> {
+    let mut targets: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+    targets.retain(|target| source.is_none_or(|source| source.is_ipv4() == target.is_ipv4()));
+    rand::seq::SliceRandom::shuffle(&mut targets[..], &mut rand::rng());
+    let mut failure = io::Error::other("it has no usable address");
+    for target in targets {
+        match connect_to(target, source).await {
+            Ok(stream) => return Ok(stream),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+async fn connect_to(target: SocketAddr, source: Option<IpAddr>) -> io::Result<TcpStream> {
+    let socket = match target {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    if let Some(source) = source {
+        socket.bind((source, 0).into())?;
+    }
+    socket.connect(target).await
+}
+
+fn identify(tls: &rustls::ClientConnection) -> io::Result<IncarnationId> {
+    let certificate = tls.peer_certificates().and_then(<[_]>::first);
+    let certificate = certificate.filter(|_| tls.alpn_protocol() == Some(frames::ALPN));
+    let certificate = certificate.ok_or(io::Error::other("it is not a key node's client port"))?;
+    let certificate = ParsedCertificate::try_from(certificate).map_err(io::Error::other)?;
+    let key = certificate.subject_public_key_info();
+    Ok(IncarnationId::of_tls_key(&key))
+}

@@ -1,0 +1,148 @@
+//! The lease: which nodes may serve this client, and until when on the client's own clock.
+
+use std::{sync::Arc, time::Duration};
+
+use kedge_core::{
+    error::Code,
+    frames::{Request, RosterUpdate},
+    ids::Nonce,
+    lease::{LEASE_LIFETIME, LEASE_RENEWAL, Lease, LeaseTerms, Roster},
+};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::time::Instant;
+
+use super::{jittered, link::LinkId};
+use crate::{Error, Trust};
+
+/// The pause after a renewal has failed at every node.
+const RETRY: Duration = Duration::from_millis(500);
+
+pub(super) struct Leaseholder {
+    trust: Arc<Trust>,
+    held: Option<Held>,
+    good: bool,
+    /// `None` while a renewal is under way.
+    renew_at: Option<Instant>,
+    /// That renewal's nonces. Each attempt has its own, so a late success is still a long lease.
+    asked: Vec<(LinkId, Nonce, Duration)>,
+    /// Why the last attempt failed.
+    pub trouble: Option<Error>,
+}
+
+struct Held {
+    terms: LeaseTerms,
+    roster: Arc<Roster>,
+    ends: Duration,
+}
+
+impl Leaseholder {
+    pub fn new(trust: Arc<Trust>, now: Instant) -> Self {
+        Self {
+            trust,
+            held: None,
+            good: false,
+            renew_at: Some(now),
+            asked: Vec::new(),
+            trouble: None,
+        }
+    }
+
+    /// Looks at the clock. Call it after reading replies, and before sending requests.
+    pub fn check(&mut self) {
+        self.good = self.held.as_ref().is_some_and(|held| uptime() < held.ends);
+    }
+
+    pub fn is_good(&self) -> bool {
+        self.good
+    }
+
+    pub fn epoch(&self) -> u64 {
+        self.held.as_ref().map_or(0, |held| held.terms.epoch)
+    }
+
+    pub fn height(&self) -> u64 {
+        self.held.as_ref().map_or(0, |held| held.terms.height)
+    }
+
+    pub fn renew_at(&self) -> Option<Instant> {
+        self.renew_at
+    }
+
+    /// Whether a renewal should start now.
+    pub fn begin_renewal(&mut self, now: Instant) -> bool {
+        self.renew_at.take_if(|at| *at <= now).is_some()
+    }
+
+    pub fn retry_now(&mut self, now: Instant) {
+        self.renew_at = self.renew_at.map(|_| now);
+    }
+
+    pub fn renewal_failed(&mut self, now: Instant) {
+        self.asked.clear();
+        self.renew_at = Some(now + jittered(RETRY));
+    }
+
+    pub fn request(&mut self, link: LinkId) -> Request<'static> {
+        let nonce = Nonce::random(&mut rand::rng());
+        self.asked.retain(|(asked, ..)| *asked != link);
+        self.asked.push((link, nonce, uptime()));
+        let roster = self.held.as_ref().map(|held| held.terms.roster);
+        Request::Lease { nonce, roster }
+    }
+
+    /// Returns the roster that now holds.
+    pub fn accept(
+        &mut self,
+        link: LinkId,
+        lease: &Lease,
+        update: &RosterUpdate,
+        now: Instant,
+    ) -> Result<Arc<Roster>, Error> {
+        let refuse = |why: &str| Error::new(Code::Unavailable, why);
+        let forged =
+            || refuse("a node sent a lease that the registry did not sign for this client");
+        let asked = self.asked.iter().find(|(asked, ..)| *asked == link);
+        let &(_, nonce, made) = asked.ok_or_else(forged)?;
+        let terms = lease.verify(&nonce, &self.trust.registry, &self.trust.cluster);
+        let terms = terms.map_err(|_| forged())?.clone();
+        let held = self.held.as_ref();
+        if held.is_some_and(|held| is_behind(&terms, &held.terms)) {
+            return Err(refuse(
+                "the registry is behind what this client has seen; an admin must run `kedge recover`",
+            ));
+        }
+        let roster = match held {
+            Some(held) if held.terms.roster == terms.roster => Some(held.roster.clone()),
+            Some(held) => self
+                .trust
+                .roster(terms.roster, || update.apply(&held.roster)),
+            None => (self.trust).roster(terms.roster, || update.apply(&Roster::default())),
+        };
+        let roster =
+            roster.ok_or_else(|| refuse("a node sent a roster that is not the lease's"))?;
+
+        // A little early, by chance, so that clients that started together drift apart.
+        let interval = LEASE_RENEWAL.mul_f32(rand::random_range(0.9..1.0));
+        self.renew_at = Some(now + interval.saturating_sub(uptime().saturating_sub(made)));
+        self.held = Some(Held {
+            terms,
+            roster: roster.clone(),
+            ends: made + LEASE_LIFETIME,
+        });
+        self.asked.clear();
+        self.trouble = None;
+        self.check();
+        Ok(roster)
+    }
+}
+
+/// Only a recovery, which raises the era, may lower the height.
+fn is_behind(new: &LeaseTerms, seen: &LeaseTerms) -> bool {
+    new.epoch < seen.epoch || (new.era, new.height) < (seen.era, seen.height)
+}
+
+/// Unlike `Instant`, this clock runs on while the machine is suspended.
+fn uptime() -> Duration {
+    let time = clock_gettime(ClockId::Boottime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}

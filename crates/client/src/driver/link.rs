@@ -1,0 +1,220 @@
+//! A connection, with what the client has learned of the node at its end.
+
+use std::time::Duration;
+
+use kedge_core::{
+    error::Code,
+    frames::{self, Request, RequestFrame},
+    ids::{IncarnationId, NodeId},
+};
+use tokio::time::Instant;
+
+use super::connection::Connection;
+use crate::Error;
+
+pub(super) type LinkId = u32;
+
+/// Above the ids of calls.
+pub(super) const PING_ID: u64 = u64::MAX;
+/// Twice the largest frame. A node that is this far behind in reading gets nothing more.
+const MAX_OUTBOX_BYTES: usize = 2 * frames::MAX_FRAME_BYTES;
+/// How long reads and writes avoid a node that could not reach the registry, unless it does again.
+const STALL: Duration = Duration::from_secs(10);
+
+/// Kinds of request, by what they wait for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pace {
+    /// The node alone answers.
+    Instant,
+    Read,
+    Write,
+    Lease,
+}
+
+impl Pace {
+    /// The least and the most that a first attempt is given before it is hedged.
+    pub fn patience(self) -> (Duration, Duration) {
+        let (least, most) = match self {
+            Self::Instant => (4, 170),
+            Self::Read => (25, 600),
+            Self::Write => (250, 1000),
+            Self::Lease => (300, 600),
+        };
+        (Duration::from_millis(least), Duration::from_millis(most))
+    }
+
+    /// Reads and leases both wait for one confirm.
+    fn meter(self) -> usize {
+        match self {
+            Self::Instant => 0,
+            Self::Read | Self::Lease => 1,
+            Self::Write => 2,
+        }
+    }
+}
+
+/// Best first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Health {
+    Sound,
+    Untried,
+    /// Another node answered a request that this one had first.
+    Slow,
+    Refusing,
+    Leaving,
+}
+
+/// A node in the leased roster.
+#[derive(Clone, Copy)]
+pub(super) struct Member {
+    pub node: NodeId,
+    pub region: usize,
+    /// Lower is better: the region's distance, then this client's order of its nodes.
+    pub rank: (Duration, u64),
+}
+
+pub(super) struct Link {
+    pub id: LinkId,
+    pub address: String,
+    pub connection: Box<Connection>,
+    pub member: Option<Member>,
+    pub health: Health,
+    /// Since when it has had this health.
+    pub since: Instant,
+    /// Made with a credential that has been replaced.
+    pub outdated: bool,
+    pub opened: Instant,
+    pub used: Instant,
+    pub heard: Instant,
+    pub pinged: Instant,
+    pub awaits_pong: bool,
+    /// The shortest wait for a pong.
+    pub quickest: Duration,
+    /// Set once it can't be used any more.
+    pub broken: Option<Error>,
+    /// Closed by the client's choice, through no fault of the node.
+    pub retired: bool,
+    stalled_until: Instant,
+    meters: [Meter; 3],
+}
+
+impl Link {
+    pub fn new(id: LinkId, address: String, connection: Box<Connection>, now: Instant) -> Self {
+        Self {
+            id,
+            address,
+            connection,
+            member: None,
+            health: Health::Untried,
+            since: now,
+            outdated: false,
+            opened: now,
+            used: now,
+            quickest: Duration::MAX,
+            retired: false,
+            heard: now,
+            pinged: now,
+            awaits_pong: false,
+            broken: None,
+            stalled_until: now,
+            meters: Default::default(),
+        }
+    }
+
+    pub fn is_current_to(&self, node: IncarnationId) -> bool {
+        self.connection.incarnation == node && !self.outdated
+    }
+
+    pub fn retire(&mut self) {
+        self.retired = true;
+        self.broken = Some(Error::new(Code::Unavailable, "the client changed node"));
+    }
+
+    pub fn can_take(&self, pace: Pace) -> bool {
+        (self.member.is_some() || pace == Pace::Lease)
+            && self.broken.is_none()
+            && self.connection.outbox.len() < MAX_OUTBOX_BYTES
+    }
+
+    /// Lower is better. Leases ignore a stall, and so find out when it is over.
+    pub fn preference(&self, pace: Pace, now: Instant) -> impl Ord + use<> {
+        let stalled = matches!(pace, Pace::Read | Pace::Write) && now < self.stalled_until;
+        let rank = self.member.map_or((Duration::MAX, 0), |member| member.rank);
+        let refuses = self.health >= Health::Refusing;
+        (refuses, stalled, self.health, self.outdated, rank)
+    }
+
+    pub fn ask(&mut self, id: u64, epoch: u64, request: Request<'_>, pace: Pace, now: Instant) {
+        self.used = now;
+        self.meters[pace.meter()].timing.get_or_insert((id, now));
+        self.send(id, epoch, request);
+    }
+
+    pub fn ping(&mut self, epoch: u64, now: Instant) {
+        if !self.awaits_pong {
+            (self.awaits_pong, self.pinged) = (true, now);
+            self.meters[0].timing.get_or_insert((PING_ID, now));
+            self.send(PING_ID, epoch, Request::Ping);
+        }
+    }
+
+    pub fn send(&mut self, id: u64, epoch: u64, request: Request<'_>) {
+        let frame = RequestFrame { id, epoch, request };
+        frames::encode(&frame, &mut self.connection.outbox);
+    }
+
+    /// Notes any reply, even one that nobody waits for any more.
+    pub fn replied(&mut self, id: u64, served: bool, now: Instant) {
+        self.heard = now;
+        for (index, meter) in self.meters.iter_mut().enumerate() {
+            let timed = meter.timing.take_if(|(timed, _)| *timed == id);
+            if let Some((_, sent)) = timed.filter(|_| served) {
+                meter.record(now - sent);
+                if index != Pace::Instant.meter() {
+                    self.stalled_until = now;
+                }
+            }
+        }
+    }
+
+    /// The wait beyond which an answer is unusually late here.
+    pub fn usual_wait(&self, pace: Pace) -> Option<Duration> {
+        let (mean, deviation) = self.meters[pace.meter()].estimate?;
+        Some(mean + (4 * deviation).max(mean / 2))
+    }
+
+    pub fn set_health(&mut self, health: Health, now: Instant) {
+        if self.health != health && self.health != Health::Leaving {
+            (self.health, self.since) = (health, now);
+        }
+    }
+
+    /// A node that has lost the registry still derives for a while, so the two are kept apart.
+    pub fn blame(&mut self, pace: Pace, health: Health, now: Instant) {
+        match pace {
+            Pace::Instant => self.set_health(health.max(self.health), now),
+            _ => self.stalled_until = now + STALL,
+        }
+    }
+}
+
+/// Smoothed waits, as TCP keeps them: one request is timed at a time.
+#[derive(Default)]
+struct Meter {
+    timing: Option<(u64, Instant)>,
+    estimate: Option<(Duration, Duration)>,
+}
+
+impl Meter {
+    fn record(&mut self, wait: Duration) {
+        // A pause is no guide to the next wait, and would blunt hedging long after it.
+        let wait = wait.min(Duration::from_secs(1));
+        self.estimate = Some(match self.estimate {
+            None => (wait, wait / 8),
+            Some((mean, deviation)) => (
+                (7 * mean + wait) / 8,
+                (3 * deviation + mean.abs_diff(wait)) / 4,
+            ),
+        });
+    }
+}

@@ -1,0 +1,200 @@
+//! The one task behind a client. It owns the lease, the connections and the calls in flight, so a
+//! request takes no lock, and all that is ready goes out in one write.
+//!
+//! Invariant: apart from lease requests and pings, nothing is sent to a node, and nothing is accepted
+//! from one, unless the lease is good at that moment and its roster has that node's key.
+
+mod atlas;
+mod call;
+mod connection;
+mod lease;
+mod link;
+mod operation;
+mod pool;
+mod replies;
+
+use std::{
+    future::poll_fn,
+    pin::{Pin, pin},
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use kedge_core::lease::LEASE_LIFETIME;
+pub(crate) use operation::{Answer, Derive, Operation};
+use rustc_hash::FxHashMap;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, Sleep},
+};
+
+use self::{
+    call::{Call, Caller},
+    lease::Leaseholder,
+    link::LinkId,
+    pool::Pool,
+};
+use crate::{Changes, Config, Credential, Error};
+
+/// Fills a 140 ms path at 100,000 requests a second. Further callers wait their turn.
+const MAX_CALLS: usize = 16_384;
+/// Commands taken at once, and so roughly the requests in one write.
+const BURST: usize = 512;
+
+pub(crate) enum Command {
+    Call(Operation, Caller, Instant),
+    Credential(Credential),
+}
+
+impl Command {
+    pub fn call(operation: Operation, caller: oneshot::Sender<Result<Answer, Error>>) -> Self {
+        Self::Call(operation, caller, Instant::now())
+    }
+}
+
+pub(crate) fn spawn(config: Config) -> mpsc::Sender<Command> {
+    let (sender, commands) = mpsc::channel(BURST);
+    let now = Instant::now();
+    let mut driver = Driver {
+        commands,
+        timeout: config.timeout,
+        lease: Leaseholder::new(config.trust.clone(), now),
+        pool: Pool::new(config, now),
+        calls: FxHashMap::default(),
+        watches: FxHashMap::default(),
+        last_id: 0,
+        next_call: None,
+    };
+    tokio::spawn(async move {
+        let mut timer = pin!(tokio::time::sleep_until(now));
+        let mut burst = Vec::new();
+        poll_fn(|cx| driver.poll(cx, timer.as_mut(), &mut burst)).await;
+    });
+    sender
+}
+
+struct Driver {
+    commands: mpsc::Receiver<Command>,
+    timeout: Duration,
+    lease: Leaseholder,
+    pool: Pool,
+    calls: FxHashMap<u64, Call>,
+    watches: FxHashMap<(LinkId, u64), mpsc::Sender<Changes>>,
+    last_id: u64,
+    /// No call is due before this.
+    next_call: Option<Instant>,
+}
+
+impl Driver {
+    fn poll(
+        &mut self,
+        cx: &mut Context<'_>,
+        mut timer: Pin<&mut Sleep>,
+        burst: &mut Vec<Command>,
+    ) -> Poll<()> {
+        // Replies come first, so that a stall of this process does not look like a slow node.
+        let mut again = self.receive(cx);
+        let room = MAX_CALLS.saturating_sub(self.calls.len()).min(BURST);
+        if room > 0 {
+            match self.commands.poll_recv_many(cx, burst, room) {
+                Poll::Ready(0) => return Poll::Ready(()),
+                Poll::Ready(taken) => {
+                    again |= taken == room || self.commands.poll_recv_many(cx, burst, 1).is_ready();
+                }
+                Poll::Pending => {}
+            }
+        }
+        let now = Instant::now();
+        self.lease.check();
+        for command in burst.drain(..) {
+            match command {
+                Command::Call(operation, caller, at) => {
+                    let deadline = at + self.timeout;
+                    self.start(Call::new(operation, Some(caller), now, deadline), now);
+                }
+                Command::Credential(credential) => {
+                    self.pool.set_credential(&credential, now);
+                    self.lease.retry_now(now);
+                }
+            }
+        }
+        self.run_timers(now);
+        again |= self.pool.flush(cx);
+
+        let due = [self.next_call, self.lease.renew_at()]
+            .into_iter()
+            .flatten();
+        let due = due.fold(self.pool.upkeep_at(), Instant::min);
+        if timer.deadline() != due {
+            timer.as_mut().reset(due);
+        }
+        if timer.poll(cx).is_ready() || again {
+            cx.waker().wake_by_ref();
+        }
+        Poll::Pending
+    }
+
+    fn start(&mut self, mut call: Call, now: Instant) {
+        self.last_id += 1;
+        call.advance(self.last_id, now, &mut self.pool, &mut self.lease);
+        self.wake_by(call.due);
+        self.calls.insert(self.last_id, call);
+    }
+
+    fn wake_by(&mut self, due: Instant) {
+        self.next_call = Some(self.next_call.map_or(due, |next| next.min(due)));
+    }
+
+    /// A new link or lease may be what some calls were waiting for.
+    fn wake_starved(&mut self, now: Instant) {
+        for call in self.calls.values_mut().filter(|call| call.starved) {
+            call.due = now;
+        }
+        self.wake_by(now);
+    }
+
+    fn run_timers(&mut self, now: Instant) {
+        if self.lease.begin_renewal(now) {
+            let deadline = now + LEASE_LIFETIME;
+            self.start(Call::new(Operation::Lease, None, now, deadline), now);
+        }
+        if self.pool.upkeep_at() <= now {
+            let calls = &self.calls;
+            let is_awaited = |link| calls.values().any(|call| call.awaits(link));
+            self.pool.upkeep(now, self.lease.epoch(), is_awaited);
+            if self.calls.is_empty() {
+                self.calls.shrink_to(8);
+            }
+        }
+        if self.calls.is_empty() {
+            self.next_call = None;
+        } else if self.next_call.is_some_and(|next| next <= now) {
+            self.advance_due_calls(now);
+        }
+    }
+
+    /// A scan, at most once a millisecond, is cheaper than a timer for each call.
+    fn advance_due_calls(&mut self, now: Instant) {
+        let due = self.calls.iter().filter(|(_, call)| call.due <= now);
+        let mut due: Vec<u64> = due.map(|(&id, _)| id).collect();
+        due.sort_unstable();
+        for id in due {
+            let Some(call) = self.calls.get_mut(&id) else {
+                continue;
+            };
+            if call.is_over(now) {
+                let error = call.timed_out(&self.pool, &self.lease);
+                self.finish(id, Err(error), now);
+            } else {
+                call.advance(id, now, &mut self.pool, &mut self.lease);
+            }
+        }
+        let next = self.calls.values().map(|call| call.due).min();
+        self.next_call = next.map(|next| next.max(now + Duration::from_millis(1)));
+    }
+}
+
+/// Between half and one and a half times as long, so that a fleet does not act in step.
+fn jittered(duration: Duration) -> Duration {
+    duration.mul_f32(rand::random_range(0.5..1.5))
+}

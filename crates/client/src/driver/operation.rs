@@ -1,0 +1,164 @@
+//! What callers ask for, kept so that it can be sent more than once, and what they get back.
+
+use bytes::Bytes;
+use kedge_core::{
+    derive::DeriveRequest,
+    frames::{Reply, Request, Which},
+    ids::{NodeId, Nonce},
+    write::{Write, WriteId},
+};
+use tokio::sync::mpsc;
+use zeroize::Zeroizing;
+
+use super::{
+    lease::Leaseholder,
+    link::{LinkId, Pace},
+};
+use crate::{Changes, Error, Key, Listing, Secret, Status, Written};
+
+pub(crate) enum Operation {
+    Derive(Derive),
+    Batch(Vec<Derive>),
+    Get {
+        name: Box<str>,
+        which: Which,
+    },
+    List {
+        prefix: Box<str>,
+        after: Option<Box<str>>,
+        limit: u32,
+    },
+    Write(Box<Identified>),
+    Watch {
+        prefix: Box<str>,
+        after: Option<u64>,
+    },
+    Status,
+    Ping,
+    Lease,
+}
+
+pub(crate) struct Identified {
+    /// Made at the first attempt, and the same for all.
+    pub id: Option<WriteId>,
+    write: Write,
+}
+
+pub(crate) enum Answer {
+    Key(Key),
+    Secret(Secret),
+    Listing(Listing),
+    Written(Written),
+    Watch(Changes, mpsc::Receiver<Changes>),
+    Status(Status),
+    Nothing,
+}
+
+/// A [`DeriveRequest`] in one allocation.
+pub(crate) struct Derive {
+    path_and_context: String,
+    path_bytes: usize,
+    length: usize,
+    generation: u32,
+}
+
+impl Derive {
+    pub fn new(request: &DeriveRequest<'_>) -> Result<Self, Error> {
+        request.check()?;
+        Ok(Self {
+            path_and_context: [request.path, request.context].concat(),
+            path_bytes: request.path.len(),
+            length: request.length,
+            generation: request.generation,
+        })
+    }
+
+    fn request(&self) -> DeriveRequest<'_> {
+        let (path, context) = self.path_and_context.split_at(self.path_bytes);
+        DeriveRequest {
+            path,
+            context,
+            length: self.length,
+            generation: self.generation,
+        }
+    }
+}
+
+impl Operation {
+    pub fn write(write: Write) -> Self {
+        Self::Write(Box::new(Identified { id: None, write }))
+    }
+
+    pub(super) fn pace(&self) -> Pace {
+        match self {
+            Self::Derive(_) | Self::Batch(_) | Self::Status | Self::Ping => Pace::Instant,
+            Self::Get { .. } | Self::List { .. } | Self::Watch { .. } => Pace::Read,
+            Self::Write(_) => Pace::Write,
+            Self::Lease => Pace::Lease,
+        }
+    }
+
+    pub(super) fn request(&mut self, link: LinkId, lease: &mut Leaseholder) -> Request<'_> {
+        match self {
+            Self::Derive(derive) => Request::Derive(derive.request()),
+            Self::Batch(batch) => Request::Batch(batch.iter().map(Derive::request).collect()),
+            Self::Get { name, which } => Request::Get {
+                name,
+                which: *which,
+            },
+            Self::List {
+                prefix,
+                after,
+                limit,
+            } => Request::List {
+                prefix,
+                after: after.as_deref(),
+                limit: *limit,
+            },
+            Self::Write(write) => Request::Write {
+                id: *write.id.get_or_insert_with(|| WriteId {
+                    birth: lease.height(),
+                    nonce: Nonce::random(&mut rand::rng()),
+                }),
+                write: write.write.clone(),
+            },
+            Self::Watch { prefix, after } => Request::Watch {
+                prefix,
+                after: *after,
+            },
+            Self::Status => Request::Status,
+            Self::Ping => Request::Ping,
+            Self::Lease => lease.request(link),
+        }
+    }
+
+    /// `None` if the reply is not of the kind, or the size, that was asked for.
+    pub(super) fn answer(&self, reply: Reply<'_>, node: NodeId) -> Option<Answer> {
+        let keys = |asked: &[Derive], keys: &[u8]| {
+            let length: usize = asked.iter().map(|derive| derive.length).sum();
+            let bytes = (keys.len() == length).then(|| Zeroizing::new(keys.to_vec()))?;
+            Some(Answer::Key(Key { bytes, node }))
+        };
+        match (self, reply) {
+            (Self::Derive(one), Reply::Keys(bytes)) => keys(std::slice::from_ref(one), bytes),
+            (Self::Batch(batch), Reply::Keys(bytes)) => keys(batch, bytes),
+            (Self::Get { .. }, Reply::Secret { version, value }) => Some(Answer::Secret(Secret {
+                value: Bytes::copy_from_slice(value),
+                version,
+                node,
+            })),
+            (Self::List { .. }, Reply::Page(page)) => Some(Answer::Listing(Listing {
+                secrets: page.secrets,
+                next: page.next,
+                version: page.version,
+                node,
+            })),
+            (Self::Status, Reply::Status(json)) => Some(Answer::Status(Status {
+                json: json.into(),
+                node,
+            })),
+            (Self::Ping, Reply::Pong) => Some(Answer::Nothing),
+            _ => None,
+        }
+    }
+}

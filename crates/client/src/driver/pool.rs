@@ -1,0 +1,432 @@
+//! The client's connections: which to open, which to use, and which to close.
+//!
+//! At rest there are two, both in the home region: one in use and a warm spare. More are opened
+//! only when a request has run out of nodes to ask, and closed when they fall idle.
+
+use std::{
+    net::IpAddr,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use kedge_core::{error::Code, frames::KEEPALIVE, ids::IncarnationId, lease::Roster};
+use rustls::ClientConfig;
+use tokio::time::Instant;
+
+use super::{
+    atlas::Atlas,
+    connection::{Connection, explain},
+    jittered,
+    link::{Health, Link, LinkId, Pace},
+};
+use crate::{Config, Credential, Error, Trust};
+
+const WARM_LINKS: usize = 2;
+/// Bounds what a fleet costs the nodes in an outage, when every client looks for more.
+const MAX_LINKS: usize = 5;
+/// A node that leaves a ping unanswered for this long is taken for dead.
+const SILENCE: Duration = Duration::from_secs(3);
+/// How long a slow or refusing node rests between pings.
+const PROBATION: Duration = Duration::from_secs(1);
+/// How long a link that is no longer wanted stays open after its last request.
+const LINGER: Duration = Duration::from_secs(5);
+/// Three round trips to a far region: by then a dial should have ended.
+const DIAL_PATIENCE: Duration = Duration::from_millis(400);
+/// With no link at all, dials overlap sooner, so that a dead or far seed costs little.
+const FIRST_DIAL_PATIENCE: Duration = Duration::from_millis(80);
+const UPKEEP_BUSY: Duration = Duration::from_millis(250);
+const UPKEEP_IDLE: Duration = Duration::from_secs(2);
+const SURVEY_INTERVAL: Duration = Duration::from_secs(60);
+
+pub(super) struct Pool {
+    pub links: Vec<Link>,
+    /// Why the last connection failed.
+    pub trouble: Option<Error>,
+    dials: Vec<Dial>,
+    atlas: Atlas,
+    trust: Arc<Trust>,
+    tls: Arc<ClientConfig>,
+    source: Option<IpAddr>,
+    seeds: Arc<[String]>,
+    next_seed: usize,
+    last_id: LinkId,
+    /// Connections that have failed since a node last answered a ping.
+    failures: u32,
+    /// Dials that have not been polled yet.
+    unpolled: bool,
+    reach_at: Instant,
+    upkeep_at: Instant,
+    survey_at: Instant,
+}
+
+struct Dial {
+    address: String,
+    /// The node that should be there, and its region. Unknown for a seed.
+    target: Option<(IncarnationId, usize)>,
+    future: Pin<Box<dyn Future<Output = Result<Box<Connection>, Error>> + Send>>,
+}
+
+impl Pool {
+    pub fn new(config: Config, now: Instant) -> Self {
+        Self {
+            links: Vec::new(),
+            trouble: None,
+            dials: Vec::new(),
+            atlas: Atlas::new(config.region),
+            tls: config.trust.tls(&config.credential),
+            trust: config.trust,
+            source: config.source,
+            next_seed: rand::random_range(0..config.seeds.len().max(1)),
+            seeds: config.seeds,
+            last_id: 0,
+            failures: 0,
+            unpolled: false,
+            reach_at: now,
+            upkeep_at: now + UPKEEP_BUSY,
+            survey_at: now,
+        }
+    }
+
+    /// The best link that `untried` allows, and how long to wait for it before trying another.
+    pub fn choose(
+        &mut self,
+        pace: Pace,
+        now: Instant,
+        untried: impl Fn(LinkId) -> bool,
+    ) -> Option<(&mut Link, Duration)> {
+        let usable = || (self.links.iter().enumerate()).filter(|(_, link)| link.can_take(pace));
+        let usable = || usable().filter(|(_, link)| untried(link.id));
+        let (index, best) = usable().min_by_key(|(_, link)| link.preference(pace, now))?;
+        // Judged by its peers too: one slow node is hedged early, but a busy cluster is not.
+        let peers = usable().filter(|(_, link)| link.health <= best.health);
+        let usual = peers.filter_map(|(_, link)| link.usual_wait(pace)).min();
+        let (least, most) = pace.patience();
+        let patience = usual.unwrap_or(most / 2).clamp(least, most);
+        Some((&mut self.links[index], patience))
+    }
+
+    pub fn index_of(&self, id: LinkId) -> Option<usize> {
+        self.links.iter().position(|link| link.id == id)
+    }
+
+    /// Opens one more link, for a request that has tried them all. Returns when to ask again.
+    pub fn reach_further(&mut self, leased: bool, now: Instant) -> Instant {
+        if now < self.reach_at {
+            return self.reach_at;
+        }
+        let patience = match self.links.is_empty() {
+            true => FIRST_DIAL_PATIENCE * (1 << self.dials.len().min(3)),
+            false => DIAL_PATIENCE,
+        };
+        self.reach_at = now + patience;
+        if self.links.len() + self.dials.len() >= MAX_LINKS {
+            self.give_up_on_one(now);
+            return self.reach_at;
+        }
+        // The whole roster may have been replaced since a lease last held.
+        if !leased && (self.atlas.any().is_none() || rand::random()) && self.dial_seed() {
+            return self.reach_at;
+        }
+        match self.least_tried_region(now) {
+            Some(region) if self.atlas.is_measured(region) => self.dial_in(region, now),
+            // Which region is next is not known yet, so they race.
+            Some(next) => {
+                for region in self.atlas.regions().filter(|&region| region != next) {
+                    if !self.atlas.is_measured(region) && self.presence(region) == 0 {
+                        self.dial_in(region, now);
+                    }
+                }
+                self.dial_in(next, now);
+            }
+            None => {
+                if let Some(entry) = self.atlas.any() {
+                    self.dial_node(entry.incarnation);
+                }
+            }
+        }
+        self.reach_at
+    }
+
+    /// Links to nodes that are not in the roster are closed.
+    pub fn set_roster(&mut self, roster: Arc<Roster>, now: Instant) {
+        if self.atlas.set_roster(roster) {
+            self.rank_links();
+            self.upkeep_by(now + jittered(UPKEEP_BUSY));
+            for index in 0..self.links.len() {
+                self.note_distance(index);
+            }
+        }
+        for link in self.links.iter_mut().filter(|link| link.member.is_none()) {
+            let why = format!("{:?}: it is not a member of the cluster", link.address);
+            link.broken
+                .get_or_insert(Error::new(Code::Unavailable, why));
+        }
+    }
+
+    pub fn set_credential(&mut self, credential: &Credential, now: Instant) {
+        self.tls = self.trust.tls(credential);
+        self.dials.clear();
+        self.links.iter_mut().for_each(|link| link.outdated = true);
+        self.reach_at = now;
+        self.upkeep_by(now);
+    }
+
+    pub fn ponged(&mut self, index: usize, serves: bool, now: Instant) {
+        let link = &mut self.links[index];
+        link.awaits_pong = false;
+        link.quickest = link.quickest.min(now - link.pinged);
+        match serves {
+            false => link.set_health(Health::Refusing, now),
+            // A pong that was held up by the same pause proves nothing.
+            true if link.health == Health::Slow && link.pinged < link.since => {}
+            true => link.set_health(Health::Sound, now),
+        }
+        if link.health == Health::Sound {
+            self.atlas.forgive(link.connection.incarnation);
+            self.failures = 0;
+        }
+        self.note_distance(index);
+    }
+
+    pub fn blame(&mut self, index: usize, pace: Pace, health: Health, now: Instant) {
+        self.links[index].blame(pace, health, now);
+        self.upkeep_by(now + PROBATION);
+    }
+
+    pub fn going_away(&mut self, index: usize, now: Instant) {
+        let link = &mut self.links[index];
+        link.set_health(Health::Leaving, now);
+        self.atlas.shun(link.connection.incarnation, now);
+        self.upkeep_by(now);
+    }
+
+    /// Returns whether any dial has ended, well or badly.
+    pub fn poll_dials(&mut self, cx: &mut Context<'_>, epoch: u64) -> bool {
+        self.unpolled = false;
+        let before = self.dials.len();
+        for index in (0..before).rev() {
+            let Poll::Ready(result) = self.dials[index].future.as_mut().poll(cx) else {
+                continue;
+            };
+            let (dial, now) = (self.dials.swap_remove(index), Instant::now());
+            let found = result.as_ref().ok().map(|found| found.incarnation);
+            if let Some((expected, _)) = dial.target.filter(|target| Some(target.0) != found) {
+                self.atlas.shun(expected, now);
+            }
+            match result {
+                Ok(connection) => self.add_link(dial.address, connection, epoch, now),
+                Err(error) => self.failed(error, now),
+            }
+        }
+        self.dials.len() < before
+    }
+
+    /// Returns whether the driver must poll again at once.
+    pub fn flush(&mut self, cx: &mut Context<'_>) -> bool {
+        for link in self.links.iter_mut().filter(|link| link.broken.is_none()) {
+            if let Poll::Ready(Err(error)) = link.connection.poll_flush(cx) {
+                link.broken = Some(explain(&link.address, &error));
+            }
+        }
+        self.unpolled || self.links.iter().any(|link| link.broken.is_some())
+    }
+
+    pub fn take_broken(&mut self) -> Option<(LinkId, Error)> {
+        let index = self.links.iter().position(|link| link.broken.is_some())?;
+        let (link, now) = (self.links.swap_remove(index), Instant::now());
+        let error = link.broken?;
+        if !link.retired {
+            self.atlas.shun(link.connection.incarnation, now);
+            self.failed(error.clone(), now);
+        }
+        Some((link.id, error))
+    }
+
+    pub fn upkeep_at(&self) -> Instant {
+        self.upkeep_at
+    }
+
+    fn upkeep_by(&mut self, at: Instant) {
+        self.upkeep_at = self.upkeep_at.min(at);
+    }
+
+    pub fn upkeep(&mut self, now: Instant, epoch: u64, is_awaited: impl Fn(LinkId) -> bool) {
+        let wanted = self.wanted(now);
+        for &node in &wanted {
+            if self.links.len() + self.dials.len() < MAX_LINKS + 2 * WARM_LINKS {
+                self.dial_node(node);
+            }
+        }
+        self.survey(now);
+        let is_wanted =
+            |link: &Link| !link.outdated && wanted.contains(&link.connection.incarnation);
+        let sound = |link: &Link| link.health == Health::Sound;
+        let can_spare = self.links.iter().any(|link| is_wanted(link) && sound(link));
+        for link in &mut self.links {
+            let quiet = now - link.heard.max(link.pinged);
+            let done = link.outdated || link.health == Health::Leaving || now - link.used > LINGER;
+            if link.awaits_pong && quiet > SILENCE {
+                let why = format!("{:?}: it has stopped answering", link.address);
+                link.broken = Some(Error::new(Code::Unavailable, why));
+            } else if can_spare && !is_wanted(link) && done && !is_awaited(link.id) {
+                link.retire();
+            } else if now - link.pinged.max(link.since) > PROBATION && !sound(link)
+                || now - link.pinged > KEEPALIVE / 2
+            {
+                link.ping(epoch, now);
+                link.connection.shrink();
+            }
+        }
+        let settled = self.dials.is_empty() && self.links.iter().all(sound);
+        let pause = match settled {
+            true => UPKEEP_IDLE,
+            false => UPKEEP_BUSY * (1 << self.failures.saturating_sub(2).min(3)),
+        };
+        self.upkeep_at = now + jittered(pause);
+    }
+
+    /// The nodes to keep warm: the best two, and a stand-in if one of them stays unwell.
+    fn wanted(&self, now: Instant) -> Vec<IncarnationId> {
+        let mut regions: Vec<_> = self.atlas.regions().collect();
+        regions.sort_by_key(|&region| self.atlas.distance(region));
+        let link_to = |node| self.links.iter().find(|link| link.is_current_to(node));
+        let candidates = regions.into_iter();
+        let candidates = candidates.flat_map(|region| self.atlas.candidates(region, now));
+        let mut wanted: Vec<_> = candidates
+            .map(|entry| entry.incarnation)
+            .filter(|&node| link_to(node).is_none_or(|link| link.health != Health::Leaving))
+            .take(WARM_LINKS + 1)
+            .collect();
+        let unwell = |link: &Link| link.health != Health::Sound && now - link.since > 2 * PROBATION;
+        let mut best = wanted.iter().take(WARM_LINKS);
+        if !best.any(|&node| link_to(node).is_some_and(unwell)) {
+            wanted.truncate(WARM_LINKS);
+        }
+        wanted
+    }
+
+    /// Without a region in its configuration, a client finds the nearest by pinging one node of each.
+    fn survey(&mut self, now: Instant) {
+        if self.survey_at <= now && self.atlas.any().is_some() {
+            self.survey_at = now + jittered(SURVEY_INTERVAL);
+            for region in self.atlas.regions() {
+                if self.atlas.may_be_far_from_home() && self.presence(region) == 0 {
+                    self.dial_in(region, now);
+                }
+            }
+        }
+    }
+
+    /// After two tries at home, each other region gets one, nearest first.
+    fn least_tried_region(&self, now: Instant) -> Option<usize> {
+        let regions = self.atlas.regions();
+        let regions = regions.filter(|&region| self.next_in(region, now).is_some());
+        regions.min_by_key(|&region| {
+            let away = usize::from(self.atlas.home() != Some(region));
+            let tries = self.presence(region) + self.atlas.failures(region, now);
+            (tries + away, self.atlas.distance(region))
+        })
+    }
+
+    fn presence(&self, region: usize) -> usize {
+        let links = self
+            .links
+            .iter()
+            .filter_map(|link| Some(link.member?.region));
+        let dials = self.dials.iter().filter_map(|dial| Some(dial.target?.1));
+        links.chain(dials).filter(|&its| its == region).count()
+    }
+
+    /// Makes room to try another node, slowly enough that an outage brings no storm of handshakes.
+    fn give_up_on_one(&mut self, now: Instant) {
+        let newest = self.links.iter_mut().max_by_key(|link| link.id);
+        if let Some(link) = newest.filter(|link| now - link.opened > SILENCE) {
+            self.atlas.shun(link.connection.incarnation, now);
+            link.retire();
+        }
+    }
+
+    fn has(&self, node: IncarnationId) -> bool {
+        let mut targets = self.dials.iter().filter_map(|dial| dial.target);
+        targets.any(|target| target.0 == node)
+            || self.links.iter().any(|link| link.is_current_to(node))
+    }
+
+    fn next_in(&self, region: usize, now: Instant) -> Option<IncarnationId> {
+        let candidates = self.atlas.candidates(region, now);
+        candidates
+            .map(|entry| entry.incarnation)
+            .find(|&node| !self.has(node))
+    }
+
+    fn dial_in(&mut self, region: usize, now: Instant) {
+        if let Some(node) = self.next_in(region, now) {
+            self.dial_node(node);
+        }
+    }
+
+    fn dial_node(&mut self, node: IncarnationId) {
+        if let Some((entry, region)) = self.atlas.entry(node).filter(|_| !self.has(node)) {
+            self.dial(entry.address.clone(), Some((node, region)));
+        }
+    }
+
+    /// A seed may be dialled twice, since it may be a load balancer.
+    fn dial_seed(&mut self) -> bool {
+        self.next_seed = (self.next_seed + 1) % self.seeds.len().max(1);
+        let seed = self.seeds.get(self.next_seed).cloned();
+        seed.map(|seed| self.dial(seed, None)).is_some()
+    }
+
+    fn dial(&mut self, address: String, target: Option<(IncarnationId, usize)>) {
+        let future = Connection::dial(address.clone(), self.source, self.tls.clone());
+        self.dials.push(Dial {
+            address,
+            target,
+            future: Box::pin(future),
+        });
+        self.unpolled = true;
+    }
+
+    fn add_link(&mut self, address: String, connection: Box<Connection>, epoch: u64, now: Instant) {
+        let node = connection.incarnation;
+        if self.links.iter().any(|link| link.is_current_to(node)) {
+            return;
+        }
+        self.last_id = self.last_id.wrapping_add(1);
+        let mut link = Link::new(self.last_id, address, connection, now);
+        link.member = self.atlas.member(node);
+        link.ping(epoch, now);
+        self.links.push(link);
+        // If this node refuses at once, the next need not wait for a dial that has already ended.
+        self.reach_at = self.reach_at.min(now + self.backoff());
+    }
+
+    fn failed(&mut self, error: Error, now: Instant) {
+        tracing::debug!("a connection failed: {error}");
+        self.trouble = Some(error);
+        self.failures += 1;
+        self.reach_at = now + self.backoff();
+        self.upkeep_by(now + jittered(UPKEEP_BUSY));
+    }
+
+    fn backoff(&self) -> Duration {
+        jittered(Duration::from_millis((1 << self.failures.min(9)) - 1))
+    }
+
+    fn note_distance(&mut self, index: usize) {
+        let link = &self.links[index];
+        let member = link.member.filter(|_| link.quickest < Duration::MAX);
+        if member.is_some_and(|member| self.atlas.measured(member.region, link.quickest)) {
+            self.rank_links();
+        }
+    }
+
+    fn rank_links(&mut self) {
+        for link in &mut self.links {
+            link.member = self.atlas.member(link.connection.incarnation);
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! What the driver does with each reply, and with a link that breaks.
+
+use std::task::{Context, Poll};
+
+use kedge_core::{
+    error::Code,
+    frames::{self, Change, Reply, ReplyFrame, Request},
+    write::Outcome,
+};
+use tokio::{sync::mpsc, time::Instant};
+
+use super::{
+    Answer, Driver, Operation,
+    connection::explain,
+    link::{Health, LinkId, PING_ID, Pace},
+};
+use crate::{Changes, Error, Written};
+
+/// A watcher that falls further behind is cut off, and resumes from its last version.
+const WATCH_BACKLOG: usize = 256;
+
+impl Driver {
+    /// Returns whether there may be more to read at once.
+    pub(super) fn receive(&mut self, cx: &mut Context<'_>) -> bool {
+        if self.pool.poll_dials(cx, self.lease.epoch()) {
+            self.wake_starved(Instant::now());
+        }
+        let mut more = false;
+        for index in 0..self.pool.links.len() {
+            let connection = &mut self.pool.links[index].connection;
+            let before = connection.inbox.len();
+            let read = connection.poll_read(cx);
+            if connection.inbox.len() > before {
+                self.read_frames(index);
+            }
+            more |= read.is_ready();
+            if let Poll::Ready(Err(error)) = read {
+                let link = &mut self.pool.links[index];
+                link.broken = Some(explain(&link.address, &error));
+            }
+        }
+        while let Some((link, error)) = self.pool.take_broken() {
+            self.link_lost(link, &error, Instant::now());
+        }
+        more
+    }
+
+    pub(super) fn finish(&mut self, id: u64, result: Result<Answer, Error>, now: Instant) {
+        let Some(mut call) = self.calls.remove(&id) else {
+            return;
+        };
+        match (call.caller.take(), result) {
+            (Some(caller), Err(error)) if call.may_have_applied() => {
+                let why =
+                    format!("the write may have been applied; read the secret to see: {error}");
+                let _ = caller.send(Err(Error::new(Code::OutcomeUnknown, why)));
+            }
+            (Some(caller), result) => drop(caller.send(result)),
+            (None, Ok(_)) => self.wake_starved(now),
+            (None, Err(error)) => self.renewal_failed(error, now),
+        }
+    }
+
+    fn read_frames(&mut self, index: usize) {
+        let now = Instant::now();
+        self.lease.check();
+        let mut inbox = std::mem::take(&mut self.pool.links[index].connection.inbox);
+        let mut done = 0;
+        while self.pool.links[index].broken.is_none() {
+            match frames::decode(&inbox[done..]) {
+                Ok(Some((frame, length))) => {
+                    done += length;
+                    self.handle(index, frame, now);
+                }
+                Ok(None) => break,
+                Err(error) => self.reject(index, &error.to_string()),
+            }
+        }
+        inbox.drain(..done);
+        self.pool.links[index].connection.inbox = inbox;
+    }
+
+    fn handle(&mut self, index: usize, ReplyFrame { id, reply }: ReplyFrame<'_>, now: Instant) {
+        let link = &mut self.pool.links[index];
+        let refused = matches!(&reply, Reply::Error(error) if is_refusal(error.code));
+        link.replied(id, !refused, now);
+        // Only a node in a roster that is leased now may answer.
+        let member = link.member.filter(|_| self.lease.is_good());
+        let link = link.id;
+        match reply {
+            Reply::GoingAway => return self.pool.going_away(index, now),
+            _ if id == PING_ID => return self.pool.ponged(index, reply == Reply::Pong, now),
+            _ => {}
+        }
+        let Some(call) = self.calls.get_mut(&id).filter(|call| call.awaits(link)) else {
+            return match reply {
+                Reply::Changes { changes, through } => self.feed(index, id, changes, through),
+                Reply::Error(_) => drop(self.watches.remove(&(link, id))),
+                _ => {}
+            };
+        };
+        let pace = call.operation.pace();
+        if pace == Pace::Lease {
+            return self.handle_lease(index, id, reply, now);
+        }
+        let Some(node) = member.map(|member| member.node) else {
+            let lapsed = Error::new(Code::OutcomeUnknown, "the lease lapsed before the answer");
+            return self.attempt_failed(id, link, lapsed, now);
+        };
+        let result = match (reply, &mut call.operation) {
+            (Reply::Error(error), _) => {
+                if !refused {
+                    call.won(link, &mut self.pool, now);
+                } else if error.code != Code::Overloaded {
+                    self.pool.blame(index, pace, Health::Refusing, now);
+                }
+                return self.attempt_failed(id, link, Error::from(error).by(node), now);
+            }
+            (Reply::Written(Outcome::IdTooOld), Operation::Write(_)) => {
+                return self.write_too_old(id, link, now);
+            }
+            (Reply::Written(outcome), Operation::Write(_)) => {
+                // A receipt binds every attempt with this id. Losing the right to write does not.
+                call.decided = outcome != Outcome::Forbidden;
+                let version = outcome
+                    .into_result()
+                    .map_err(|error| Error::from(error).by(node));
+                version.map(|version| Answer::Written(Written { version, node }))
+            }
+            (Reply::Changes { changes, through }, Operation::Watch { .. }) => {
+                let (feed, rest) = mpsc::channel(WATCH_BACKLOG);
+                self.watches.insert((link, id), feed);
+                let first = Changes {
+                    changes,
+                    through,
+                    node,
+                };
+                Ok(Answer::Watch(first, rest))
+            }
+            (reply, operation) => match operation.answer(reply, node) {
+                Some(answer) => Ok(answer),
+                None => return self.reject(index, "its reply does not fit the request"),
+            },
+        };
+        call.won(link, &mut self.pool, now);
+        self.finish(id, result, now);
+    }
+
+    fn handle_lease(&mut self, index: usize, id: u64, reply: Reply<'_>, now: Instant) {
+        let link = self.pool.links[index].id;
+        let accepted = match reply {
+            Reply::Lease { lease, roster } => self.lease.accept(link, &lease, &roster, now),
+            Reply::Error(error) => Err(error.into()),
+            _ => return self.reject(index, "its reply does not fit the request"),
+        };
+        match accepted {
+            Ok(roster) => {
+                if let Some(call) = self.calls.get_mut(&id) {
+                    call.won(link, &mut self.pool, now);
+                }
+                self.pool.set_roster(roster, now);
+                self.finish(id, Ok(Answer::Nothing), now);
+            }
+            Err(error) => {
+                self.pool.blame(index, Pace::Lease, Health::Refusing, now);
+                self.attempt_failed(id, link, error, now);
+            }
+        }
+    }
+
+    fn attempt_failed(&mut self, id: u64, link: LinkId, error: Error, now: Instant) {
+        let Some(call) = self.calls.get_mut(&id) else {
+            return;
+        };
+        if call.caller.is_none() {
+            self.lease.trouble = Some(error.clone());
+        }
+        match call.failed(link, error, now) {
+            Some(error) => self.finish(id, Err(error), now),
+            None => self.wake_by(now),
+        }
+    }
+
+    /// A new id is safe only if nothing can come of the old one.
+    fn write_too_old(&mut self, id: u64, link: LinkId, now: Instant) {
+        let error = Error::new(
+            Code::Unavailable,
+            "the write's id was too old to be checked",
+        );
+        self.attempt_failed(id, link, error.clone(), now);
+        let Some(call) = self.calls.get_mut(&id) else {
+            return;
+        };
+        if call.may_have_applied() {
+            self.finish(id, Err(error), now);
+        } else if let Operation::Write(write) = &mut call.operation {
+            write.id = None;
+            self.lease.retry_now(now);
+        }
+    }
+
+    fn renewal_failed(&mut self, error: Error, now: Instant) {
+        self.lease.renewal_failed(now);
+        if error.code == Code::Forbidden && !self.lease.is_good() {
+            for id in self.calls.keys().copied().collect::<Vec<_>>() {
+                self.finish(id, Err(error.clone()), now);
+            }
+        }
+    }
+
+    fn feed(&mut self, index: usize, id: u64, changes: Vec<Change>, through: u64) {
+        let link = &mut self.pool.links[index];
+        let member = link.member.filter(|_| self.lease.is_good());
+        let fed = self.watches.get(&(link.id, id)).zip(member);
+        let fed = fed.is_some_and(|(feed, member)| {
+            let changes = Changes {
+                changes,
+                through,
+                node: member.node,
+            };
+            feed.try_send(changes).is_ok()
+        });
+        if !fed {
+            self.watches.remove(&(link.id, id));
+            link.send(id, self.lease.epoch(), Request::Cancel);
+        }
+    }
+
+    fn reject(&mut self, index: usize, why: &str) {
+        let link = &mut self.pool.links[index];
+        let why = format!("{:?}: {why}", link.address);
+        link.broken = Some(Error::new(Code::Unavailable, why));
+    }
+
+    fn link_lost(&mut self, link: LinkId, error: &Error, now: Instant) {
+        self.watches.retain(|&(its, _), _| its != link);
+        let lost = self.calls.iter_mut().filter(|(_, call)| call.awaits(link));
+        let lost = lost.map(|(&id, call)| {
+            call.in_doubt = true;
+            (id, call.caller.is_none())
+        });
+        for (id, is_lease) in lost.collect::<Vec<_>>() {
+            // One link's refusal of a new certificate is no verdict on a call that others can serve.
+            let code = if is_lease {
+                error.code
+            } else {
+                Code::Unavailable
+            };
+            self.attempt_failed(id, link, Error::new(code, &error.message), now);
+        }
+    }
+}
+
+/// Whether the node declined to answer, as opposed to answering "no".
+fn is_refusal(code: Code) -> bool {
+    matches!(
+        code,
+        Code::Unavailable | Code::OutcomeUnknown | Code::Overloaded
+    )
+}

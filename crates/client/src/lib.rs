@@ -1,0 +1,34 @@
+//! Kedge's client library. It finds the cluster's nodes, holds a lease that says which of them may
+//! serve, and routes each request around those that are slow or gone.
+//!
+//! ```no_run
+//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+//! use kedge_client::{Client, Profile};
+//!
+//! let client = Client::from_profile(&Profile::load("demo.toml")?)?;
+//! let key = client.derive("db/main", "tenant-7", 32).await?;
+//! client.put("db/password", "hunter2").await?;
+//! let secret = client.get("db/password").await?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod answers;
+mod client;
+mod driver;
+pub mod files;
+mod profile;
+mod tls;
+mod watch;
+
+pub use answers::{Error, Key, Keys, Listing, Secret, Status, Written};
+pub use client::{Client, Config};
+pub use kedge_core::{
+    derive::DeriveRequest,
+    error::Code,
+    frames::{Change, Listed, Which},
+    write::{Action, Condition, Write},
+};
+pub use profile::{Profile, ProfileError};
+pub use tls::{Credential, CredentialError, Trust};
+pub use watch::{Changes, Watch};

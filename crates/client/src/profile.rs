@@ -1,0 +1,185 @@
+//! The profile: a TOML file with seed addresses, the trust root and a credential.
+
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+};
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use kedge_core::{trust::TrustRoot, wire};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::{
+    Config, Credential, CredentialError, Trust,
+    files::{self, FileError},
+};
+
+const FORMAT: u32 = 1;
+
+#[derive(Clone)]
+pub struct Profile {
+    /// `HOST:PORT` of some key nodes.
+    pub seeds: Vec<String>,
+    pub trust_root: TrustRoot,
+    /// The certificate and key as PEM text, or else the path of such a file, from the profile's folder.
+    pub credential: Option<String>,
+    pub region: Option<String>,
+    /// What an operator's commands need. The library does not look inside.
+    pub admin: Option<toml::Table>,
+    /// The file from which it was loaded.
+    pub path: Option<PathBuf>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ProfileError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("the profile {0:?} is not valid: {1}")]
+    Invalid(PathBuf, String),
+    #[error("the credential in {0:?} is not usable: {1}")]
+    Credential(PathBuf, CredentialError),
+    #[error("the profile {0:?} has no credential; use an app's profile, from `kedge app issue`")]
+    NoCredential(PathBuf),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Layout {
+    format: Option<u32>,
+    #[serde(default)]
+    seeds: Vec<String>,
+    region: Option<String>,
+    trust_root: String,
+    credential: Option<String>,
+    admin: Option<toml::Table>,
+}
+
+impl Profile {
+    pub fn new(seeds: Vec<String>, trust_root: TrustRoot) -> Self {
+        Self {
+            seeds,
+            trust_root,
+            credential: None,
+            region: None,
+            admin: None,
+            path: None,
+        }
+    }
+
+    /// Refuses a profile that holds a key and is not private.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, ProfileError> {
+        let path = path.as_ref();
+        let mut profile = Self::parse(&files::read_text(path)?)
+            .map_err(|why| ProfileError::Invalid(path.into(), why))?;
+        if profile.admin.is_some() || profile.credential.as_deref().is_some_and(is_pem) {
+            files::check_private(path)?;
+        }
+        // Absolute, so that reloading survives a change of the working directory.
+        profile.path = Some(std::path::absolute(path).unwrap_or_else(|_| path.into()));
+        Ok(profile)
+    }
+
+    pub fn to_toml(&self) -> String {
+        let layout = Layout {
+            format: Some(FORMAT),
+            seeds: self.seeds.clone(),
+            region: self.region.clone(),
+            trust_root: BASE64_STANDARD.encode(wire::encode(&self.trust_root)),
+            credential: self.credential.clone(),
+            admin: self.admin.clone(),
+        };
+        toml::to_string(&layout).expect("a profile is always valid TOML")
+    }
+
+    /// Reads the credential, if it is in a file of its own.
+    pub fn config(&self) -> Result<Config, ProfileError> {
+        let credential = self.read_credential()?;
+        let invalid = |why: &str| ProfileError::Invalid(self.source(), why.into());
+        if self.seeds.is_empty() {
+            return Err(invalid("it has no seeds; add `seeds = [\"HOST:PORT\"]`"));
+        }
+        let trust = Trust::new(&self.trust_root).map_err(|_| invalid(DAMAGED_ROOT))?;
+        Ok(Config {
+            region: self.region.clone(),
+            ..Config::new(self.seeds.clone(), trust, credential)
+        })
+    }
+
+    /// The credential that the profile's files hold now.
+    pub(crate) fn reread_credential(&self) -> Result<Credential, ProfileError> {
+        match &self.path {
+            Some(path) => Self::load(path)?.read_credential(),
+            None => self.read_credential(),
+        }
+    }
+
+    fn read_credential(&self) -> Result<Credential, ProfileError> {
+        let (path, pem) = match &self.credential {
+            None => return Err(ProfileError::NoCredential(self.source())),
+            Some(pem) if is_pem(pem) => (self.source(), Zeroizing::new(pem.clone())),
+            Some(file) => {
+                let folder = self.path.as_deref().and_then(Path::parent);
+                let path = folder.unwrap_or(Path::new("")).join(file);
+                let pem = files::read_private(&path)?;
+                (path, pem)
+            }
+        };
+        Credential::from_pem(&pem).map_err(|error| ProfileError::Credential(path, error))
+    }
+
+    fn source(&self) -> PathBuf {
+        self.path.clone().unwrap_or_else(|| "(in memory)".into())
+    }
+
+    fn parse(text: &str) -> Result<Self, String> {
+        // The parser's own report quotes the line, which may be part of a key.
+        let layout: Layout = toml::from_str(text).map_err(|error| {
+            let before = error.span().and_then(|span| text.get(..span.start));
+            let line = before.unwrap_or_default().matches('\n').count() + 1;
+            let unquoted = error.message().split('"').next().unwrap_or_default();
+            format!("line {line}: {}", unquoted.trim())
+        })?;
+        if let Some(format) = layout.format.filter(|&format| format != FORMAT) {
+            return Err(format!("its format, {format}, needs a newer release"));
+        }
+        let root: String = layout.trust_root.split_whitespace().collect();
+        let root = BASE64_STANDARD.decode(root).map_err(|_| DAMAGED_ROOT)?;
+        let seeds = layout.seeds.iter().map(|seed| parse_seed(seed));
+        Ok(Self {
+            seeds: seeds.collect::<Result<_, _>>()?,
+            trust_root: wire::decode(&root).map_err(|_| DAMAGED_ROOT)?,
+            credential: layout.credential,
+            region: layout.region,
+            admin: layout.admin,
+            path: None,
+        })
+    }
+}
+
+impl fmt::Debug for Profile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Profile({:?})", self.source())
+    }
+}
+
+const DAMAGED_ROOT: &str = "its trust_root is damaged; copy the profile again";
+
+fn is_pem(text: &str) -> bool {
+    text.contains("-----") || text.contains('\n')
+}
+
+/// Takes a node's URL too, since that is what people have at hand.
+fn parse_seed(seed: &str) -> Result<String, String> {
+    let address = seed.trim();
+    let address = address.strip_prefix("https://").unwrap_or(address);
+    let address = address.trim_end_matches('/');
+    match address.rsplit_once(':') {
+        Some((host, port))
+            if port.parse::<u16>().is_ok() && !host.is_empty() && !host.contains('/') =>
+        {
+            Ok(address.into())
+        }
+        _ => Err(format!("the seed {seed:?} is not HOST:PORT")),
+    }
+}

@@ -1,0 +1,185 @@
+//! Who the client is, and which cluster it trusts.
+
+use std::{
+    collections::VecDeque,
+    fmt,
+    sync::{Arc, LazyLock},
+};
+
+use kedge_core::{
+    frames,
+    ids::{ClusterId, Hash, PublicKey},
+    lease::Roster,
+    trust::TrustRoot,
+};
+use parking_lot::Mutex;
+use rustls::{
+    ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
+    client::{
+        Resumption,
+        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    },
+    crypto::{CryptoProvider, aws_lc_rs},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
+    server::ParsedCertificate,
+    sign::{CertifiedKey, SingleCertAndKey},
+};
+use zeroize::Zeroizing;
+
+/// Clients renew within seconds of each other, so they ask for only the newest few.
+const SHARED_ROSTERS: usize = 8;
+
+static PROVIDER: LazyLock<Arc<CryptoProvider>> =
+    LazyLock::new(|| Arc::new(aws_lc_rs::default_provider()));
+
+/// A cluster's trust root, ready for use by any number of clients.
+#[derive(Debug)]
+pub struct Trust {
+    pub(crate) cluster: ClusterId,
+    pub(crate) registry: PublicKey,
+    nodes: Arc<NodeVerifier>,
+    rosters: Mutex<VecDeque<(Hash, Arc<Roster>)>>,
+}
+
+impl Trust {
+    /// Fails if the root's node CA is not a certificate.
+    pub fn new(root: &TrustRoot) -> Result<Arc<Self>, rustls::Error> {
+        let mut ca = RootCertStore::empty();
+        ca.add(root.node_ca.clone().into())?;
+        Ok(Arc::new(Self {
+            cluster: root.cluster(),
+            registry: root.registry,
+            nodes: Arc::new(NodeVerifier(ca)),
+            rosters: Mutex::default(),
+        }))
+    }
+
+    /// The roster with this hash: the copy that other clients hold, or else `build`'s if it is right.
+    pub(crate) fn roster(&self, hash: Hash, build: impl FnOnce() -> Roster) -> Option<Arc<Roster>> {
+        let mut rosters = self.rosters.lock();
+        if let Some((_, roster)) = rosters.iter().find(|(known, _)| *known == hash) {
+            return Some(roster.clone());
+        }
+        let roster = Some(Arc::new(build())).filter(|roster| roster.hash() == hash)?;
+        rosters.push_front((hash, roster.clone()));
+        rosters.truncate(SHARED_ROSTERS);
+        Some(roster)
+    }
+
+    pub(crate) fn tls(&self, credential: &Credential) -> Arc<ClientConfig> {
+        let identity = SingleCertAndKey::from(credential.0.clone());
+        let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider has TLS 1.3")
+            .dangerous()
+            .with_custom_certificate_verifier(self.nodes.clone())
+            .with_client_cert_resolver(Arc::new(identity));
+        config.alpn_protocols = vec![frames::ALPN.to_vec()];
+        // A node is known by its key, so each connection must prove that key afresh.
+        config.resumption = Resumption::disabled();
+        Arc::new(config)
+    }
+}
+
+/// A client certificate and its private key.
+#[derive(Clone)]
+pub struct Credential(Arc<CertifiedKey>);
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum CredentialError {
+    #[error("it has no intact CERTIFICATE block; it needs the certificate and its key in one PEM")]
+    NoCertificate,
+    #[error("it has no intact, unencrypted PRIVATE KEY block; append the key to the certificate")]
+    NoKey,
+    #[error("the key is not that of the first certificate; ask for a new credential")]
+    Mismatch,
+    #[error("{0}; ask for a new credential")]
+    Unusable(String),
+}
+
+impl Credential {
+    /// The certificate, any intermediates after it, and the key. Indentation and CRLF are fine.
+    pub fn from_pem(pem: &str) -> Result<Self, CredentialError> {
+        let lines = pem.split(['\n', '\r', '\u{feff}']).map(str::trim);
+        let pem = Zeroizing::new(lines.collect::<Vec<_>>().join("\n"));
+        let chain = CertificateDer::pem_slice_iter(pem.as_bytes())
+            .collect::<Result<Vec<_>, _>>()
+            .ok()
+            .filter(|chain| !chain.is_empty())
+            .ok_or(CredentialError::NoCertificate)?;
+        let key = PrivateKeyDer::from_pem_slice(pem.as_bytes());
+        Self::from_der(chain, key.map_err(|_| CredentialError::NoKey)?)
+    }
+
+    pub fn from_der(
+        chain: Vec<CertificateDer<'static>>,
+        key: PrivateKeyDer<'static>,
+    ) -> Result<Self, CredentialError> {
+        match CertifiedKey::from_der(chain, key, &PROVIDER) {
+            Ok(key) => Ok(Self(Arc::new(key))),
+            Err(rustls::Error::InconsistentKeys(_)) => Err(CredentialError::Mismatch),
+            Err(error) => Err(CredentialError::Unusable(error.to_string())),
+        }
+    }
+}
+
+impl PartialEq for Credential {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.cert == other.0.cert
+    }
+}
+
+impl fmt::Debug for Credential {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Credential(..)")
+    }
+}
+
+/// Accepts any node of the cluster, under any name. That earns a node only lease requests: for the
+/// rest, its key must be in a leased roster, which says more than a name could.
+#[derive(Debug)]
+struct NodeVerifier(RootCertStore);
+
+impl ServerCertVerifier for NodeVerifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        _name: &ServerName<'_>,
+        _ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        rustls::client::verify_server_cert_signed_by_trust_anchor(
+            &ParsedCertificate::try_from(certificate)?,
+            &self.0,
+            intermediates,
+            now,
+            PROVIDER.signature_verification_algorithms.all,
+        )?;
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _message: &[u8],
+        _certificate: &CertificateDer<'_>,
+        _signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        let algorithms = &PROVIDER.signature_verification_algorithms;
+        rustls::crypto::verify_tls13_signature(message, certificate, signature, algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        let algorithms = &PROVIDER.signature_verification_algorithms;
+        algorithms.supported_schemes()
+    }
+}

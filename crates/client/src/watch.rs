@@ -1,0 +1,95 @@
+//! A watch, which goes on from its last version whenever it has to change node.
+
+use std::fmt;
+
+use kedge_core::{
+    frames::{Change, WATCH_HEARTBEAT},
+    ids::NodeId,
+};
+use tokio::{sync::mpsc, time::Instant};
+
+use crate::{
+    Client, Error,
+    driver::{Answer, Operation},
+};
+
+/// How many heartbeats a node may miss before the watch asks again.
+const MISSED_HEARTBEATS: u32 = 3;
+
+/// Every change under a prefix, once and in version order.
+pub struct Watch {
+    client: Client,
+    prefix: Box<str>,
+    through: u64,
+    feed: mpsc::Receiver<Changes>,
+    first: Option<Changes>,
+    heard: Instant,
+}
+
+/// With those before it, every change up to version `through`. Empty as a heartbeat.
+#[derive(Clone)]
+pub struct Changes {
+    pub changes: Vec<Change>,
+    pub through: u64,
+    pub node: NodeId,
+}
+
+impl Watch {
+    pub(crate) async fn start(
+        client: Client,
+        prefix: &str,
+        after: Option<u64>,
+    ) -> Result<Self, Error> {
+        let operation = Operation::Watch {
+            prefix: prefix.into(),
+            after,
+        };
+        let Answer::Watch(first, feed) = client.call(operation).await? else {
+            unreachable!("the driver matches answers to operations")
+        };
+        let start = after.unwrap_or_else(|| match first.changes.first() {
+            Some(change) => change.version.saturating_sub(1),
+            None => first.through,
+        });
+        Ok(Self {
+            client,
+            prefix: prefix.into(),
+            through: start,
+            feed,
+            first: Some(first),
+            heard: Instant::now(),
+        })
+    }
+
+    /// Every change up to this version has been returned.
+    pub fn version(&self) -> u64 {
+        self.through
+    }
+
+    /// The next changes, or a heartbeat. Dropping the future loses nothing.
+    ///
+    /// After `Unavailable` or `Overloaded`, call it again. After `TooOld`, list and start anew.
+    pub async fn next(&mut self) -> Result<Changes, Error> {
+        loop {
+            let silent_at = self.heard + WATCH_HEARTBEAT * MISSED_HEARTBEATS;
+            let next = match self.first.take() {
+                Some(first) => Ok(Some(first)),
+                None => tokio::time::timeout_at(silent_at, self.feed.recv()).await,
+            };
+            if let Ok(Some(mut next)) = next {
+                next.changes.retain(|change| change.version > self.through);
+                self.through = self.through.max(next.through);
+                next.through = self.through;
+                self.heard = Instant::now();
+                return Ok(next);
+            }
+            *self = Self::start(self.client.clone(), &self.prefix, Some(self.through)).await?;
+        }
+    }
+}
+
+impl fmt::Debug for Changes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} changes through {}", self.changes.len(), self.through)
+    }
+}
