@@ -50,7 +50,8 @@ pub(crate) struct Report {
     pub applied: Position,
     pub stored: Option<Position>,
     pub promised: u64,
-    pub coordinating: bool,
+    /// It is running a cold start, or has just taken part in one.
+    pub starting_cold: bool,
     /// Its clock and disk work, and it is not about to stop.
     pub fit_to_lead: bool,
     pub round_trips: [Option<Duration>; MAX_SLOTS],
@@ -83,9 +84,9 @@ pub(crate) struct Attempt {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Step 2. `probed` is the identity that the probe saw.
+    /// Step 2. `forced` says that an admin wants a new group even if the present one is healthy.
     Promise {
-        probed: NodeId,
+        forced: bool,
     },
     /// Step 3.
     StillThere,

@@ -333,15 +333,17 @@ impl<M: StateMachine> Replica<M> {
 
     /// A participant's side of a cold start.
     fn take_part(&mut self, coordinator: Peer, attempt: Attempt, request: Request) {
-        if let Request::Promise { probed } = request {
-            // † Only a higher number. And a request from before this process joined its group is out of date.
-            if attempt.group > self.cx.disk.promised()
-                && (self.group.is_none() || probed == self.id)
-            {
-                // † It leaves before it answers, so the old group commits nothing more with its help.
-                self.leave_group();
-                self.promise = Some(Promise::make(&mut self.cx, attempt));
+        // † Only a higher number.
+        if let Request::Promise { forced } = request
+            && attempt.group > self.cx.disk.promised()
+        {
+            // The coordinator's host chooses what its probe sees. If the probe was right, the request comes again.
+            if !forced && self.group.is_some() && self.coordinator.expects_quorum(self.cx.now()) {
+                return;
             }
+            // † It leaves before it answers, so the old group commits nothing more with its help.
+            self.leave_group();
+            self.promise = Some(Promise::make(&mut self.cx, attempt));
         }
         let Some(promise) = self
             .promise
@@ -352,7 +354,7 @@ impl<M: StateMachine> Replica<M> {
                 .cx
                 .send(coordinator, Body::Reply(attempt, Reply::Refused));
         };
-        self.coordinator.keep_quiet(self.cx.now());
+        self.coordinator.taking_part(self.cx.now());
         match request {
             Request::Promise { .. } => promise.asked_by(coordinator),
             Request::StillThere => self
@@ -392,7 +394,7 @@ impl<M: StateMachine> Replica<M> {
             applied: self.cx.applied,
             stored: self.cx.disk.rank(),
             promised: self.cx.disk.promised(),
-            coordinating: self.coordinator.is_running(),
+            starting_cold: self.coordinator.is_busy(self.cx.now()),
             fit_to_lead: self.cx.fit_to_lead(),
             round_trips: self.cx.peers.round_trips(),
             successors: group.map(Group::successors).unwrap_or_default(),

@@ -32,6 +32,9 @@ pub(crate) struct Coordinator {
     blocked: Option<Blocked>,
     start_at: Option<Duration>,
     quiet_until: Duration,
+    /// Until then, reports may date from before the last attempt in which this process took part.
+    busy_until: Duration,
+    sees_quorum: bool,
     time_outs: u32,
     running: Option<Running>,
 }
@@ -58,14 +61,18 @@ enum Step {
 
 struct Participant {
     peer: Peer,
-    probed: NodeId,
     /// Whether it has done the present step.
     done: bool,
 }
 
 impl Coordinator {
-    pub fn is_running(&self) -> bool {
-        self.running.is_some()
+    pub fn is_busy(&self, now: Duration) -> bool {
+        self.running.is_some() || now < self.busy_until
+    }
+
+    /// Whether this process has reason to think that its group works, or soon will.
+    pub fn expects_quorum(&self, now: Duration) -> bool {
+        self.sees_quorum || now < self.busy_until
     }
 
     pub fn blocked(&self) -> Option<Blocked> {
@@ -76,9 +83,9 @@ impl Coordinator {
         self.authorisation = Some((authorisation, now + AUTHORISED_FOR));
     }
 
-    /// Starts nothing until reports from before now have been replaced.
-    pub fn keep_quiet(&mut self, now: Duration) {
-        self.quiet_until = now + SILENT_AFTER;
+    /// Notes that this process is a participant. Nobody who hears of it starts another attempt meanwhile.
+    pub fn taking_part(&mut self, now: Duration) {
+        self.busy_until = now + SILENT_AFTER;
     }
 
     /// Looks at the latest reports, and starts or drops an attempt.
@@ -94,7 +101,8 @@ impl Coordinator {
             slots: cx.slots,
             reports: [(cx.me, own)].into_iter().chain(cx.peers.iter()).collect(),
         };
-        let is_healthy = probe.finds_quorum() && probe.highest_group() > leave.group_above;
+        self.sees_quorum = probe.finds_quorum();
+        let is_healthy = self.sees_quorum && probe.highest_group() > leave.group_above;
         self.blocked = None;
 
         if let Some(running) = &mut self.running {
@@ -112,9 +120,9 @@ impl Coordinator {
         }
         let participants = probe.participants(&leave);
         self.blocked = participants.as_ref().err().cloned();
-        let is_free = now >= self.quiet_until
+        let is_free = now >= self.quiet_until.max(self.busy_until)
             && !cx.retiring
-            && !cx.peers.iter().any(|(_, peer)| peer.coordinating);
+            && !cx.peers.iter().any(|(_, peer)| peer.starting_cold);
         let (Ok(participants), true) = (participants, is_free) else {
             self.start_at = None;
             return;
@@ -134,12 +142,7 @@ impl Coordinator {
                 step: Step::Promise,
                 participants: participants
                     .into_iter()
-                    .flatten()
-                    .map(|(peer, probed)| Participant {
-                        peer,
-                        probed,
-                        done: false,
-                    })
+                    .map(|peer| Participant { peer, done: false })
                     .collect(),
                 voters: (0..cx.slots)
                     .map(|slot| fresh_id(slot, &mut cx.rng))
@@ -220,7 +223,7 @@ impl Coordinator {
 
     fn stop<M: StateMachine>(&mut self, cx: &mut Context<M>) {
         (self.running, self.start_at) = (None, None);
-        self.quiet_until = self.quiet_until.max(cx.now() + cx.jitter(SILENT_AFTER));
+        self.quiet_until = cx.now() + cx.jitter(SILENT_AFTER);
     }
 }
 
@@ -260,7 +263,7 @@ impl Running {
         for each in self.participants.iter().filter(|each| !each.done) {
             let request = match (self.step, &self.best) {
                 (Step::Promise, _) => Request::Promise {
-                    probed: each.probed,
+                    forced: self.leave.group_above.is_some(),
                 },
                 (Step::Form, Some(log)) => Request::Form {
                     voters: self.voters.clone(),

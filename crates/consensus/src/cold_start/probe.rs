@@ -42,11 +42,8 @@ impl Probe<'_> {
             .find(|group| group % u64::from(self.slots) == u64::from(slot))
     }
 
-    /// One process of each slot, with its identity; `None` where an admin has answered for the slot.
-    pub fn participants(
-        &self,
-        leave: &Authorisation,
-    ) -> Result<Vec<Option<(Peer, NodeId)>>, Blocked> {
+    /// One process of each slot, except those that an admin has answered for.
+    pub fn participants(&self, leave: &Authorisation) -> Result<Vec<Peer>, Blocked> {
         let chosen: Vec<_> = (0..self.slots).map(|slot| self.best_of(slot)).collect();
         let slots = || (0..self.slots).zip(&chosen);
 
@@ -64,10 +61,7 @@ impl Probe<'_> {
         if !enough_logs(empty.len(), self.slots, leave) {
             return Err(Blocked::Empty(empty));
         }
-        Ok(chosen
-            .into_iter()
-            .map(|best| best.map(|(peer, report)| (peer, report.id)))
-            .collect())
+        Ok(chosen.into_iter().flatten().map(|(peer, _)| peer).collect())
     }
 
     /// Of clones, the one that votes, or else the one with the better log. This process speaks for its own slot.

@@ -210,6 +210,7 @@ impl Group {
         let last = self.raft.store().last().index;
         group_of(message.term) == self.number
             && match message.kind {
+                RaftKind::Append { after, .. } => after.term > 0,
                 RaftKind::Heartbeat { commit } => commit <= last || message.term < self.raft.term,
                 RaftKind::Appended { index } => index <= last || message.term != self.raft.term,
                 _ => true,

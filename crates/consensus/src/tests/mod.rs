@@ -1,6 +1,8 @@
 //! Whole groups of replicas on a simulated network. The `checker` watches every test.
 
 mod checker;
+mod rules;
+mod seeds;
 mod service;
 mod world;
 

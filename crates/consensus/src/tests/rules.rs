@@ -1,0 +1,210 @@
+//! One scripted run for each rule of safety. Those of the disk, the quorum and the round also have unit tests.
+
+use std::{cell::Cell, rc::Rc};
+
+use super::{
+    ms,
+    world::{Image, World},
+};
+use crate::{
+    Blocked, Message, Role,
+    message::{Attempt, Body, RaftKind, Reply, Request},
+};
+
+/// Three slots, of which the middle one leads.
+fn three() -> World {
+    let world = World::running(3, 0);
+    assert_eq!(world.leader(), Some(1));
+    world
+}
+
+fn is_ack(body: &Body) -> bool {
+    matches!(body, Body::Raft(message) if matches!(message.kind, RaftKind::Appended { .. }))
+}
+
+#[test]
+fn a_clone_gives_a_deposed_leader_neither_commits_nor_confirms() {
+    let mut world = three();
+    let clone = world.add_host(0, world.hosts[0].disk.clone());
+    world.until(|world| world.role(clone) == Role::Learner);
+    world.run(ms(2000));
+    assert_eq!(world.role(clone), Role::Learner);
+
+    // With its clock stopped, the old leader never notices.
+    world.hosts[1].clock_rate = 0;
+    world.hosts[clone].clock_rate = 0;
+    world.isolate(&[1, clone]);
+    assert!(world.propose(1, 1, 0));
+    world.commit();
+    world.confirm(1);
+    world.confirm(clone);
+    world.run(ms(5000));
+    assert!(world.replica(1).is_leading() && world.is_waiting(clone));
+    assert_eq!(
+        (world.replica(1).machine().length, world.history.len()),
+        (1, 2)
+    );
+}
+
+#[test]
+fn a_restarted_process_learns_before_it_votes() {
+    let mut world = three();
+    let group = world.replica(1).group();
+    world.restart_from(0, Image::new());
+    world.hosts[0].sync_time = ms(3000);
+    world.run(ms(2500));
+    assert_eq!(world.role(0), Role::Learner);
+    world.hosts[0].sync_time = ms(2);
+    world.settle();
+    world.kill(2);
+    world.commit();
+    assert_eq!(world.replica(0).group(), group);
+}
+
+#[test]
+fn only_durable_copies_count_towards_a_commit() {
+    for slow in [[0, 1], [0, 2]] {
+        let mut world = three();
+        slow.iter()
+            .for_each(|&host| world.hosts[host].sync_time = ms(500));
+        assert!(world.commit() >= ms(500));
+    }
+}
+
+#[test]
+fn a_new_leader_answers_no_confirm_until_it_has_committed() {
+    let mut world = three();
+    world.propose(1, 1, 0);
+    world.run(ms(50));
+    world.weather.cuts = vec![(1, 0), (1, 2)];
+    world.until(|world| world.history.len() == 2);
+    world.kill(1);
+
+    world.hold(|_, _, body| is_ack(body));
+    world.confirm(0);
+    world.until(|world| [0, 2].iter().any(|&host| world.role(host) == Role::Leader));
+    world.run(ms(500));
+    assert!(world.is_waiting(0) && world.replica(0).machine().length == 1);
+    world.release();
+    world.until(|world| !world.is_waiting(0));
+}
+
+#[test]
+fn a_cold_start_waits_for_the_slot_with_the_last_honest_copy() {
+    let mut world = three();
+    let old = world.hosts[1].disk.clone();
+    world.kill(0);
+    world.commit();
+    world.kill(2);
+    world.restart_from(1, old);
+    world.restart(0);
+    world.run(ms(10_000));
+    assert_eq!(
+        world.replica(0).status().blocked,
+        Some(Blocked::Silent(vec![2]))
+    );
+
+    world.restart(2);
+    world.settle();
+    assert_eq!(world.replica(0).machine().length, 3);
+}
+
+#[test]
+fn a_promise_is_stored_before_it_is_made() {
+    let mut world = three();
+    world.hosts[2].sync_time = ms(1000);
+    world.hold(|from, _, body| from == 2 && matches!(body, Body::Reply(_, Reply::Promised { .. })));
+    (0..3).for_each(|host| world.restart(host));
+    world.until(|world| world.held() > 0);
+    let first = world.hosts[2].disk[0].to_vec();
+    let stored = crate::disk::Disk::load(&[first]).unwrap();
+    assert!(stored.promised() > stored.rank().unwrap().group());
+}
+
+#[test]
+fn no_group_forms_if_a_slot_forgets_its_promise_before_the_last_answer() {
+    let mut world = three();
+    let old = world.hosts[1].disk.clone();
+    let (answered, formed) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(false)));
+    let (note_answered, note_formed) = (answered.clone(), formed.clone());
+    world.hold(move |from, _, body| {
+        match body {
+            Body::Reply(attempt, Reply::Promised { .. })
+                if from == 1 && note_answered.get().is_none() =>
+            {
+                note_answered.set(Some(*attempt));
+            }
+            Body::Request(attempt, Request::Form { .. })
+                if Some(*attempt) == note_answered.get() =>
+            {
+                note_formed.set(true)
+            }
+            _ => {}
+        }
+        false
+    });
+    (0..3).for_each(|host| world.restart(host));
+    world.until(|_| answered.get().is_some());
+    world.restart_from(1, old);
+    world.settle();
+    assert!(!formed.get());
+}
+
+#[test]
+fn a_voter_that_has_promised_helps_the_old_group_no_more() {
+    let mut world = three();
+    world.kill(2);
+    world.hold(|_, _, body| matches!(body, Body::Pong { .. }));
+    ask_for_promise(&mut world, 1, 0, true);
+    assert!(world.propose(1, 1, 0));
+    world.confirm(1);
+    world.run(ms(5000));
+    assert!(world.history.len() == 1 && world.is_waiting(1));
+}
+
+#[test]
+fn an_attempt_is_dropped_if_the_old_group_heals() {
+    let mut world = three();
+    let group = world.replica(1).group();
+    // To slot 2 it seems that slots 0 and 2 have both restarted. The leader hears nothing of it.
+    let clone = world.add_host(0, world.hosts[0].disk.clone());
+    world.restart(2);
+    world.isolate(&[0]);
+    world.hold(|_, to, body| to == 1 && matches!(body, Body::Request(..)));
+    world.weather.cuts.extend([(clone, 1), (1, clone)]);
+    world.until(|world| world.held() > 0);
+
+    world.kill(clone);
+    world.weather.cuts.clear();
+    world.settle();
+    world.release();
+    world.run(ms(1000));
+    world.settle();
+    assert_eq!(world.replica(2).group(), group);
+}
+
+#[test]
+fn one_host_cannot_break_up_a_healthy_group() {
+    let mut world = three();
+    let group = world.replica(1).group();
+    for victim in [0, 1] {
+        ask_for_promise(&mut world, 2, victim, false);
+    }
+    for _ in 0..20 {
+        world.restart_from(2, Image::new());
+        world.hosts[2].clock_rate = 10;
+        world.run(ms(300));
+        assert!(world.commit() < ms(100));
+    }
+    assert_eq!(world.replica(1).group(), group);
+}
+
+fn ask_for_promise(world: &mut World, from: usize, to: usize, forced: bool) {
+    let attempt = Attempt {
+        group: 1000,
+        nonce: 0,
+    };
+    let message = Message(Body::Request(attempt, Request::Promise { forced }));
+    let (now, from) = (world.hosts[to].clock, world.peer(from));
+    world.replica(to).receive(now, from, message);
+}
