@@ -76,7 +76,7 @@ fn a_dead_leader_is_soon_replaced_whichever_clock_is_frozen() {
             world.hosts[frozen].clock_rate = 0;
             let wait = world.random_wait(ms(2000));
             world.run(wait);
-            world.commit();
+            world.until(|world| world.leader().is_some());
             world.kill(world.leader().unwrap());
             let outage = world.until(|world| world.leader().is_some());
             assert!(outage < ms(1000), "{outage:?}");
@@ -121,7 +121,7 @@ fn logs_stay_bounded_and_a_straggler_gets_a_snapshot() {
     }
     world.weather.cuts.clear();
     world.hold(|_, _, body| {
-        
+
         matches!(body, Body::Raft(message) if matches!(message.kind, RaftKind::Snapshot { .. }))
     });
     world.until(|world| world.held() > 0);
