@@ -100,7 +100,10 @@ pub struct Endpoint {
 
 impl BootKey {
     pub fn generate() -> Self {
-        Self(KeyPair::generate().expect("the system's random generator works"))
+        Self(
+            KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+                .expect("the system's random generator works"),
+        )
     }
 
     pub fn id(&self) -> IncarnationId {
@@ -117,7 +120,7 @@ impl BootKey {
     }
 
     pub fn signer(&self) -> Arc<dyn SigningKey> {
-        any_ecdsa_type(&self.private_key()).expect("rcgen makes P-256 keys")
+        any_ecdsa_type(&self.private_key()).expect("it is a P-256 key")
     }
 
     fn certify(&self, cluster: ClusterId, badge: Badge) -> Result<CertifiedKey, rcgen::Error> {

@@ -54,7 +54,7 @@ async fn serve(config: AuthorityConfig) -> Result<()> {
         root.registry,
     );
     let (requests, mut queue) = mpsc::channel(QUEUE);
-    let background = process::threads("background", process::cores().min(MAX_THREADS))?;
+    let background = process::threads("background", process::cores().min(MAX_THREADS), 1)?;
     let network = Network::start(endpoint, listener, Requests(requests), background);
 
     let (granted, refused) = (Counter::<u64>::default(), Counter::<u64>::default());

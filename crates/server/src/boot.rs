@@ -61,23 +61,24 @@ impl Boot {
         &self,
         endpoint: &Endpoint,
         authorities: &[String],
-        nonce: Nonce,
+        nonce: impl Fn() -> Nonce,
     ) -> Attestation {
         let boot = BootKeys {
             incarnation: self.tls_key.id(),
             seal_key: self.unseal_key.public(),
         };
-        let question = Question {
-            endpoint: endpoint.clone(),
-            root: self.root.clone(),
-            incarnation: boot.incarnation,
-            nonce,
-            evidence: wire::encode(&self.enclave.evidence(boot, nonce)).into(),
-        };
         let mut authorities = authorities.to_vec();
         authorities.shuffle(&mut rand::rng());
         let (mut pause, mut logged) = (FIRST_RETRY, String::new());
         loop {
+            let nonce = nonce();
+            let question = Question {
+                endpoint: endpoint.clone(),
+                root: self.root.clone(),
+                incarnation: boot.incarnation,
+                nonce,
+                evidence: wire::encode(&self.enclave.evidence(boot, nonce)).into(),
+            };
             let ask = |address: String| (address.clone(), question.clone().ask(address));
             let why = match ask_each(authorities.clone().into_iter().map(ask), |_| true).await {
                 Ok(attestation) => return attestation,

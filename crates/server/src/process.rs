@@ -35,10 +35,11 @@ pub(crate) fn run(server: impl Future<Output = Result<()>> + Send + 'static) -> 
     outcome?
 }
 
-/// Starts threads that last as long as the process.
-pub(crate) fn threads(name: &str, count: usize) -> Result<Handle> {
+/// Starts `count` threads that last as long as the process, and up to `blocking` more while there is blocking work.
+pub(crate) fn threads(name: &str, count: usize, blocking: usize) -> Result<Handle> {
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(count).thread_name(name).enable_all();
+    builder.max_blocking_threads(blocking);
     let runtime = builder.build().context("cannot start threads")?;
     Ok(Box::leak(Box::new(runtime)).handle().clone())
 }

@@ -67,7 +67,7 @@ impl Ca {
 
     /// Makes a client's key, and certifies it.
     pub fn issue_client(&self, grant: &ClientGrant) -> Result<ClientCredential> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         Ok(ClientCredential {
             certificate: self.sign(&grant.params()?, &key)?.pem(),
             key: Zeroizing::new(key.serialize_pem()),

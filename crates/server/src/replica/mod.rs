@@ -67,7 +67,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
     let root = unseal_root(&config.sealed_root, &boot)?;
     let _lock = DataLock::take(&config.data).await?;
     let listener = process::listen("listen", config.listen).await?;
-    let background = process::threads("background", config.threads.map_or(1, usize::from))?;
+    let background = process::threads("background", config.threads.map_or(1, usize::from), 1)?;
     let health = Arc::<Health>::default();
     if let Some(listener) = metrics::listen(config.metrics).await? {
         background.spawn(health.monitor().serve(listener));
@@ -77,7 +77,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
     // It has no pass to show yet.
     let endpoint = boot.endpoint(Badge::Node).dialling_from(config.listen.ip());
     let attestation = tokio::select! {
-        attestation = boot.attest(&endpoint, &config.authorities, Nonce::default()) => attestation,
+        attestation = boot.attest(&endpoint, &config.authorities, Nonce::default) => attestation,
         () = signals.next() => return Ok(()),
     };
     let ca = Ca::for_nodes(&root);
