@@ -1,1 +1,74 @@
-fn main() {}
+//! The `kedge` command.
+
+mod dev;
+mod exit;
+mod operator;
+mod report;
+mod serve;
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::{Context, Result};
+use clap::{CommandFactory, Parser, Subcommand};
+use kedge_client::Profile;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A key management cluster on attested nodes. Try `kedge dev` first.
+#[derive(Parser)]
+#[command(name = "kedge", version, after_help = exit::HELP)]
+struct Cli {
+    /// The TOML file with the cluster's addresses, its trust root and your credential
+    #[arg(long, global = true, env = "KEDGE_PROFILE", value_name = "FILE")]
+    #[arg(help_heading = "Options for every command")]
+    profile: Option<PathBuf>,
+    /// Print results and errors as JSON
+    #[arg(long, global = true, help_heading = "Options for every command")]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a whole cluster on this machine
+    Dev(dev::Dev),
+    #[command(flatten)]
+    Operator(operator::Command),
+    /// Run one server
+    Serve(serve::Serve),
+    /// Print a shell's completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    let json = cli.json;
+    run(cli).unwrap_or_else(|error| exit::report(&error, json))
+}
+
+fn run(cli: Cli) -> Result<ExitCode> {
+    let profile = || -> Result<Profile> {
+        let path = cli.profile.as_ref().context(
+            "no profile is given; pass --profile FILE or set KEDGE_PROFILE (`kedge dev` prints some)",
+        )?;
+        Ok(Profile::load(path)?)
+    };
+    match cli.command {
+        Command::Dev(dev) => dev.run(cli.json)?,
+        Command::Operator(command) => return command.run(profile)?.print(cli.json),
+        Command::Serve(serve) => serve.run()?,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "kedge", &mut script);
+            report::print(&script)?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+#[test]
+fn the_command_line_is_consistent() {
+    Cli::command().debug_assert();
+}

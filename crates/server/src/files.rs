@@ -51,6 +51,10 @@ pub trait Stored: Serialize + DeserializeOwned {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AuthorityKey(pub SecretKey);
 
+/// The seed of the CA behind `kedge app issue`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ClientCaKey(pub SecretKey);
+
 /// The registry's root, sealed to one replica's platform or to one admin.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct SealedRoot(pub Sealed);
@@ -76,6 +80,10 @@ impl Stored for Endorsed<Release> {
 
 impl Stored for AuthorityKey {
     const KIND: &'static str = "authority key";
+}
+
+impl Stored for ClientCaKey {
+    const KIND: &'static str = "client CA key";
 }
 
 impl Stored for SealedRoot {

@@ -1,0 +1,240 @@
+//! `kedge dev`: a whole cluster on loopback, from the same steps as in production.
+
+mod plan;
+mod processes;
+mod setup;
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, value_parser};
+use kedge_core::policy::Quota;
+use kedge_registry::admin::Status;
+use kedge_server::files;
+use serde_json::{Value, json};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+use self::{
+    plan::Plan,
+    processes::Processes,
+    setup::{APPS, Layout},
+};
+use crate::{
+    operator::{Operator, Registry, app, findings, machine, node},
+    report::{self, count, quoted},
+};
+
+const MANIFEST: &str = "cluster.json";
+/// Far more than a start needs, even on a busy machine.
+const PATIENCE: Duration = Duration::from_secs(120);
+const PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Args)]
+pub struct Dev {
+    /// Where the cluster keeps its keys, data and logs
+    #[arg(long, default_value = ".kedge", value_name = "D")]
+    dir: PathBuf,
+    /// How many key nodes [default: 5]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1000))]
+    nodes: Option<u16>,
+    /// How many registry replicas: 1, 3, 5 or 7 [default: 3]
+    #[arg(long, value_name = "N")]
+    registries: Option<u16>,
+    /// The regions over which the servers are spread [default: a,b,c]
+    #[arg(long, value_delimiter = ',', value_parser = machine::parse_region)]
+    regions: Option<Vec<String>>,
+}
+
+impl Dev {
+    pub fn run(self, as_json: bool) -> Result<()> {
+        let stop = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM, SIGHUP] {
+            signal_hook::flag::register(signal, stop.clone())?;
+        }
+        let stopped = || stop.load(Ordering::Relaxed);
+
+        let (folder, _lock) = claim(&self.dir)?;
+        let plan = Plan::load_or_make(&folder, &self)?;
+        let layout = Layout::prepare(&folder, &plan)?;
+        plan.await_free_ports(&folder)?;
+        let mut processes = Processes::start(&layout)?;
+        let status = match await_service(&layout, &mut processes, stopped) {
+            _ if stopped() => return Ok(()),
+            result => result?,
+        };
+
+        let manifest = manifest(&layout, &processes, &status);
+        files::write_private(&folder.join(MANIFEST), format!("{manifest:#}\n").as_bytes())?;
+        let text = match as_json {
+            true => format!("{manifest}\n"),
+            false => welcome(&layout, &status),
+        };
+        report::print(text.as_bytes())?;
+
+        while !stopped() {
+            for exit in processes.newly_exited() {
+                eprintln!("kedge: {exit}");
+            }
+            thread::sleep(PAUSE);
+        }
+        Ok(())
+    }
+}
+
+/// Takes the folder for this run alone, and withdraws the last run's manifest.
+fn claim(folder: &Path) -> Result<(PathBuf, File)> {
+    let context = || format!("cannot use {} for the cluster", folder.display());
+    fs::create_dir_all(folder).with_context(context)?;
+    let folder = folder.canonicalize().with_context(context)?;
+    ensure!(
+        folder.to_str().is_some(),
+        "{folder:?} is not UTF-8; choose another --dir"
+    );
+    let lock = File::create(folder.join("dev.lock")).with_context(context)?;
+    match lock.try_lock() {
+        Err(fs::TryLockError::WouldBlock) => bail!(
+            "another `kedge dev` is running in {}; stop it, or choose another --dir",
+            folder.display()
+        ),
+        result => result.with_context(context)?,
+    }
+    match fs::remove_file(folder.join(MANIFEST)) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error).with_context(context),
+        _ => Ok((folder, lock)),
+    }
+}
+
+/// Creates the apps, and returns once every node that is not revoked serves.
+fn await_service(
+    layout: &Layout,
+    processes: &mut Processes,
+    stopped: impl Fn() -> bool,
+) -> Result<Status> {
+    let mut operator = Operator::load(&layout.admin)?;
+    let registry = Registry::connect(&operator)?;
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let obstacle = match registry.any_status() {
+            Ok(status) => {
+                let mut missing = APPS
+                    .map(|name| name.parse().expect("a valid name"))
+                    .to_vec();
+                missing.retain(|name| !status.view.policy.apps.contains_key(name));
+                if status.confirmed && !missing.is_empty() {
+                    app::create(&mut operator, missing, Quota::default())?;
+                    continue;
+                }
+                if status.confirmed {
+                    processes.dismiss(&status.view.policy.banned_platforms);
+                }
+                let nodes = node::all(&status);
+                let serves = |id| nodes.iter().any(|node| node.id == id && node.serving);
+                if status.confirmed && processes.nodes().all(|(id, _)| serves(id)) {
+                    return Ok(status);
+                }
+                let findings = findings::all(&status, &nodes).into_iter();
+                let lines = findings.map(|it| format!("\n  {}; {}", it.problem, it.remedy));
+                lines.collect()
+            }
+            Err(error) => format!("{error:#}"),
+        };
+        if let Some(exit) = processes.newly_exited().pop() {
+            bail!("{exit}");
+        }
+        ensure!(
+            Instant::now() < deadline && !stopped(),
+            "the cluster did not come up (its logs are in {}): {obstacle}",
+            layout.logs.display()
+        );
+        thread::sleep(PAUSE);
+    }
+}
+
+fn manifest(layout: &Layout, processes: &Processes, status: &Status) -> Value {
+    let describe = |process: &processes::Process| {
+        let server = &process.server;
+        let mut entry = json!({
+            "pid": process.pid(),
+            "command": server.command,
+            "log": server.log,
+            "metrics": format!("http://{}", server.address.metrics()),
+            "data": server.folder.join(machine::DATA),
+            "region": server.region,
+        });
+        if let Some(id) = server.node {
+            entry["id"] = json!(id);
+            entry["url"] = json!(format!("https://{}", server.address));
+        }
+        entry
+    };
+    let each = |role: &str| -> Vec<_> { processes.of_role(role).map(describe).collect() };
+    let apps = APPS.iter().map(|&name| {
+        let profile = layout.app(name);
+        let files = json!({"profile": profile, "pem": profile.with_extension("pem")});
+        (name.to_owned(), files)
+    });
+    let authority = processes.of_role("authority").next().expect("there is one");
+    json!({
+        "ca": layout.ca,
+        "admin": layout.admin,
+        "apps": serde_json::Map::from_iter(apps),
+        "secret_hash": status.view.secret.hash(),
+        "authority": {"pid": authority.pid(), "command": authority.server.command},
+        "registry": each("registry"),
+        "nodes": each("node"),
+    })
+}
+
+fn welcome(layout: &Layout, status: &Status) -> String {
+    let kedge = quoted(&layout.executable);
+    let demo = layout.app(APPS[0]);
+    let serves = |server: &&setup::Server| {
+        server
+            .node
+            .is_some_and(|id| status.view.seat_of_node(&id).is_some())
+    };
+    let nodes: Vec<_> = layout.servers.iter().filter(serves).collect();
+    let Some(node) = nodes.first().map(|server| &server.address) else {
+        return "Every key node of this cluster is revoked. Choose another --dir.\n".into();
+    };
+    // curl reads what follows a colon in --cert as a password.
+    let pem = demo
+        .with_extension("pem")
+        .to_string_lossy()
+        .replace('\\', r"\\")
+        .replace(':', r"\:");
+    let curl = format!(
+        "curl --cacert {} --cert {}",
+        quoted(&layout.ca),
+        quoted(pem)
+    );
+    format!(
+        "Kedge is serving, with {} and {}. In another terminal, try:\n\n  \
+         export KEDGE_PROFILE={demo}\n  \
+         {kedge} derive db/main --context tenant-7\n  \
+         printf hunter2 | {kedge} put db/password\n  \
+         {kedge} get db/password\n  \
+         {curl} https://{node}/v1/secrets/db/password\n  \
+         {curl} https://{node}/v1/derive -d '{{\"path\": \"db/main\", \"context\": \"tenant-7\"}}'\n  \
+         {kedge} --profile {admin} status\n\n\
+         A live map of the nodes is at http://{metrics}/\n\
+         Addresses, process ids and logs are listed in {manifest}\n\
+         Ctrl-C stops the cluster, and keeps its keys and secrets for the next run.\n",
+        count(nodes.len(), "key node"),
+        count(status.replicas.len(), "registry replica"),
+        demo = quoted(&demo),
+        admin = quoted(&layout.admin),
+        metrics = node.metrics(),
+        manifest = layout.folder.join(MANIFEST).display(),
+    )
+}

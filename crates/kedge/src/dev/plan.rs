@@ -1,0 +1,141 @@
+//! The shape and the ports of a development cluster, chosen once and kept in its folder.
+
+use std::{
+    net::{Ipv4Addr, TcpListener},
+    ops::Range,
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use kedge_server::files;
+use serde::{Deserialize, Serialize};
+
+use super::Dev;
+use crate::operator::machine::{Address, PORTS};
+
+const FILE: &str = "dev.toml";
+const FORMAT: u32 = 1;
+/// Below the ports that systems give to outgoing connections, so none is taken between two runs.
+const PORT_RANGE: Range<u16> = 10_000..32_000;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    format: u32,
+    pub nodes: u16,
+    pub registries: u16,
+    regions: Vec<String>,
+    /// The authority's. The replicas' follow, then the nodes'.
+    first_port: u16,
+}
+
+impl Plan {
+    pub fn load_or_make(folder: &Path, asked: &Dev) -> Result<Self> {
+        let path = folder.join(FILE);
+        if !path.exists() {
+            let plan = Self::make(asked)?;
+            files::write_private(&path, toml::to_string(&plan)?.as_bytes())?;
+            return Ok(plan);
+        }
+        let damaged = || {
+            format!(
+                "{} is not from this release of `kedge dev`; choose another --dir",
+                path.display()
+            )
+        };
+        let plan: Self =
+            toml::from_str(&kedge_client::files::read_text(&path)?).with_context(damaged)?;
+        let end = u64::from(plan.first_port) + plan.port_count();
+        ensure!(
+            plan.format == FORMAT && !plan.regions.is_empty() && end <= u16::MAX.into(),
+            damaged()
+        );
+        ensure!(
+            asked.nodes.is_none_or(|it| it == plan.nodes)
+                && asked.registries.is_none_or(|it| it == plan.registries)
+                && asked.regions.as_ref().is_none_or(|it| *it == plan.regions),
+            "the cluster in {} was made with --nodes {} --registries {} --regions {}; keep those, or choose another --dir",
+            folder.display(),
+            plan.nodes,
+            plan.registries,
+            plan.regions.join(",")
+        );
+        Ok(plan)
+    }
+
+    pub fn authority(&self) -> Address {
+        self.address(0)
+    }
+
+    pub fn replica(&self, slot: u16) -> (String, Address) {
+        (self.region(slot), self.address(1 + slot))
+    }
+
+    pub fn node(&self, index: u16) -> (String, Address) {
+        (
+            self.region(index),
+            self.address(1 + self.registries + index),
+        )
+    }
+
+    /// The last run's processes may take a moment to go.
+    pub fn await_free_ports(&self, folder: &Path) -> Result<()> {
+        let deadline = Instant::now() + Duration::from_secs(5);
+        while let Some(port) = self.taken_port() {
+            ensure!(
+                Instant::now() < deadline,
+                "port {port}, which the cluster in {} uses, is taken; stop the program that listens there, such as a server that you restarted by hand",
+                folder.display()
+            );
+            thread::sleep(super::PAUSE);
+        }
+        Ok(())
+    }
+
+    fn make(asked: &Dev) -> Result<Self> {
+        let mut plan = Self {
+            format: FORMAT,
+            nodes: asked.nodes.unwrap_or(5),
+            registries: asked.registries.unwrap_or(3),
+            regions: asked
+                .regions
+                .clone()
+                .unwrap_or(["a", "b", "c"].map(Into::into).into()),
+            first_port: 0,
+        };
+        ensure!(
+            [1, 3, 5, 7].contains(&plan.registries),
+            "--registries must be 1, 3, 5 or 7"
+        );
+        for _ in 0..100 {
+            let last_start = PORT_RANGE.end - plan.port_count() as u16;
+            plan.first_port = rand::random_range(PORT_RANGE.start..last_start);
+            if plan.taken_port().is_none() {
+                return Ok(plan);
+            }
+        }
+        anyhow::bail!(
+            "found no {} free ports in a row; try fewer --nodes",
+            plan.port_count()
+        )
+    }
+
+    fn taken_port(&self) -> Option<u16> {
+        let mut ports = (self.first_port..).take(self.port_count() as usize);
+        ports.find(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_err())
+    }
+
+    fn port_count(&self) -> u64 {
+        (1 + u64::from(self.registries) + u64::from(self.nodes)) * u64::from(PORTS)
+    }
+
+    fn address(&self, server: u16) -> Address {
+        Address::loopback(self.first_port + server * PORTS)
+    }
+
+    fn region(&self, index: u16) -> String {
+        self.regions[usize::from(index) % self.regions.len()].clone()
+    }
+}

@@ -1,0 +1,165 @@
+//! Runs the production commands that a development cluster still lacks.
+//!
+//! Each step's result appears whole or not at all, so a run that was cut short is simply resumed.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use kedge_core::{attest::PlatformCredential, ids::NodeId};
+use kedge_server::files::{self, Stored};
+
+use super::plan::Plan;
+use crate::operator::{
+    Operator, app,
+    init::{self, Init},
+    machine::{self, Address},
+    platform::{self, NodeOptions},
+    release,
+};
+
+pub const APPS: [&str; 2] = ["demo", "other"];
+const CERTIFICATE_LIFETIME: Duration = Duration::from_hours(10 * 365 * 24);
+const SEEDS: usize = 8;
+
+/// Where everything is. All paths are absolute.
+pub struct Layout {
+    pub folder: PathBuf,
+    pub executable: PathBuf,
+    pub admin: PathBuf,
+    pub ca: PathBuf,
+    pub logs: PathBuf,
+    pub servers: Vec<Server>,
+}
+
+#[derive(Clone)]
+pub struct Server {
+    /// As `kedge serve` names it.
+    pub role: &'static str,
+    pub node: Option<NodeId>,
+    pub region: String,
+    pub address: Address,
+    pub folder: PathBuf,
+    pub command: Vec<String>,
+    pub log: PathBuf,
+}
+
+impl Layout {
+    pub fn prepare(folder: &Path, plan: &Plan) -> Result<Self> {
+        let cluster = folder.join("cluster");
+        let mut layout = Self {
+            folder: folder.into(),
+            executable: std::env::current_exe().context("cannot find the running executable")?,
+            admin: cluster.join(init::admin_file(0)),
+            ca: cluster.join(init::NODE_CA),
+            logs: folder.join("logs"),
+            servers: Vec::new(),
+        };
+        if !cluster.exists() {
+            init(&cluster, plan)?;
+        }
+        let mut operator = Operator::load(&layout.admin)?;
+        let authority = (String::new(), plan.authority());
+        layout.add("authority", &cluster, &init::authority_folder(0), authority);
+        for slot in 0..plan.registries {
+            let name = init::replica_folder(slot.into());
+            layout.add("registry", &cluster, &name, plan.replica(slot));
+        }
+        for index in 0..plan.nodes {
+            let server = layout.add("node", &cluster, &format!("node-{index}"), plan.node(index));
+            server.node = Some(issue_platform(&mut operator, server)?);
+        }
+        layout.allow_this_build(&mut operator)?;
+        layout.issue_certificates(&operator)?;
+        Ok(layout)
+    }
+
+    /// The profile of one of the [`APPS`].
+    pub fn app(&self, name: &str) -> PathBuf {
+        self.folder.join(format!("apps/{name}.toml"))
+    }
+
+    fn add(
+        &mut self,
+        role: &'static str,
+        cluster: &Path,
+        name: &str,
+        (region, address): (String, Address),
+    ) -> &mut Server {
+        let folder = cluster.join(name);
+        let text = |path: &Path| path.to_string_lossy().into_owned();
+        let (executable, config) = (text(&self.executable), text(&folder.join(machine::CONFIG)));
+        self.servers.push_mut(Server {
+            role,
+            node: None,
+            region,
+            address,
+            folder,
+            command: vec![executable, "serve".into(), role.into(), config],
+            log: self.logs.join(format!("{name}.log")),
+        })
+    }
+
+    fn allow_this_build(&self, operator: &mut Operator) -> Result<()> {
+        let measurement = files::measure_self()?;
+        let file_in = |releases: &Path| files::release_path(releases, &measurement);
+        if !file_in(&operator.releases()).exists() {
+            release::allow(operator, measurement, true)?;
+        }
+        for server in self.servers.iter().filter(|it| it.role != "authority") {
+            let releases = server.folder.join(machine::RELEASES);
+            if !file_in(&releases).exists() {
+                machine::copy_releases(&operator.releases(), &releases)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn issue_certificates(&self, operator: &Operator) -> Result<()> {
+        for name in APPS.into_iter().filter(|name| !self.app(name).exists()) {
+            let issue = app::Issue {
+                app: name.parse()?,
+                instance: Some("dev".into()),
+                write: true,
+                lifetime: CERTIFICATE_LIFETIME,
+                csr: None,
+                out: Some(self.app(name)),
+                renew: true,
+            };
+            issue.run(operator)?;
+        }
+        Ok(())
+    }
+}
+
+fn init(folder: &Path, plan: &Plan) -> Result<()> {
+    let init = Init {
+        folder: folder.into(),
+        authorities: vec![plan.authority()],
+        replicas: (0..plan.registries)
+            .map(|slot| plan.replica(slot))
+            .collect(),
+        seeds: (0..plan.nodes)
+            .take(SEEDS)
+            .map(|index| plan.node(index).1)
+            .collect(),
+        min_nodes: plan.nodes / 2 + 1,
+        admins: 1,
+        threshold: 1,
+    };
+    init.run().map(drop)
+}
+
+fn issue_platform(operator: &mut Operator, server: &Server) -> Result<NodeId> {
+    if !server.folder.exists() {
+        let options = NodeOptions {
+            address: server.address.clone(),
+            names: vec!["localhost".into()],
+            leave_on_stop: false,
+        };
+        platform::issue(operator, &server.region, options, &server.folder)?;
+    }
+    Ok(PlatformCredential::read(&server.folder.join(machine::CREDENTIAL))?.node())
+}

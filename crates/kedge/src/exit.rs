@@ -1,0 +1,47 @@
+//! Exit codes, and how a failure is told.
+
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+};
+
+use kedge_core::error::{Code, Error};
+use serde_json::json;
+
+use crate::report;
+
+pub const HELP: &str = "Exit codes: 1 failed, 2 usage, 3 not found, 4 conflict, 5 unavailable, \
+6 outcome unknown, 7 forbidden, 8 awaits more signatures";
+
+const FAILED: u8 = 1;
+const NOT_FOUND: u8 = 3;
+const CONFLICT: u8 = 4;
+pub const UNAVAILABLE: u8 = 5;
+const OUTCOME_UNKNOWN: u8 = 6;
+const FORBIDDEN: u8 = 7;
+pub const AWAITS_SIGNATURES: u8 = 8;
+
+pub fn report(error: &anyhow::Error, as_json: bool) -> ExitCode {
+    let code = code_of(error);
+    let message = format!("{error:#}");
+    let line = if as_json {
+        let code = code.map_or(json!("failed"), |code| json!(code));
+        json!({"code": code, "message": message}).to_string()
+    } else {
+        format!("kedge: {}", report::printable(&message))
+    };
+    let _ = writeln!(io::stderr(), "{line}");
+    ExitCode::from(match code {
+        Some(Code::NotFound) => NOT_FOUND,
+        Some(Code::VersionMismatch | Code::IdempotencyKeyReused) => CONFLICT,
+        Some(Code::Unavailable | Code::Overloaded) => UNAVAILABLE,
+        Some(Code::OutcomeUnknown) => OUTCOME_UNKNOWN,
+        Some(Code::Forbidden) => FORBIDDEN,
+        _ => FAILED,
+    })
+}
+
+fn code_of(error: &anyhow::Error) -> Option<Code> {
+    let of_client = error.downcast_ref::<kedge_client::Error>().map(|e| e.code);
+    of_client.or(error.downcast_ref::<Error>().map(|error| error.code))
+}

@@ -1,0 +1,147 @@
+//! `kedge admin`: who the admins are, and what they have done.
+
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::{Result, ensure};
+use clap::{Subcommand, value_parser};
+use kedge_core::{
+    ids::PublicKey,
+    trust::{AdminSet, Endorsed, Succession},
+};
+use kedge_registry::admin::{Action, ActionRecord};
+use kedge_server::files::{self, Stored};
+use serde_json::json;
+
+use super::{
+    Operator, Registry,
+    profile::AdminKey,
+    proposal::{self, Change},
+};
+use crate::report::{Report, table};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// List the admins' keys, and how many must sign
+    List,
+    /// Copy this profile with a new key, which counts once `admin set` names it
+    New {
+        /// The profile to write
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Replace the admins. Keys left out lose their power
+    Set {
+        #[arg(required = true, value_name = "KEY")]
+        keys: Vec<PublicKey>,
+        /// How many of them must sign a change
+        #[arg(long, value_name = "M", value_parser = value_parser!(u8).range(1..))]
+        threshold: u8,
+    },
+    /// Show the newest admin actions
+    Log,
+}
+
+impl Command {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        match self {
+            Self::List => {
+                let status = Registry::connect(operator)?.status(operator)?;
+                let own = operator.key()?.signer().public();
+                Ok(list(&status.view.policy.admins, own))
+            }
+            Self::New { out } => copy_with_new_key(operator, &out),
+            Self::Set { keys, threshold } => {
+                let keys = Vec::from_iter(BTreeSet::from_iter(keys));
+                ensure!(
+                    usize::from(threshold) <= keys.len(),
+                    "{} different keys can't meet a threshold of {threshold}",
+                    keys.len()
+                );
+                let status = Registry::connect(operator)?.status(operator)?;
+                let policy = &status.view.policy;
+                let admins = AdminSet {
+                    generation: policy.admins.generation + 1,
+                    keys,
+                    threshold,
+                };
+                let admins = Endorsed::unsigned(admins, policy.successions.clone());
+                proposal::propose(operator, Change::Admins(admins), None)
+            }
+            Self::Log => Ok(log(&Registry::connect(operator)?.actions()?)),
+        }
+    }
+}
+
+pub(super) fn finish(operator: &mut Operator, admins: &Endorsed<AdminSet>) -> Result<Report> {
+    let succession = Succession {
+        admins: admins.statement.clone(),
+        signatures: admins.signatures.clone(),
+    };
+    let status = Registry::connect(operator)?.status(operator)?;
+    let order = proposal::draft(Action::ReplaceAdmins(succession.clone()), &status)
+        .signed_by(&operator.key()?.signer(), &operator.trust().cluster());
+    let report = proposal::submit(operator, &order)?;
+    operator.learn(&[&admins.successions[..], &[succession]].concat())?;
+    Ok(report)
+}
+
+fn copy_with_new_key(operator: &Operator, out: &Path) -> Result<Report> {
+    ensure!(
+        !out.exists(),
+        "{} exists, and may hold a key; choose a new path",
+        out.display()
+    );
+    let key = AdminKey::generate(&operator.key()?.registry_root()?)?;
+    let mut settings = operator.settings.clone();
+    settings.key = Some(key.to_text());
+    if files::folder_of(&std::path::absolute(out)?) != operator.resolve(Path::new("")) {
+        settings.releases = operator.releases();
+        settings.client_ca = settings.client_ca.map(|path| operator.resolve(&path));
+    }
+    let profile = operator.profile.clone();
+    Operator { profile, settings }.save(out)?;
+    let key = key.signer().public();
+    let text = format!(
+        "Made {}, with the key {key}.\nIt counts once `kedge admin set` names it.",
+        out.display()
+    );
+    Ok(Report::new(text, json!({"key": key})))
+}
+
+fn list(admins: &AdminSet, own: PublicKey) -> Report {
+    let mut text = format!("Any {} of these must sign a change:\n", admins.threshold);
+    for key in &admins.keys {
+        text += &format!("  {key}{}\n", if *key == own { " (you)" } else { "" });
+    }
+    let json = json!({"keys": admins.keys, "threshold": admins.threshold, "you": own});
+    Report::new(text, json)
+}
+
+fn log(records: &[ActionRecord]) -> Report {
+    /// The formatter knows no year after 9999.
+    const LATEST_MS: u64 = 253_402_300_799_000;
+    let rows = records.iter().map(|record| {
+        let time = UNIX_EPOCH + Duration::from_millis(record.time_ms.min(LATEST_MS));
+        let signers: Vec<_> = record
+            .signers
+            .iter()
+            .map(|key| format!("{key:.8}"))
+            .collect();
+        let refusal = record
+            .refusal
+            .as_ref()
+            .map(|why| format!(" (refused: {why})"));
+        [
+            record.number.to_string(),
+            humantime::format_rfc3339_seconds(time).to_string(),
+            signers.join(","),
+            record.description.clone() + &refusal.unwrap_or_default(),
+        ]
+    });
+    let text = table(["NUMBER", "TIME", "SIGNERS", "ACTION"], rows);
+    Report::new(text, json!({"actions": records}))
+}

@@ -1,0 +1,155 @@
+//! `kedge ca`: the CAs whose client certificates are trusted, and which app each URI stands for.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::Subcommand;
+use kedge_client::files::read_text;
+use kedge_core::{
+    ids::Hash,
+    policy::{ClientCa, UriMapping, UriScheme},
+};
+use kedge_registry::admin::{Action, Revocation, Status};
+use serde_json::json;
+
+use super::{Operator, Registry, proposal};
+use crate::report::{Report, table};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Trust a CA, or replace its mappings
+    Add {
+        /// The CA's certificate, in PEM
+        certificate: PathBuf,
+        /// Such as 'spiffe://example.org/ns/prod/sa/{app}' or 'spiffe://example.org/ns/*/sa/api,app=payments,write'.
+        /// A segment * matches any, and {app} names the app. Repeat for several; the first match decides
+        #[arg(
+            long = "map",
+            required = true,
+            value_name = "PATTERN[,app=NAME][,write]"
+        )]
+        #[arg(value_parser = parse_mapping)]
+        mappings: Vec<UriMapping>,
+    },
+    /// Stop trusting a CA and all its certificates
+    Revoke {
+        /// As `ca list` prints it
+        id: Hash,
+    },
+    /// List the trusted CAs
+    List,
+}
+
+impl Command {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        match self {
+            Self::Add {
+                certificate,
+                mappings,
+            } => {
+                let der = read_ca(&certificate)
+                    .with_context(|| format!("cannot use {} as a CA", certificate.display()))?;
+                let uris = UriScheme::Mapped(mappings);
+                proposal::order(operator, Action::AddClientCa(ClientCa { der, uris }))
+            }
+            Self::Revoke { id } => {
+                proposal::order(operator, Action::Revoke(Revocation::ClientCa(id)))
+            }
+            Self::List => Ok(list(&Registry::connect(operator)?.status(operator)?)),
+        }
+    }
+}
+
+fn read_ca(path: &Path) -> Result<Vec<u8>> {
+    let blocks = pem::parse_many(&*read_text(path)?).map_err(|_| anyhow!("it is not PEM"))?;
+    let certificates: Vec<_> = blocks
+        .iter()
+        .filter(|it| it.tag() == "CERTIFICATE")
+        .collect();
+    let [block] = certificates[..] else {
+        bail!(
+            "it holds {} certificates; give one at a time",
+            certificates.len()
+        );
+    };
+    let (_, certificate) = x509_parser::parse_x509_certificate(block.contents())?;
+    ensure!(
+        certificate.is_ca(),
+        "it is not a CA's certificate; give its issuer's"
+    );
+    Ok(block.contents().into())
+}
+
+fn parse_mapping(text: &str) -> Result<UriMapping> {
+    let mut parts = text.split(',').map(str::trim);
+    let mut mapping = UriMapping {
+        pattern: parts.next().unwrap_or_default().into(),
+        app: None,
+        may_write: false,
+    };
+    for part in parts {
+        match part.strip_prefix("app=") {
+            Some(app) => mapping.app = Some(app.parse()?),
+            None if part == "write" => mapping.may_write = true,
+            None => bail!("{part:?} is neither `app=NAME` nor `write`"),
+        }
+    }
+    ensure!(mapping.pattern.contains("://"), "the pattern is not a URI");
+    let segments = || mapping.pattern.split('/');
+    ensure!(
+        segments().all(|it| it == "*" || it == "{app}" || !it.contains(['*', '{', '}'])),
+        "* and {{app}} must each be a whole segment"
+    );
+    let named = segments().filter(|&it| it == "{app}").count();
+    ensure!(
+        named + usize::from(mapping.app.is_some()) == 1,
+        "name the app exactly once: with {{app}} in the pattern, or with `,app=NAME`"
+    );
+    Ok(mapping)
+}
+
+fn list(status: &Status) -> Report {
+    let (mut rows, mut cas) = (Vec::new(), Vec::new());
+    for (id, ca) in &status.view.policy.client_cas {
+        let parsed = x509_parser::parse_x509_certificate(&ca.der);
+        let subject = parsed.map_or(String::new(), |(_, it)| it.subject().to_string());
+        let mappings = match &ca.uris {
+            UriScheme::Native => vec!["as `kedge app issue` writes them".into()],
+            UriScheme::Mapped(mappings) => mappings.iter().map(show_mapping).collect(),
+        };
+        rows.push([id.to_string(), subject.clone(), mappings.join(" ")]);
+        cas.push(json!({"id": id, "subject": subject, "mappings": mappings}));
+    }
+    Report::new(table(["CA", "SUBJECT", "URIS"], rows), json!({"cas": cas}))
+}
+
+fn show_mapping(mapping: &UriMapping) -> String {
+    let app = mapping.app.as_ref().map(|app| format!(",app={app}"));
+    let write = if mapping.may_write { ",write" } else { "" };
+    format!("{}{}{write}", mapping.pattern, app.unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mapping_is_shown_as_it_was_given() {
+        for text in ["spiffe://a/ns/*/sa/{app}", "spiffe://a/api,app=pay,write"] {
+            assert_eq!(show_mapping(&parse_mapping(text).unwrap()), text);
+        }
+    }
+
+    #[test]
+    fn a_mapping_names_exactly_one_app() {
+        for text in [
+            "spiffe://a/*",
+            "spiffe://a/{app},app=pay",
+            "spiffe://a/{app}/{app}",
+            "spiffe://a/x-{app}",
+            "spiffe://a/{app},admin",
+        ] {
+            assert!(parse_mapping(text).is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! Reads the registry's status as an operator would: what is wrong, how badly, and what to do.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kedge_core::{ids::NodeId, policy::ReleaseState};
+use kedge_registry::admin::{Removal, ReplicaStatus, Status};
+use serde::Serialize;
+
+use super::node::Node;
+use crate::report::count;
+
+/// An idle sequencer anchors several times a second.
+const STALLED_MS: u64 = 3_000;
+/// Reports are up to half a second old, so a busy cluster's heights differ by less than this.
+const LAGGING_BLOCKS: u64 = 2_000;
+const NAMED_NODES: usize = 6;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// Requests are refused.
+    Down,
+    /// It serves, and one more failure could stop it.
+    AtRisk,
+    /// It serves, with margin, and something needs attention.
+    Degraded,
+    Safe,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Finding {
+    pub health: Health,
+    pub problem: String,
+    pub remedy: String,
+}
+
+/// The worst first. Those of [`Health::Safe`] are only notes.
+pub fn all(status: &Status, nodes: &[Node]) -> Vec<Finding> {
+    let mut findings = of_registry(status);
+    if status.confirmed {
+        findings.extend(of_majority(status, nodes));
+        findings.extend(status.removal.iter().map(|it| removal(it, status)));
+        findings.extend(of_nodes(status, nodes));
+        findings.extend(of_releases(status, nodes));
+    }
+    findings.sort_by_key(|finding| finding.health);
+    findings
+}
+
+pub fn is_voting(replica: &ReplicaStatus) -> bool {
+    let mut roles = replica.processes.iter().map(|it| it.role.as_str());
+    roles.any(|role| role == "leader" || role == "voter")
+}
+
+pub fn removal(removal: &Removal, status: &Status) -> Finding {
+    let leaving = count(removal.leaving.len(), "node");
+    let head = status.stamp.head.height;
+    let state = match removal.best_height {
+        Some(best) if best >= head => {
+            format!("{} of the rest must hold all the data", removal.needed)
+        }
+        Some(best) => format!("blocks {} to {head} are on none of the rest", best + 1),
+        None => "none of the rest holds the data".into(),
+    };
+    let missing = match &removal.missing[..] {
+        [] => "the nodes that leave".into(),
+        missing => some_of(missing),
+    };
+    finding(
+        Health::Degraded,
+        format!("the removal of {leaving} waits: {state}"),
+        format!("bring back {missing}, or run `kedge node remove --cancel`"),
+    )
+}
+
+fn of_registry(status: &Status) -> Vec<Finding> {
+    let mut findings = Vec::new();
+    if let Some(obstacle) = &status.recovery {
+        findings.push(finding(Health::Down, "a recovery is under way", obstacle));
+    }
+    if !status.confirmed {
+        let usual = "start the replicas that are down, or mend the network between them";
+        let remedy = status.blocked.as_deref().unwrap_or(usual);
+        findings.push(finding(Health::Down, "the registry has no quorum", remedy));
+    }
+    let voting = status.replicas.iter().filter(|it| is_voting(it)).count();
+    let health = match voting > status.replicas.len() / 2 + 1 {
+        true => Health::Degraded,
+        false => Health::AtRisk,
+    };
+    if status.replicas.len() == 1 {
+        let remedy = "for production, make a cluster with 3 or 5";
+        findings.push(finding(health, "the registry has one replica", remedy));
+    }
+    for replica in &status.replicas {
+        let slot = replica.slot;
+        let (problem, remedy) = match replica.processes.len() {
+            0 => (
+                "is silent",
+                format!("restart it; if it is gone for good, run `kedge registry replace {slot}`"),
+            ),
+            1 if is_voting(replica) || !status.confirmed => continue,
+            1 => ("does not vote yet", "wait for it to catch up".into()),
+            _ => (
+                "runs twice",
+                "stop one, and find out who copied its machine".into(),
+            ),
+        };
+        findings.push(finding(
+            health,
+            format!("registry slot {slot} {problem}"),
+            remedy,
+        ));
+    }
+    findings
+}
+
+fn of_majority(status: &Status, nodes: &[Node]) -> Option<Finding> {
+    let margin = &status.margin;
+    let min_nodes = count(status.view.policy.min_nodes.into(), "key node");
+    let restore =
+        "bring back the silent members, or run `kedge node remove` on those that are gone for good";
+    let stalled = status.anchor_age_ms.is_none_or(|age| age > STALLED_MS);
+    Some(if !status.view.secret.is_anchored() {
+        let problem = "the master secret is not yet made";
+        finding(Health::Down, problem, format!("start at least {min_nodes}"))
+    } else if margin.spare < 0 {
+        let short = count(margin.spare.unsigned_abs() as usize, "more key node");
+        finding(Health::Down, format!("a majority needs {short}"), restore)
+    } else if stalled {
+        let remedy = "if this lasts, check the network between the key nodes, and their disks";
+        finding(Health::Down, "no block is being anchored", remedy)
+    } else if !nodes.iter().any(|node| node.serving) {
+        finding(
+            Health::Down,
+            "no key node serves",
+            "follow the nodes' remedies",
+        )
+    } else if margin.spare == 0 {
+        let all_up = margin.members_storing == margin.members;
+        let remedy = if all_up { "add key nodes" } else { restore };
+        finding(
+            Health::AtRisk,
+            "losing one more key node would stop the cluster",
+            remedy,
+        )
+    } else if !margin.critical_regions.is_empty() {
+        let regions = BTreeSet::from_iter(nodes.iter().map(|node| &node.region));
+        let critical = margin.critical_regions.join(" or ");
+        finding(
+            // With fewer than three regions, no placement could do better.
+            if regions.len() < 3 {
+                Health::Safe
+            } else {
+                Health::Degraded
+            },
+            format!("losing region {critical} would stop the cluster"),
+            "run key nodes in three regions, with fewer than half in each",
+        )
+    } else {
+        return None;
+    })
+}
+
+fn of_nodes(status: &Status, nodes: &[Node]) -> Vec<Finding> {
+    let mut by_cause = BTreeMap::<_, Vec<&Node>>::new();
+    for node in nodes {
+        let behind = node
+            .height
+            .map(|it| status.stamp.head.height.saturating_sub(it));
+        let cause = match (&node.reason, node.remedy) {
+            (Some(reason), Some(remedy)) => (reason.as_str(), remedy),
+            _ if behind > Some(LAGGING_BLOCKS) => {
+                ("it lags behind the head", "check its disk and network")
+            }
+            _ => continue,
+        };
+        by_cause.entry(cause).or_default().push(node);
+    }
+    let describe = |((reason, remedy), nodes): ((&str, &str), Vec<&Node>)| {
+        let ids: Vec<_> = nodes.iter().map(|node| node.id).collect();
+        let mut problem = format!("{}: {reason}", some_of(&ids));
+        if let Some(least) = nodes.iter().filter_map(|node| node.copied_percent).min() {
+            problem += &format!(" (at least {least}% done)");
+        }
+        finding(Health::Degraded, problem, remedy)
+    };
+    by_cause.into_iter().map(describe).collect()
+}
+
+fn of_releases(status: &Status, nodes: &[Node]) -> Option<Finding> {
+    let states = &status.view.policy.releases;
+    let deprecated = |node: &&Node| {
+        node.release.and_then(|it| states.get(&it)) == Some(&ReleaseState::Deprecated)
+    };
+    let ids: Vec<_> = nodes
+        .iter()
+        .filter(deprecated)
+        .map(|node| node.id)
+        .collect();
+    let problem = format!("{}: its release is deprecated", some_of(&ids));
+    let remedy = "restart each in turn with an allowed release";
+    (!ids.is_empty()).then(|| finding(Health::Degraded, problem, remedy))
+}
+
+fn some_of(ids: &[NodeId]) -> String {
+    let named: Vec<_> = ids
+        .iter()
+        .take(NAMED_NODES)
+        .map(|id| format!("{id:.8}"))
+        .collect();
+    let more = if ids.len() > NAMED_NODES { " ..." } else { "" };
+    match ids.len() {
+        1 => format!("node {}", named[0]),
+        several => format!("each of {several} nodes ({}{more})", named.join(" ")),
+    }
+}
+
+fn finding(health: Health, problem: impl Into<String>, remedy: impl Into<String>) -> Finding {
+    Finding {
+        health,
+        problem: problem.into(),
+        remedy: remedy.into(),
+    }
+}

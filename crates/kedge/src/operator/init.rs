@@ -1,0 +1,218 @@
+//! `kedge init`: makes a cluster's trust root, and all the keys that it pins.
+
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, value_parser};
+use kedge_client::Profile;
+use kedge_core::{
+    attest::{Enclave, PlatformCertificate, PlatformCredential, Release, Role, StandIn},
+    crypto::{SecretKey, SigningKey, Statement},
+    ids::NodeId,
+    trust::{AdminSet, Endorsed, RegistryRoot, TrustRoot},
+};
+use kedge_server::{
+    files::{self, AuthorityKey, ClientCaKey, Stored},
+    replica,
+    x509::{self, Ca},
+};
+use serde_json::json;
+
+use super::{
+    Operator,
+    machine::{self, Address},
+    profile::{AdminKey, Settings},
+};
+use crate::report::{Report, quoted};
+
+pub const NODE_CA: &str = "ca.pem";
+const CLIENT_CA_KEY: &str = "client-ca.key";
+
+#[derive(Args)]
+pub struct Init {
+    /// The new folder to make
+    pub folder: PathBuf,
+    /// Where a copy of the authority will run; repeat for each
+    #[arg(long = "authority", required = true, value_name = "HOST:PORT")]
+    pub authorities: Vec<Address>,
+    /// Where a registry replica will run; repeat for each of 3 or 5
+    #[arg(long = "registry", required = true, value_name = "REGION=HOST:PORT")]
+    #[arg(value_parser = parse_replica)]
+    pub replicas: Vec<(String, Address)>,
+    /// A key node or load balancer that clients try first; repeat for several
+    #[arg(long = "seed", required = true, value_name = "HOST:PORT")]
+    pub seeds: Vec<Address>,
+    /// How many key nodes must be up before the master secret is made
+    #[arg(long, default_value_t = 3, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    pub min_nodes: u16,
+    /// How many admin profiles to make
+    #[arg(long, default_value_t = 1, value_name = "N", value_parser = value_parser!(u8).range(1..=32))]
+    pub admins: u8,
+    /// How many admins must sign a change. A revocation always needs just one
+    #[arg(long, default_value_t = 1, value_name = "M", value_parser = value_parser!(u8).range(1..))]
+    pub threshold: u8,
+}
+
+/// The first is `admin.toml`, then come `admin-2.toml` and so on.
+pub fn admin_file(index: usize) -> String {
+    match index {
+        0 => "admin.toml".into(),
+        _ => format!("admin-{}.toml", index + 1),
+    }
+}
+
+pub fn authority_folder(index: usize) -> String {
+    format!("authority-{index}")
+}
+
+pub fn replica_folder(slot: usize) -> String {
+    format!("registry-{slot}")
+}
+
+impl Init {
+    pub fn run(&self) -> Result<Report> {
+        ensure!(
+            self.threshold <= self.admins,
+            "--threshold {} can't be met by --admins {}; add admins",
+            self.threshold,
+            self.admins
+        );
+        ensure!(
+            [1, 3, 5, 7].contains(&self.replicas.len()),
+            "the registry needs 1, 3, 5 or 7 replicas, not {}; one more than an odd number survives no more failures",
+            self.replicas.len()
+        );
+        let mut seen = BTreeSet::new();
+        for address in self
+            .authorities
+            .iter()
+            .chain(self.replicas.iter().map(|it| &it.1))
+        {
+            ensure!(
+                seen.insert(address.to_string()) && seen.insert(address.metrics().to_string()),
+                "two servers would share a port at {address}; each also takes the next port, for metrics"
+            );
+        }
+        let folder = machine::create_folder(&self.folder, |folder| self.write(folder))?;
+        self.report(&folder)
+    }
+
+    fn write(&self, folder: &Path) -> Result<()> {
+        let rng = &mut rand::rng();
+        let root = RegistryRoot::random(rng);
+        let authority = AuthorityKey(SecretKey::random(rng));
+        let client_ca = ClientCaKey(SecretKey::random(rng));
+        let admins = (0..self.admins).map(|_| AdminKey::generate(&root));
+        let admins = admins.collect::<Result<Vec<_>>>()?;
+        let platforms: Vec<_> = (0..)
+            .zip(&self.replicas)
+            .map(|(slot, (region, _))| machine::new_platform(region, Role::Replica { slot }))
+            .collect();
+        let pinned = platforms.iter().map(|it| NodeId::of_platform(&it.1.key));
+        let trust = TrustRoot {
+            admins: AdminSet {
+                generation: 0,
+                keys: admins.iter().map(|admin| admin.signer().public()).collect(),
+                threshold: self.threshold,
+            },
+            authority: SigningKey::from_seed(&authority.0).public(),
+            registry: root.signing_key().public(),
+            node_ca: Ca::for_nodes(&root).certificate()?,
+            replicas: pinned.collect(),
+            client_ca: Ca::for_clients(&client_ca.0).certificate()?,
+            min_nodes: self.min_nodes,
+        };
+
+        client_ca.write(&folder.join(CLIENT_CA_KEY))?;
+        let node_ca = x509::certificate_pem(&trust.node_ca);
+        files::write_private(&folder.join(NODE_CA), node_ca.as_bytes())?;
+        for (index, admin) in admins.iter().enumerate() {
+            self.operator(&trust, admin)
+                .save(&folder.join(admin_file(index)))?;
+        }
+        let operator = Operator::load(&folder.join(admin_file(0)))?;
+        let measurement = files::measure_self()?;
+        let release = endorse(Release { measurement }, &admins, &trust);
+        release.write(&files::release_path(&operator.releases(), &measurement))?;
+
+        for (index, address) in self.authorities.iter().enumerate() {
+            let folder = folder.join(authority_folder(index));
+            machine::write_authority(&folder, &operator, &authority, address)?;
+        }
+        for (slot, (seed, platform)) in platforms.into_iter().enumerate() {
+            let folder = folder.join(replica_folder(slot));
+            let certificate = PlatformCertificate::ByAdmins(endorse(platform, &admins, &trust));
+            let credential = PlatformCredential { seed, certificate };
+            machine::write_replica(
+                &folder,
+                &operator,
+                &credential,
+                &root,
+                &self.replicas[slot].1,
+            )?;
+            // An empty disk could be a wiped one, so a new registry starts from a sealed first log.
+            let enclave = StandIn::launch(credential, measurement, release.clone(), &trust)?;
+            let log = kedge_registry::first_log(&trust, &root, &enclave.sealing_key(), rng);
+            files::write_private(&replica::log_path(&folder.join(machine::DATA)), &log)?;
+        }
+        Ok(())
+    }
+
+    fn operator(&self, trust: &TrustRoot, key: &AdminKey) -> Operator {
+        let seeds = self.seeds.iter().map(Address::to_string).collect();
+        Operator {
+            profile: Profile::new(seeds, trust.clone()),
+            settings: Settings {
+                authorities: self.authorities.iter().map(Address::to_string).collect(),
+                registry: self.replicas.iter().map(|it| it.1.to_string()).collect(),
+                releases: machine::RELEASES.into(),
+                client_ca: Some(CLIENT_CA_KEY.into()),
+                key: Some(key.to_text()),
+                issuer: None,
+                successions: None,
+            },
+        }
+    }
+
+    fn report(&self, folder: &Path) -> Result<Report> {
+        let each = |count: usize, name: fn(usize) -> String| -> Vec<_> {
+            (0..count).map(|index| folder.join(name(index))).collect()
+        };
+        let admins = each(self.admins.into(), admin_file);
+        let authorities = each(self.authorities.len(), authority_folder);
+        let replicas = each(self.replicas.len(), replica_folder);
+        let cluster = Operator::load(&admins[0])?.trust().cluster();
+        let text = format!(
+            "Made cluster {cluster:.16} in {}. Keep that folder private, and back it up.\n\
+             Move each authority-N and registry-N folder to its machine, and start it there:\n  \
+             kedge serve authority authority-N/server.toml\n  \
+             kedge serve registry registry-N/server.toml\n\
+             Then make a folder for each key node:\n  \
+             kedge --profile {} platform issue --region REGION --address HOST:PORT --out FOLDER",
+            folder.display(),
+            quoted(&admins[0]),
+        );
+        let json = json!({
+            "cluster": cluster,
+            "admins": serde_json::to_value(admins)?,
+            "authorities": authorities,
+            "registry": replicas,
+            "ca": folder.join(NODE_CA),
+        });
+        Ok(Report::new(text, json))
+    }
+}
+
+fn endorse<T: Statement>(statement: T, admins: &[AdminKey], trust: &TrustRoot) -> Endorsed<T> {
+    let unsigned = Endorsed::unsigned(statement, Vec::new());
+    let sign = |it: Endorsed<T>, admin: &AdminKey| it.signed_by(&admin.signer(), &trust.cluster());
+    admins.iter().fold(unsigned, sign)
+}
+
+fn parse_replica(text: &str) -> Result<(String, Address)> {
+    let (region, address) = text.split_once('=').context("expected REGION=HOST:PORT")?;
+    Ok((machine::parse_region(region)?, address.parse()?))
+}

@@ -1,0 +1,279 @@
+//! A machine's folder: its configuration, credential, trust root and releases, ready to copy over.
+
+use std::{
+    fmt, fs, io,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    str::FromStr,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use kedge_core::{
+    attest::{Platform, PlatformCredential, Role},
+    crypto::{SecretKey, SigningKey},
+    trust::RegistryRoot,
+};
+use kedge_server::{
+    config::{self, AuthorityConfig, ConfigFile, NodeConfig, Port, ReplicaConfig},
+    files::{self, AuthorityKey, Stored},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Operator, platform::NodeOptions, profile::seal_root};
+
+pub const CONFIG: &str = "server.toml";
+pub const DATA: &str = "data";
+pub const RELEASES: &str = "releases";
+pub const CREDENTIAL: &str = "platform.key";
+const TRUST_ROOT: &str = "trust-root.pem";
+const AUTHORITY_KEY: &str = "authority.key";
+const SEALED_ROOT: &str = "registry-root.sealed";
+
+/// How many ports a server takes, from the one in its address.
+pub const PORTS: u16 = 3;
+const METRICS_OFFSET: u16 = 1;
+const PEER_OFFSET: u16 = 2;
+
+/// The `HOST:PORT` at which others find a server.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Address {
+    host: String,
+    port: u16,
+}
+
+pub fn new_platform(region: &str, role: Role) -> (SecretKey, Platform) {
+    let seed = SecretKey::random(&mut rand::rng());
+    let key = SigningKey::from_seed(&seed).public();
+    let region = region.into();
+    (seed, Platform { key, region, role })
+}
+
+pub fn parse_region(text: &str) -> Result<String> {
+    let (text, plain) = (text.trim(), |c: char| {
+        c.is_ascii_alphanumeric() || "-_.".contains(c)
+    });
+    ensure!(
+        (1..=63).contains(&text.len()) && text.chars().all(plain),
+        "a region's name is 1 to 63 letters, digits, '-', '_' and '.'"
+    );
+    Ok(text.into())
+}
+
+pub fn write_authority(
+    folder: &Path,
+    operator: &Operator,
+    key: &AuthorityKey,
+    address: &Address,
+) -> Result<()> {
+    operator.trust().write(&folder.join(TRUST_ROOT))?;
+    key.write(&folder.join(AUTHORITY_KEY))?;
+    let config = AuthorityConfig {
+        trust_root: TRUST_ROOT.into(),
+        key: AUTHORITY_KEY.into(),
+        listen: address.listen(0),
+        metrics: Some(address.listen(METRICS_OFFSET)),
+    };
+    config.save(&folder.join(CONFIG))
+}
+
+pub fn write_replica(
+    folder: &Path,
+    operator: &Operator,
+    credential: &PlatformCredential,
+    root: &RegistryRoot,
+    address: &Address,
+) -> Result<()> {
+    write_identity(folder, operator, credential)?;
+    seal_root(root, &credential.seed)?.write(&folder.join(SEALED_ROOT))?;
+    let config = ReplicaConfig {
+        trust_root: TRUST_ROOT.into(),
+        credential: CREDENTIAL.into(),
+        releases: RELEASES.into(),
+        sealed_root: SEALED_ROOT.into(),
+        data: DATA.into(),
+        authorities: operator.settings.authorities.clone(),
+        registry: operator.settings.registry.clone(),
+        listen: address.listen(0),
+        metrics: Some(address.listen(METRICS_OFFSET)),
+        threads: None,
+    };
+    config.save(&folder.join(CONFIG))
+}
+
+pub fn write_node(
+    folder: &Path,
+    operator: &Operator,
+    credential: &PlatformCredential,
+    options: &NodeOptions,
+) -> Result<()> {
+    write_identity(folder, operator, credential)?;
+    let config = NodeConfig {
+        trust_root: TRUST_ROOT.into(),
+        credential: CREDENTIAL.into(),
+        releases: RELEASES.into(),
+        data: DATA.into(),
+        authorities: operator.settings.authorities.clone(),
+        registry: operator.settings.registry.clone(),
+        names: options.names.clone(),
+        metrics: Some(options.address.listen(METRICS_OFFSET)),
+        threads: None,
+        leave_on_stop: options.leave_on_stop,
+        peer: options.address.port(PEER_OFFSET),
+        client: options.address.port(0),
+    };
+    config.check()?;
+    config.save(&folder.join(CONFIG))
+}
+
+fn write_identity(
+    folder: &Path,
+    operator: &Operator,
+    credential: &PlatformCredential,
+) -> Result<()> {
+    operator.trust().write(&folder.join(TRUST_ROOT))?;
+    credential.write(&folder.join(CREDENTIAL))?;
+    copy_releases(&operator.releases(), &folder.join(RELEASES))
+}
+
+pub fn copy_releases(from: &Path, to: &Path) -> Result<()> {
+    let context = || {
+        let from = from.display();
+        format!("cannot read the releases in {from}; keep that folder with the profile")
+    };
+    for entry in fs::read_dir(from).with_context(context)? {
+        let path = entry.with_context(context)?.path();
+        if let (Some(name), Some(kind)) = (path.file_name(), path.extension())
+            && kind == "release"
+        {
+            files::write_private(&to.join(name), &fs::read(&path).with_context(context)?)?;
+        }
+    }
+    Ok(())
+}
+
+/// Makes a private folder that appears whole or not at all, and returns its absolute path.
+pub fn create_folder(path: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Result<PathBuf> {
+    check_unused(path)?;
+    let path = std::path::absolute(path)?;
+    let context = || format!("cannot create {}", path.display());
+    let parent = files::folder_of(&path);
+    fs::create_dir_all(parent).with_context(context)?;
+    let draft = tempfile::Builder::new()
+        .prefix(".kedge-draft-")
+        .permissions(fs::Permissions::from_mode(0o700))
+        .tempdir_in(parent)
+        .with_context(context)?;
+    fill(draft.path())?;
+    fs::rename(draft.path(), &path).with_context(context)?;
+    fs::File::open(parent)?.sync_all()?;
+    Ok(path)
+}
+
+/// Keys are never overwritten.
+pub fn check_unused(path: &Path) -> Result<()> {
+    match fs::read_dir(path).map(|mut entries| entries.next()) {
+        Ok(None) => Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        _ => bail!(
+            "{} is in use, and may hold keys; choose a new path",
+            path.display()
+        ),
+    }
+}
+
+impl Address {
+    pub fn loopback(port: u16) -> Self {
+        let host = Ipv4Addr::LOCALHOST.to_string();
+        Self { host, port }
+    }
+
+    pub fn metrics(&self) -> Self {
+        self.offset(METRICS_OFFSET)
+    }
+
+    fn offset(&self, offset: u16) -> Self {
+        let (host, port) = (self.host.clone(), self.port + offset);
+        Self { host, port }
+    }
+
+    fn listen(&self, offset: u16) -> SocketAddr {
+        let any = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
+        SocketAddr::new(self.host.parse().unwrap_or(any), self.port + offset)
+    }
+
+    fn port(&self, offset: u16) -> Port {
+        Port {
+            listen: self.listen(offset),
+            advertise: Some(self.offset(offset).to_string()),
+        }
+    }
+}
+
+impl FromStr for Address {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let text = text.trim();
+        let host = config::host_of(text)?.to_owned();
+        let port: u16 = text.rsplit(':').next().unwrap_or_default().parse()?;
+        ensure!(
+            port.checked_add(PORTS - 1).is_some(),
+            "a server also uses the two ports after {port}; choose a lower one"
+        );
+        ensure!(
+            !host.parse().is_ok_and(|ip: IpAddr| ip.is_unspecified()),
+            "nobody can dial {host}; give the machine's name or address"
+        );
+        Ok(Self { host, port })
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.host.contains(':') {
+            true => write!(f, "[{}]:{}", self.host, self.port),
+            false => write!(f, "{}:{}", self.host, self.port),
+        }
+    }
+}
+
+impl TryFrom<String> for Address {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+impl From<Address> for String {
+    fn from(address: Address) -> Self {
+        address.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_listens_on_its_ip_or_else_everywhere() {
+        for (text, listen, peer) in [
+            ("10.0.0.1:7000", "10.0.0.1:7002", "10.0.0.1:7002"),
+            (" a.example:7000 ", "0.0.0.0:7002", "a.example:7002"),
+            ("[::1]:7000", "[::1]:7002", "[::1]:7002"),
+        ] {
+            let port = text.parse::<Address>().unwrap().port(PEER_OFFSET);
+            assert_eq!(port.listen.to_string(), listen);
+            assert_eq!(port.advertise.unwrap(), peer);
+        }
+    }
+
+    #[test]
+    fn an_address_that_nobody_could_dial_is_refused() {
+        for text in ["host", "host:0", "host:65534", "0.0.0.0:7000", "a b:7000"] {
+            assert!(text.parse::<Address>().is_err(), "{text}");
+        }
+    }
+}

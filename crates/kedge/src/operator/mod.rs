@@ -1,0 +1,78 @@
+//! The operators' commands. Those that change the cluster's rules go through a [`proposal`].
+
+mod admins;
+pub mod app;
+mod ca;
+pub mod findings;
+pub mod init;
+pub mod machine;
+pub mod node;
+pub mod platform;
+mod profile;
+mod proposal;
+mod recover;
+mod registry;
+pub mod release;
+mod replica;
+mod status;
+
+use anyhow::Result;
+use clap::Subcommand;
+use kedge_client::Profile;
+pub use profile::Operator;
+pub use registry::Registry;
+
+use crate::report::Report;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make a new cluster's keys, admin profiles, and folders for its authority and registry
+    Init(init::Init),
+    /// Say whether the cluster is safe, and what to do if it is not
+    Status,
+    /// List, revoke or remove key nodes
+    #[command(subcommand)]
+    Node(node::Command),
+    /// Manage applications and their clients' certificates
+    #[command(subcommand)]
+    App(app::Command),
+    /// Trust your own CAs for client certificates
+    #[command(subcommand)]
+    Ca(ca::Command),
+    /// Choose which executables may run
+    #[command(subcommand)]
+    Release(release::Command),
+    /// Issue credentials to new key nodes, or let an autoscaler do so
+    #[command(subcommand)]
+    Platform(platform::Command),
+    /// Replace a registry machine
+    #[command(subcommand)]
+    Registry(replica::Command),
+    /// Replace admin keys, and see what admins have done
+    #[command(subcommand)]
+    Admin(admins::Command),
+    /// Read or sign a change that needs several admins
+    #[command(subcommand)]
+    Proposal(proposal::Command),
+    /// Rebuild the registry from the key nodes, after it has lost its state
+    Recover(recover::Recover),
+}
+
+impl Command {
+    pub fn run(self, profile: impl Fn() -> Result<Profile>) -> Result<Report> {
+        let operator = || Operator::new(profile()?);
+        match self {
+            Self::Init(init) => init.run(),
+            Self::Status => status::run(&mut operator()?),
+            Self::Node(command) => command.run(&mut operator()?),
+            Self::App(command) => command.run(&mut operator()?),
+            Self::Ca(command) => command.run(&mut operator()?),
+            Self::Release(command) => command.run(operator),
+            Self::Platform(command) => command.run(&mut operator()?),
+            Self::Registry(command) => command.run(&mut operator()?),
+            Self::Admin(command) => command.run(&mut operator()?),
+            Self::Proposal(command) => command.run(&mut operator()?),
+            Self::Recover(recover) => recover.run(&mut operator()?),
+        }
+    }
+}

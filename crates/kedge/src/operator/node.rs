@@ -1,0 +1,232 @@
+//! `kedge node`: the key nodes, and how they leave.
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, bail};
+use clap::{Subcommand, value_parser};
+use kedge_core::{
+    error::{Code, Error},
+    ids::{Hash, NodeId, PublicKey},
+    status::Refusal,
+    view::SlotState,
+};
+use kedge_registry::admin::{Action, Revocation, Status};
+use serde::Serialize;
+use serde_json::json;
+
+use super::{
+    Operator, Registry, findings,
+    proposal::{self, Change},
+};
+use crate::report::{Report, table};
+
+const REMOVAL_PATIENCE: Duration = Duration::from_secs(20);
+const SHORTEST_PREFIX: usize = 6;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// List the key nodes, and those that want to join
+    List,
+    /// Cut a node off at once, and ban its platform for good
+    Revoke {
+        /// The node's id, or its first 6 digits or more
+        id: String,
+        /// Ban a platform that the registry does not list. Needs the whole id
+        #[arg(long)]
+        unlisted: bool,
+    },
+    /// Remove nodes, alive or dead, once the others are shown to hold all the data
+    Remove {
+        #[arg(required_unless_present = "cancel", value_name = "ID")]
+        ids: Vec<String>,
+        /// Call off a removal that is still waiting
+        #[arg(long, conflicts_with = "ids")]
+        cancel: bool,
+    },
+    /// Set the number of nodes below which none may leave
+    Minimum {
+        #[arg(value_parser = value_parser!(u16).range(1..))]
+        count: u16,
+    },
+}
+
+/// One key node, as the registry knows it.
+#[derive(Serialize)]
+pub struct Node {
+    pub id: NodeId,
+    pub region: String,
+    pub address: String,
+    /// `member`, `joining`, `leaving`, or `outside` if it has no slot.
+    pub state: &'static str,
+    pub live: bool,
+    pub serving: bool,
+    pub sequencer: bool,
+    pub height: Option<u64>,
+    pub copied_percent: Option<u16>,
+    pub release: Option<Hash>,
+    pub issuer: Option<PublicKey>,
+    /// Why it does not serve, and what to do.
+    pub reason: Option<String>,
+    pub remedy: Option<&'static str>,
+}
+
+impl Command {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        let registry = Registry::connect(operator)?;
+        let status = registry.status(operator)?;
+        let action = match self {
+            Self::List => return Ok(list(&all(&status))),
+            Self::Revoke { id, unlisted } => Action::Revoke(Revocation::Node(match unlisted {
+                true => id.parse()?,
+                false => find(&status, &id)?,
+            })),
+            Self::Remove { cancel: true, .. } => Action::CancelRemoval,
+            Self::Remove { ids, .. } => {
+                let ids = ids.iter().map(|id| find(&status, id));
+                Action::Remove(ids.collect::<Result<_>>()?)
+            }
+            Self::Minimum { count } => Action::SetMinNodes(count),
+        };
+        proposal::propose(
+            operator,
+            Change::Order(proposal::draft(action, &status)),
+            None,
+        )
+    }
+}
+
+/// In the order of their regions and addresses.
+pub fn all(status: &Status) -> Vec<Node> {
+    let seated = status.view.slots.values().map(|slot| {
+        let heard = status
+            .nodes
+            .iter()
+            .find(|it| it.node == slot.node && it.live);
+        let report = heard.and_then(|it| it.report.as_ref());
+        let process = slot.incarnation.as_ref();
+        let problem = match (process, report) {
+            (None, _) => Some((
+                "its release is revoked".into(),
+                "restart it with an allowed release",
+            )),
+            (_, None) => Some((
+                "it is silent".into(),
+                "restart it or mend its network; if it is gone for good, run `kedge node remove`",
+            )),
+            (_, Some(report)) => report.refusal.as_ref().map(explain),
+        };
+        let (reason, remedy) = problem.unzip();
+        Node {
+            id: slot.node,
+            region: slot.region.clone(),
+            address: process.map_or(String::new(), |it| it.client_address.clone()),
+            state: match slot.state {
+                _ if slot.leaving => "leaving",
+                SlotState::Joining => "joining",
+                SlotState::Member => "member",
+            },
+            live: heard.is_some(),
+            serving: reason.is_none(),
+            sequencer: status.sequencer == Some(slot.node),
+            height: report.and_then(|it| it.height),
+            copied_percent: report.and_then(|it| it.copied).map(|it| it / 10),
+            release: process.map(|it| it.release),
+            issuer: slot.issuer,
+            reason,
+            remedy,
+        }
+    });
+    let outside = status.outsiders.iter().map(|outsider| {
+        let (reason, remedy) = explain(&outsider.refusal);
+        Node {
+            id: outsider.node,
+            region: outsider.region.clone(),
+            address: outsider.address.clone(),
+            state: "outside",
+            live: true,
+            serving: false,
+            sequencer: false,
+            height: None,
+            copied_percent: None,
+            release: None,
+            issuer: None,
+            reason: Some(reason),
+            remedy: Some(remedy),
+        }
+    });
+    let mut nodes: Vec<_> = seated.chain(outside).collect();
+    nodes.sort_by(|a, b| (&a.region, &a.address).cmp(&(&b.region, &b.address)));
+    nodes
+}
+
+fn explain(refusal: &Refusal) -> (String, &'static str) {
+    (refusal.to_string(), refusal.remedy())
+}
+
+fn list(nodes: &[Node]) -> Report {
+    let rows = nodes.iter().map(|node| {
+        let doing = match (&node.reason, node.copied_percent) {
+            (Some(reason), Some(percent)) => format!("{reason} ({percent}%)"),
+            (Some(reason), None) => reason.clone(),
+            (None, _) if node.sequencer => "serving, sequencer".into(),
+            (None, _) => "serving".into(),
+        };
+        [
+            node.id.to_string(),
+            node.region.clone(),
+            node.address.clone(),
+            node.state.into(),
+            node.height.map_or("-".into(), |height| height.to_string()),
+            node.release.map_or("-".into(), |hash| format!("{hash:.8}")),
+            doing,
+        ]
+    });
+    let header = [
+        "NODE", "REGION", "ADDRESS", "STATE", "HEIGHT", "RELEASE", "NOW",
+    ];
+    Report::new(table(header, rows), json!({"nodes": nodes}))
+}
+
+/// A mistyped id must fail, or an operator would believe that a stolen machine was cut off.
+fn find(status: &Status, given: &str) -> Result<NodeId> {
+    let prefix = given.trim().to_ascii_lowercase();
+    let mut known = status.view.policy.banned_platforms.clone();
+    known.extend(all(status).iter().map(|node| node.id));
+    known.retain(|id| prefix.len() >= SHORTEST_PREFIX && id.to_string().starts_with(&prefix));
+    match Vec::from_iter(known)[..] {
+        [id] => Ok(id),
+        [] => {
+            let why = format!("no node has the id {given:?}; `kedge node list` shows them");
+            bail!(Error::new(Code::NotFound, why))
+        }
+        _ => bail!("several nodes' ids start with {given:?}; give more digits"),
+    }
+}
+
+pub(super) fn await_removal(
+    registry: &Registry,
+    operator: &mut Operator,
+    nodes: &[NodeId],
+) -> Result<()> {
+    let deadline = Instant::now() + REMOVAL_PATIENCE;
+    loop {
+        let status = registry.status(operator)?;
+        let ours = |node: &NodeId| nodes.contains(node);
+        let Some(removal) = status
+            .removal
+            .as_ref()
+            .filter(|it| it.leaving.iter().any(ours))
+        else {
+            return Ok(());
+        };
+        if Instant::now() > deadline {
+            let finding = findings::removal(removal, &status);
+            let why = format!("{}; {}", finding.problem, finding.remedy);
+            bail!(Error::new(Code::OutcomeUnknown, why));
+        }
+        thread::sleep(Duration::from_millis(100));
+    }
+}

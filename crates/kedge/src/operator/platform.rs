@@ -1,0 +1,158 @@
+//! `kedge platform`: credentials for key nodes, from the admins or from an autoscaler's issuer.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use clap::{Args, Subcommand, value_parser};
+use kedge_core::{
+    attest::{Issuer, PlatformCertificate, PlatformCredential, Role},
+    crypto::{SecretKey, SigningKey},
+    ids::PublicKey,
+    trust::Endorsed,
+};
+use kedge_registry::admin::{Action, Revocation};
+use kedge_server::files::{IssuerCredential, Stored};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::{
+    Operator,
+    machine::{self, Address},
+    profile::Settings,
+    proposal::{self, Change},
+};
+use crate::report::{Report, count, quoted};
+
+const ISSUER_PROFILE: &str = "issuer.toml";
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make a new key node's folder. Takes an admin's profile or an issuer's, and no network
+    Issue {
+        #[arg(long, value_parser = machine::parse_region)]
+        region: String,
+        #[command(flatten)]
+        options: NodeOptions,
+        /// The new folder to make
+        #[arg(long, value_name = "FOLDER")]
+        out: PathBuf,
+    },
+    /// Make an issuer's profile, with which an autoscaler can run `platform issue`
+    Delegate {
+        /// How many of its nodes may be in the cluster at once
+        #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+        cap: u16,
+        /// The new folder to make
+        #[arg(long, value_name = "FOLDER")]
+        out: PathBuf,
+    },
+    /// Revoke an issuer for good, and every node that it has certified
+    RevokeIssuer {
+        /// As `platform delegate` and `node list --json` print it
+        key: PublicKey,
+    },
+}
+
+#[derive(Args, Clone, Serialize, Deserialize)]
+pub struct NodeOptions {
+    /// Where clients reach the node. Metrics use the next port, and other nodes the one after
+    #[arg(long, value_name = "HOST:PORT")]
+    pub address: Address,
+    /// One more name for its certificate, such as a load balancer's; repeat for several
+    #[arg(long = "name", value_name = "HOST")]
+    pub names: Vec<String>,
+    /// Make the node remove itself from the cluster on SIGTERM
+    #[arg(long)]
+    pub leave_on_stop: bool,
+}
+
+impl Command {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        match self {
+            Self::Issue {
+                region,
+                options,
+                out,
+            } => issue(operator, &region, options, &out),
+            Self::Delegate { cap, out } => {
+                let seed = SecretKey::random(&mut rand::rng());
+                let key = SigningKey::from_seed(&seed).public();
+                let issuer = Endorsed::unsigned(Issuer { key, cap }, operator.successions()?);
+                proposal::propose(operator, Change::Issuer(seed, issuer), Some(&out))
+            }
+            Self::RevokeIssuer { key } => {
+                proposal::order(operator, Action::Revoke(Revocation::Issuer(key)))
+            }
+        }
+    }
+}
+
+pub fn issue(
+    operator: &mut Operator,
+    region: &str,
+    options: NodeOptions,
+    out: &Path,
+) -> Result<Report> {
+    let (seed, platform) = machine::new_platform(region, Role::Node);
+    let Some(issuer) = operator.issuer()? else {
+        let platform = Endorsed::unsigned(platform, operator.successions()?);
+        return proposal::propose(operator, Change::Node(seed, platform, options), Some(out));
+    };
+    let certificate = PlatformCertificate::ByIssuer {
+        platform: SigningKey::from_seed(&issuer.seed).sign(&operator.trust().cluster(), platform),
+        issuer: issuer.issuer,
+    };
+    let credential = PlatformCredential { seed, certificate };
+    finish_node(operator, &credential, &options, out)
+}
+
+pub(super) fn finish_node(
+    operator: &Operator,
+    credential: &PlatformCredential,
+    options: &NodeOptions,
+    out: &Path,
+) -> Result<Report> {
+    let fill = |folder: &Path| machine::write_node(folder, operator, credential, options);
+    let config = machine::create_folder(out, fill)?.join(machine::CONFIG);
+    let id = credential.node();
+    let text = format!(
+        "Made node {id}. Move its folder to {}, and start it there:\n  kedge serve node {}",
+        options.address,
+        quoted(out.join(machine::CONFIG)),
+    );
+    let json = json!({"id": id, "config": config.to_string_lossy()});
+    Ok(Report::new(text, json))
+}
+
+pub(super) fn finish_issuer(
+    operator: &Operator,
+    credential: &IssuerCredential,
+    out: &Path,
+) -> Result<Report> {
+    let issuer = Operator {
+        profile: operator.profile.clone(),
+        settings: Settings {
+            authorities: operator.settings.authorities.clone(),
+            registry: operator.settings.registry.clone(),
+            releases: machine::RELEASES.into(),
+            client_ca: None,
+            key: None,
+            issuer: Some(credential.to_text()),
+            successions: None,
+        },
+    };
+    let folder = machine::create_folder(out, |folder| {
+        machine::copy_releases(&operator.releases(), &folder.join(machine::RELEASES))?;
+        issuer.save(&folder.join(ISSUER_PROFILE))
+    })?;
+    let Issuer { key, cap } = credential.issuer.statement;
+    let text = format!(
+        "Made issuer {key}, for up to {} at once. For each new machine, the autoscaler runs:\n  \
+         kedge --profile {} platform issue --region REGION --address HOST:PORT --leave-on-stop --out FOLDER",
+        count(cap.into(), "node"),
+        quoted(out.join(ISSUER_PROFILE)),
+    );
+    let profile = folder.join(ISSUER_PROFILE);
+    let json = json!({"issuer": key, "cap": cap, "profile": profile.to_string_lossy()});
+    Ok(Report::new(text, json))
+}

@@ -1,0 +1,166 @@
+//! An admin's or an issuer's profile: a client profile with an `[admin]` table.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+use kedge_client::Profile;
+use kedge_core::{
+    attest::keeper_key,
+    crypto::{SecretKey, SigningKey},
+    error::{Code, Error},
+    trust::{AdminSet, RegistryRoot, Succession, TrustRoot},
+};
+use kedge_server::files::{self, IssuerCredential, SealedRoot, Stored};
+use serde::{Deserialize, Serialize};
+
+pub struct Operator {
+    pub profile: Profile,
+    pub settings: Settings,
+}
+
+/// Paths start from the profile's folder. Keys are PEM text.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    pub authorities: Vec<String>,
+    /// By slot.
+    pub registry: Vec<String>,
+    /// The endorsed releases that new machines get.
+    pub releases: PathBuf,
+    pub client_ca: Option<PathBuf>,
+    pub key: Option<String>,
+    pub issuer: Option<String>,
+    pub successions: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AdminKey {
+    seed: SecretKey,
+    root: SealedRoot,
+}
+
+impl Stored for AdminKey {
+    const KIND: &'static str = "admin key";
+}
+
+/// How the present admins follow from the trust root, kept so that signing needs no registry.
+#[derive(Serialize, Deserialize)]
+struct Successions(Vec<Succession>);
+
+impl Stored for Successions {
+    const KIND: &'static str = "admin successions";
+}
+
+impl AdminKey {
+    pub fn generate(root: &RegistryRoot) -> Result<Self> {
+        let seed = SecretKey::random(&mut rand::rng());
+        let root = seal_root(root, &seed)?;
+        Ok(Self { seed, root })
+    }
+
+    pub fn signer(&self) -> SigningKey {
+        SigningKey::from_seed(&self.seed)
+    }
+
+    pub fn registry_root(&self) -> Result<RegistryRoot> {
+        Ok(RegistryRoot::unseal(&self.root.0, &keeper_key(&self.seed))?)
+    }
+}
+
+/// Seals the registry's root to the admin or platform whose secret is `seed`.
+pub fn seal_root(root: &RegistryRoot, seed: &SecretKey) -> Result<SealedRoot> {
+    let keeper = keeper_key(seed).public();
+    Ok(SealedRoot(root.seal_to(&keeper, &mut rand::rng())?))
+}
+
+impl Operator {
+    pub fn load(path: &Path) -> Result<Self> {
+        Self::new(Profile::load(path)?)
+    }
+
+    pub fn new(profile: Profile) -> Result<Self> {
+        let table = profile.admin.clone().ok_or_else(not_an_admin)?;
+        let settings = table.try_into().map_err(|error: toml::de::Error| {
+            // The rest of the message may quote a key.
+            let cause = error.message().split('"').next().unwrap_or_default();
+            anyhow!("the profile's [admin] table is not valid: {}", cause.trim())
+        })?;
+        Ok(Self { profile, settings })
+    }
+
+    pub fn trust(&self) -> &TrustRoot {
+        &self.profile.trust_root
+    }
+
+    pub fn key(&self) -> Result<AdminKey> {
+        let text = self.settings.key.as_ref().ok_or_else(not_an_admin)?;
+        AdminKey::from_text(text).context("cannot use the profile's admin key")
+    }
+
+    pub fn issuer(&self) -> Result<Option<IssuerCredential>> {
+        let issuer = self.settings.issuer.as_deref();
+        let issuer = issuer.map(IssuerCredential::from_text).transpose();
+        issuer.context("cannot use the profile's issuer credential")
+    }
+
+    pub fn successions(&self) -> Result<Vec<Succession>> {
+        let Some(text) = &self.settings.successions else {
+            return Ok(Vec::new());
+        };
+        let known = Successions::from_text(text);
+        Ok(known.context("cannot use the profile's successions")?.0)
+    }
+
+    /// The admins to whom `successions` lead.
+    pub fn admins<'a>(&'a self, successions: &'a [Succession]) -> &'a AdminSet {
+        let newest = successions.last().map(|succession| &succession.admins);
+        newest.unwrap_or(&self.trust().admins)
+    }
+
+    /// Notes in the profile that the admins have been replaced, if they have.
+    pub fn learn(&mut self, successions: &[Succession]) -> Result<()> {
+        if successions.len() <= self.successions()?.len() {
+            return Ok(());
+        }
+        let text = Successions(successions.to_vec()).to_text();
+        self.settings.successions = Some(text.clone());
+        let note = || -> Result<()> {
+            let path = self.path().canonicalize()?;
+            let profile = kedge_client::files::read_text(&path)?;
+            let mut profile: toml_edit::DocumentMut = profile.parse()?;
+            profile["admin"]["successions"] = toml_edit::value(text);
+            files::write_private(&path, profile.to_string().as_bytes())
+        };
+        // A profile that is mounted read-only must still be able to revoke.
+        if let Err(error) = note() {
+            eprintln!("kedge: cannot note the new admins in the profile: {error:#}");
+        }
+        Ok(())
+    }
+
+    pub fn releases(&self) -> PathBuf {
+        self.resolve(&self.settings.releases)
+    }
+
+    pub fn resolve(&self, path: &Path) -> PathBuf {
+        files::folder_of(self.path()).join(path)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let profile = Profile {
+            admin: Some(toml::Table::try_from(&self.settings)?),
+            ..self.profile.clone()
+        };
+        files::write_private(path, profile.to_toml().as_bytes())
+    }
+
+    fn path(&self) -> &Path {
+        self.profile.path.as_deref().unwrap_or(Path::new(""))
+    }
+}
+
+fn not_an_admin() -> Error {
+    let why =
+        "this profile is not an admin's; use the admin.toml that `kedge init` or `kedge dev` made";
+    Error::new(Code::Forbidden, why)
+}

@@ -1,0 +1,317 @@
+//! A change on its way through the admins' hands.
+//!
+//! Whoever adds the last signature carries it out. Until then it is a private file, so one admin
+//! with a threshold of one, and many admins, take the same path.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Subcommand;
+use kedge_core::{
+    attest::{Issuer, Platform, PlatformCertificate, PlatformCredential, Release, Role},
+    crypto::{SecretKey, SigningKey, Statement},
+    ids::{ClusterId, NodeId, Nonce},
+    trust::{AdminSet, Endorsed, Succession},
+};
+use kedge_registry::admin::{Action, Order, Status};
+use kedge_server::files::{IssuerCredential, Stored};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::{
+    Operator, Registry, admins, machine,
+    platform::{self, NodeOptions},
+    release, replica,
+};
+use crate::{
+    exit,
+    report::{Report, count, one_line, quoted},
+};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Say what a proposal would do
+    Show { file: PathBuf },
+    /// Add your signature. The last one needed also carries the proposal out
+    Sign {
+        file: PathBuf,
+        /// The new folder to make, if the proposal is for a machine or an issuer
+        #[arg(long, value_name = "FOLDER")]
+        out: Option<PathBuf>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Change {
+    Order(Endorsed<Order>),
+    /// Without an order while the cluster is stopped.
+    Release(Endorsed<Release>, Option<Endorsed<Order>>),
+    Node(SecretKey, Endorsed<Platform>, NodeOptions),
+    /// With the replica's address.
+    Replica(SecretKey, Endorsed<Platform>, String, Endorsed<Order>),
+    Issuer(SecretKey, Endorsed<Issuer>),
+    Admins(Endorsed<AdminSet>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Proposal {
+    cluster: ClusterId,
+    change: Change,
+}
+
+impl Stored for Proposal {
+    const KIND: &'static str = "proposal";
+}
+
+/// Signs a change, and carries it out if that is enough. `out` is the folder that it makes.
+pub fn propose(operator: &mut Operator, change: Change, out: Option<&Path>) -> Result<Report> {
+    let cluster = operator.trust().cluster();
+    let name = format!("kedge-{:.8}.proposal", Nonce::random(&mut rand::rng()));
+    Proposal { cluster, change }.sign(operator, Path::new(&name), out)
+}
+
+/// Proposes an action that only the registry has to carry out.
+pub fn order(operator: &mut Operator, action: Action) -> Result<Report> {
+    let status = Registry::connect(operator)?.status(operator)?;
+    propose(operator, Change::Order(draft(action, &status)), None)
+}
+
+pub fn draft(action: Action, status: &Status) -> Endorsed<Order> {
+    let order = Order::new(action, status, Nonce::random(&mut rand::rng()));
+    Endorsed::unsigned(order, status.view.policy.successions.clone())
+}
+
+impl Command {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        let (Self::Show { file } | Self::Sign { file, .. }) = &self;
+        let mut proposal = Proposal::read(file)?;
+        ensure!(
+            proposal.cluster == operator.trust().cluster(),
+            "this proposal is for another cluster; check the profile"
+        );
+        match &self {
+            Self::Show { .. } => Ok(proposal.summary(operator)),
+            Self::Sign { out, .. } => {
+                let report = proposal.sign(operator, file, out.as_deref())?;
+                if report.exit == 0 && proposal.change.makes_folder() {
+                    fs::remove_file(file)
+                        .context("cannot delete the proposal, which holds a key")?;
+                }
+                Ok(report)
+            }
+        }
+    }
+}
+
+impl Proposal {
+    fn sign(&mut self, operator: &mut Operator, file: &Path, out: Option<&Path>) -> Result<Report> {
+        let key = operator.key()?.signer();
+        out.map(machine::check_unused).transpose()?;
+        for part in self.change.parts() {
+            ensure!(
+                operator
+                    .admins(part.successions())
+                    .keys
+                    .contains(&key.public()),
+                "this profile's key, {}, is not an admin's; `kedge admin list` shows who is",
+                key.public()
+            );
+            part.sign(&key, &self.cluster);
+        }
+        if self.missing(operator) == 0 {
+            return self.change.carry_out(operator, out);
+        }
+        self.write(file)?;
+        let mut report = self.summary(operator);
+        let out = if self.change.makes_folder() {
+            " --out FOLDER"
+        } else {
+            ""
+        };
+        report.text += &format!(
+            "Pass the file privately to another admin, who runs:\n  kedge proposal show {0}\n  kedge proposal sign {0}{out}",
+            quoted(file)
+        );
+        report.json["proposal"] = json!(std::path::absolute(file)?.to_string_lossy());
+        report.exit = exit::AWAITS_SIGNATURES;
+        Ok(report)
+    }
+
+    fn missing(&mut self, operator: &Operator) -> usize {
+        let missing = |part: &mut dyn Part| {
+            let admins = operator.admins(part.successions());
+            let needed = part.needed(admins);
+            needed.saturating_sub(part.signers(admins, &self.cluster))
+        };
+        self.change
+            .parts()
+            .into_iter()
+            .map(missing)
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// Made from the signed statements alone, so that it can't say one thing and do another.
+    fn summary(&mut self, operator: &Operator) -> Report {
+        let missing = self.missing(operator);
+        let parts = self.change.parts().into_iter();
+        let effects: Vec<_> = parts.map(|part| one_line(&part.effect())).collect();
+        let text = format!(
+            "This proposal needs {}. It would:\n  {}\n",
+            count(missing, "more signature"),
+            effects.join("\n  ")
+        );
+        Report::new(
+            text,
+            json!({"effects": effects, "missing_signatures": missing}),
+        )
+    }
+}
+
+impl Change {
+    fn parts(&mut self) -> Vec<&mut dyn Part> {
+        match self {
+            Self::Order(order) => vec![order],
+            Self::Release(release, None) => vec![release],
+            Self::Release(release, Some(order)) => vec![release, order],
+            Self::Node(_, platform, _) => vec![platform],
+            Self::Replica(_, platform, _, order) => vec![platform, order],
+            Self::Issuer(_, issuer) => vec![issuer],
+            Self::Admins(admins) => vec![admins],
+        }
+    }
+
+    fn makes_folder(&self) -> bool {
+        matches!(self, Self::Node(..) | Self::Replica(..) | Self::Issuer(..))
+    }
+
+    fn carry_out(&self, operator: &mut Operator, out: Option<&Path>) -> Result<Report> {
+        let out = || {
+            out.context("your signature completes it, so say where to put the folder: --out FOLDER")
+        };
+        let credential = |seed: &SecretKey, platform: &Endorsed<Platform>| PlatformCredential {
+            seed: seed.clone(),
+            certificate: PlatformCertificate::ByAdmins(platform.clone()),
+        };
+        match self {
+            Self::Order(order) => submit(operator, order),
+            Self::Release(release, order) => release::finish(operator, release, order.as_ref()),
+            Self::Node(seed, platform, options) => {
+                platform::finish_node(operator, &credential(seed, platform), options, out()?)
+            }
+            Self::Replica(seed, platform, address, order) => replica::finish(
+                operator,
+                &credential(seed, platform),
+                address,
+                order,
+                out()?,
+            ),
+            Self::Issuer(seed, issuer) => {
+                let (seed, issuer) = (seed.clone(), issuer.clone());
+                platform::finish_issuer(operator, &IssuerCredential { seed, issuer }, out()?)
+            }
+            Self::Admins(admins) => admins::finish(operator, admins),
+        }
+    }
+}
+
+pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report> {
+    let registry = Registry::connect(operator)?;
+    let epoch = registry.carry_out(order)?;
+    let action = &order.statement.action;
+    if let Action::Remove(nodes) = action {
+        super::node::await_removal(&registry, operator, nodes)?;
+    }
+    let json = json!({"done": action.to_string(), "epoch": epoch});
+    Ok(Report::new(format!("Done: {action}"), json))
+}
+
+/// One statement that the admins sign.
+trait Part {
+    fn successions(&self) -> &[Succession];
+    fn sign(&mut self, key: &SigningKey, cluster: &ClusterId);
+    fn signers(&self, admins: &AdminSet, cluster: &ClusterId) -> usize;
+    fn needed(&self, admins: &AdminSet) -> usize;
+    fn effect(&self) -> String;
+}
+
+impl<T: Effect> Part for Endorsed<T> {
+    fn successions(&self) -> &[Succession] {
+        &self.successions
+    }
+
+    fn sign(&mut self, key: &SigningKey, cluster: &ClusterId) {
+        let signature = key.signature(cluster, &self.statement);
+        self.signatures.insert(key.public(), signature);
+    }
+
+    fn signers(&self, admins: &AdminSet, cluster: &ClusterId) -> usize {
+        admins.signers(cluster, &self.statement, &self.signatures)
+    }
+
+    fn needed(&self, admins: &AdminSet) -> usize {
+        match self.statement.is_revocation() {
+            true => 1,
+            false => admins.threshold.into(),
+        }
+    }
+
+    fn effect(&self) -> String {
+        self.statement.effect()
+    }
+}
+
+trait Effect: Statement {
+    fn effect(&self) -> String;
+
+    fn is_revocation(&self) -> bool {
+        false
+    }
+}
+
+impl Effect for Order {
+    fn effect(&self) -> String {
+        self.action.to_string()
+    }
+
+    fn is_revocation(&self) -> bool {
+        matches!(self.action, Action::Revoke(_))
+    }
+}
+
+impl Effect for Release {
+    fn effect(&self) -> String {
+        format!("endorse the executable that measures {}", self.measurement)
+    }
+}
+
+impl Effect for Platform {
+    fn effect(&self) -> String {
+        let (id, region) = (NodeId::of_platform(&self.key), &self.region);
+        match self.role {
+            Role::Node => format!("certify {id} as a key node in {region}"),
+            Role::Replica { slot } => format!("certify {id} for registry slot {slot} in {region}"),
+        }
+    }
+}
+
+impl Effect for Issuer {
+    fn effect(&self) -> String {
+        let nodes = count(self.cap.into(), "key node");
+        format!("let issuer {} run up to {nodes} at once", self.key)
+    }
+}
+
+impl Effect for AdminSet {
+    fn effect(&self) -> String {
+        let keys: Vec<_> = self.keys.iter().map(ToString::to_string).collect();
+        format!(
+            "make admins of any {} of: {}",
+            self.threshold,
+            keys.join(" ")
+        )
+    }
+}

@@ -1,0 +1,47 @@
+//! `kedge recover`: rebuilds the registry. It accepts only the risks that its flags name.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::Result;
+use clap::Args;
+use kedge_registry::admin::{self, Action};
+
+use super::{
+    Operator, Registry,
+    proposal::{self, Change},
+};
+use crate::report::Report;
+
+#[derive(Args)]
+pub struct Recover {
+    /// Answer for a registry slot whose machine is gone for good; repeat for several
+    #[arg(long, value_name = "SLOT")]
+    dead: Vec<u8>,
+    /// Go on although the registry's disks are empty
+    #[arg(long)]
+    accept_empty: bool,
+    /// Go on although acknowledged writes may be lost for good
+    #[arg(long)]
+    accept_loss: bool,
+}
+
+impl Recover {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        let status = Registry::connect(operator)?.any_status()?;
+        operator.learn(&status.view.policy.successions)?;
+        let recover = admin::Recover {
+            challenge: status.challenge,
+            clock_ms: SystemTime::now()
+                .duration_since(UNIX_EPOCH)?
+                .as_millis()
+                .try_into()?,
+            dead: self.dead,
+            accept_empty: self.accept_empty,
+            accept_loss: self.accept_loss,
+        };
+        let mut order = proposal::draft(Action::Recover(recover), &status);
+        // A registry that was rolled back may know older admins than the profile does.
+        order.successions = operator.successions()?;
+        proposal::propose(operator, Change::Order(order), None)
+    }
+}

@@ -1,0 +1,143 @@
+//! An admin's connection to the registry, with the patience that each kind of call needs.
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, bail};
+use kedge_core::{
+    error::{Code, Error},
+    ids::Nonce,
+    trust::Endorsed,
+};
+use kedge_registry::admin::{Action, ActionRecord, Answer, Call, Order, Status};
+use kedge_server::admin::Admin;
+use tokio::runtime::{self, Runtime};
+
+use super::Operator;
+
+/// Long enough for an election or a cold start.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// A recovery also waits for the key nodes to check their disks.
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
+const PAUSE: Duration = Duration::from_millis(50);
+
+pub struct Registry {
+    admin: Admin,
+    runtime: Runtime,
+}
+
+impl Registry {
+    pub fn connect(operator: &Operator) -> Result<Self> {
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()?;
+        let admin = {
+            let _inside = runtime.enter();
+            let replicas = operator.settings.registry.clone();
+            let key = operator.key()?.signer();
+            Admin::new(operator.trust(), replicas, &key, operator.successions()?)
+        };
+        Ok(Self { admin, runtime })
+    }
+
+    /// The best status at hand, which may be stale if the registry has no quorum.
+    pub fn any_status(&self) -> Result<Status> {
+        match self.call(None, Call::Status)? {
+            Answer::Status(status) => Ok(*status),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// A status that a quorum has confirmed. Keeps the profile's list of admins current.
+    pub fn status(&self, operator: &mut Operator) -> Result<Status> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let failure = match self.any_status() {
+                Ok(status) if status.confirmed => {
+                    operator.learn(&status.view.policy.successions)?;
+                    return Ok(status);
+                }
+                Ok(_) => unavailable("the registry has no quorum; `kedge status` says what to do"),
+                Err(error) if is_unavailable(&error) => error,
+                Err(error) => return Err(error),
+            };
+            if Instant::now() > deadline {
+                return Err(failure);
+            }
+            thread::sleep(PAUSE);
+        }
+    }
+
+    pub fn actions(&self) -> Result<Vec<ActionRecord>> {
+        match self.call(None, Call::Actions)? {
+            Answer::Actions(records) => Ok(records),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Repeats the order until it is decided, and returns the epoch that shows it.
+    pub fn carry_out(&self, order: &Endorsed<Order>) -> Result<u64> {
+        let (slot, patience) = match &order.statement.action {
+            Action::Recover(recover) => (Some(self.slot_of(recover.challenge)?), RECOVERY_PATIENCE),
+            _ => (None, PATIENCE),
+        };
+        let deadline = Instant::now() + patience;
+        loop {
+            let obstacle = match self.call(slot, Call::Order(Box::new(order.clone()))) {
+                Ok(Answer::Done { epoch }) => return Ok(epoch),
+                Ok(Answer::Pending(obstacle)) => obstacle,
+                Ok(other) => return Err(unexpected(other)),
+                Err(unreachable) => unreachable.message,
+            };
+            if Instant::now() > deadline {
+                let why = format!("this may still take effect, but has not yet: {obstacle}");
+                bail!(Error::new(Code::OutcomeUnknown, why));
+            }
+            thread::sleep(PAUSE);
+        }
+    }
+
+    fn slot_of(&self, challenge: Nonce) -> Result<u8> {
+        let gave_it = |slot: &u8| {
+            let answer = self.call(Some(*slot), Call::Status);
+            matches!(answer, Ok(Answer::Status(status)) if status.challenge == challenge)
+        };
+        let status = self.any_status()?;
+        let answering = status.replicas.iter().filter(|it| !it.processes.is_empty());
+        let mut slots = [status.replica]
+            .into_iter()
+            .chain(answering.map(|it| it.slot));
+        let gone = "the replica that was to recover is gone; run `kedge recover` again";
+        slots.find(gave_it).ok_or_else(|| unavailable(gone))
+    }
+
+    fn call(&self, slot: Option<u8>, call: Call) -> Result<Answer, Error> {
+        let answer = match slot {
+            Some(slot) => self.runtime.block_on(self.admin.call_replica(slot, call)),
+            None => self.runtime.block_on(self.admin.call(call)),
+        };
+        answer.map_err(|error| Error::new(Code::Unavailable, error.to_string()))
+    }
+}
+
+fn unexpected(answer: Answer) -> anyhow::Error {
+    match answer {
+        Answer::Refused(why) => anyhow::anyhow!("the registry refuses: {why}"),
+        Answer::Pending(why) => unavailable(&why),
+        _ => {
+            anyhow::anyhow!("the registry answered another question; use the release that it runs")
+        }
+    }
+}
+
+fn unavailable(why: &str) -> anyhow::Error {
+    Error::new(Code::Unavailable, why).into()
+}
+
+fn is_unavailable(error: &anyhow::Error) -> bool {
+    let error = error.downcast_ref::<Error>();
+    error.is_some_and(|error| error.code == Code::Unavailable)
+}

@@ -1,0 +1,100 @@
+//! `kedge release`: which executables may run.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use clap::Subcommand;
+use kedge_core::{attest::Release, ids::Hash, trust::Endorsed};
+use kedge_registry::admin::{Action, Order, Revocation};
+use kedge_server::files::{self, Stored};
+use serde_json::json;
+
+use super::{
+    Operator, Registry,
+    proposal::{self, Change},
+};
+use crate::report::Report;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Print an executable's measurement
+    Measure {
+        /// By default, this one
+        executable: Option<PathBuf>,
+    },
+    /// Endorse an executable, in a file that each machine needs in its releases folder
+    Allow {
+        /// An executable or its measurement
+        release: PathBuf,
+        /// Don't tell the registry, as when it is stopped
+        #[arg(long)]
+        offline: bool,
+    },
+    /// Let a release restart on the machines in the cluster, but add no new ones
+    Deprecate {
+        /// An executable or its measurement
+        release: PathBuf,
+    },
+    /// Stop every process that runs a release, for good
+    Revoke {
+        /// An executable or its measurement
+        release: PathBuf,
+    },
+}
+
+impl Command {
+    pub fn run(self, operator: impl Fn() -> Result<Operator>) -> Result<Report> {
+        match self {
+            Self::Measure { executable } => {
+                let hash = executable.map_or_else(files::measure_self, |it| files::measure(&it))?;
+                Ok(Report::new(hash.to_string(), json!({"measurement": hash})))
+            }
+            Self::Allow { release, offline } => {
+                allow(&mut operator()?, measured(&release)?, offline)
+            }
+            Self::Deprecate { release } => {
+                let action = Action::DeprecateRelease(measured(&release)?);
+                proposal::order(&mut operator()?, action)
+            }
+            Self::Revoke { release } => {
+                let action = Action::Revoke(Revocation::Release(measured(&release)?));
+                proposal::order(&mut operator()?, action)
+            }
+        }
+    }
+}
+
+pub fn allow(operator: &mut Operator, measurement: Hash, offline: bool) -> Result<Report> {
+    let mut order = None;
+    if !offline {
+        let status = Registry::connect(operator)?.status(operator);
+        let status = status.map_err(|it| it.context("if the cluster is stopped, add --offline"))?;
+        order = Some(proposal::draft(Action::AllowRelease(measurement), &status));
+    }
+    let release = Endorsed::unsigned(Release { measurement }, operator.successions()?);
+    proposal::propose(operator, Change::Release(release, order), None)
+}
+
+pub(super) fn finish(
+    operator: &mut Operator,
+    release: &Endorsed<Release>,
+    order: Option<&Endorsed<Order>>,
+) -> Result<Report> {
+    if let Some(order) = order {
+        proposal::submit(operator, order)?;
+    }
+    let measurement = release.statement.measurement;
+    let file = files::release_path(&operator.releases(), &measurement);
+    release.write(&file)?;
+    let text = format!(
+        "Allowed release {measurement}. Copy this file into each machine's releases folder:\n  {}",
+        file.display()
+    );
+    let json = json!({"measurement": measurement, "file": file.to_string_lossy()});
+    Ok(Report::new(text, json))
+}
+
+fn measured(release: &Path) -> Result<Hash> {
+    let given = release.to_str().and_then(|text| text.parse().ok());
+    given.map_or_else(|| files::measure(release), Ok)
+}

@@ -1,0 +1,69 @@
+//! `kedge registry`: gives a registry slot to a new machine.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::Subcommand;
+use kedge_core::{
+    attest::{PlatformCredential, Role},
+    ids::NodeId,
+    trust::Endorsed,
+};
+use kedge_registry::admin::{Action, Order};
+use serde_json::json;
+
+use super::{
+    Operator, Registry, machine,
+    proposal::{self, Change},
+};
+use crate::report::{Report, quoted};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make the folder of a slot's new machine, which takes over its address, and shut out the old one
+    Replace {
+        /// As `kedge status` numbers them
+        slot: u8,
+        #[arg(long, value_parser = machine::parse_region)]
+        region: String,
+        /// The new folder to make
+        #[arg(long, value_name = "FOLDER")]
+        out: PathBuf,
+    },
+}
+
+impl Command {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        let Self::Replace { slot, region, out } = self;
+        let address = operator.settings.registry.get(usize::from(slot)).cloned();
+        let address = address.context("there is no such slot; `kedge status` lists them")?;
+        let status = Registry::connect(operator)?.status(operator)?;
+        let (seed, statement) = machine::new_platform(&region, Role::Replica { slot });
+        let platform = NodeId::of_platform(&statement.key);
+        let order = proposal::draft(Action::ReplaceReplica { slot, platform }, &status);
+        let platform = Endorsed::unsigned(statement, order.successions.clone());
+        let change = Change::Replica(seed, platform, address, order);
+        proposal::propose(operator, change, Some(&out))
+    }
+}
+
+pub(super) fn finish(
+    operator: &mut Operator,
+    credential: &PlatformCredential,
+    address: &str,
+    order: &Endorsed<Order>,
+    out: &Path,
+) -> Result<Report> {
+    // The folder comes first, so that no slot is pinned to a key that was never saved.
+    let (root, parsed) = (operator.key()?.registry_root()?, address.parse()?);
+    let fill = |folder: &Path| machine::write_replica(folder, operator, credential, &root, &parsed);
+    let config = machine::create_folder(out, fill)?.join(machine::CONFIG);
+    proposal::submit(operator, order)?;
+    let text = format!(
+        "The slot's old machine is shut out. Move the folder to {address}, and start it there:\n  \
+         kedge serve registry {}",
+        quoted(out.join(machine::CONFIG))
+    );
+    let json = json!({"id": credential.node(), "config": config.to_string_lossy()});
+    Ok(Report::new(text, json))
+}

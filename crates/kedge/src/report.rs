@@ -1,0 +1,90 @@
+//! What a command has to say, for people and for programs.
+
+use std::{
+    ffi::OsStr,
+    io::{self, Write},
+    process::ExitCode,
+};
+
+use anyhow::{Context, Result};
+use serde_json::Value;
+use tabwriter::TabWriter;
+
+pub struct Report {
+    pub text: String,
+    pub json: Value,
+    pub exit: u8,
+}
+
+impl Report {
+    pub fn new(text: impl Into<String>, json: Value) -> Self {
+        Self {
+            text: text.into(),
+            json,
+            exit: 0,
+        }
+    }
+
+    pub fn print(&self, as_json: bool) -> Result<ExitCode> {
+        let text = if as_json {
+            format!("{:#}\n", self.json)
+        } else {
+            format!("{}\n", printable(self.text.trim_end()))
+        };
+        print(text.as_bytes())?;
+        Ok(self.exit.into())
+    }
+}
+
+/// A reader that has seen enough, such as `head`, is no error.
+pub fn print(bytes: &[u8]) -> Result<()> {
+    let mut out = io::stdout().lock();
+    match out.write_all(bytes).and_then(|()| out.flush()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result.context("cannot write to standard output"),
+    }
+}
+
+/// Escapes all but line ends, so that text from a file or a host can't drive the terminal.
+pub fn printable(text: &str) -> String {
+    let lines: Vec<_> = text.split('\n').map(one_line).collect();
+    lines.join("\n")
+}
+
+pub fn one_line(text: &str) -> String {
+    let escape = |c: char| match c.is_control() {
+        true => c.escape_default().to_string(),
+        false => c.to_string(),
+    };
+    text.chars().map(escape).collect()
+}
+
+pub fn table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut text = header.join("\t") + "\n";
+    for row in rows {
+        text += &(row.map(|cell| one_line(&cell)).join("\t") + "\n");
+    }
+    let mut aligned = TabWriter::new(Vec::new());
+    aligned.write_all(text.as_bytes()).expect("it is in memory");
+    String::from_utf8_lossy(&aligned.into_inner().expect("it is in memory")).into()
+}
+
+/// One word of a command that the user may paste into a shell.
+pub fn quoted(word: impl AsRef<OsStr>) -> String {
+    let word = word.as_ref().to_string_lossy();
+    shlex::try_quote(&word).unwrap_or_default().into()
+}
+
+/// Such as "1 node" or "3 nodes".
+pub fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+#[test]
+fn a_cell_cannot_add_rows_or_escape_sequences() {
+    let text = table(["A", "B"], [["x\ny".into(), "\x1b[2J\tz".into()]]);
+    assert_eq!(text, "A     B\nx\\ny  \\u{1b}[2J\\tz\n");
+}

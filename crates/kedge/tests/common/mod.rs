@@ -1,0 +1,38 @@
+//! What the tests on real processes share: a development cluster, the command and curl.
+#![allow(dead_code, reason = "each test program uses a part")]
+
+mod cluster;
+mod http;
+mod process;
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+#[allow(unused_imports)]
+pub use self::{
+    cluster::{App, Cluster, Manifest, Server},
+    http::{Answer, Curl},
+    process::{KEDGE, Ran, Run, Running, kedge, signal},
+};
+
+/// For a busy machine with 2 cores. A test that passes never waits this long.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+#[track_caller]
+pub fn wait_for<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(found) = probe() {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting for {what}");
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[track_caller]
+pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    wait_for(what, || holds().then_some(()));
+}
