@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{
     Blocked, Message, Role,
+    disk::Disk,
     message::{Attempt, Body, RaftKind, Reply, Request},
 };
 
@@ -116,8 +117,7 @@ fn a_promise_is_stored_before_it_is_made() {
     world.hold(|from, _, body| from == 2 && matches!(body, Body::Reply(_, Reply::Promised { .. })));
     (0..3).for_each(|host| world.restart(host));
     world.until(|world| world.held() > 0);
-    let first = world.hosts[2].disk[0].to_vec();
-    let stored = crate::disk::Disk::load(&[first]).unwrap();
+    let stored = Disk::load(&world.hosts[2].records()).unwrap();
     assert!(stored.promised() > stored.rank().unwrap().group());
 }
 

@@ -116,10 +116,23 @@ impl Run {
             .unwrap_or(any);
         let is_live = world.live().contains(&host);
         self.backups[usize::from(world.hosts[any].slot)].push(world.hosts[any].disk.clone());
-        match world.rng.random_range(0..22) {
+        match world.rng.random_range(0..25) {
             0 => world.kill(host),
             1..4 => world.restart(host),
             4 => (0..hosts).for_each(|host| world.restart(host)),
+            17 | 18 => {
+                // A power cut, from which every hostile disk comes back stale.
+                (0..hosts).for_each(|host| world.restart(host));
+                for host in self.hostile.iter().map(|&slot| usize::from(slot)) {
+                    let disk = self.backups[host].choose(&mut world.rng).unwrap().clone();
+                    world.restart_from(host, disk);
+                }
+            }
+            19 => {
+                for host in 0..hosts {
+                    world.hosts[host].sync_time = world.random_wait(ms(400));
+                }
+            }
             5 => {
                 let victims = (0..hosts).sample(&mut world.rng, hosts / 2 + 1);
                 victims.into_iter().for_each(|host| world.restart(host));

@@ -152,11 +152,7 @@ impl World {
     pub fn restart(&mut self, host: usize) {
         self.kill(host);
         let (slot, incarnation) = (self.hosts[host].slot, self.rng.random());
-        let records: Vec<_> = self.hosts[host]
-            .disk
-            .iter()
-            .map(|record| record.to_vec())
-            .collect();
+        let records = self.hosts[host].records();
         let config = Config {
             slots: self.slots,
             slot,
@@ -495,6 +491,10 @@ impl World {
 }
 
 impl Host {
+    pub fn records(&self) -> Vec<Vec<u8>> {
+        self.disk.iter().map(|record| record.to_vec()).collect()
+    }
+
     fn store(&mut self, write: Write) {
         if write.replace {
             self.disk.clear();
