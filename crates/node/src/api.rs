@@ -1,0 +1,131 @@
+//! What goes into a [`Node`](crate::Node), and what comes out.
+
+use std::{sync::Arc, time::Duration};
+
+use kedge_core::{
+    attest::Attestation,
+    crypto::{SecretKey, UnsealKey},
+    error::Error,
+    ids::{Hash, IncarnationId, NodeId, Nonce},
+    log::Block,
+    policy::Caller,
+    session::{ToNode, ToRegistry},
+    status::Refusal,
+    trust::TrustRoot,
+    write::{Outcome, Write, WriteId},
+};
+use kedge_store::Disk;
+
+use crate::{
+    gate::Permit,
+    job::{Done, Job},
+    message::Envelope,
+};
+
+pub struct Setup {
+    pub root: TrustRoot,
+    pub node: NodeId,
+    pub region: String,
+    /// The SubjectPublicKeyInfo of this boot's TLS key.
+    pub tls_key: Vec<u8>,
+    /// This boot's key, whose public half is in the attestation.
+    pub unseal_key: UnsealKey,
+    /// From the enclave.
+    pub sealing_key: SecretKey,
+    pub peer_address: String,
+    pub client_address: String,
+    pub names: Vec<String>,
+    pub disk: Arc<dyn Disk>,
+    /// Fresh at each boot. All of the node's randomness comes from it, a minted secret included.
+    pub seed: SecretKey,
+}
+
+/// The host's clocks. They drive retries and time-outs, and decide no promise.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Clock {
+    pub since_boot: Duration,
+    pub wall_ms: u64,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    /// From any process that completed a handshake; the node checks it against the view.
+    Peer {
+        from: IncarnationId,
+        envelope: Envelope,
+    },
+    /// From a process that showed a valid pass for this slot.
+    Registry {
+        slot: u8,
+        message: ToNode,
+    },
+    Attested(Box<Attestation>),
+    Done(Done),
+    Request(Request),
+    /// Hand over, leave the cluster if asked to, then output [`Output::Stopped`].
+    Stop {
+        leave: bool,
+    },
+}
+
+#[derive(Debug)]
+pub enum Output {
+    /// May be dropped. See [`Envelope::is_bulk`].
+    Peer {
+        to: IncarnationId,
+        address: String,
+        envelope: Envelope,
+    },
+    /// May be dropped.
+    Registry {
+        slot: u8,
+        message: ToRegistry,
+    },
+    /// Ask the authority to attest this boot with this nonce. Repeated until it has.
+    Attest(Nonce),
+    /// Run it on another thread, and hand back the result.
+    Job(Job),
+    /// DER, for the client port.
+    Certificate(Vec<u8>),
+    /// Close the links to this process, and drop what is queued for it.
+    Disconnect(IncarnationId),
+    Reply(Reply),
+    /// An anchored block that readers now see. After a state copy, it does not follow the last one.
+    Applied(Block),
+    Stopped,
+}
+
+/// Each gets exactly one [`Reply`]: a confirm within 3 s of the node's time, a write within 4 s.
+#[derive(Debug)]
+pub enum Request {
+    /// Asks for a [`Permit`], good for every client request that arrived before this was sent.
+    Confirm {
+        token: u64,
+        /// Also wait until the confirmed head is applied, which reads need.
+        read: bool,
+        /// The Merkle root of nonces that want a lease.
+        nonces: Option<Hash>,
+    },
+    Write {
+        token: u64,
+        caller: Arc<Caller>,
+        /// The epoch of the client's lease, or of the permit.
+        floor: u64,
+        /// The library's. Without one, the outcome is never [`Outcome::IdTooOld`].
+        id: Option<WriteId>,
+        write: Write,
+    },
+}
+
+#[derive(Debug)]
+pub enum Reply {
+    Confirmed {
+        token: u64,
+        result: Result<Permit, Refusal>,
+    },
+    /// An error is `outcome_unknown` if, and only if, the write may yet apply or have applied.
+    Written {
+        token: u64,
+        result: Result<Outcome, Error>,
+    },
+}

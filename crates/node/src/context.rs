@@ -1,0 +1,153 @@
+//! What every part of the node works with: the time, randomness, the view, and the way out.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use kedge_core::{
+    crypto::SecretKey,
+    ids::{ClusterId, IncarnationId},
+    seats::Seat,
+    session::ToRegistry,
+    view::{SlotState, View},
+};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use crate::{
+    Clock, Counters, Envelope, Gate, Job, Output, Reply, Setup, job::Work, message::Message,
+};
+
+pub(crate) struct Context {
+    pub now: Duration,
+    pub wall_ms: u64,
+    pub rng: ChaCha20Rng,
+    pub cluster: ClusterId,
+    pub me: IncarnationId,
+    pub region: String,
+    pub gate: Arc<Gate>,
+    /// At epoch 0, and empty, until the first confirm.
+    pub view: Arc<View>,
+    /// This process's own, while it is in the view.
+    pub seat: Option<Seat>,
+    seats: HashMap<IncarnationId, Seat>,
+    pub outputs: VecDeque<Output>,
+    pub wake: Duration,
+}
+
+impl Context {
+    pub fn new(setup: &Setup) -> Self {
+        Self {
+            now: Duration::ZERO,
+            wall_ms: 0,
+            rng: ChaCha20Rng::from_seed(*setup.seed.subkey("kedge node rng", &[]).expose()),
+            cluster: setup.root.cluster(),
+            me: IncarnationId::of_tls_key(&setup.tls_key),
+            region: setup.region.clone(),
+            gate: Arc::new(Gate::new(setup.node)),
+            view: Arc::new(View {
+                epoch: 0,
+                ..View::first(&setup.root)
+            }),
+            seat: None,
+            seats: HashMap::new(),
+            outputs: VecDeque::new(),
+            wake: Duration::ZERO,
+        }
+    }
+
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.now = self.now.max(clock.since_boot);
+        self.wall_ms = clock.wall_ms;
+    }
+
+    /// Whether `deadline` has come. If not, the node wakes for it.
+    pub fn due(&mut self, deadline: Duration) -> bool {
+        if deadline > self.now {
+            self.wake = self.wake.min(deadline);
+        }
+        deadline <= self.now
+    }
+
+    /// Whether `next` has come. If so, it moves on by `period`.
+    pub fn every(&mut self, next: &mut Duration, period: Duration) -> bool {
+        let due = self.due(*next);
+        if due {
+            *next = self.now + period;
+            self.due(*next);
+        }
+        due
+    }
+
+    /// Moves to a newer view, cuts off those who are not in it, and returns the old one.
+    pub fn set_view(&mut self, view: Arc<View>) -> Arc<View> {
+        self.seats = view
+            .incarnations()
+            .map(|(seat, _, process)| (process.id, seat))
+            .collect();
+        self.seat = self.seat_of(&self.me);
+        let old = std::mem::replace(&mut self.view, view);
+        for (_, _, process) in old.incarnations() {
+            if process.id != self.me && !self.seats.contains_key(&process.id) {
+                self.outputs.push_back(Output::Disconnect(process.id));
+            }
+        }
+        old
+    }
+
+    pub fn seat_of(&self, process: &IncarnationId) -> Option<Seat> {
+        self.seats.get(process).copied()
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.seat
+            .is_some_and(|seat| self.view.slots[&seat].state == SlotState::Member)
+    }
+
+    /// † The only way to a peer, so nothing goes to a process outside the view.
+    pub fn send(&mut self, seat: Seat, message: Message) {
+        if let Some(peer) = self.view.incarnation(seat) {
+            let envelope = Envelope {
+                era: self.view.era,
+                epoch: self.view.epoch,
+                message,
+            };
+            self.outputs.push_back(Output::Peer {
+                to: peer.id,
+                address: peer.peer_address.clone(),
+                envelope,
+            });
+        }
+    }
+
+    pub fn send_to(&mut self, process: &IncarnationId, message: Message) {
+        if let Some(seat) = self.seat_of(process) {
+            self.send(seat, message);
+        }
+    }
+
+    pub fn tell_registry(&mut self, slot: u8, message: ToRegistry) {
+        self.outputs.push_back(Output::Registry { slot, message });
+    }
+
+    pub fn reply(&mut self, reply: Reply) {
+        self.outputs.push_back(Output::Reply(reply));
+    }
+
+    pub fn start(&mut self, work: Work) {
+        self.outputs.push_back(Output::Job(Job(work)));
+    }
+
+    pub fn fresh_seed(&mut self) -> SecretKey {
+        SecretKey::random(&mut self.rng)
+    }
+
+    pub fn count(&self, counter: fn(&Counters) -> &AtomicU64, amount: u64) {
+        counter(&self.gate.counters).fetch_add(amount, Relaxed);
+    }
+}

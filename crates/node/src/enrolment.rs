@@ -1,0 +1,123 @@
+//! Getting attested and registered, which yields the keys to this node's disk.
+
+use std::time::Duration;
+
+use kedge_core::{
+    attest::Attestation,
+    crypto::SecretKey,
+    session::{Admission, Registration, ToRegistry},
+    status::Refusal,
+};
+
+use crate::{Output, Setup, context::Context, replicas::Replicas};
+
+/// Short, since a joiner learns that the window has opened only by asking.
+const RETRY: Duration = Duration::from_millis(400);
+/// After this long without an answer, another replica is tried.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Enrolment {
+    /// `None` while this process has a slot.
+    refusal: Option<Refusal>,
+    attestation: Option<Attestation>,
+    /// The replica in use, and since when it has owed an answer.
+    replica: Option<(u8, Option<Duration>)>,
+    next_try: Duration,
+    /// One for each generation. Each needs both the platform and the registry's word.
+    disk_keys: Vec<SecretKey>,
+}
+
+impl Enrolment {
+    pub fn new() -> Self {
+        Self {
+            refusal: Some(Refusal::Registering),
+            attestation: None,
+            replica: None,
+            next_try: Duration::ZERO,
+            disk_keys: Vec::new(),
+        }
+    }
+
+    pub fn refusal(&self) -> Option<&Refusal> {
+        self.refusal.as_ref()
+    }
+
+    /// Whether this process can never have a slot again.
+    pub fn is_over(&self) -> bool {
+        matches!(
+            self.refusal,
+            Some(Refusal::Revoked | Refusal::Replaced | Refusal::Removed)
+        )
+    }
+
+    pub fn disk_keys(&self) -> &[SecretKey] {
+        &self.disk_keys
+    }
+
+    pub fn on_attested(&mut self, attestation: Attestation) {
+        self.attestation = Some(attestation);
+        self.next_try = Duration::ZERO;
+    }
+
+    pub fn on_admitted(&mut self, admission: Admission, setup: &Setup, cx: &mut Context) {
+        self.answered();
+        self.refusal = None;
+        let new_keys = admission.node_keys.iter().skip(self.disk_keys.len());
+        self.disk_keys
+            .extend(new_keys.map(|key| setup.sealing_key.subkey("kedge disk key", key.expose())));
+        cx.outputs
+            .push_back(Output::Certificate(admission.certificate));
+    }
+
+    pub fn on_denied(&mut self, refusal: Refusal) {
+        self.answered();
+        self.refusal = Some(refusal);
+        if self.is_over() {
+            self.disk_keys.clear();
+        }
+    }
+
+    pub fn answered(&mut self) {
+        if let Some((_, owed)) = &mut self.replica {
+            *owed = None;
+        }
+    }
+
+    pub fn advance(&mut self, setup: &Setup, replicas: &mut Replicas, cx: &mut Context) {
+        let has_keys = self.disk_keys.len() > cx.view.key_generation as usize;
+        if self.refusal.is_none() && has_keys {
+            self.replica = None;
+            return;
+        }
+        if let Some((slot, Some(since))) = self.replica
+            && cx.now >= since + PATIENCE
+        {
+            replicas.failed(slot, cx.now);
+            self.replica = None;
+        }
+        let (slot, owed) = self.replica.unwrap_or((replicas.best(cx.now), None));
+        let Some(nonce) = replicas.nonce(slot) else {
+            return;
+        };
+        if !cx.every(&mut self.next_try, RETRY) {
+            return;
+        }
+        self.replica = Some((slot, owed));
+        // A process that has its slot needs no fresh attestation, and so no authority.
+        let fits = |attestation: &&Attestation| {
+            self.refusal.is_none() || attestation.verdict.unverified().0.nonce == nonce
+        };
+        let Some(attestation) = self.attestation.as_ref().filter(fits) else {
+            return cx.outputs.push_back(Output::Attest(nonce));
+        };
+        let registration = Registration {
+            attestation: attestation.clone(),
+            tls_key: setup.tls_key.clone(),
+            peer_address: setup.peer_address.clone(),
+            client_address: setup.client_address.clone(),
+            names: setup.names.clone(),
+        };
+        self.replica = Some((slot, owed.or(Some(cx.now))));
+        cx.tell_registry(slot, ToRegistry::Register(Box::new(registration)));
+    }
+}

@@ -1,0 +1,309 @@
+//! The writes that this node took from clients, until a receipt in an anchored block answers them.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::Duration,
+};
+
+use kedge_core::{
+    error::{Code, Error},
+    ids::{AppName, Nonce},
+    log::Block,
+    policy::Caller,
+    session::Stamp,
+    write::{Outcome, Write, WriteId},
+};
+use rand::Rng;
+
+use crate::{
+    Reply,
+    context::Context,
+    message::{ClientWrite, Forwarded, Message},
+    sequencer::{Inbox, write_key},
+};
+
+const PATIENCE: Duration = Duration::from_secs(4);
+const RESEND: Duration = Duration::from_millis(700);
+/// A forward that waits this long in one term is reported to the registry.
+const STALL: Duration = Duration::from_secs(1);
+const SUSPICION_PAUSE: Duration = Duration::from_secs(2);
+const SWEEP_PERIOD: Duration = Duration::from_millis(50);
+/// Shared among the nodes, so that together they can't queue more than the sequencer clears in a second.
+const CLUSTER_BYTES: usize = 32 << 20;
+const MIN_NODE_BYTES: usize = 2 << 20;
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+pub(crate) struct Forwards {
+    next_ticket: u64,
+    waiting: BTreeMap<u64, Waiting>,
+    unsent: Vec<u64>,
+    bytes: usize,
+    bytes_by_app: HashMap<AppName, usize>,
+    /// Where the waiting forwards went.
+    term: u64,
+    next_sweep: Duration,
+    stalled: bool,
+    next_suspicion: Duration,
+}
+
+struct Waiting {
+    /// `None` for a probe.
+    client: Option<(u64, ClientWrite)>,
+    floor: u64,
+    /// Whether this node made the id, and so may replace it.
+    own_id: bool,
+    deadline: Duration,
+    /// When it was first and last sent in this term.
+    sent: Option<(Duration, Duration)>,
+    ever_sent: bool,
+    /// This node skipped blocks that might hold its receipt.
+    skipped: bool,
+}
+
+pub(crate) struct NewWrite {
+    pub token: u64,
+    pub caller: Arc<Caller>,
+    pub floor: u64,
+    pub id: Option<WriteId>,
+    pub write: Write,
+}
+
+impl Forwards {
+    pub fn new(cx: &mut Context) -> Self {
+        Self {
+            next_ticket: cx.rng.next_u64() >> 1,
+            waiting: BTreeMap::new(),
+            unsent: Vec::new(),
+            bytes: 0,
+            bytes_by_app: HashMap::new(),
+            term: 0,
+            next_sweep: Duration::ZERO,
+            stalled: false,
+            next_suspicion: Duration::ZERO,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn stalled_term(&self) -> Option<u64> {
+        self.stalled.then_some(self.term)
+    }
+
+    /// `height` is anchored.
+    pub fn add(&mut self, new: NewWrite, height: u64, cx: &mut Context) -> Result<(), Error> {
+        let room = (CLUSTER_BYTES / cx.view.slots.len().max(1))
+            .max(MIN_NODE_BYTES)
+            .saturating_sub(self.bytes);
+        // No app holds more than twice what is left for the others.
+        let share = self.bytes_by_app.get(&new.caller.app).copied().unwrap_or(0);
+        if new.write.weight() > room || share > 2 * room {
+            return Err(Error::new(
+                Code::Overloaded,
+                "too many writes are waiting; slow down and try again",
+            ));
+        }
+        self.bytes += new.write.weight();
+        *self.bytes_by_app.entry(new.caller.app.clone()).or_default() += new.write.weight();
+        let id = new.id.unwrap_or_else(|| WriteId {
+            birth: height,
+            nonce: Nonce::random(&mut cx.rng),
+        });
+        let job = ClientWrite {
+            caller: new.caller,
+            id,
+            write: Arc::new(new.write),
+        };
+        self.insert(Some((new.token, job)), new.floor, new.id.is_none(), cx);
+        Ok(())
+    }
+
+    /// A peer's forwards stall. It takes a third of the members to end a term, so each tries one.
+    pub fn on_suspect(&mut self, term: u64, cx: &Context) {
+        if term == self.term && cx.now >= self.next_suspicion {
+            self.next_suspicion = cx.now + SUSPICION_PAUSE;
+            self.insert(None, 0, false, cx);
+        }
+    }
+
+    fn insert(
+        &mut self,
+        client: Option<(u64, ClientWrite)>,
+        floor: u64,
+        own_id: bool,
+        cx: &Context,
+    ) {
+        let waiting = Waiting {
+            client,
+            floor,
+            own_id,
+            deadline: cx.now + PATIENCE,
+            sent: None,
+            ever_sent: false,
+            skipped: false,
+        };
+        self.waiting.insert(self.next_ticket, waiting);
+        self.unsent.push(self.next_ticket);
+        self.next_ticket += 1;
+    }
+
+    pub fn on_skipped_blocks(&mut self) {
+        self.waiting
+            .values_mut()
+            .for_each(|waiting| waiting.skipped |= waiting.ever_sent);
+    }
+
+    /// † The only source of a write's result, a failed condition's too.
+    pub fn on_applied(&mut self, block: &Block, cx: &mut Context) {
+        for receipt in block.receipts() {
+            let Some(waiting) = self.waiting.get_mut(&receipt.ticket) else {
+                continue;
+            };
+            let mut result = Ok(receipt.outcome);
+            if let Some((_, job)) = &mut waiting.client {
+                if receipt.write != write_key(job.caller.app.id(), job.id.nonce) {
+                    continue;
+                }
+                if receipt.outcome == Outcome::IdTooOld && waiting.skipped {
+                    result = Err(unknown());
+                } else if receipt.outcome == Outcome::IdTooOld && waiting.own_id {
+                    job.id = WriteId {
+                        birth: block.head().height,
+                        nonce: Nonce::random(&mut cx.rng),
+                    };
+                    self.unsent.push(receipt.ticket);
+                    continue;
+                }
+            }
+            self.stalled = false;
+            self.finish(receipt.ticket, result, cx);
+        }
+    }
+
+    /// Answers all that wait, as at a time-out.
+    pub fn abandon(&mut self, cx: &mut Context) {
+        self.time_out(Duration::MAX, cx);
+    }
+
+    pub fn advance(&mut self, stamp: &Stamp, inbox: &mut Inbox, cx: &mut Context) {
+        if stamp.term != self.term {
+            (self.term, self.stalled) = (stamp.term, false);
+            self.waiting.retain(|_, waiting| waiting.client.is_some());
+            self.waiting
+                .values_mut()
+                .for_each(|waiting| waiting.sent = None);
+            self.unsent = self.waiting.keys().copied().collect();
+        }
+        if !self.waiting.is_empty() && cx.every(&mut self.next_sweep, SWEEP_PERIOD) {
+            self.sweep(cx);
+        }
+        self.stalled &= !self.waiting.is_empty();
+        let Some(seat) = stamp.sequencer.and_then(|sequencer| cx.seat_of(&sequencer)) else {
+            return;
+        };
+        let mut deliver = |writes, cx: &mut Context| match Some(seat) == cx.seat {
+            true => inbox.add(stamp.term, writes),
+            false => cx.send(
+                seat,
+                Message::Forward {
+                    term: stamp.term,
+                    writes,
+                },
+            ),
+        };
+        let (mut writes, mut bytes) = (Vec::new(), 0);
+        self.unsent.retain(|&ticket| {
+            let Some(waiting) = self.waiting.get_mut(&ticket) else {
+                return false;
+            };
+            // † The sequencer of an older view may be one that the client knows to be revoked.
+            if waiting.floor > cx.view.epoch {
+                return true;
+            }
+            waiting.sent = Some((waiting.sent.map_or(cx.now, |(first, _)| first), cx.now));
+            waiting.ever_sent = true;
+            let write = Forwarded {
+                ticket,
+                job: waiting.client.as_ref().map(|(_, job)| job.clone()),
+            };
+            bytes += write.weight();
+            writes.push(write);
+            if bytes >= MAX_MESSAGE_BYTES {
+                deliver(std::mem::take(&mut writes), cx);
+                bytes = 0;
+            }
+            false
+        });
+        if !writes.is_empty() {
+            deliver(writes, cx);
+        }
+    }
+
+    fn sweep(&mut self, cx: &mut Context) {
+        self.time_out(cx.now, cx);
+        self.stalled = false;
+        for (&ticket, waiting) in &mut self.waiting {
+            let Some((first, last)) = &mut waiting.sent else {
+                continue;
+            };
+            self.stalled |= cx.now >= *first + STALL;
+            if cx.now >= *last + RESEND {
+                *last = cx.now;
+                self.unsent.push(ticket);
+            }
+        }
+        if self.stalled && cx.now >= self.next_suspicion {
+            self.next_suspicion = cx.now + SUSPICION_PAUSE;
+            let (view, me) = (cx.view.clone(), cx.seat);
+            for &seat in view.slots.keys().filter(|&&seat| Some(seat) != me) {
+                cx.send(seat, Message::Suspect { term: self.term });
+            }
+        }
+    }
+
+    fn time_out(&mut self, now: Duration, cx: &mut Context) {
+        while let Some((&ticket, waiting)) = self
+            .waiting
+            .first_key_value()
+            .filter(|(_, waiting)| now >= waiting.deadline)
+        {
+            let never_sent = || {
+                Error::new(
+                    Code::Unavailable,
+                    "this node can't reach a sequencer, and wrote nothing; try another node",
+                )
+            };
+            self.finish(
+                ticket,
+                Err(if waiting.ever_sent {
+                    unknown()
+                } else {
+                    never_sent()
+                }),
+                cx,
+            );
+        }
+    }
+
+    fn finish(&mut self, ticket: u64, result: Result<Outcome, Error>, cx: &mut Context) {
+        let Some((token, job)) = self
+            .waiting
+            .remove(&ticket)
+            .and_then(|waiting| waiting.client)
+        else {
+            return;
+        };
+        self.bytes -= job.write.weight();
+        if let Some(share) = self.bytes_by_app.get_mut(&job.caller.app) {
+            *share -= job.write.weight();
+        }
+        cx.reply(Reply::Written { token, result });
+    }
+}
+
+fn unknown() -> Error {
+    let why = "the write was passed on, but no answer came; it may have been applied, so read the secret before you repeat it";
+    Error::new(Code::OutcomeUnknown, why)
+}

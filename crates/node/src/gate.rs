@@ -1,0 +1,253 @@
+//! The only way from a client's request to keys and secrets. Any thread may use it.
+//!
+//! The node publishes a view here before it applies any block with that view's floor, so a caller
+//! who is authorized *after* a read is authorized by a view no older than the data.
+
+use std::{
+    fmt,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicI64, AtomicU64, Ordering::SeqCst},
+    },
+};
+
+use arc_swap::{ArcSwap, Guard};
+use bytes::Bytes;
+use kedge_core::{
+    derive::{DeriveRequest, Deriver},
+    error::{Code, Error},
+    ids::{AppId, AppName, NodeId},
+    lease::{Lease, Roster},
+    limits,
+    log::Key,
+    policy::Caller,
+    status::Refusal,
+    view::View,
+};
+use kedge_store::{Page, ReadError, Reader, Stats, Which};
+
+/// How many keys a node hands out between signs of life from both the registry and a majority.
+/// It bounds what a frozen clock can buy, and is ten times what a busy node needs.
+pub const ANSWER_BUDGET: i64 = 1 << 21;
+
+pub struct Gate {
+    pub node: NodeId,
+    pub counters: Counters,
+    pub store_stats: Mutex<Stats>,
+    standing: ArcSwap<Standing>,
+    time_ms: AtomicU64,
+    budget: AtomicI64,
+}
+
+/// For status and metrics.
+#[derive(Debug, Default)]
+pub struct Counters {
+    pub applied_height: AtomicU64,
+    pub term: AtomicU64,
+    pub terms_sequenced: AtomicU64,
+    pub confirms: AtomicU64,
+    pub secrets_sealed: AtomicU64,
+    pub claims_wiped: AtomicU64,
+    pub replies_rejected: AtomicU64,
+    pub blocks_fetched: AtomicU64,
+    pub pieces_fetched: AtomicU64,
+}
+
+pub struct Standing {
+    /// `None` until the first confirm.
+    pub view: Option<Arc<View>>,
+    pub(crate) serving: Result<Serving, Refusal>,
+}
+
+/// Cannot be made without proof of the anchored secret.
+#[derive(Clone)]
+pub(crate) struct Serving {
+    pub deriver: Deriver,
+    pub reader: Reader,
+}
+
+impl Standing {
+    pub fn refusal(&self) -> Option<&Refusal> {
+        self.serving.as_ref().err()
+    }
+
+    fn open(&self) -> Result<(&Serving, &View), Error> {
+        match (&self.serving, &self.view) {
+            (Ok(serving), Some(view)) => Ok((serving, view)),
+            (Ok(_), None) => Err(Refusal::Registering.into()),
+            (Err(refusal), _) => Err(refusal.clone().into()),
+        }
+    }
+}
+
+impl Gate {
+    pub(crate) fn new(node: NodeId) -> Self {
+        let standing = Standing {
+            view: None,
+            serving: Err(Refusal::Registering),
+        };
+        Self {
+            node,
+            counters: Counters::default(),
+            store_stats: Mutex::default(),
+            standing: ArcSwap::from_pointee(standing),
+            time_ms: AtomicU64::new(0),
+            budget: AtomicI64::new(0),
+        }
+    }
+
+    /// Cheap, if the guard is not held for long.
+    pub fn standing(&self) -> Guard<Arc<Standing>> {
+        self.standing.load()
+    }
+
+    /// Cluster time.
+    pub fn time_ms(&self) -> u64 {
+        self.time_ms.load(SeqCst)
+    }
+
+    /// Lets a client whose lease names `epoch` derive `keys` keys at once. `None` means that this
+    /// node's view is older than the lease, and the request needs a [`Permit`].
+    pub fn leased<'a>(
+        &self,
+        caller: &'a Caller,
+        epoch: u64,
+        keys: usize,
+    ) -> Result<Option<Keys<'a>>, Error> {
+        let keys = self.keys(caller, keys)?;
+        let view = keys.standing.view.as_ref();
+        Ok(view.is_some_and(|view| view.epoch >= epoch).then_some(keys))
+    }
+
+    /// Whether the node serves, and the caller may read and derive, as far as the node knows.
+    pub fn authorize(&self, caller: &Caller) -> Result<AppId, Error> {
+        let standing = self.standing();
+        Ok(standing
+            .open()?
+            .1
+            .policy
+            .authorize(caller, self.time_ms())?
+            .id)
+    }
+
+    fn keys<'a>(&self, caller: &'a Caller, count: usize) -> Result<Keys<'a>, Error> {
+        let standing = self.standing();
+        standing
+            .open()?
+            .1
+            .policy
+            .authorize(caller, self.time_ms())?;
+        if self.budget.fetch_sub(count as i64, SeqCst) < count as i64 {
+            let why = "this node has answered all that it may without news from the registry; try another node";
+            return Err(Error::new(Code::Unavailable, why));
+        }
+        Ok(Keys {
+            standing,
+            app: &caller.app,
+        })
+    }
+
+    pub(crate) fn publish(&self, standing: Standing) {
+        self.standing.store(Arc::new(standing));
+    }
+
+    pub(crate) fn set_time(&self, time_ms: u64) {
+        self.time_ms.store(time_ms, SeqCst);
+    }
+
+    pub(crate) fn refill(&self) {
+        self.budget.store(ANSWER_BUDGET, SeqCst);
+    }
+
+    pub(crate) fn is_budget_low(&self) -> bool {
+        self.budget.load(SeqCst) < ANSWER_BUDGET / 2
+    }
+}
+
+/// Leave to derive one app's keys.
+pub struct Keys<'a> {
+    standing: Guard<Arc<Standing>>,
+    app: &'a AppName,
+}
+
+impl Keys<'_> {
+    /// Appends the key to `out`.
+    pub fn derive(&self, request: &DeriveRequest<'_>, out: &mut Vec<u8>) -> Result<(), Error> {
+        self.standing
+            .open()?
+            .0
+            .deriver
+            .derive(self.app, request, out)
+    }
+}
+
+/// Proof that the registry vouched for this node after some requests arrived. Use it for those alone.
+#[derive(Clone)]
+pub struct Permit {
+    pub(crate) gate: Arc<Gate>,
+    pub(crate) read: bool,
+    /// The confirmed epoch: the floor for a write.
+    pub epoch: u64,
+    /// For the root that was sent, with the roster that it names.
+    pub lease: Option<(Lease, Arc<Roster>)>,
+}
+
+impl Permit {
+    pub fn keys<'a>(&self, caller: &'a Caller, count: usize) -> Result<Keys<'a>, Error> {
+        self.gate.keys(caller, count)
+    }
+
+    /// Returns the version and the value.
+    pub fn get(&self, caller: &Caller, name: &str, which: Which) -> Result<(u64, Bytes), Error> {
+        limits::check_name(name)?;
+        let found = self.read(caller, |reader, app| {
+            reader.get(&Key::secret(app, name), which)
+        })?;
+        found.ok_or_else(|| match which {
+            Which::Current => Error::new(Code::NotFound, "no secret has this name"),
+            _ => Error::new(
+                Code::NotFound,
+                "this version does not exist, or is no longer kept",
+            ),
+        })
+    }
+
+    pub fn list(
+        &self,
+        caller: &Caller,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Page, Error> {
+        self.read(caller, |reader, app| reader.list(app, prefix, after, limit))
+    }
+
+    fn read<T>(
+        &self,
+        caller: &Caller,
+        read: impl FnOnce(&Reader, AppId) -> Result<T, ReadError>,
+    ) -> Result<T, Error> {
+        assert!(self.read, "a read needs a permit that waited for the head");
+        let before = self.gate.standing();
+        let (serving, view) = before.open()?;
+        let result = read(
+            &serving.reader,
+            view.policy.authorize(caller, self.gate.time_ms())?.id,
+        );
+        if !Arc::ptr_eq(&before, &self.gate.standing()) {
+            self.gate.authorize(caller)?;
+        }
+        result.map_err(|error| {
+            Error::new(
+                Code::Unavailable,
+                format!("this node is repairing its data ({error}); try another node"),
+            )
+        })
+    }
+}
+
+impl fmt::Debug for Permit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Permit(epoch {})", self.epoch)
+    }
+}

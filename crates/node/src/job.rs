@@ -1,0 +1,141 @@
+//! Work that waits on the disk, which the driver runs away from the protocol's thread.
+
+use std::{fmt, sync::Arc};
+
+use kedge_core::{
+    crypto::SecretKey,
+    ids::IncarnationId,
+    log::{Block, DigestKey},
+};
+use kedge_store::{
+    CopyReply, CopyRequest, Disk, DiskError, Maintained, MaintenanceJob, ReadError, Reader, Store,
+    SyncDone, SyncJob, read_sealed, write_sealed,
+};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use zeroize::Zeroizing;
+
+pub struct Job(pub(crate) Work);
+
+pub struct Done(pub(crate) Finished);
+
+pub(crate) enum Work {
+    /// Makes sure that a small sealed file holds these bytes.
+    Keep {
+        disk: Arc<dyn Disk>,
+        name: &'static str,
+        key: SecretKey,
+        bytes: Zeroizing<Vec<u8>>,
+        seed: SecretKey,
+    },
+    Open {
+        disk: Arc<dyn Disk>,
+        keys: Vec<SecretKey>,
+        digest_key: DigestKey,
+        seed: SecretKey,
+    },
+    Sync(SyncJob),
+    Maintain(MaintenanceJob),
+    Piece {
+        reader: Reader,
+        request: CopyRequest,
+        asker: IncarnationId,
+        id: u64,
+    },
+}
+
+pub(crate) enum Finished {
+    Kept {
+        name: &'static str,
+        result: Result<(), DiskError>,
+    },
+    Opened(Result<Opened, DiskError>),
+    Synced(SyncDone),
+    Maintained(Maintained),
+    Piece {
+        asker: IncarnationId,
+        id: u64,
+        result: Result<CopyReply, ReadError>,
+    },
+}
+
+pub(crate) struct Opened {
+    pub store: Box<Store>,
+    pub key_count: usize,
+    /// Stored, but not applied.
+    pub blocks: Vec<Block>,
+}
+
+impl Job {
+    /// Whether writes wait for it, so that it must not queue behind the other kind.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self.0, Work::Sync(_))
+    }
+
+    pub fn run(self) -> Done {
+        Done(match self.0 {
+            Work::Keep {
+                disk,
+                name,
+                key,
+                bytes,
+                seed,
+            } => {
+                let stored =
+                    read_sealed(&*disk, name, std::slice::from_ref(&key)).map(Zeroizing::new);
+                let result = match stored.as_ref() == Some(&bytes) {
+                    true => Ok(()),
+                    false => write_sealed(
+                        &*disk,
+                        name,
+                        &key,
+                        &bytes,
+                        &mut ChaCha20Rng::from_seed(*seed.expose()),
+                    ),
+                };
+                Finished::Kept { name, result }
+            }
+            Work::Open {
+                disk,
+                keys,
+                digest_key,
+                seed,
+            } => Finished::Opened(Store::open(disk, &keys, digest_key, &seed).map(|store| {
+                let headers = store.stored_headers();
+                let blocks = headers
+                    .iter()
+                    .filter_map(|header| store.block(&header.head().hash))
+                    .collect();
+                Opened {
+                    store: Box::new(store),
+                    key_count: keys.len(),
+                    blocks,
+                }
+            })),
+            Work::Sync(job) => Finished::Synced(job.run()),
+            Work::Maintain(job) => Finished::Maintained(job.run()),
+            Work::Piece {
+                reader,
+                request,
+                asker,
+                id,
+            } => Finished::Piece {
+                asker,
+                id,
+                result: reader.serve_copy(&request),
+            },
+        })
+    }
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Job(..)")
+    }
+}
+
+impl fmt::Debug for Done {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Done(..)")
+    }
+}

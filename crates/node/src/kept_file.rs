@@ -1,0 +1,85 @@
+//! A small sealed file that is put back when the host changes it.
+
+use std::{sync::Arc, time::Duration};
+
+use kedge_core::{crypto::SecretKey, wire};
+use kedge_store::{Disk, DiskError, read_sealed};
+use serde::{Serialize, de::DeserializeOwned};
+use zeroize::Zeroizing;
+
+use crate::{context::Context, job::Work};
+
+const CHECK_PERIOD: Duration = Duration::from_secs(5);
+const RETRY: Duration = Duration::from_millis(500);
+
+pub(crate) struct KeptFile<T> {
+    name: &'static str,
+    disk: Arc<dyn Disk>,
+    value: Option<T>,
+    /// Whether `value` has changed since the last job started.
+    changed: bool,
+    running: bool,
+    durable: bool,
+    error: Option<DiskError>,
+    next_check: Duration,
+}
+
+impl<T: Serialize + DeserializeOwned> KeptFile<T> {
+    pub fn open(name: &'static str, disk: &Arc<dyn Disk>, keys: &[SecretKey]) -> Self {
+        let bytes = read_sealed(&**disk, name, keys).map(Zeroizing::new);
+        Self {
+            name,
+            disk: disk.clone(),
+            value: bytes.and_then(|bytes| wire::decode(&bytes).ok()).flatten(),
+            changed: false,
+            running: false,
+            durable: false,
+            error: None,
+            next_check: Duration::ZERO,
+        }
+    }
+
+    pub fn get(&self) -> Option<&T> {
+        self.value.as_ref()
+    }
+
+    pub fn set(&mut self, value: Option<T>) {
+        (self.value, self.changed, self.durable) = (value, true, false);
+    }
+
+    pub fn is_durable(&self) -> bool {
+        self.durable
+    }
+
+    pub fn error(&self) -> Option<&DiskError> {
+        self.error.as_ref()
+    }
+
+    pub fn on_kept(&mut self, result: Result<(), DiskError>, now: Duration) {
+        self.running = false;
+        self.error = result.err();
+        self.durable = self.error.is_none() && !self.changed;
+        self.next_check = now
+            + if self.error.is_some() {
+                RETRY
+            } else {
+                CHECK_PERIOD
+            };
+    }
+
+    pub fn advance(&mut self, key: &SecretKey, cx: &mut Context) {
+        let to_check = self.value.is_some() || self.error.is_some();
+        if self.running || !(self.changed || (to_check && cx.due(self.next_check))) {
+            return;
+        }
+        (self.running, self.changed) = (true, false);
+        let (bytes, seed) = (Zeroizing::new(wire::encode(&self.value)), cx.fresh_seed());
+        cx.start(Work::Keep {
+            disk: self.disk.clone(),
+            name: self.name,
+            key: key.clone(),
+            bytes,
+            seed,
+        });
+    }
+}

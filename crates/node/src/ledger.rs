@@ -1,0 +1,340 @@
+//! The blocks that this node holds: storing them, acknowledging them, and applying the anchored ones.
+//!
+//! † A block is applied only when it leads, hash by hash, to a head that is known to be anchored.
+//! † An ack covers every block since the applied state, so a node with a gap acknowledges nothing.
+
+use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
+
+use kedge_core::{
+    crypto::SecretKey,
+    ids::Hash,
+    log::{Block, Head, Header},
+    session::Stamp,
+};
+use kedge_store::{DiskError, Maintained, Store, SyncDone};
+
+use crate::{
+    context::Context,
+    job::{Opened, Work},
+    relay::Ack,
+};
+
+/// Twice what a sequencer keeps in flight. A block past these limits is fetched when its turn comes.
+const MAX_PENDING_BYTES: usize = 2 * crate::sequencer::MAX_FLIGHT_BYTES;
+const MAX_PENDING_BLOCKS: usize = 4 * crate::sequencer::MAX_FLIGHT_BLOCKS;
+const MAX_KNOWN_HEADS: usize = 256;
+const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
+const SYNC_RETRY: Duration = Duration::from_millis(500);
+
+/// Versions resume at `era << ERA_SHIFT` after a recovery, above all that were given out.
+pub(crate) const ERA_SHIFT: u32 = 40;
+
+pub(crate) struct Ledger {
+    pub store: Box<Store>,
+    /// Whether a confirm that started after the disk was read has found the registry not behind it.
+    pub is_checked: bool,
+    key_count: usize,
+    applied: Head,
+    /// Stored but not applied.
+    pending: BTreeMap<Head, Pending>,
+    pending_bytes: usize,
+    /// The highest (term, height) block that chains to `applied`, or `applied` itself.
+    tip: (u64, Head),
+    /// Known to be anchored in this era, and not yet reached.
+    anchored: BTreeMap<u64, Hash>,
+    /// Whether `applied` is known to be anchored in this era. A disk's word is not enough.
+    on_chain: bool,
+    /// What the running sync will allow this node to say.
+    syncing: Option<Ack>,
+    acked: Option<Ack>,
+    failure: Option<(DiskError, Duration)>,
+    /// `None` while a maintenance job runs.
+    next_maintenance: Option<Duration>,
+}
+
+struct Pending {
+    block: Block,
+    chained: bool,
+}
+
+impl Ledger {
+    pub fn new(opened: Opened) -> Self {
+        let applied = opened.store.applied().head();
+        let pending = opened.blocks.into_iter().map(|block| {
+            (
+                block.head(),
+                Pending {
+                    block,
+                    chained: false,
+                },
+            )
+        });
+        let mut ledger = Self {
+            store: opened.store,
+            is_checked: false,
+            key_count: opened.key_count,
+            applied,
+            pending: pending.collect(),
+            pending_bytes: 0,
+            tip: (0, applied),
+            anchored: BTreeMap::new(),
+            on_chain: false,
+            syncing: None,
+            acked: None,
+            failure: None,
+            next_maintenance: Some(Duration::ZERO),
+        };
+        ledger.rechain(|_| true);
+        ledger
+    }
+
+    pub fn applied(&self) -> Head {
+        self.applied
+    }
+
+    /// The applied height, once the state is known to be on the anchored chain.
+    pub fn height(&self) -> Option<u64> {
+        self.on_chain.then_some(self.applied.height)
+    }
+
+    pub fn tip(&self) -> Head {
+        self.tip.1
+    }
+
+    pub fn tip_header(&self) -> &Header {
+        self.pending
+            .get(&self.tip())
+            .map_or(self.store.applied(), |pending| pending.block.header())
+    }
+
+    pub fn disk_error(&self) -> Option<&DiskError> {
+        self.failure.as_ref().map(|(error, _)| error)
+    }
+
+    /// The least that an honest registry can say to a node with this disk.
+    pub fn least_stamp(&self) -> Stamp {
+        let header = self.store.applied();
+        let era = (header.version >> ERA_SHIFT) as u32;
+        Stamp {
+            era,
+            epoch: header.floor,
+            term: header.term,
+            sequencer: None,
+            head: self.applied,
+            time_ms: 0,
+            leader: 0,
+        }
+    }
+
+    /// Whether blocks are known to exist that this node can't reach from what it has.
+    pub fn has_gap(&self) -> bool {
+        let stranded = |(head, pending): (&Head, &Pending)| {
+            !pending.chained && (pending.block.header().term, *head) > self.tip
+        };
+        !self.anchored.is_empty() || self.pending.last_key_value().is_some_and(stranded)
+    }
+
+    /// The unapplied blocks that lead to `head`, lowest first.
+    pub fn chain_to(&self, head: Head) -> Vec<Block> {
+        let parent = |pending: &&Pending| self.pending.get(&parent_of(&pending.block));
+        let chain = std::iter::successors(
+            self.pending.get(&head).filter(|pending| pending.chained),
+            parent,
+        );
+        let mut chain: Vec<_> = chain.map(|pending| pending.block.clone()).collect();
+        chain.reverse();
+        chain
+    }
+
+    pub fn add(&mut self, block: Block) {
+        let (head, parent) = (block.head(), parent_of(&block));
+        if head.height <= self.applied.height || self.pending.contains_key(&head) {
+            // The sender may have missed the ack.
+            self.acked = None;
+            return;
+        }
+        let chained = parent == self.applied
+            || self
+                .pending
+                .get(&parent)
+                .is_some_and(|pending| pending.chained);
+        let full =
+            self.pending_bytes > MAX_PENDING_BYTES || self.pending.len() > MAX_PENDING_BLOCKS;
+        if self.failure.is_some() || (full && !chained) {
+            return;
+        }
+        self.store.append(&block);
+        self.pending_bytes += block.bytes().len();
+        let (rank, fills_gap) = (
+            (block.header().term, head),
+            self.pending
+                .last_key_value()
+                .is_some_and(|(last, _)| last.height > head.height),
+        );
+        self.pending.insert(head, Pending { block, chained });
+        if chained && fills_gap {
+            self.chain_from(head);
+        } else if chained {
+            self.tip = self.tip.max(rank);
+        }
+    }
+
+    /// `head` is anchored in the present era.
+    pub fn learn(&mut self, head: Head) {
+        if self.on_chain && head.height <= self.applied.height {
+            return;
+        }
+        self.anchored.insert(head.height, head.hash);
+        if self.anchored.len() > MAX_KNOWN_HEADS {
+            self.anchored.pop_first();
+        }
+    }
+
+    /// † A term's blocks above the head that the next term came with can never be anchored.
+    pub fn on_term(&mut self, stamp: &Stamp) {
+        self.rechain(|header| header.term >= stamp.term || header.height <= stamp.head.height);
+    }
+
+    /// A recovery may have moved the head anywhere.
+    pub fn on_era(&mut self) {
+        self.anchored.clear();
+        self.on_chain = false;
+    }
+
+    /// Applies all that it can, and returns those blocks.
+    pub fn apply(&mut self) -> Vec<Block> {
+        let reachable = |head: &Head| {
+            *head == self.applied
+                || self
+                    .pending
+                    .get(head)
+                    .is_some_and(|pending| pending.chained)
+        };
+        let Some(target) = self
+            .anchored
+            .iter()
+            .rev()
+            .map(|(&height, &hash)| Head { height, hash })
+            .find(reachable)
+        else {
+            return Vec::new();
+        };
+        let blocks = self.chain_to(target);
+        blocks.iter().for_each(|block| self.store.apply(block));
+        self.reach(target);
+        blocks
+    }
+
+    /// Jumps to an anchored block. The state is not whole again until it has been copied.
+    pub fn begin_copy(&mut self, header: &Header) {
+        self.store.begin_copy(header);
+        self.reach(header.head());
+    }
+
+    fn reach(&mut self, head: Head) {
+        (self.applied, self.on_chain) = (head, true);
+        self.anchored = self.anchored.split_off(&(head.height + 1));
+        let term = self.store.applied().term;
+        self.rechain(|header| header.term >= term);
+    }
+
+    /// Drops the blocks that are behind or not to `keep`, and finds the tip again.
+    fn rechain(&mut self, keep: impl Fn(&Header) -> bool) {
+        self.pending.retain(|head, pending| {
+            head.height > self.applied.height && keep(pending.block.header())
+        });
+        self.pending_bytes = self
+            .pending
+            .values()
+            .map(|pending| pending.block.bytes().len())
+            .sum();
+        self.tip = (self.store.applied().term, self.applied);
+        self.chain_from(self.applied);
+    }
+
+    fn chain_from(&mut self, start: Head) {
+        let mut reached = vec![self.applied];
+        let lowest = Head {
+            height: start.height.saturating_sub(1),
+            hash: Hash::default(),
+        };
+        for (&head, pending) in self.pending.range_mut(lowest..) {
+            // Those below `start` have not changed.
+            if head.height >= start.height {
+                let parent = parent_of(&pending.block);
+                pending.chained = reached
+                    .iter()
+                    .rev()
+                    .take_while(|seen| seen.height >= parent.height)
+                    .any(|seen| *seen == parent);
+            }
+            if pending.chained {
+                reached.push(head);
+                self.tip = self.tip.max((pending.block.header().term, head));
+            }
+        }
+    }
+
+    /// † Returns what is durable only after the sync that covers it.
+    pub fn on_synced(&mut self, done: SyncDone, now: Duration) -> Option<Ack> {
+        let claim = self.syncing.take();
+        self.failure = self
+            .store
+            .synced(done)
+            .err()
+            .map(|error| (error, now + SYNC_RETRY));
+        self.news(claim.filter(|_| self.failure.is_none())?)
+    }
+
+    pub fn on_maintained(&mut self, done: Maintained, now: Duration) {
+        self.store.finish(done);
+        self.next_maintenance = Some(now);
+    }
+
+    /// Starts the disk's jobs. Returns an ack if one is owed that needs no sync.
+    pub fn advance(&mut self, keys: &[SecretKey], cx: &mut Context) -> Option<Ack> {
+        for key in keys.iter().skip(self.key_count) {
+            self.store.add_key(key.clone());
+            self.key_count += 1;
+        }
+        if self.next_maintenance.is_some_and(|at| cx.due(at)) {
+            let job = self.store.maintain();
+            self.next_maintenance = job.is_none().then(|| cx.now + MAINTENANCE_PERIOD);
+            job.into_iter()
+                .for_each(|job| cx.start(Work::Maintain(job)));
+            *cx.gate.store_stats.lock().expect("no holder panics") = self.store.stats();
+        }
+        cx.gate
+            .counters
+            .applied_height
+            .store(self.applied.height, Relaxed);
+        if self.syncing.is_some()
+            || self
+                .failure
+                .as_ref()
+                .is_some_and(|(_, retry)| !cx.due(*retry))
+        {
+            return None;
+        }
+        let claim = Ack {
+            head: self.tip(),
+            whole: self.store.is_whole(),
+        };
+        if let Some(job) = self.store.sync() {
+            self.syncing = Some(claim);
+            cx.start(Work::Sync(job));
+        }
+        self.news(self.store.is_synced().then_some(claim)?)
+    }
+
+    fn news(&mut self, ack: Ack) -> Option<Ack> {
+        (self.acked.replace(ack) != Some(ack)).then_some(ack)
+    }
+}
+
+fn parent_of(block: &Block) -> Head {
+    Head {
+        height: block.head().height.saturating_sub(1),
+        hash: block.header().parent,
+    }
+}

@@ -1,0 +1,39 @@
+//! A key node's protocol, without I/O.
+//!
+//! Give a [`Node`] each [`Event`] with `handle`. After any batch of those, and at
+//! [`Node::next_wake`], call `poll` until it returns `None`, and act on each [`Output`] in order.
+//! Clients' threads reach keys and secrets only through the [`Gate`].
+//!
+//! | To follow | Read |
+//! |---|---|
+//! | A derive or a read | `gate`, `permits`, `rounds` |
+//! | A write | `forwards`, `sequencer`, `relay`, `ledger` |
+//! | A join | `enrolment`, `secret`, `fetcher`, `source`, `node/standing` |
+
+mod api;
+mod context;
+mod enrolment;
+mod fetcher;
+mod forwards;
+mod gate;
+mod job;
+mod kept_file;
+mod knowledge;
+mod ledger;
+mod message;
+mod node;
+mod parked;
+mod permits;
+mod receipts;
+mod relay;
+mod replicas;
+mod rounds;
+mod secret;
+mod sequencer;
+mod source;
+
+pub use api::*;
+pub use gate::*;
+pub use job::{Done, Job};
+pub use message::*;
+pub use node::Node;

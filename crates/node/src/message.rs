@@ -1,0 +1,162 @@
+//! What key nodes say to each other. Any message may be lost or repeated.
+
+use std::sync::Arc;
+
+use kedge_core::{
+    crypto::Sealed,
+    ids::Nonce,
+    log::{Block, Head, Header},
+    policy::Caller,
+    seats::Seats,
+    write::{Write, WriteId},
+};
+use kedge_store::{CopyReply, CopyRequest};
+use serde::{Deserialize, Serialize};
+
+/// The sender's view is the floor of all that it sends: the receiver reads the message only once
+/// its own view is as new.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Envelope {
+    pub era: u32,
+    pub epoch: u64,
+    pub message: Message,
+}
+
+impl Envelope {
+    /// Whether it belongs on a link of its own, so that no write waits behind it.
+    pub fn is_bulk(&self) -> bool {
+        matches!(
+            self.message,
+            Message::Answer {
+                answer: Answer::Piece(_),
+                ..
+            }
+        )
+    }
+
+    /// Roughly the memory that it holds, for bounding queues.
+    pub fn weight(&self) -> usize {
+        256 + match &self.message {
+            Message::Forward { writes, .. } => writes.iter().map(Forwarded::weight).sum(),
+            Message::Spread(spread) => spread.block.as_ref().map_or(0, |block| block.bytes().len()),
+            Message::Answer {
+                answer: Answer::Blocks { .. } | Answer::Piece(_),
+                ..
+            } => ANSWER_BYTES,
+            _ => 0,
+        }
+    }
+}
+
+/// About how much data one confirm at the source pays for.
+pub(crate) const ANSWER_BYTES: usize = 4 << 20;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Message {
+    /// To the sequencer of this term, and void in any other. The receipts come back in blocks.
+    Forward {
+        term: u64,
+        writes: Vec<Forwarded>,
+    },
+    /// The sender's forwards go unanswered: try one too.
+    Suspect {
+        term: u64,
+    },
+    Spread(Spread),
+    Acks {
+        term: u64,
+        groups: Vec<AckGroup>,
+    },
+    Ask {
+        id: u64,
+        ask: Ask,
+    },
+    Answer {
+        id: u64,
+        answer: Answer,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Forwarded {
+    pub ticket: u64,
+    /// `None` only tests that the sequencer listens.
+    pub job: Option<ClientWrite>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ClientWrite {
+    pub caller: Arc<Caller>,
+    pub id: WriteId,
+    pub write: Arc<Write>,
+}
+
+impl Forwarded {
+    pub(crate) fn weight(&self) -> usize {
+        self.job.as_ref().map_or(64, |job| job.write.weight())
+    }
+}
+
+/// News from the sequencer, on its way down the relay tree.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Spread {
+    pub term: u64,
+    pub block: Option<Block>,
+    pub anchored: Head,
+    pub route: Route,
+}
+
+/// The part of the tree below the receiver. It travels with each block, so that relays keep no
+/// state that could disagree.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    /// The seats that the receiver must reach.
+    pub below: Seats,
+    /// The seats, anywhere in the tree, that acknowledge in time. Only they relay.
+    pub prompt: Seats,
+    /// Picks the relays among those.
+    pub shuffle: u32,
+}
+
+/// The seats that have stored one block, in the two grades of [`kedge_core::view::Storers`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AckGroup {
+    pub head: Head,
+    pub whole: Seats,
+    pub tail: Seats,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Ask {
+    Secret {
+        nonce: Nonce,
+    },
+    /// The blocks after `tip`, or after `applied` if `tip` is on a dead fork.
+    Blocks {
+        applied: Head,
+        tip: Head,
+    },
+    /// From a state at `height` or later.
+    Piece {
+        height: u64,
+        request: CopyRequest,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Answer {
+    Secret(Sealed),
+    /// One chain, anchored as far as `anchored`.
+    Blocks {
+        blocks: Vec<Block>,
+        anchored: Head,
+    },
+    /// Blocks cannot bridge the gap: copy the state, starting from this anchored block.
+    CopyFrom(Header),
+    Piece(CopyReply),
+    /// Ask someone else, or again after this long.
+    Busy {
+        retry_ms: u16,
+    },
+    Lacking,
+}

@@ -1,0 +1,131 @@
+//! Messages from other key nodes.
+
+use kedge_core::ids::IncarnationId;
+
+use super::Node;
+use crate::{
+    Envelope,
+    message::{Message, Spread},
+    parked::Letter,
+    receipts::Receipts,
+    relay::Ack,
+};
+
+impl Node {
+    pub(super) fn on_envelope(&mut self, from: IncarnationId, envelope: Envelope) {
+        let round = if envelope.epoch > self.cx.view.epoch {
+            self.rounds.want()
+        } else {
+            0
+        };
+        self.sort(Letter {
+            from,
+            envelope,
+            round,
+        });
+    }
+
+    pub(super) fn unpark(&mut self) {
+        for letter in self.parked.take() {
+            self.sort(letter);
+        }
+    }
+
+    fn sort(&mut self, letter: Letter) {
+        let is_known = self.cx.seat_of(&letter.from).is_some();
+        // † No message is read, and so no data passed on, under a view older than its sender's.
+        if letter.envelope.epoch > self.cx.view.epoch {
+            if !self.rounds.is_answered(letter.round) {
+                self.parked.add(letter, is_known);
+            }
+            return;
+        }
+        // † Only a process in the view is heard.
+        if is_known
+            && letter.envelope.era == self.cx.view.era
+            && self.cx.seat.is_some()
+            && !self.knowledge.is_rolled_back()
+        {
+            self.on_message(letter.from, letter.envelope.epoch, letter.envelope.message);
+        }
+    }
+
+    fn on_message(&mut self, from: IncarnationId, epoch: u64, message: Message) {
+        match message {
+            Message::Forward { term, writes } => {
+                self.hear_of_term(term);
+                self.inbox.add(term, writes);
+            }
+            Message::Suspect { term } => self.forwards.on_suspect(term, &self.cx),
+            Message::Spread(spread) => self.on_spread(Some(from), spread),
+            Message::Acks { term, groups } => {
+                for (seat, ack) in groups.iter().flat_map(|group| group.acks()) {
+                    // † In the sender's view, the seat may have been another process's.
+                    if !self.cx.view.seated_since(seat, epoch) {
+                        continue;
+                    }
+                    match &mut self.sequencer {
+                        Some(sequencer) => sequencer.on_ack(seat, ack),
+                        None if term == self.relay.term() => self.relay.on_ack(seat, ack),
+                        None => {}
+                    }
+                }
+            }
+            Message::Ask { id, ask } => {
+                self.source
+                    .on_ask(from, id, ask, &mut self.rounds, &mut self.cx)
+            }
+            Message::Answer { id, answer } => {
+                let Some(secret) = &mut self.secret else {
+                    return;
+                };
+                let keys = (secret, &self.setup.unseal_key);
+                if self.fetcher.on_answer(
+                    (from, id, answer),
+                    keys,
+                    self.ledger.as_mut(),
+                    &mut self.cx,
+                ) {
+                    self.receipts = Receipts::starting_at(
+                        self.ledger
+                            .as_ref()
+                            .map_or(0, |ledger| ledger.applied().height),
+                    );
+                    self.forwards.on_skipped_blocks();
+                    self.sequencer = None;
+                }
+            }
+        }
+    }
+
+    /// From a parent, or from this node's own sequencer.
+    pub(super) fn on_spread(&mut self, parent: Option<IncarnationId>, spread: Spread) {
+        if spread.term < self.knowledge.stamp.term.max(self.relay.term()) {
+            return;
+        }
+        self.hear_of_term(spread.term);
+        self.relay.spread(parent, &spread, &mut self.cx);
+        if let Some((ledger, block)) = self.ledger.as_mut().zip(spread.block) {
+            ledger.add(block);
+        }
+        self.on_anchored(spread.anchored);
+    }
+
+    pub(super) fn on_own_ack(&mut self, ack: Ack) {
+        // † A fenced node has promised to acknowledge nothing more.
+        let Some(seat) = self.cx.seat.filter(|_| self.may_vote()) else {
+            return;
+        };
+        match &mut self.sequencer {
+            Some(sequencer) => sequencer.on_ack(seat, ack),
+            None => self.relay.on_ack(seat, ack),
+        }
+    }
+
+    fn hear_of_term(&mut self, term: u64) {
+        if term > self.knowledge.stamp.term {
+            self.rounds.want();
+            self.sequencer = None;
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! Asking the registry, and acting on what it says.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use kedge_core::{
+    ids::Nonce,
+    session::{Confirmed, DiskReport, Fenced, Stamp, ToNode, ToRegistry},
+    status::Refusal,
+    view::View,
+};
+
+use super::Node;
+use crate::{ledger::Ledger, relay::Relay};
+
+const FENCE_RETRY: Duration = Duration::from_millis(300);
+
+pub(super) struct Fence {
+    attempt: Nonce,
+    slot: u8,
+    next_report: Duration,
+}
+
+impl Node {
+    pub(super) fn confirm(&mut self) {
+        if self.enrolment.refusal().is_some()
+            || !self.rounds.is_due(&mut self.replicas, &mut self.cx)
+        {
+            return;
+        }
+        let epoch = if self.knowledge.wants_whole_view {
+            0
+        } else {
+            self.cx.view.epoch
+        };
+        let nonces = self.permits.nonces_for(self.rounds.next());
+        let report = self
+            .rounds
+            .is_report_due(self.cx.now)
+            .then(|| self.report());
+        let known = [
+            Some(self.knowledge.least_stamp()),
+            self.ledger.as_ref().map(Ledger::least_stamp),
+        ];
+        self.rounds
+            .start(epoch, nonces, report, known, &self.replicas, &mut self.cx);
+    }
+
+    pub(super) fn on_registry(&mut self, slot: u8, message: ToNode) {
+        match message {
+            ToNode::Pong { id, nonce, ready } => {
+                self.replicas.on_pong(slot, id, nonce, ready, self.cx.now)
+            }
+            ToNode::Admitted(admission) => {
+                self.enrolment
+                    .on_admitted(admission, &self.setup, &mut self.cx);
+                self.rounds.want();
+            }
+            ToNode::Denied(refusal) => self.enrolment.on_denied(refusal),
+            ToNode::Confirmed(confirmed) => self.on_confirmed(*confirmed),
+            ToNode::Notice(stamp) => {
+                if stamp.epoch > self.cx.view.epoch {
+                    self.rounds.want();
+                }
+                if self.knowledge.first_height.is_some() && !self.knowledge.is_rolled_back() {
+                    self.on_stamp(&stamp);
+                }
+            }
+            ToNode::Fence { attempt } => {
+                self.enrolment.answered();
+                if self
+                    .fence
+                    .as_ref()
+                    .is_none_or(|fence| fence.attempt != attempt)
+                {
+                    self.fence = Some(Fence {
+                        attempt,
+                        slot,
+                        next_report: Duration::ZERO,
+                    });
+                    (self.sequencer, self.relay) = (None, Relay::default());
+                }
+            }
+            ToNode::Unfence { attempt } => {
+                drop(self.fence.take_if(|fence| fence.attempt == attempt))
+            }
+        }
+    }
+
+    fn on_confirmed(
+        &mut self,
+        Confirmed {
+            id,
+            stamp,
+            view,
+            lease,
+        }: Confirmed,
+    ) {
+        let Some(round) = self.rounds.close(id, &self.replicas, self.cx.now) else {
+            return;
+        };
+        if !self.knowledge.check(&stamp, &round.known) {
+            self.sequencer = None;
+            return;
+        }
+        if let Some(view) = view.and_then(|update| self.knowledge.next_view(update, &self.cx)) {
+            self.on_view(view);
+        }
+        if self.cx.view.epoch < stamp.epoch || self.cx.view.era != stamp.era {
+            self.rounds.want();
+            return;
+        }
+        if self.cx.seat.is_none() {
+            // Registering again tells why.
+            return self.enrolment.on_denied(Refusal::Registering);
+        }
+        if let Some(ledger) = &mut self.ledger {
+            ledger.is_checked |= round.known[1].is_some();
+        }
+        self.on_stamp(&stamp);
+        self.knowledge.confirmed_at = Some(round.started_at);
+        self.rounds.vouch(&round);
+        self.cx.count(|counters| &counters.confirms, 1);
+        self.permits.on_confirmed(
+            id,
+            stamp.head.height,
+            lease.as_ref(),
+            &mut self.rounds,
+            &mut self.cx,
+        );
+        self.unpark();
+    }
+
+    fn on_view(&mut self, view: Arc<View>) {
+        let old = self.cx.set_view(view);
+        if self.cx.view.era != old.era && old.epoch > 0 {
+            (self.fence, self.sequencer, self.relay) = (None, None, Relay::default());
+            self.forwards.abandon(&mut self.cx);
+            self.permits.refuse_all(&Refusal::CatchingUp, &mut self.cx);
+            if let Some(ledger) = &mut self.ledger {
+                self.fetcher.reset(ledger);
+                ledger.on_era();
+            }
+        }
+        self.permits.on_view(&self.cx.view);
+        self.relay.on_view(old.epoch, &self.cx);
+        if let Some(sequencer) = &mut self.sequencer {
+            sequencer.on_view(old.epoch, &self.cx);
+        }
+        // † Clients' threads see the view before any permit or block that depends on it.
+        self.publish();
+    }
+
+    fn on_stamp(&mut self, stamp: &Stamp) {
+        if stamp.era != self.cx.view.era {
+            return;
+        }
+        let old = self.knowledge.stamp;
+        self.knowledge.merge(stamp, self.cx.now);
+        self.on_anchored(stamp.head);
+        self.cx.gate.set_time(self.knowledge.stamp.time_ms);
+        if stamp.term > old.term {
+            self.cx.gate.counters.term.store(stamp.term, Relaxed);
+            self.inbox.on_term(stamp.term);
+            self.sequencer = None;
+            self.old_sequencer = old.sequencer;
+            self.ledger
+                .iter_mut()
+                .for_each(|ledger| ledger.on_term(stamp));
+        }
+    }
+
+    /// Whether this node may acknowledge blocks, or make them.
+    pub(super) fn may_vote(&self) -> bool {
+        self.fence.is_none()
+            && !self.knowledge.is_rolled_back()
+            && self.enrolment.refusal().is_none()
+    }
+
+    pub(super) fn answer_fence(&mut self) {
+        let Some(fence) = &mut self.fence else { return };
+        if !self.cx.every(&mut fence.next_report, FENCE_RETRY) {
+            return;
+        }
+        let stamp = self.knowledge.first_height.map(|_| self.knowledge.stamp);
+        let disk = match &self.ledger {
+            Some(ledger) => Some(DiskReport {
+                anchored: ledger.applied().max(self.knowledge.stamp.head),
+                tip: ledger.store.is_whole().then(|| ledger.tip_header().clone()),
+            }),
+            None if self.secret.as_ref().is_some_and(|secret| !secret.is_held()) => {
+                Some(DiskReport {
+                    anchored: self.knowledge.stamp.head,
+                    tip: None,
+                })
+            }
+            None => None,
+        };
+        let fenced = Fenced {
+            attempt: fence.attempt,
+            view: self.knowledge.signed_view().cloned(),
+            stamp,
+            disk,
+        };
+        self.cx
+            .tell_registry(fence.slot, ToRegistry::Fenced(Box::new(fenced)));
+    }
+}

@@ -1,0 +1,350 @@
+//! The node's parts, and the order in which they move.
+
+mod from_peers;
+mod from_registry;
+mod sequencing;
+mod standing;
+
+use std::{sync::Arc, time::Duration};
+
+use kedge_core::{error::Error, ids::IncarnationId, log::Head, status::Refusal};
+use kedge_store::DiskError;
+
+use self::{from_registry::Fence, sequencing::Stop, standing::Published};
+use crate::{
+    Clock, Event, Gate, Output, Reply, Request, Setup,
+    context::Context,
+    enrolment::Enrolment,
+    fetcher::Fetcher,
+    forwards::{Forwards, NewWrite},
+    job::{Finished, Work},
+    knowledge::{self, Knowledge},
+    ledger::Ledger,
+    parked::Parked,
+    permits::Permits,
+    receipts::Receipts,
+    relay::Relay,
+    replicas::Replicas,
+    rounds::Rounds,
+    secret::Secret,
+    sequencer::{Inbox, Sequencer},
+    source::Source,
+};
+
+/// No timer is further off than this.
+const LONGEST_SLEEP: Duration = Duration::from_millis(100);
+const OPEN_RETRY: Duration = Duration::from_secs(1);
+
+pub struct Node {
+    setup: Setup,
+    cx: Context,
+    /// Whether anything has happened since the parts last moved.
+    stirred: bool,
+
+    replicas: Replicas,
+    enrolment: Enrolment,
+    rounds: Rounds,
+    knowledge: Knowledge,
+    fence: Option<Fence>,
+
+    /// Once the registry has given the keys to the disk.
+    secret: Option<Secret>,
+    opening: Opening,
+    ledger: Option<Ledger>,
+    receipts: Receipts,
+    fetcher: Fetcher,
+    source: Source,
+    parked: Parked,
+    relay: Relay,
+
+    inbox: Inbox,
+    sequencer: Option<Sequencer>,
+    /// The last term that this process began or gave up.
+    spent_term: u64,
+    /// Of the term before this one, and so probably dead.
+    old_sequencer: Option<IncarnationId>,
+    next_resignation: Duration,
+    stop: Option<Stop>,
+
+    permits: Permits,
+    forwards: Forwards,
+    published: Published,
+}
+
+enum Opening {
+    NotYet,
+    Started,
+    Failed(DiskError, Duration),
+}
+
+impl Node {
+    pub fn new(setup: Setup) -> Self {
+        let mut cx = Context::new(&setup);
+        Self {
+            stirred: true,
+            replicas: Replicas::new(setup.root.replicas.len(), &mut cx),
+            enrolment: Enrolment::new(),
+            rounds: Rounds::new(),
+            knowledge: Knowledge::new(&setup),
+            fence: None,
+            secret: None,
+            opening: Opening::NotYet,
+            ledger: None,
+            receipts: Receipts::default(),
+            fetcher: Fetcher::default(),
+            source: Source::default(),
+            parked: Parked::default(),
+            relay: Relay::default(),
+            inbox: Inbox::default(),
+            sequencer: None,
+            spent_term: 0,
+            old_sequencer: None,
+            next_resignation: Duration::ZERO,
+            stop: None,
+            permits: Permits::default(),
+            forwards: Forwards::new(&mut cx),
+            published: Published::default(),
+            setup,
+            cx,
+        }
+    }
+
+    pub fn gate(&self) -> Arc<Gate> {
+        self.cx.gate.clone()
+    }
+
+    pub fn handle(&mut self, clock: Clock, event: Event) {
+        self.cx.set_clock(clock);
+        self.stirred = true;
+        match event {
+            Event::Request(request) => self.on_request(request),
+            Event::Stop { leave } => {
+                self.stop = self.stop.take().or(Some(Stop::new(leave, self.cx.now)))
+            }
+            _ if self.enrolment.is_over() => {}
+            Event::Peer { from, envelope } => self.on_envelope(from, envelope),
+            Event::Registry { slot, message } => self.on_registry(slot, message),
+            Event::Attested(attestation) => self.enrolment.on_attested(*attestation),
+            Event::Done(done) => self.on_finished(done.0),
+        }
+    }
+
+    pub fn poll(&mut self, clock: Clock) -> Option<Output> {
+        self.cx.set_clock(clock);
+        if self.cx.outputs.is_empty() && (self.stirred || self.cx.now >= self.cx.wake) {
+            self.stirred = false;
+            self.cx.wake = self.cx.now + LONGEST_SLEEP;
+            self.advance();
+        }
+        self.cx.outputs.pop_front()
+    }
+
+    /// The time since boot at which to poll again.
+    pub fn next_wake(&self) -> Duration {
+        self.cx.wake
+    }
+
+    /// Each part comes after those that give it work, so that one pass is enough.
+    fn advance(&mut self) {
+        if self.enrolment.is_over() {
+            return self.wind_up();
+        }
+        self.replicas.advance(&mut self.cx);
+        self.enrolment
+            .advance(&self.setup, &mut self.replicas, &mut self.cx);
+        self.knowledge.advance(&mut self.cx);
+        self.open_disk();
+        self.apply();
+        if let Some(secret) = &self.secret {
+            self.fetcher
+                .advance(secret, self.ledger.as_mut(), &mut self.cx);
+            self.source.advance(
+                &self.rounds,
+                self.knowledge.stamp.head.height,
+                secret,
+                self.ledger.as_ref(),
+                &mut self.cx,
+            );
+        }
+        self.publish();
+        self.permits
+            .advance(self.ledger.as_ref().and_then(Ledger::height), &mut self.cx);
+        self.forwards
+            .advance(&self.knowledge.stamp, &mut self.inbox, &mut self.cx);
+        self.sequence();
+        if let Some(ack) = self
+            .ledger
+            .as_mut()
+            .and_then(|ledger| ledger.advance(self.enrolment.disk_keys(), &mut self.cx))
+        {
+            self.on_own_ack(ack);
+        }
+        self.relay.advance(&mut self.cx);
+        if let Some(sequencer) = &mut self.sequencer {
+            sequencer.anchor(self.knowledge.stamp.leader, &self.replicas, &mut self.cx);
+        }
+        self.confirm();
+        self.answer_fence();
+        self.wind_down();
+    }
+
+    fn on_request(&mut self, request: Request) {
+        let refusal = self.published.refusal.clone();
+        match request {
+            Request::Confirm {
+                token,
+                read,
+                nonces,
+            } => match refusal {
+                Some(refusal) => self.cx.reply(Reply::Confirmed {
+                    token,
+                    result: Err(refusal),
+                }),
+                None => self
+                    .permits
+                    .add(token, read, nonces, &mut self.rounds, &self.cx),
+            },
+            Request::Write {
+                token,
+                caller,
+                floor,
+                id,
+                write,
+            } => {
+                let write = NewWrite {
+                    token,
+                    caller,
+                    floor,
+                    id,
+                    write,
+                };
+                if let Err(error) =
+                    refusal.map_or_else(|| self.forward(write), |refusal| Err(refusal.into()))
+                {
+                    self.cx.reply(Reply::Written {
+                        token,
+                        result: Err(error),
+                    });
+                }
+            }
+        }
+    }
+
+    fn forward(&mut self, new: NewWrite) -> Result<(), Error> {
+        new.write.check()?;
+        if new.floor > self.cx.view.epoch {
+            // The sequencer will judge the caller, by a view that knows its app.
+            self.rounds.want();
+        } else {
+            self.cx
+                .view
+                .policy
+                .authorize_write(&new.caller, self.knowledge.stamp.time_ms)?;
+        }
+        self.forwards
+            .add(new, self.knowledge.stamp.head.height, &mut self.cx)
+    }
+
+    fn on_finished(&mut self, finished: Finished) {
+        let now = self.cx.now;
+        match (finished, &mut self.ledger) {
+            (
+                Finished::Kept {
+                    name: knowledge::FILE,
+                    result,
+                },
+                _,
+            ) => self.knowledge.on_kept(result, now),
+            (Finished::Kept { result, .. }, _) => self
+                .secret
+                .iter_mut()
+                .for_each(|secret| secret.on_kept(result.clone(), now)),
+            (Finished::Opened(Err(error)), _) => {
+                self.opening = Opening::Failed(error, now + OPEN_RETRY)
+            }
+            (Finished::Opened(Ok(opened)), _) => {
+                let ledger = self.ledger.insert(Ledger::new(opened));
+                tracing::info!(
+                    height = ledger.applied().height,
+                    whole = ledger.store.is_whole(),
+                    "checked the disk"
+                );
+                self.receipts = Receipts::starting_at(ledger.applied().height);
+                // The next confirm tells whether this disk is behind the registry, or ahead of it.
+                self.rounds.want();
+            }
+            (Finished::Synced(done), Some(ledger)) => {
+                if let Some(ack) = ledger.on_synced(done, now) {
+                    self.on_own_ack(ack);
+                }
+            }
+            (Finished::Maintained(done), Some(ledger)) => ledger.on_maintained(done, now),
+            (Finished::Piece { asker, id, result }, _) => {
+                self.source.on_piece(asker, id, result, &mut self.cx)
+            }
+            (Finished::Synced(_) | Finished::Maintained(_), None) => {}
+        }
+    }
+
+    fn open_disk(&mut self) {
+        let keys = self.enrolment.disk_keys();
+        let Some(newest) = keys.last() else { return };
+        let secret = self
+            .secret
+            .get_or_insert_with(|| Secret::open(&self.setup.disk, keys));
+        secret.advance(newest, &self.replicas, &mut self.cx);
+        let is_due = match &self.opening {
+            Opening::NotYet => true,
+            Opening::Started => false,
+            Opening::Failed(_, retry) => self.cx.due(*retry),
+        };
+        if is_due && let Some(digest_key) = secret.digest_key() {
+            self.opening = Opening::Started;
+            let seed = self.cx.fresh_seed();
+            self.cx.start(Work::Open {
+                disk: self.setup.disk.clone(),
+                keys: keys.to_vec(),
+                digest_key,
+                seed,
+            });
+        }
+    }
+
+    /// `head` is anchored in the view's era.
+    fn on_anchored(&mut self, head: Head) {
+        self.knowledge.on_anchored(head, self.cx.now);
+        if let Some(ledger) = self.ledger.as_mut().filter(|ledger| ledger.is_checked) {
+            ledger.learn(head);
+        }
+    }
+
+    fn apply(&mut self) {
+        for block in self.ledger.as_mut().map(Ledger::apply).unwrap_or_default() {
+            self.cx.outputs.push_back(Output::Applied(block.clone()));
+            self.forwards.on_applied(&block, &mut self.cx);
+            self.sequencer
+                .take_if(|sequencer| sequencer.term != block.header().term);
+            if let Some(sequencer) = &mut self.sequencer {
+                sequencer.on_applied(&block, self.cx.now);
+            }
+            self.receipts.push(&block, self.cx.now, |receipt| {
+                self.sequencer
+                    .iter_mut()
+                    .for_each(|sequencer| sequencer.forget(&receipt))
+            });
+        }
+    }
+
+    /// This process has lost its slot for good: it answers nothing, and forgets what it held.
+    fn wind_up(&mut self) {
+        self.publish();
+        self.permits.refuse_all(
+            self.published.refusal.as_ref().unwrap_or(&Refusal::Removed),
+            &mut self.cx,
+        );
+        self.forwards.abandon(&mut self.cx);
+        (self.secret, self.ledger, self.sequencer) = (None, None, None);
+        (self.inbox, self.parked) = Default::default();
+        self.wind_down();
+    }
+}

@@ -1,0 +1,144 @@
+//! Taking up a term, and handing it over at a planned stop.
+
+use std::time::Duration;
+
+use kedge_core::{seats::Seats, session::ToRegistry};
+
+use super::Node;
+use crate::{
+    Output,
+    sequencer::{Facts, Sequencer},
+};
+
+const RETRY: Duration = Duration::from_millis(200);
+/// How long a stopping sequencer waits for its blocks in flight.
+const DRAIN: Duration = Duration::from_millis(600);
+const STOP_PATIENCE: Duration = Duration::from_secs(5);
+/// Many nodes may be leaving at once.
+const LEAVE_PATIENCE: Duration = Duration::from_secs(15);
+
+pub(super) struct Stop {
+    leave: bool,
+    since: Duration,
+    next_request: Duration,
+    done: bool,
+}
+
+impl Stop {
+    pub fn new(leave: bool, since: Duration) -> Self {
+        Self {
+            leave,
+            since,
+            next_request: since,
+            done: false,
+        }
+    }
+}
+
+impl Node {
+    pub(super) fn sequence(&mut self) {
+        let stamp = self.knowledge.stamp;
+        if stamp.sequencer != Some(self.cx.me) || stamp.term < self.relay.term() {
+            return;
+        }
+        let is_drained = |stop: &Stop| {
+            self.sequencer.as_ref().is_none_or(Sequencer::is_drained)
+                || self.cx.now >= stop.since + DRAIN
+        };
+        if self.sequencing_height().is_none() || self.stop.as_ref().is_some_and(is_drained) {
+            (self.sequencer, self.spent_term) = (None, stamp.term);
+        } else if self.spent_term < stamp.term {
+            self.begin_term();
+        }
+        if self.sequencer.is_none()
+            && self.spent_term == stamp.term
+            && self.cx.every(&mut self.next_resignation, RETRY)
+        {
+            self.cx.tell_registry(
+                self.replicas.best(self.cx.now),
+                ToRegistry::Resign { term: stamp.term },
+            );
+        }
+        let view = self.cx.view.clone();
+        while let Some((sequencer, ledger)) = self.sequencer.as_mut().zip(self.ledger.as_ref()) {
+            let facts = Facts {
+                store: &ledger.store,
+                policy: &view.policy,
+                receipts_since: self.receipts.since(),
+                time_ms: stamp.time_ms,
+                time_is_fresh: self.knowledge.is_time_fresh(self.cx.now),
+            };
+            let inbox = self.stop.is_none().then_some(&mut self.inbox);
+            let Some(spread) = sequencer.next_spread(inbox, &facts, &mut self.cx) else {
+                break;
+            };
+            self.on_spread(None, spread);
+        }
+    }
+
+    /// The applied height, if this node is fit to be the sequencer.
+    pub(super) fn sequencing_height(&self) -> Option<u64> {
+        let ledger = self
+            .ledger
+            .as_ref()
+            .filter(|ledger| ledger.store.is_whole() && ledger.disk_error().is_none())?;
+        ledger.height().filter(|_| self.may_vote())
+    }
+
+    fn begin_term(&mut self) {
+        let stamp = self.knowledge.stamp;
+        // † Only this process can move the head in its term, so this is the head that came with it.
+        let Some(ledger) = self
+            .ledger
+            .as_ref()
+            .filter(|ledger| ledger.applied() == stamp.head)
+        else {
+            return;
+        };
+        let Some(digest_key) = self.secret.as_ref().and_then(|secret| secret.digest_key()) else {
+            return;
+        };
+        let (known, failed) = (
+            self.relay.prompt(),
+            self.old_sequencer.and_then(|old| self.cx.seat_of(&old)),
+        );
+        let seats = self.cx.view.slots.keys().copied();
+        let prompt: Seats = seats
+            .filter(|&seat| known.contains(seat) && Some(seat) != failed)
+            .collect();
+        self.spent_term = stamp.term;
+        self.sequencer = Some(Sequencer::new(
+            stamp.term,
+            ledger.store.applied(),
+            digest_key,
+            &self.receipts,
+            prompt,
+            &self.cx,
+        ));
+    }
+
+    pub(super) fn wind_down(&mut self) {
+        let is_over = self.enrolment.refusal().is_some();
+        let is_named = self.knowledge.stamp.sequencer == Some(self.cx.me);
+        let Some(stop) = self.stop.as_mut().filter(|stop| !stop.done) else {
+            return;
+        };
+        let is_idle = !is_named && self.forwards.is_empty();
+        let may_leave =
+            stop.leave && self.cx.view.slots.len() > self.cx.view.policy.min_nodes.into();
+        if is_idle && may_leave && !is_over && self.cx.every(&mut stop.next_request, 2 * RETRY) {
+            self.cx
+                .tell_registry(self.replicas.best(self.cx.now), ToRegistry::Leave);
+        }
+        let patience = if may_leave {
+            LEAVE_PATIENCE
+        } else {
+            STOP_PATIENCE
+        };
+        if is_over || (is_idle && !may_leave) || self.cx.due(stop.since + patience) {
+            stop.done = true;
+            self.forwards.abandon(&mut self.cx);
+            self.cx.outputs.push_back(Output::Stopped);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Which registry replica to talk to: the nearest that works.
+
+use std::time::Duration;
+
+use kedge_core::{ids::Nonce, session::ToRegistry};
+use rand::Rng;
+
+use crate::context::Context;
+
+const PING_PERIOD: Duration = Duration::from_secs(2);
+/// While no replica is known to be ready, as at a cluster's start.
+const EAGER_PING_PERIOD: Duration = Duration::from_millis(100);
+/// How long a replica that left a request unanswered is passed over.
+const PENALTY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Replicas {
+    slots: Vec<Replica>,
+    /// Spreads nodes over replicas that are equally near.
+    offset: usize,
+    pinged: Option<Duration>,
+}
+
+#[derive(Clone, Default)]
+struct Replica {
+    round_trip: Option<Duration>,
+    nonce: Option<Nonce>,
+    ready: bool,
+    failed: Option<Duration>,
+}
+
+impl Replicas {
+    pub fn new(count: usize, cx: &mut Context) -> Self {
+        Self {
+            slots: vec![Replica::default(); count.max(1)],
+            offset: cx.rng.next_u32() as usize,
+            pinged: None,
+        }
+    }
+
+    pub fn best(&self, now: Duration) -> u8 {
+        let usable = |replica: &&Replica| {
+            replica.ready && replica.failed.is_none_or(|at| now >= at + PENALTY)
+        };
+        let nearest = self
+            .slots
+            .iter()
+            .filter(usable)
+            .filter_map(|replica| replica.round_trip)
+            .min();
+        let is_near = |replica: &Replica| {
+            let slack = |nearest: Duration| nearest + nearest / 4 + Duration::from_millis(5);
+            usable(&replica) && replica.round_trip <= nearest.map(slack)
+        };
+        let order = (0..self.slots.len()).map(|step| (self.offset + step) % self.slots.len());
+        let best = order.min_by_key(|&slot| {
+            let replica = &self.slots[slot];
+            match is_near(replica) {
+                true => None,
+                false => Some((replica.failed, replica.nonce.is_none())),
+            }
+        });
+        best.unwrap_or(0) as u8
+    }
+
+    pub fn nonce(&self, slot: u8) -> Option<Nonce> {
+        self.slots.get(usize::from(slot))?.nonce
+    }
+
+    pub fn failed(&mut self, slot: u8, now: Duration) {
+        if let Some(replica) = self.slots.get_mut(usize::from(slot)) {
+            // Not ready until its next pong, so that a dead one is not tried again each second.
+            (replica.failed, replica.ready) = (Some(now), false);
+        }
+    }
+
+    pub fn on_pong(&mut self, slot: u8, id: u64, nonce: Nonce, ready: bool, now: Duration) {
+        if let Some(replica) = self.slots.get_mut(usize::from(slot)) {
+            let took = now.saturating_sub(Duration::from_micros(id));
+            // Rises slowly, since one slow answer says more about load than about distance.
+            replica.round_trip = Some(replica.round_trip.map_or(took, |old| {
+                took.min(old + old / 4 + Duration::from_millis(1))
+            }));
+            (replica.nonce, replica.ready) = (Some(nonce), ready);
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        let lately = |at: Duration| cx.now < at + 2 * PENALTY;
+        let period = if self.slots.iter().all(|replica| !replica.ready) {
+            EAGER_PING_PERIOD
+        } else if self
+            .slots
+            .iter()
+            .any(|replica| replica.failed.is_some_and(lately))
+        {
+            PENALTY / 2
+        } else {
+            PING_PERIOD
+        };
+        if self.pinged.is_none_or(|at| cx.due(at + period)) {
+            self.pinged = Some(cx.now);
+            for slot in 0..self.slots.len() {
+                cx.tell_registry(
+                    slot as u8,
+                    ToRegistry::Ping {
+                        id: cx.now.as_micros() as u64,
+                    },
+                );
+            }
+        }
+    }
+}

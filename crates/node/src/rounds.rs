@@ -1,0 +1,144 @@
+//! Confirm rounds: asking the registry for its state.
+//!
+//! † A round vouches only for what arrived before it started. So whoever needs one takes the number
+//! of the *next* round, and waits until that round or a later one has been answered.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kedge_core::{
+    ids::Hash,
+    session::{Confirm, Stamp, ToRegistry},
+    status::Report,
+};
+
+use crate::{context::Context, replicas::Replicas};
+
+const IDLE_PERIOD: Duration = Duration::from_millis(400);
+const REPORT_PERIOD: Duration = Duration::from_millis(250);
+/// Overlapping rounds start at least this far apart, or a sixteenth of a round if that is more.
+const MIN_SPACING: Duration = Duration::from_millis(1);
+const MIN_PATIENCE: Duration = Duration::from_millis(150);
+const MAX_PATIENCE: Duration = Duration::from_secs(1);
+/// Far more than can start within [`MAX_PATIENCE`] at the usual spacing.
+const MAX_OPEN: usize = 256;
+
+pub(crate) struct Rounds {
+    next: u64,
+    answered: u64,
+    wanted: bool,
+    open: VecDeque<Round>,
+    started_at: Duration,
+    /// The replica in use, and since when it has owed an answer.
+    waiting: Option<(u8, Duration)>,
+    usual: Duration,
+    reported_at: Duration,
+}
+
+pub(crate) struct Round {
+    pub id: u64,
+    pub started_at: Duration,
+    /// What this node knew, from memory and from its disk, when the round started. The answer
+    /// cannot be behind either.
+    pub known: [Option<Stamp>; 2],
+}
+
+impl Rounds {
+    pub fn new() -> Self {
+        Self {
+            next: 1,
+            answered: 0,
+            wanted: false,
+            open: VecDeque::new(),
+            started_at: Duration::ZERO,
+            waiting: None,
+            usual: Duration::from_millis(50),
+            reported_at: Duration::ZERO,
+        }
+    }
+
+    /// Asks for a round, and returns its number.
+    pub fn want(&mut self) -> u64 {
+        self.wanted = true;
+        self.next
+    }
+
+    /// Asks for a round that carries a report.
+    pub fn want_report(&mut self) {
+        self.reported_at = Duration::ZERO;
+        self.wanted = true;
+    }
+
+    pub fn next(&self) -> u64 {
+        self.next
+    }
+
+    pub fn is_answered(&self, round: u64) -> bool {
+        self.answered >= round
+    }
+
+    pub fn is_due(&mut self, replicas: &mut Replicas, cx: &mut Context) -> bool {
+        let patience = (3 * self.usual).clamp(MIN_PATIENCE, MAX_PATIENCE);
+        match self.waiting {
+            Some((slot, since)) if cx.due(since + patience) => {
+                replicas.failed(slot, cx.now);
+                self.waiting = None;
+                true
+            }
+            Some(_) => self.wanted && cx.due(self.started_at + MIN_SPACING.max(self.usual / 16)),
+            None => self.wanted || cx.due(self.started_at + IDLE_PERIOD),
+        }
+    }
+
+    pub fn is_report_due(&self, now: Duration) -> bool {
+        self.reported_at.is_zero() || now >= self.reported_at + REPORT_PERIOD
+    }
+
+    pub fn start(
+        &mut self,
+        epoch: u64,
+        nonces: Option<Hash>,
+        report: Option<Report>,
+        known: [Option<Stamp>; 2],
+        replicas: &Replicas,
+        cx: &mut Context,
+    ) {
+        let (slot, _) = *self.waiting.get_or_insert((replicas.best(cx.now), cx.now));
+        if report.is_some() {
+            self.reported_at = cx.now;
+        }
+        if self.open.len() == MAX_OPEN {
+            self.open.pop_front();
+        }
+        let id = self.next;
+        self.open.push_back(Round {
+            id,
+            started_at: cx.now,
+            known,
+        });
+        (self.next, self.wanted, self.started_at) = (id + 1, false, cx.now);
+        cx.tell_registry(
+            slot,
+            ToRegistry::Confirm(Confirm {
+                id,
+                epoch,
+                nonces,
+                report,
+            }),
+        );
+        cx.due(cx.now + MIN_PATIENCE);
+    }
+
+    /// Takes the round that a replica has answered, unless a later one was answered first.
+    pub fn close(&mut self, id: u64, replicas: &Replicas, now: Duration) -> Option<Round> {
+        let position = self.open.iter().position(|round| round.id == id)?;
+        let round = self.open.drain(..=position).next_back()?;
+        self.usual = (7 * self.usual + (now - round.started_at).min(MAX_PATIENCE)) / 8;
+        self.waiting = self.open.front().map(|_| (replicas.best(now), now));
+        Some(round)
+    }
+
+    /// Releases those who waited for this round, once its answer has been checked and adopted.
+    pub fn vouch(&mut self, round: &Round) {
+        self.answered = round.id;
+    }
+}

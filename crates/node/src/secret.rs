@@ -1,0 +1,192 @@
+//! This node's copy of the master secret: minting it at genesis, receiving it, and passing it on.
+//!
+//! A secret is kept only if the registry names its hash, and one that was anchored is never wiped.
+
+use std::{sync::Arc, time::Duration};
+
+use kedge_core::{
+    crypto::{Sealed, SecretKey, UnsealKey},
+    derive::{Deriver, MasterSecret},
+    ids::{IncarnationId, Nonce},
+    log::DigestKey,
+    session::ToRegistry,
+    status::Refusal,
+    view::{Incarnation, SecretState},
+    wire,
+};
+use kedge_store::{Disk, DiskError};
+use serde::{Deserialize, Serialize};
+
+use crate::{context::Context, kept_file::KeptFile, replicas::Replicas};
+
+pub(crate) const FILE: &str = "secret";
+const RETRY: Duration = Duration::from_millis(300);
+
+pub(crate) struct Secret {
+    file: KeptFile<Held>,
+    /// Minted while nothing was claimed, and not yet on disk.
+    candidate: Option<MasterSecret>,
+    /// The registry's word that `file` was last compared with.
+    settled: Option<SecretState>,
+    deriver: Option<Deriver>,
+    next_message: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Held {
+    key: SecretKey,
+    anchored: bool,
+}
+
+impl Held {
+    fn secret(&self) -> MasterSecret {
+        MasterSecret::from_key(self.key.clone())
+    }
+}
+
+impl Secret {
+    pub fn open(disk: &Arc<dyn Disk>, keys: &[SecretKey]) -> Self {
+        Self {
+            file: KeptFile::open(FILE, disk, keys),
+            candidate: None,
+            settled: None,
+            deriver: None,
+            next_message: Duration::ZERO,
+        }
+    }
+
+    /// Proof of the anchored secret, or why there is none.
+    pub fn deriver(&self, state: &SecretState) -> Result<&Deriver, Refusal> {
+        self.deriver.as_ref().ok_or_else(|| match self.file.get() {
+            Some(held) if held.anchored && self.settled.is_some() => Refusal::RegistryRolledBack,
+            _ if state.is_anchored() => Refusal::AwaitingSecret,
+            _ => Refusal::AwaitingGenesis,
+        })
+    }
+
+    /// The store opens only once the secret is on disk, since a reboot needs it to read the rest.
+    pub fn digest_key(&self) -> Option<DigestKey> {
+        let held = self
+            .file
+            .get()
+            .filter(|held| held.anchored && self.file.is_durable())?;
+        Some(held.secret().digest_key())
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.file.get().is_some()
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        !self.is_held() && self.settled.is_some_and(|state| state.hash().is_some())
+    }
+
+    pub fn disk_error(&self) -> Option<&DiskError> {
+        self.file.error()
+    }
+
+    pub fn on_kept(&mut self, result: Result<(), DiskError>, now: Duration) {
+        self.file.on_kept(result, now);
+    }
+
+    /// For a node that a fresh confirm has shown to be in the view.
+    pub fn seal_for(&self, joiner: &Incarnation, nonce: Nonce, cx: &mut Context) -> Option<Sealed> {
+        let held = self
+            .file
+            .get()
+            .filter(|held| Some(held.secret().hash()) == cx.view.secret.hash())?;
+        let binding = binding(cx, &cx.me, &joiner.id, nonce);
+        cx.count(|counters| &counters.secrets_sealed, 1);
+        Sealed::new(&held.key, &joiner.seal_key, &binding, &mut cx.rng).ok()
+    }
+
+    /// Returns whether the reply held the secret that the registry names.
+    pub fn receive(
+        &mut self,
+        sealed: &Sealed,
+        holder: &IncarnationId,
+        nonce: Nonce,
+        key: &UnsealKey,
+        cx: &Context,
+    ) -> bool {
+        let secret = key
+            .open(sealed, &binding(cx, holder, &cx.me, nonce))
+            .map(MasterSecret::from_key);
+        let Some(secret) = secret
+            .ok()
+            .filter(|secret| Some(secret.hash()) == cx.view.secret.hash())
+        else {
+            cx.count(|counters| &counters.replies_rejected, 1);
+            return false;
+        };
+        if !self.is_held() {
+            (self.candidate, self.settled) = (Some(secret), None);
+        }
+        true
+    }
+
+    pub fn advance(&mut self, key: &SecretKey, replicas: &Replicas, cx: &mut Context) {
+        if cx.view.epoch > 0 && self.settled != Some(cx.view.secret) {
+            self.settle(cx);
+        }
+        self.file.advance(key, cx);
+        let Some(seat) = cx.seat else { return };
+        let message = match cx.view.secret {
+            SecretState::Unclaimed
+                if !self.is_held() && cx.view.slots.len() >= cx.view.policy.min_nodes.into() =>
+            {
+                let candidate = self
+                    .candidate
+                    .get_or_insert_with(|| MasterSecret::mint(&mut cx.rng));
+                ToRegistry::Claim {
+                    hash: candidate.hash(),
+                }
+            }
+            SecretState::Claimed(hash)
+                if self.holds_durably(cx) && !cx.view.slots[&seat].holds_claim =>
+            {
+                ToRegistry::Holding { hash }
+            }
+            _ => return,
+        };
+        if cx.every(&mut self.next_message, RETRY) {
+            cx.tell_registry(replicas.best(cx.now), message);
+        }
+    }
+
+    fn holds_durably(&self, cx: &Context) -> bool {
+        self.file.is_durable()
+            && self.file.get().map(|held| held.secret().hash()) == cx.view.secret.hash()
+    }
+
+    /// Keeps what the registry names, and wipes what has lost.
+    fn settle(&mut self, cx: &Context) {
+        let state = cx.view.secret;
+        (self.settled, self.next_message) = (Some(state), Duration::ZERO);
+        let held = self.file.get().map(Held::secret);
+        if self.file.get().is_some_and(|held| held.anchored) {
+            self.deriver = held.and_then(|secret| secret.prove(&state));
+            return;
+        }
+        let (won, lost): (Vec<_>, _) = held
+            .into_iter()
+            .chain(self.candidate.take())
+            .partition(|secret| Some(secret.hash()) == state.hash());
+        if !lost.is_empty() {
+            tracing::info!("wiped a secret whose claim lost");
+            cx.count(|counters| &counters.claims_wiped, 1);
+        }
+        self.deriver = won.first().and_then(|secret| secret.prove(&state));
+        if self.is_held() || !won.is_empty() {
+            self.file.set(won.first().map(|secret| Held {
+                key: secret.key().clone(),
+                anchored: state.is_anchored(),
+            }));
+        }
+    }
+}
+
+/// Ties a sealed secret to one exchange, so that it can't be replayed or passed to someone else.
+fn binding(cx: &Context, holder: &IncarnationId, joiner: &IncarnationId, nonce: Nonce) -> Vec<u8> {
+    wire::encode(&("kedge sealed exchange", cx.cluster, holder, joiner, nonce))
+}

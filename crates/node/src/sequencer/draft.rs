@@ -1,0 +1,328 @@
+//! Deciding writes against the state that the blocks in flight will make, and drafting blocks.
+
+use std::collections::{HashMap, VecDeque};
+
+use bytes::Bytes;
+use kedge_core::{
+    ids::{AppId, Hash, Nonce},
+    limits::IDEMPOTENCY_WINDOW,
+    log::{Block, DigestKey, Effect, Header, Key, Record, Space, ValueRef},
+    policy::{Policy, Quota},
+    wire,
+    write::{Action, Outcome, Receipt, Write},
+};
+use kedge_store::{Store, Usage};
+
+use crate::{
+    ledger::ERA_SHIFT,
+    message::{ClientWrite, Forwarded},
+    receipts::Receipts,
+};
+
+/// Covers the staleness of cluster time, so that no lifetime ends early.
+const LIFETIME_SLACK_MS: u64 = 2000;
+
+type WriteKey = [u8; 16];
+
+/// What a decision depends on, besides the blocks in flight.
+pub(crate) struct Facts<'a> {
+    pub store: &'a Store,
+    pub policy: &'a Policy,
+    pub receipts_since: u64,
+    pub time_ms: u64,
+    /// After an outage, cluster time is too old to start a lifetime from.
+    pub time_is_fresh: bool,
+}
+
+pub(super) struct Draft {
+    digest_key: DigestKey,
+    /// Of the last block, but with the version and digest of the effects since.
+    header: Header,
+    effects: Vec<Effect>,
+    receipts: Vec<Receipt>,
+    pub bytes: usize,
+    /// The newest record of each key that an unapplied effect touches, with that effect's version.
+    overlay: HashMap<Key, (u64, Option<Record>)>,
+    /// The unapplied values of idempotency records, by version.
+    answers: VecDeque<(u64, Bytes)>,
+    usage: HashMap<AppId, Usage>,
+    decided: HashMap<WriteKey, ([u8; 16], Outcome)>,
+}
+
+impl Draft {
+    pub fn new(base: &Header, era: u32, digest_key: DigestKey, receipts: &Receipts) -> Self {
+        let decisions = receipts.iter().filter(|receipt| is_decision(receipt));
+        Self {
+            digest_key,
+            header: Header {
+                version: base.version.max(u64::from(era) << ERA_SHIFT),
+                parent: base.head().hash,
+                ..base.clone()
+            },
+            effects: Vec::new(),
+            receipts: Vec::new(),
+            bytes: 0,
+            overlay: HashMap::new(),
+            answers: VecDeque::new(),
+            usage: HashMap::new(),
+            decided: decisions
+                .map(|receipt| (receipt.write, (receipt.request, receipt.outcome)))
+                .collect(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.effects.is_empty() && self.receipts.is_empty()
+    }
+
+    /// Gives the write a receipt, or none if it can't be decided yet; its sender then asks again.
+    pub fn take(&mut self, forwarded: &Forwarded, facts: &Facts<'_>) {
+        self.bytes += forwarded.weight();
+        let mut receipt = Receipt {
+            ticket: forwarded.ticket,
+            write: [0; 16],
+            request: [0; 16],
+            outcome: Outcome::IdTooOld,
+        };
+        if let Some(job) = &forwarded.job {
+            receipt.write = write_key(job.caller.app.id(), job.id.nonce);
+            receipt.request = self.digest_key.value_hash(&wire::encode(&job.write));
+            receipt.outcome = match self.decided.get(&receipt.write) {
+                Some(&(request, outcome)) if request == receipt.request => outcome,
+                Some(_) => Outcome::IdReused,
+                None if job.id.birth < facts.receipts_since => Outcome::IdTooOld,
+                None => {
+                    let Some(outcome) = self.decide(job, receipt.request, facts) else {
+                        return;
+                    };
+                    outcome
+                }
+            };
+        }
+        if is_decision(&receipt) {
+            self.decided
+                .insert(receipt.write, (receipt.request, receipt.outcome));
+        }
+        self.receipts.push(receipt);
+    }
+
+    /// Deletes the records whose lifetime is over.
+    pub fn expire(&mut self, facts: &Facts<'_>) {
+        for key in facts.store.expired(facts.time_ms, 2000) {
+            if !self.overlay.contains_key(&key) {
+                let old = facts.store.record(&key);
+                self.delete(key, old, facts);
+            }
+        }
+    }
+
+    pub fn finish(&mut self, term: u64, floor: u64) -> Block {
+        self.header = Header {
+            height: self.header.height + 1,
+            term,
+            floor,
+            ..self.header.clone()
+        };
+        let block = Block::new(
+            self.header.clone(),
+            std::mem::take(&mut self.effects),
+            std::mem::take(&mut self.receipts),
+        );
+        (self.header.parent, self.bytes) = (block.head().hash, 0);
+        block
+    }
+
+    pub fn on_applied(&mut self, block: &Block) {
+        for effect in block.effects() {
+            if self
+                .overlay
+                .get(effect.key())
+                .is_some_and(|(version, _)| *version == effect.version())
+            {
+                self.overlay.remove(effect.key());
+            }
+        }
+        while self
+            .answers
+            .pop_front_if(|(version, _)| *version <= block.header().version)
+            .is_some()
+        {}
+    }
+
+    pub fn forget(&mut self, receipt: &Receipt) {
+        self.decided.remove(&receipt.write);
+    }
+
+    fn decide(
+        &mut self,
+        job: &ClientWrite,
+        request: [u8; 16],
+        facts: &Facts<'_>,
+    ) -> Option<Outcome> {
+        let Ok(app) = facts.policy.authorize_write(&job.caller, facts.time_ms) else {
+            return Some(Outcome::Forbidden);
+        };
+        let Some(name) = &job.write.idempotency_key else {
+            return self.write(app.id, app.quota, &job.write, facts);
+        };
+        let key = Key {
+            app: app.id,
+            space: Space::Idempotency,
+            name: name.as_str().into(),
+        };
+        if let Some(record) = self.record(&key, facts) {
+            let (first_request, outcome): ([u8; 16], _) =
+                wire::decode(&self.answer(&record, facts)?).ok()?;
+            return Some(if first_request == request {
+                outcome
+            } else {
+                Outcome::IdReused
+            });
+        }
+        let expires_ms = lifetime_end(IDEMPOTENCY_WINDOW.as_secs(), facts)?;
+        let outcome = self.write(app.id, app.quota, &job.write, facts)?;
+        let answer = Bytes::from(wire::encode(&(request, outcome)));
+        let version = self.put(key, None, answer.clone(), Some(expires_ms), facts);
+        self.answers.push_back((version, answer));
+        Some(outcome)
+    }
+
+    fn write(
+        &mut self,
+        app: AppId,
+        quota: Quota,
+        write: &Write,
+        facts: &Facts<'_>,
+    ) -> Option<Outcome> {
+        let key = Key::secret(app, &write.name);
+        let old = self.record(&key, facts);
+        let current = old.as_ref().map(|record| record.current.version);
+        if !write.condition.holds(current) {
+            return Some(Outcome::VersionMismatch { current });
+        }
+        let version = match &write.action {
+            Action::Delete if old.is_none() => return Some(Outcome::NotFound),
+            Action::Delete => self.delete(key, old, facts),
+            Action::Put { value, ttl_seconds } => {
+                let usage = *self.usage(app, facts);
+                let growth = (value.len() as u64)
+                    .saturating_sub(old.as_ref().map_or(0, |record| record.current.len.into()));
+                // An app over its quota may still shrink or replace what it has.
+                if (old.is_none() && usage.secrets >= quota.secrets)
+                    || (growth > 0 && usage.bytes + growth > quota.bytes)
+                {
+                    return Some(Outcome::QuotaExceeded);
+                }
+                let expires_ms = match ttl_seconds {
+                    Some(seconds) => Some(lifetime_end((*seconds).into(), facts)?),
+                    None => None,
+                };
+                self.put(key, old, value.clone(), expires_ms, facts)
+            }
+        };
+        Some(Outcome::Done { version })
+    }
+
+    fn put(
+        &mut self,
+        key: Key,
+        old: Option<Record>,
+        value: Bytes,
+        expires_ms: Option<u64>,
+        facts: &Facts<'_>,
+    ) -> u64 {
+        let current = ValueRef {
+            version: self.header.version + 1,
+            len: value.len() as u32,
+            hash: self.digest_key.value_hash(&value),
+        };
+        let record = Record {
+            key,
+            current,
+            previous: old.as_ref().map(|record| record.current),
+            expires_ms,
+        };
+        self.push(old, Effect::Put { record, value }, facts)
+    }
+
+    fn delete(&mut self, key: Key, old: Option<Record>, facts: &Facts<'_>) -> u64 {
+        self.push(
+            old,
+            Effect::Delete {
+                key,
+                version: self.header.version + 1,
+            },
+            facts,
+        )
+    }
+
+    fn push(&mut self, old: Option<Record>, effect: Effect, facts: &Facts<'_>) -> u64 {
+        let new = match &effect {
+            Effect::Put { record, .. } => Some(record.clone()),
+            Effect::Delete { .. } => None,
+        };
+        for record in old.iter().chain(&new) {
+            self.header.digest ^= self.digest_key.record(record);
+        }
+        if effect.key().space == Space::Secret {
+            let len = |record: &Option<Record>| {
+                record
+                    .as_ref()
+                    .map_or(0, |record| u64::from(record.current.len))
+            };
+            let usage = self.usage(effect.key().app, facts);
+            usage.secrets = usage.secrets + u64::from(new.is_some()) - u64::from(old.is_some());
+            usage.bytes = usage.bytes + len(&new) - len(&old);
+        }
+        self.header.version = effect.version();
+        self.overlay
+            .insert(effect.key().clone(), (effect.version(), new));
+        self.effects.push(effect);
+        self.header.version
+    }
+
+    fn record(&self, key: &Key, facts: &Facts<'_>) -> Option<Record> {
+        match self.overlay.get(key) {
+            Some((_, record)) => record.clone(),
+            None => facts.store.record(key),
+        }
+    }
+
+    fn answer(&self, record: &Record, facts: &Facts<'_>) -> Option<Bytes> {
+        match self
+            .answers
+            .binary_search_by_key(&record.current.version, |(version, _)| *version)
+        {
+            Ok(index) => Some(self.answers[index].1.clone()),
+            Err(_) => Some(
+                facts
+                    .store
+                    .reader()
+                    .get(&record.key, kedge_store::Which::Current)
+                    .ok()??
+                    .1,
+            ),
+        }
+    }
+
+    fn usage(&mut self, app: AppId, facts: &Facts<'_>) -> &mut Usage {
+        self.usage
+            .entry(app)
+            .or_insert_with(|| facts.store.usage(app))
+    }
+}
+
+pub(crate) fn write_key(app: AppId, nonce: Nonce) -> WriteKey {
+    Hash::of("kedge write id", &(app, nonce)).truncated()
+}
+
+/// Whether the receipt binds later attempts under the same id.
+fn is_decision(receipt: &Receipt) -> bool {
+    !matches!(receipt.outcome, Outcome::IdReused | Outcome::IdTooOld)
+}
+
+fn lifetime_end(seconds: u64, facts: &Facts<'_>) -> Option<u64> {
+    facts
+        .time_is_fresh
+        .then(|| facts.time_ms + 1000 * seconds + LIFETIME_SLACK_MS)
+}

@@ -1,0 +1,68 @@
+//! Forwarded writes that wait for the sequencer, taken from each app in turn.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kedge_core::ids::AppName;
+
+use crate::message::Forwarded;
+
+/// What arrives beyond this is dropped, and its sender sends it again.
+const MAX_BYTES: usize = 64 << 20;
+
+/// Forwards may come just before this node learns that their term is its own.
+#[derive(Default)]
+pub(crate) struct Inbox {
+    term: u64,
+    queues: BTreeMap<Option<AppName>, VecDeque<Forwarded>>,
+    turns: VecDeque<Option<AppName>>,
+    bytes: usize,
+}
+
+impl Inbox {
+    /// Drops the forwards of earlier terms.
+    pub fn on_term(&mut self, term: u64) {
+        if term > self.term {
+            *self = Self {
+                term,
+                ..Self::default()
+            };
+        }
+    }
+
+    pub fn add(&mut self, term: u64, writes: Vec<Forwarded>) {
+        self.on_term(term);
+        if term < self.term || self.bytes > MAX_BYTES {
+            return;
+        }
+        for write in writes {
+            self.bytes += write.weight();
+            let app = write.job.as_ref().map(|job| job.caller.app.clone());
+            let queue = self.queues.entry(app).or_insert_with_key(|app| {
+                self.turns.push_back(app.clone());
+                VecDeque::new()
+            });
+            queue.push_back(write);
+        }
+    }
+
+    pub fn has(&self, term: u64) -> bool {
+        self.term == term && !self.turns.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn take(&mut self, term: u64) -> Option<Forwarded> {
+        let app = self.turns.pop_front_if(|_| self.term == term)?;
+        let queue = self.queues.get_mut(&app)?;
+        let write = queue.pop_front()?;
+        if queue.is_empty() {
+            self.queues.remove(&app);
+        } else {
+            self.turns.push_back(app);
+        }
+        self.bytes -= write.weight();
+        Some(write)
+    }
+}

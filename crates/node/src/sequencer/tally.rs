@@ -1,0 +1,191 @@
+//! Who has stored what in this term: which block may be anchored, and who is fit to relay.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use kedge_core::{
+    log::Head,
+    seats::{Seat, Seats},
+    view::{SlotState, Storers, View},
+};
+
+use crate::{context::Context, message::Route, relay::Ack};
+
+/// A seat is late when its ack takes this long, or three times as long as a quorum's if that is more.
+const MIN_LATENESS: Duration = Duration::from_millis(250);
+const MAX_LATENESS: Duration = Duration::from_secs(2);
+/// How long after an anchor that should promote a joiner another may wait for it.
+const PROMOTION_PAUSE: Duration = Duration::from_secs(1);
+const REVIEW_PERIOD: Duration = Duration::from_millis(20);
+
+pub(super) struct Tally {
+    /// This term's recent blocks, and when each was sent. Never empty once the first has been.
+    sent: VecDeque<(Head, Duration)>,
+    /// Each is from the process that has the seat in the present view.
+    acks: BTreeMap<Seat, Ack>,
+    pub changed: bool,
+    pub route: Route,
+    quorum_wait: Duration,
+    next_review: Duration,
+    next_promotion: Duration,
+}
+
+impl Tally {
+    pub fn new(prompt: Seats, cx: &Context) -> Self {
+        Self {
+            sent: VecDeque::new(),
+            acks: BTreeMap::new(),
+            changed: false,
+            route: Route {
+                below: others(cx),
+                prompt,
+                shuffle: 0,
+            },
+            quorum_wait: Duration::ZERO,
+            next_review: Duration::ZERO,
+            next_promotion: Duration::ZERO,
+        }
+    }
+
+    pub fn lateness(&self) -> Duration {
+        (3 * self.quorum_wait).clamp(MIN_LATENESS, MAX_LATENESS)
+    }
+
+    pub fn on_sent(&mut self, head: Head, now: Duration) {
+        self.sent.push_back((head, now));
+    }
+
+    pub fn on_ack(&mut self, seat: Seat, ack: Ack) {
+        // † An ack counts for the block that it names, not for a height.
+        if self
+            .sent_at(ack.head.height)
+            .is_some_and(|(head, _)| head == ack.head)
+            && self
+                .acks
+                .get(&seat)
+                .is_none_or(|old| old.head.height <= ack.head.height)
+        {
+            self.acks.insert(seat, ack);
+            self.changed = true;
+        }
+    }
+
+    pub fn on_view(&mut self, old_epoch: u64, cx: &Context) {
+        // † An ack dies with the process that made it.
+        self.acks
+            .retain(|&seat, _| cx.view.seated_since(seat, old_epoch));
+        self.route.prompt = self
+            .route
+            .prompt
+            .iter()
+            .filter(|&seat| cx.view.seated_since(seat, old_epoch))
+            .collect();
+        self.route.below = others(cx);
+        self.changed = true;
+    }
+
+    /// Makes leaves of the seats that have fallen behind, and relays of those that have caught up.
+    pub fn review(&mut self, anchored: u64, now: Duration) {
+        if now < self.next_review {
+            return;
+        }
+        self.next_review = now + REVIEW_PERIOD;
+        while self.sent.len() > 1
+            && self.sent[1].0.height <= anchored
+            && now > self.sent[1].1 + MAX_LATENESS
+        {
+            self.sent.pop_front();
+        }
+        let overdue = self
+            .sent
+            .partition_point(|(_, at)| now >= *at + self.lateness());
+        let owed = overdue
+            .checked_sub(1)
+            .map(|index| self.sent[index].0.height);
+        let in_time = self
+            .acks
+            .iter()
+            .filter(|(_, ack)| Some(ack.head.height) >= owed)
+            .map(|(&seat, _)| seat);
+        let prompt: Seats = match owed {
+            Some(_) => in_time.collect(),
+            None => in_time.chain(self.route.prompt.iter()).collect(),
+        };
+        if prompt != self.route.prompt {
+            // A relay that acks but holds back others' blocks is soon given another place.
+            let lost_one = self.route.prompt.iter().any(|seat| !prompt.contains(seat));
+            self.route.shuffle = self.route.shuffle.wrapping_add(lost_one.into());
+            (self.route.prompt, self.changed) = (prompt, true);
+        }
+    }
+
+    /// The best block above `height` to anchor now, with who has stored it.
+    pub fn choose(&mut self, height: u64, view: &View, now: Duration) -> Option<(Head, Storers)> {
+        // Promotion and removal happen only inside an anchor that names the right seats, so it
+        // waits for them while they are prompt.
+        let is_ripe = |(seat, ack): &(&Seat, &Ack)| {
+            ack.whole
+                && self.route.prompt.contains(**seat)
+                && view.slots[seat].state == SlotState::Joining
+        };
+        let ripe = self
+            .acks
+            .iter()
+            .filter(|_| now >= self.next_promotion)
+            .filter(is_ripe);
+        let ceiling = ripe.map(|(_, ack)| ack.head.height).min();
+        let prompt = self.storers(view, |seat, _| self.route.prompt.contains(seat));
+        let can_remove = view.completes_removal(&prompt);
+
+        let heights = self.acks.values().map(|ack| ack.head.height);
+        let mut heights: Vec<_> = heights
+            .filter(|&acked| acked > height && ceiling.is_none_or(|ceiling| acked <= ceiling))
+            .collect();
+        heights.sort_unstable();
+        heights.dedup();
+        let storers_of = |height| self.storers(view, |_, ack| ack.head.height >= height);
+        let enough = |storers: Storers| {
+            view.completes_removal(&storers) || (!can_remove && view.is_quorum(&storers))
+        };
+        let best = heights[heights
+            .partition_point(|&height| enough(storers_of(height)))
+            .checked_sub(1)?];
+        let ((head, sent_at), storers) = (self.sent_at(best)?, storers_of(best));
+        if ceiling.is_some() {
+            self.next_promotion = now + PROMOTION_PAUSE;
+        }
+        self.quorum_wait = (15 * self.quorum_wait + (now - sent_at)) / 16;
+        Some((head, storers))
+    }
+
+    fn storers(&self, view: &View, counts: impl Fn(Seat, &Ack) -> bool) -> Storers {
+        let mut storers = Storers {
+            epoch: view.epoch,
+            ..Storers::default()
+        };
+        for (&seat, ack) in self.acks.iter().filter(|(seat, ack)| counts(**seat, ack)) {
+            if ack.whole {
+                &mut storers.whole
+            } else {
+                &mut storers.tail
+            }
+            .insert(seat);
+        }
+        storers
+    }
+
+    fn sent_at(&self, height: u64) -> Option<(Head, Duration)> {
+        let index = height.checked_sub(self.sent.front()?.0.height)?;
+        self.sent.get(usize::try_from(index).ok()?).copied()
+    }
+}
+
+fn others(cx: &Context) -> Seats {
+    cx.view
+        .incarnations()
+        .map(|(seat, ..)| seat)
+        .filter(|&seat| Some(seat) != cx.seat)
+        .collect()
+}
