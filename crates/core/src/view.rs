@@ -145,14 +145,17 @@ impl View {
     /// Makes one batch of changes, as one epoch.
     pub fn advance(&mut self, batch: &[Change]) {
         self.epoch += 1;
-        for change in batch.iter().cloned() {
-            match change {
-                Change::Policy(change) => Arc::make_mut(&mut self.policy).apply(change),
-                Change::Slot(seat, slot) => drop(self.slots.insert(seat, slot)),
-                Change::Vacate(seat) => drop(self.slots.remove(&seat)),
-                Change::Secret(secret) => self.secret = secret,
-                Change::RotateKeys => self.key_generation += 1,
-            }
+        batch.iter().for_each(|change| self.apply(change.clone()));
+    }
+
+    /// Makes one change of a batch, and leaves the epoch to the caller.
+    pub fn apply(&mut self, change: Change) {
+        match change {
+            Change::Policy(change) => Arc::make_mut(&mut self.policy).apply(change),
+            Change::Slot(seat, slot) => drop(self.slots.insert(seat, slot)),
+            Change::Vacate(seat) => drop(self.slots.remove(&seat)),
+            Change::Secret(secret) => self.secret = secret,
+            Change::RotateKeys => self.key_generation += 1,
         }
     }
 

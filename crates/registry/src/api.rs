@@ -72,6 +72,8 @@ pub enum StartError {
     NotReplica,
     #[error("the registry root is another cluster's: use the one that `kedge init` made")]
     WrongRoot,
+    #[error("the log file has format {0}, which this release can't read: run a newer release")]
+    Format(u8),
     #[error(transparent)]
     Consensus(#[from] kedge_consensus::StartError),
 }

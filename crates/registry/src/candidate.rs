@@ -1,0 +1,149 @@
+//! Checks a node's attestation, and then whether the policy lets it in.
+
+use kedge_core::{
+    attest::{Issuer, PlatformCertificate, Role},
+    ids::{Hash, IncarnationId, NodeId, Nonce},
+    policy::{Policy, ReleaseState},
+    session::Registration,
+    status::Refusal,
+    trust::{AdminSet, Succession, TrustRoot},
+    view::{Incarnation, View},
+};
+use serde::{Deserialize, Serialize};
+
+/// Five times what has been simulated. It bounds the view and every set of seats.
+pub(crate) const MAX_SLOTS: usize = 5000;
+/// The longest host name, and a port.
+const MAX_TEXT_BYTES: usize = 260;
+const MAX_NAMES: usize = 32;
+
+/// A process whose attestation a replica has verified.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Candidate {
+    pub node: NodeId,
+    pub region: String,
+    pub issuer: Option<Issuer>,
+    /// Its `since_epoch` is set when it is seated.
+    pub incarnation: Incarnation,
+    platform_lineage: Lineage,
+    release_lineage: Lineage,
+}
+
+/// The admin sets, after the trust root's, through which an endorsement was verified.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Lineage(Vec<AdminSet>);
+
+impl Lineage {
+    pub fn of(successions: &[Succession]) -> Self {
+        Self(successions.iter().map(|next| next.admins.clone()).collect())
+    }
+
+    /// Whether the present admins made the endorsement, or named those who did.
+    pub fn is_current(&self, policy: &Policy) -> bool {
+        policy.admins.generation == 0 || self.0.contains(&policy.admins)
+    }
+
+    /// What replaced admins allowed stands only if the registry saw it in their time.
+    pub fn check_release(&self, release: &Hash, policy: &Policy) -> Result<(), Refusal> {
+        match policy.releases.get(release) {
+            Some(ReleaseState::Revoked) => Err(Refusal::Revoked),
+            None if !self.is_current(policy) => {
+                rejected("its release is signed by admins who have since been replaced")
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Candidate {
+    /// Returns it with the nonce that it attested to.
+    pub fn verify(
+        registration: &Registration,
+        from: IncarnationId,
+        trust: &TrustRoot,
+    ) -> Result<(Self, Nonce), Refusal> {
+        let attestation = &registration.attestation;
+        let attested = attestation
+            .verify(trust, &from)
+            .map_err(|error| Refusal::Rejected(error.to_string()))?;
+        if attested.platform.role != Role::Node {
+            return rejected("its platform credential is a registry replica's");
+        }
+        if IncarnationId::of_tls_key(&registration.tls_key) != from {
+            return rejected("the key to certify is not the key of its link");
+        }
+        let (peer, client) = (&registration.peer_address, &registration.client_address);
+        let texts = [peer, client, &attested.platform.region];
+        let mut texts = texts.iter().copied().chain(&registration.names);
+        if registration.names.len() > MAX_NAMES || !texts.all(|text| is_plain(text)) {
+            return rejected(
+                "an address, name or region is over 260 bytes or has a control character, \
+                 or it has over 32 names",
+            );
+        }
+        let successions = match &attestation.certificate {
+            PlatformCertificate::ByAdmins(platform) => &platform.successions,
+            PlatformCertificate::ByIssuer { issuer, .. } => &issuer.successions,
+        };
+        let candidate = Self {
+            node: attested.node,
+            region: attested.platform.region,
+            issuer: attested.issuer,
+            incarnation: Incarnation {
+                id: from,
+                seal_key: attested.claims.boot.seal_key,
+                release: attested.claims.measurement,
+                peer_address: peer.clone(),
+                client_address: client.clone(),
+                since_epoch: 0,
+            },
+            platform_lineage: Lineage::of(successions),
+            release_lineage: Lineage::of(&attestation.release.successions),
+        };
+        Ok((candidate, attested.claims.nonce))
+    }
+
+    /// Whether it may have a slot, the join window aside.
+    pub fn check(&self, view: &View) -> Result<(), Refusal> {
+        let (policy, release) = (&view.policy, &self.incarnation.release);
+        let issuer = self.issuer.as_ref();
+        if policy.banned_platforms.contains(&self.node)
+            || issuer.is_some_and(|issuer| policy.revoked_issuers.contains(&issuer.key))
+        {
+            return Err(Refusal::Revoked);
+        }
+        self.release_lineage.check_release(release, policy)?;
+        if view.seat_of_node(&self.node).is_some() {
+            return Ok(());
+        }
+        if policy.releases.get(release) == Some(&ReleaseState::Deprecated) {
+            return rejected("its release is deprecated, and may only reboot existing nodes");
+        }
+        if !self.platform_lineage.is_current(policy) {
+            return rejected("its platform credential is from admins who have since been replaced");
+        }
+        if let Some(Issuer { key, cap }) = issuer {
+            let slots = view.slots.values();
+            if slots.filter(|slot| slot.issuer == Some(*key)).count() >= usize::from(*cap) {
+                return rejected(&format!("its issuer already has its cap of {cap} nodes"));
+            }
+        }
+        if view.slots.len() >= MAX_SLOTS {
+            return rejected("the cluster already has 5,000 nodes");
+        }
+        Ok(())
+    }
+}
+
+/// Text from an unverified sender, made fit to show.
+pub(crate) fn shown(text: &str) -> String {
+    if is_plain(text) { text } else { "?" }.to_owned()
+}
+
+fn is_plain(text: &str) -> bool {
+    text.len() <= MAX_TEXT_BYTES && !text.contains(char::is_control)
+}
+
+fn rejected<T>(why: &str) -> Result<T, Refusal> {
+    Err(Refusal::Rejected(why.to_owned()))
+}

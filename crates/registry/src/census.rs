@@ -1,0 +1,162 @@
+//! What the replicas have lately heard from and about the nodes. No promise depends on it.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use kedge_core::{
+    ids::{IncarnationId, NodeId},
+    seats::Seat,
+    status::{Refusal, Report},
+    view::{Slot, SlotState, Storers, View},
+};
+
+use crate::{
+    admin::Outsider,
+    candidate::{Candidate, MAX_SLOTS},
+};
+
+/// Five missed reports.
+const LIVE_FOR: Duration = Duration::from_secs(2);
+/// A waiting node asks every second.
+const WAITS_FOR: Duration = Duration::from_millis(2500);
+const OUTSIDER_SHOWN_FOR: Duration = Duration::from_secs(60);
+/// Anyone can be an outsider. This is more than a status can usefully show.
+pub(crate) const MAX_OUTSIDERS: usize = 1024;
+/// An ack in an anchor shows for this long that a node stores blocks, whatever it last reported.
+const ACK_COUNTS_FOR: Duration = Duration::from_millis(600);
+
+#[derive(Default)]
+pub(crate) struct Census {
+    /// The current process of each slot.
+    pub seated: BTreeMap<IncarnationId, Seated>,
+    /// The last process of each platform to ask for a slot, and when.
+    pub waiting: BTreeMap<NodeId, (Candidate, Duration)>,
+    pub outsiders: BTreeMap<NodeId, (Outsider, Duration)>,
+    /// When this replica last saw the head move.
+    pub anchored_at: Option<Duration>,
+}
+
+pub(crate) struct Seated {
+    pub seat: Seat,
+    pub slot: Arc<Slot>,
+    /// When this replica first saw it in its seat.
+    pub since: Duration,
+    pub report: Option<(Report, Duration)>,
+    acked_at: Option<Duration>,
+}
+
+impl Census {
+    /// Takes in a new view, and returns the processes that came or went.
+    pub fn follow(&mut self, view: &View, now: Duration) -> Vec<IncarnationId> {
+        let mut before = std::mem::take(&mut self.seated);
+        let mut changed = Vec::new();
+        for (seat, _, current) in view.incarnations() {
+            let slot = view.slots[&seat].clone();
+            let seated = match before.remove(&current.id) {
+                Some(known) => Seated {
+                    seat,
+                    slot,
+                    ..known
+                },
+                None => {
+                    changed.push(current.id);
+                    self.outsiders.remove(&slot.node);
+                    Seated {
+                        seat,
+                        slot,
+                        since: now,
+                        report: None,
+                        acked_at: None,
+                    }
+                }
+            };
+            self.seated.insert(current.id, seated);
+        }
+        changed.extend(before.into_keys());
+        changed
+    }
+
+    /// Returns whether the process has a slot.
+    pub fn record_report(&mut self, id: &IncarnationId, report: Report, now: Duration) -> bool {
+        let seated = self.seated.get_mut(id);
+        seated.map(|it| it.report = Some((report, now))).is_some()
+    }
+
+    pub fn record_anchor(&mut self, storers: &Storers, now: Duration) {
+        self.anchored_at = Some(now);
+        for node in self.seated.values_mut() {
+            let acked = storers.whole.contains(node.seat) || storers.tail.contains(node.seat);
+            let current = node.slot.incarnation.as_ref();
+            if acked && current.is_some_and(|current| current.since_epoch <= storers.epoch) {
+                node.acked_at = Some(now);
+            }
+        }
+    }
+
+    pub fn record_candidate(&mut self, candidate: Candidate, now: Duration) {
+        if self.waiting.len() < MAX_SLOTS || self.waiting.contains_key(&candidate.node) {
+            self.waiting.insert(candidate.node, (candidate, now));
+        }
+    }
+
+    pub fn record_outsider(&mut self, outsider: Outsider, now: Duration) {
+        if self.outsiders.len() < MAX_OUTSIDERS || self.outsiders.contains_key(&outsider.node) {
+            self.outsiders.insert(outsider.node, (outsider, now));
+        }
+    }
+
+    pub fn expire(&mut self, now: Duration) {
+        self.waiting.retain(|_, (candidate, at)| {
+            now < *at + WAITS_FOR && !self.seated.contains_key(&candidate.incarnation.id)
+        });
+        self.outsiders
+            .retain(|_, (_, at)| now < *at + OUTSIDER_SHOWN_FOR);
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = (&IncarnationId, &Seated)> {
+        self.seated.iter().filter(|(_, node)| node.is_member())
+    }
+
+    /// Who would probably store a block now, among those that `counts`.
+    pub fn storers(&self, view: &View, now: Duration, counts: impl Fn(&Slot) -> bool) -> Storers {
+        let storing = self.seated.values();
+        let storing = storing.filter(|node| node.is_storing(now) && counts(&node.slot));
+        Storers {
+            epoch: view.epoch,
+            whole: storing.map(|node| node.seat).collect(),
+            ..Storers::default()
+        }
+    }
+
+    /// Whether a working sequencer could probably anchor a block now.
+    pub fn can_anchor(&self, view: &View, now: Duration) -> bool {
+        let storers = self.storers(view, now, |_| true);
+        view.is_quorum(&storers) || view.completes_removal(&storers)
+    }
+}
+
+impl Seated {
+    pub fn is_member(&self) -> bool {
+        self.slot.state == SlotState::Member
+    }
+
+    pub fn silence(&self, now: Duration) -> Duration {
+        let reported = self.report.as_ref().map_or(self.since, |&(_, at)| at);
+        now.saturating_sub(reported.max(self.acked_at.unwrap_or_default()))
+    }
+
+    pub fn live_report(&self, now: Duration) -> Option<&Report> {
+        let (report, at) = self.report.as_ref()?;
+        (now < *at + LIVE_FOR).then_some(report)
+    }
+
+    /// Whether its acks would count: a member's need a verified state, and a joiner's do not.
+    pub fn is_storing(&self, now: Duration) -> bool {
+        let says_so = |report: &Report| match report.refusal {
+            Some(Refusal::Disk(_) | Refusal::Fenced | Refusal::RegistryRolledBack) => false,
+            Some(Refusal::Copying | Refusal::CatchingUp) if !self.is_member() => true,
+            _ => report.height.is_some(),
+        };
+        self.acked_at.is_some_and(|at| now < at + ACK_COUNTS_FOR)
+            || self.live_report(now).is_some_and(says_so)
+    }
+}

@@ -1,0 +1,54 @@
+//! Turns the host's clock, which may jump or stop, into one that timers can use.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kedge_core::ids::IncarnationId;
+
+/// A longer gap is a jump or a pause of this process, and says nothing about the others.
+const MAX_STEP: Duration = Duration::from_millis(100);
+
+/// The most that one message can move a stopped clock: a little over the gap between reports.
+const MAX_BORROWED_STEP: Duration = Duration::from_millis(500);
+
+/// Never falls. While the host's clock stands still, it follows those of nodes and other replicas.
+#[derive(Default)]
+pub(crate) struct Timer {
+    now: Duration,
+    reading: Duration,
+    /// For each sender since the reading last changed: its clock, and our time by that clock.
+    witnesses: BTreeMap<IncarnationId, (u64, Duration)>,
+}
+
+impl Timer {
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    pub fn reading(&self) -> Duration {
+        self.reading
+    }
+
+    pub fn read(&mut self, reading: Duration) {
+        if reading != self.reading {
+            self.now += reading.saturating_sub(self.reading).min(MAX_STEP);
+            self.reading = reading;
+            self.witnesses.clear();
+        }
+    }
+
+    /// `sender` must hold a slot, which bounds the witnesses.
+    pub fn witness(&mut self, sender: IncarnationId, clock_ms: u64) {
+        let (last_ms, ours) = self.witnesses.entry(sender).or_insert((clock_ms, self.now));
+        *ours += Duration::from_millis(clock_ms.saturating_sub(*last_ms)).min(MAX_BORROWED_STEP);
+        *last_ms = clock_ms;
+        self.now = self.now.max(*ours);
+    }
+}
+
+/// The value that a majority of `voters` reach or pass, and the one that a majority do not pass.
+pub(crate) fn majority_range(mut votes: Vec<u64>, voters: usize) -> Option<(u64, u64)> {
+    votes.sort_unstable();
+    let high = *votes.get(voters / 2)?;
+    let low = votes[votes.len() - 1 - voters / 2];
+    Some((low.min(high), high))
+}

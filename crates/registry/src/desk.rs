@@ -1,0 +1,276 @@
+//! A replica's side of its talk with admins.
+
+use std::time::Duration;
+
+use kedge_consensus::Authorisation;
+use kedge_core::{
+    ids::{Hash, IncarnationId, Nonce},
+    trust::Endorsed,
+    wire,
+};
+
+use crate::{
+    Clock, Output, Registry,
+    admin::{Action, Answer, Call, Recover, Reply, Request, Session, SessionLink},
+    candidate::Lineage,
+    message::Errand,
+    state::SignedOrder,
+};
+
+/// A call is answered within this time, with what is known by then.
+const PATIENCE: Duration = Duration::from_secs(1);
+const RESEND_AFTER: Duration = Duration::from_millis(300);
+/// As long as the group's own leave for a cold start lasts.
+const RECOVERY_LAPSES_AFTER: Duration = Duration::from_secs(60);
+/// Only admins get this far, and none waits for longer than `PATIENCE`.
+const MAX_CALLS: usize = 256;
+/// Enough to create 30,000 apps.
+const MAX_ORDER_BYTES: usize = 1 << 20;
+const MAX_SUCCESSIONS: usize = 256;
+/// Group numbers count seconds from the start of 2026, and so last until 2094.
+const FIRST_GROUP_SECOND: u64 = 1_767_225_600;
+
+pub(crate) struct Desk {
+    pub challenge: Nonce,
+    calls: Vec<OpenCall>,
+    recovering: Option<Recovering>,
+    /// The last action that was written to this process's log.
+    logged: u64,
+}
+
+struct OpenCall {
+    from: IncarnationId,
+    id: u64,
+    round: u64,
+    until: Duration,
+    wish: Wish,
+}
+
+enum Wish {
+    Status,
+    Actions,
+    Order(Box<Pending>),
+}
+
+struct Pending {
+    signed: SignedOrder,
+    hash: Hash,
+    send_at: Duration,
+}
+
+/// A recovery that answered this replica's challenge, until the new group has recorded it.
+struct Recovering {
+    order: Pending,
+    leave: Authorisation,
+    until: Duration,
+}
+
+impl Desk {
+    pub fn new(challenge: Nonce, logged: u64) -> Self {
+        Self {
+            challenge,
+            calls: Vec::new(),
+            recovering: None,
+            logged,
+        }
+    }
+}
+
+impl Pending {
+    fn new(signed: SignedOrder) -> Self {
+        Self {
+            hash: signed.order.hash(),
+            signed,
+            send_at: Duration::ZERO,
+        }
+    }
+}
+
+impl Registry {
+    pub fn receive_admin(&mut self, clock: Clock, from: IncarnationId, request: Request) {
+        self.read(clock);
+        let id = request.id;
+        match self.take_call(from, request) {
+            Ok(_) if self.desk.calls.len() >= MAX_CALLS => {
+                self.reply(from, id, Answer::Pending("other admins' calls".into()));
+            }
+            Ok(wish) => {
+                let (round, until) = (self.rounds.request(), self.now() + PATIENCE);
+                self.desk.calls.push(OpenCall {
+                    from,
+                    id,
+                    round,
+                    until,
+                    wish,
+                });
+            }
+            Err(why) => self.reply(from, id, Answer::Refused(why)),
+        }
+    }
+
+    fn take_call(&mut self, from: IncarnationId, request: Request) -> Result<Wish, String> {
+        if !self.is_admin(from, &request.session) {
+            return Err("this key is not one of the cluster's admins: use another profile".into());
+        }
+        let endorsed = match request.call {
+            Call::Status => return Ok(Wish::Status),
+            Call::Actions => return Ok(Wish::Actions),
+            Call::Order(endorsed) => endorsed,
+        };
+        if wire::encode(&endorsed).len() > MAX_ORDER_BYTES {
+            return Err("an order is at most 1 MiB: split it".into());
+        }
+        let order = Pending::new(SignedOrder::verify(&endorsed, &self.trust));
+        if let Action::Recover(recover) = &endorsed.statement.action
+            && self.state().record_of(&order.hash).is_none()
+        {
+            self.take_recovery(&order, recover)?;
+        }
+        Ok(Wish::Order(Box::new(order)))
+    }
+
+    fn is_admin(&self, from: IncarnationId, session: &Session) -> bool {
+        let (policy, admin) = (&self.state().view.policy, &session.admin);
+        let is_heir = || {
+            let (last, earlier) = session.successions.split_last()?;
+            let chain = Endorsed {
+                statement: last.admins.clone(),
+                successions: earlier.to_vec(),
+                signatures: last.signatures.clone(),
+            };
+            Some(
+                earlier.len() < MAX_SUCCESSIONS
+                    && last.admins.keys.contains(admin)
+                    && Lineage::of(&session.successions).is_current(policy)
+                    && chain.verify(&self.trust).is_ok(),
+            )
+        };
+        let link = SessionLink(from);
+        let signed = session
+            .signature
+            .verify(admin, &self.trust.cluster(), &link);
+        signed.is_ok() && (policy.admins.keys.contains(admin) || is_heir() == Some(true))
+    }
+
+    /// The log may be lost or old, so only the challenge shows that the order is not a replay.
+    fn take_recovery(&mut self, order: &Pending, recover: &Recover) -> Result<(), String> {
+        let known = self.desk.recovering.as_ref();
+        let leave = match known.filter(|known| known.order.hash == order.hash) {
+            Some(known) => known.leave.clone(),
+            None if recover.challenge == self.desk.challenge => {
+                order.signed.check_signers(&self.state().view.policy)?;
+                let by_clock = (recover.clock_ms / 1000).saturating_sub(FIRST_GROUP_SECOND);
+                Authorisation {
+                    dead: recover.dead.clone(),
+                    accept_empty: recover.accept_empty,
+                    group_above: Some(by_clock.max(self.group.group().unwrap_or(0))),
+                }
+            }
+            None => return Err("this recovery's challenge is stale: run it again".into()),
+        };
+        if self.group.group() <= leave.group_above {
+            (self.group.authorise(leave.clone())).map_err(|error| error.to_string())?;
+        }
+        if recover.challenge == self.desk.challenge {
+            self.desk.challenge = Nonce::random(&mut self.rng);
+        }
+        self.desk.recovering = Some(Recovering {
+            order: Pending::new(order.signed.clone()),
+            leave,
+            until: self.now() + RECOVERY_LAPSES_AFTER,
+        });
+        Ok(())
+    }
+
+    pub(crate) fn serve_admins(&mut self) {
+        self.log_actions();
+        if let Some(mut recovering) = self.desk.recovering.take()
+            && self.state().record_of(&recovering.order.hash).is_none()
+            && self.now() < recovering.until
+        {
+            if self.group.group() > recovering.leave.group_above {
+                self.submit(&mut recovering.order);
+            }
+            self.desk.recovering = Some(recovering);
+        }
+        for mut call in std::mem::take(&mut self.desk.calls) {
+            match self.answer(&mut call) {
+                Some(answer) => self.reply(call.from, call.id, answer),
+                None => self.desk.calls.push(call),
+            }
+        }
+    }
+
+    fn answer(&mut self, call: &mut OpenCall) -> Option<Answer> {
+        let is_confirmed = self.rounds.has_finished(call.round);
+        let is_late = self.now() >= call.until;
+        match &mut call.wish {
+            Wish::Status if is_confirmed || is_late => {
+                Some(Answer::Status(Box::new(self.status_as(is_confirmed))))
+            }
+            Wish::Actions if is_confirmed => {
+                Some(Answer::Actions(self.state().actions.clone().into()))
+            }
+            Wish::Order(order) if is_confirmed => self
+                .pursue(order)
+                .or_else(|| is_late.then(|| Answer::Pending(self.obstacle()))),
+            _ => is_late.then(|| Answer::Pending(self.obstacle())),
+        }
+    }
+
+    fn pursue(&mut self, order: &mut Pending) -> Option<Answer> {
+        let state = self.state();
+        let is_recovery = matches!(order.signed.order.action, Action::Recover(_));
+        if let Some(record) = state.record_of(&order.hash) {
+            return match &record.refusal {
+                Some(why) => Some(Answer::Refused(why.clone())),
+                None if is_recovery => state.is_open().then_some(Answer::Done {
+                    epoch: state.view.epoch,
+                }),
+                None => Some(Answer::Done {
+                    epoch: record.epoch,
+                }),
+            };
+        }
+        if let Err(why) = state.check_order(&order.signed) {
+            return Some(Answer::Refused(why));
+        }
+        if !is_recovery {
+            self.submit(order);
+        }
+        None
+    }
+
+    fn submit(&mut self, order: &mut Pending) {
+        if self.now() >= order.send_at {
+            order.send_at = self.now() + RESEND_AFTER;
+            self.tell_leader(Errand::Order(Box::new(order.signed.clone())));
+        }
+    }
+
+    fn obstacle(&self) -> String {
+        (self.blocked().or_else(|| self.recovery_progress()))
+            .unwrap_or_else(|| "a majority of the registry has not answered yet".into())
+    }
+
+    /// Names stay out of the log. The hash shows later that a fetched record is the true one.
+    fn log_actions(&mut self) {
+        let state = self.group.machine();
+        let logged = std::mem::replace(&mut self.desk.logged, state.action_count());
+        let first = state.actions.partition_point(|it| it.number <= logged);
+        for record in state.actions.range(first..) {
+            tracing::info!(
+                number = record.number,
+                hash = %record.hash(),
+                epoch = record.epoch,
+                refused = record.refusal.is_some(),
+                "admin action"
+            );
+        }
+    }
+
+    fn reply(&mut self, to: IncarnationId, id: u64, answer: Answer) {
+        self.outputs
+            .push_back(Output::ToAdmin(to, Reply { id, answer }));
+    }
+}

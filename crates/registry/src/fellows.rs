@@ -1,0 +1,150 @@
+//! The other replicas' processes: which are attested, and which their slot is pinned to.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use kedge_core::{
+    attest::{Attestation, Role},
+    ids::{Hash, IncarnationId, NodeId},
+    policy::Policy,
+    trust::TrustRoot,
+    view::View,
+};
+
+use crate::{
+    StartError,
+    candidate::Lineage,
+    message::{Hello, Pins},
+};
+
+/// Many clones of each slot. A link beyond this gets no greeting until it sends one.
+const MAX_LINKS: usize = 64;
+
+pub(crate) struct Fellows {
+    /// This process's greeting, with the newest pins that it knows.
+    pub hello: Hello,
+    /// Processes to greet.
+    links: BTreeSet<IncarnationId>,
+    attested: BTreeMap<IncarnationId, Fellow>,
+}
+
+pub(crate) struct Fellow {
+    pub slot: u8,
+    pub node: NodeId,
+    pub region: String,
+    pub release: Hash,
+    /// Its wall clock, and when that was heard.
+    pub vote: Option<(u64, Duration)>,
+}
+
+impl Fellow {
+    pub fn verify(
+        attestation: &Attestation,
+        id: &IncarnationId,
+        trust: &TrustRoot,
+    ) -> Result<Self, StartError> {
+        let attested = attestation.verify(trust, id)?;
+        let Role::Replica { slot } = attested.platform.role else {
+            return Err(StartError::NotReplica);
+        };
+        Ok(Self {
+            slot,
+            node: attested.node,
+            region: attested.platform.region,
+            release: attested.claims.measurement,
+            vote: None,
+        })
+    }
+}
+
+impl Fellows {
+    pub fn new(hello: Hello) -> Self {
+        Self {
+            hello,
+            links: BTreeSet::new(),
+            attested: BTreeMap::new(),
+        }
+    }
+
+    pub fn connected(&mut self, id: IncarnationId) {
+        if self.links.len() < MAX_LINKS {
+            self.links.insert(id);
+        }
+    }
+
+    pub fn disconnected(&mut self, id: &IncarnationId) {
+        self.links.remove(id);
+        // A process stays known while there is room, so that revoking the release that the group
+        // runs stops new boots, and not the group at its next broken link.
+        if self.attested.len() > MAX_LINKS {
+            self.attested.retain(|id, _| self.links.contains(id));
+        }
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = IncarnationId> {
+        self.links.iter().copied()
+    }
+
+    /// Returns whether the process is new here.
+    pub fn greet(
+        &mut self,
+        from: IncarnationId,
+        hello: Hello,
+        trust: &TrustRoot,
+        policy: &Policy,
+    ) -> Result<bool, String> {
+        let is_new = !self.attested.contains_key(&from);
+        if is_new {
+            let fellow = Fellow::verify(&hello.attestation, &from, trust);
+            let fellow = fellow.map_err(|error| error.to_string())?;
+            let pass = hello.pass.verify(&trust.registry, &trust.cluster());
+            if !pass.is_ok_and(|pass| pass.incarnation == from) {
+                return Err("it does not hold the registry root".into());
+            }
+            Lineage::of(&hello.attestation.release.successions)
+                .check_release(&fellow.release, policy)
+                .map_err(|why| format!("its release is not allowed ({why}): upgrade it"))?;
+            self.attested.insert(from, fellow);
+        }
+        self.links.insert(from);
+        if hello.pins.epoch > self.hello.pins.epoch {
+            self.hello.pins = hello.pins;
+        }
+        Ok(is_new)
+    }
+
+    pub fn follow(&mut self, view: &View) {
+        if view.epoch > self.hello.pins.epoch {
+            self.hello.pins = Pins::of(view);
+        }
+    }
+
+    pub fn is_pinned(&self, fellow: &Fellow) -> bool {
+        self.hello.pins.platforms.get(usize::from(fellow.slot)) == Some(&fellow.node)
+    }
+
+    pub fn get(&self, id: &IncarnationId) -> Option<&Fellow> {
+        self.attested.get(id).filter(|it| self.is_pinned(it))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (IncarnationId, &Fellow)> {
+        self.links().filter_map(|id| Some((id, self.get(&id)?)))
+    }
+
+    pub fn record_vote(&mut self, id: &IncarnationId, clock_ms: u64, now: Duration) {
+        if let Some(fellow) = self.attested.get_mut(id) {
+            fellow.vote = Some((clock_ms, now));
+        }
+    }
+}
+
+impl Pins {
+    pub fn of(view: &View) -> Self {
+        Self {
+            epoch: view.epoch,
+            platforms: view.policy.replicas.clone(),
+        }
+    }
+}

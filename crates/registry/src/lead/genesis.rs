@@ -1,0 +1,73 @@
+//! When to anchor a claimed secret, and when to give up on it.
+
+use std::time::Duration;
+
+use kedge_core::{ids::Hash, view::SecretState};
+
+use super::Context;
+use crate::state::Command;
+
+/// Whoever misses the anchor must come through the join window, which opens slowly from a small
+/// cluster. So the anchor waits for this much quiet, or twice as much if some node lacks the secret.
+const QUIET: Duration = Duration::from_millis(500);
+const MAX_LINGER: Duration = Duration::from_secs(6);
+
+/// A claim is dropped after this long without a live holder, or without any progress.
+const ORPHANED_AFTER: Duration = Duration::from_secs(3);
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Genesis(Option<Claim>);
+
+struct Claim {
+    hash: Hash,
+    holders: usize,
+    /// When it was made, or last gained a holder.
+    grew_at: Duration,
+    majority_at: Option<Duration>,
+}
+
+impl Genesis {
+    pub fn review(&mut self, cx: &Context) -> Option<Command> {
+        let state = cx.state();
+        self.0
+            .take_if(|claim| state.view.secret != SecretState::Claimed(claim.hash));
+        let SecretState::Claimed(hash) = state.view.secret else {
+            return None;
+        };
+        let claim = self.0.get_or_insert(Claim {
+            hash,
+            holders: 0,
+            grew_at: cx.now,
+            majority_at: None,
+        });
+        let holders = state.count(|slot| slot.holds_claim);
+        if holders > std::mem::replace(&mut claim.holders, holders) {
+            claim.grew_at = cx.now;
+        }
+        let nodes = || cx.census.seated.values();
+        let live = nodes().filter(|it| it.slot.holds_claim && it.live_report(cx.now).is_some());
+        let live = live.count();
+        // The holders become the members, and dead ones would only weigh on the majority.
+        if state.may_anchor_secret() && 2 * live > holders {
+            let majority_at = *claim.majority_at.get_or_insert(cx.now);
+            let joined_at = nodes().map(|node| node.since).max().unwrap_or_default();
+            let is_quiet = if holders == state.view.slots.len() {
+                cx.since(joined_at) >= QUIET
+            } else {
+                cx.since(joined_at.max(claim.grew_at)) >= 2 * QUIET
+            };
+            let is_due = is_quiet || cx.since(majority_at) >= MAX_LINGER;
+            return is_due.then_some(Command::Genesis(hash));
+        }
+        let patience = if live > 0 {
+            STUCK_AFTER
+        } else {
+            ORPHANED_AFTER
+        };
+        (cx.since(claim.grew_at) >= patience).then(|| {
+            tracing::warn!(holders, live, "dropping a claim that makes no progress");
+            Command::DropClaim(hash)
+        })
+    }
+}

@@ -1,0 +1,257 @@
+//! The leader's part of a recovery: it gathers what the fenced nodes know, and decides when that is
+//! enough to adopt a view, and then to resume from a block.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use kedge_core::{
+    ids::{Hash, IncarnationId, NodeId, Nonce},
+    log::{Head, Header},
+    session::{DiskReport, Fenced, Stamp},
+    view::{SignedView, SlotState, View, ViewSeal},
+};
+
+use super::Context;
+use crate::{
+    candidate::MAX_SLOTS,
+    state::{Adoption, Command, Recovery, Resumption, keep_revocations},
+};
+
+/// Unless every member has answered, each step waits until nothing new has come for this long.
+const SETTLE: Duration = Duration::from_secs(3);
+/// A loss is accepted only after this long, in which a node can restart and check a large disk.
+const SETTLE_FOR_LOSS: Duration = Duration::from_secs(15);
+
+pub(super) struct Inquiry {
+    pub attempt: Nonce,
+    /// What it waits for, with the next step.
+    pub note: Option<String>,
+    witnesses: BTreeMap<NodeId, Witness>,
+    own: ViewSeal,
+    /// The newest view that a node has shown.
+    newest: Option<(ViewSeal, Arc<View>)>,
+    /// Holds the revocations of every view shown; the rest of it means nothing.
+    revoked: View,
+    verified: BTreeSet<Hash>,
+    news_at: Duration,
+}
+
+struct Witness {
+    id: IncarnationId,
+    has_view: bool,
+    stamp: Option<Stamp>,
+    disk: Option<DiskReport>,
+}
+
+impl Inquiry {
+    pub fn new(recovery: &Recovery, now: Duration) -> Self {
+        Self {
+            attempt: recovery.attempt(),
+            note: None,
+            witnesses: BTreeMap::new(),
+            own: recovery.own_view.seal(),
+            newest: None,
+            revoked: View::clone(&recovery.own_view),
+            verified: BTreeSet::new(),
+            news_at: now,
+        }
+    }
+
+    pub fn record(&mut self, cx: &Context, node: NodeId, id: IncarnationId, fenced: Fenced) {
+        // Of a platform's clones, the one with the slot has the last word.
+        let is_outranked = self.witnesses.get(&node).is_some_and(|known| {
+            known.id != id && known.disk.is_some() && cx.census.seated.contains_key(&known.id)
+        });
+        if fenced.attempt != self.attempt || is_outranked || self.witnesses.len() > 2 * MAX_SLOTS {
+            return;
+        }
+        let witness = Witness {
+            id,
+            has_view: fenced.view.is_some_and(|view| self.record_view(cx, view)),
+            stamp: fenced.stamp,
+            disk: fenced.disk,
+        };
+        let known = self.witnesses.get(&node);
+        if known.is_none_or(|known| known.disk.is_none() && witness.disk.is_some()) {
+            self.news_at = cx.now;
+        }
+        self.witnesses.insert(node, witness);
+    }
+
+    /// Returns whether the registry signed it.
+    fn record_view(&mut self, cx: &Context, signed: SignedView) -> bool {
+        let (view, seal) = (signed.view, signed.seal.unverified());
+        if self.verified.contains(&seal.hash) {
+            return true;
+        }
+        let is_signed = signed.seal.verify(&cx.trust.registry, &cx.trust.cluster());
+        if is_signed.is_err() || view.seal() != *seal {
+            return false;
+        }
+        self.verified.insert(seal.hash);
+        keep_revocations(&mut self.revoked, &view);
+        if (self.newest.as_ref()).is_none_or(|(_, newest)| rank(&view) > rank(newest)) {
+            self.newest = Some((seal.clone(), view));
+        }
+        true
+    }
+
+    pub fn review(&mut self, cx: &Context) -> Option<Command> {
+        let step = self.next_step(cx, cx.state().recovery.as_ref()?);
+        self.note = step.as_ref().err().cloned();
+        step.ok()
+    }
+
+    fn next_step(&self, cx: &Context, recovery: &Recovery) -> Result<Command, String> {
+        let (source, view) = self.best_view(cx, recovery)?;
+        (recovery.order.check_signers(&view.policy))
+            .map_err(|why| format!("the key nodes know of newer admins: {why}"))?;
+        if recovery.adopted.as_ref() != Some(source) || self.has_new_revocations(&cx.state().view) {
+            let has_view = |witness: &Witness| witness.has_view;
+            self.require_members(cx, recovery, view, "shown their view", |_| true, has_view)?;
+            let mut view = View::clone(view);
+            keep_revocations(&mut view, &self.revoked);
+            return Ok(Command::Adopt(Adoption {
+                attempt: self.attempt,
+                source: source.clone(),
+                view,
+            }));
+        }
+        let has_disk = |it: &Witness| it.disk.is_some() && cx.census.seated.contains_key(&it.id);
+        let has_data = |it: &Witness| has_disk(it) && it.tip().is_some();
+        let view = &cx.state().view;
+        self.require_members(cx, recovery, view, "shown their data", has_disk, has_data)?;
+        let tips = self.witnesses.values().filter(|it| has_disk(it));
+        let tip = (tips.filter_map(Witness::tip))
+            .max_by_key(|tip| (tip.term, tip.height))
+            .map_or_else(Header::genesis, Header::clone);
+        if let Some(lost) = self.missing_head(cx, recovery, &tip) {
+            let (anchored, held) = (lost.height, tip.height);
+            self.accept_loss(cx, recovery, format!(
+                "block {anchored} was anchored, but the best chain on the nodes that answer, which \
+                 ends at block {held}, may lack it: bring back a node with a current disk"
+            ))?;
+        }
+        let stamps = || self.witnesses.values().filter_map(|it| it.stamp);
+        let newest = self.newest.as_ref().map(|(_, view)| view).unwrap_or(view);
+        Ok(Command::Resume(Resumption {
+            attempt: self.attempt,
+            era: stamps().map(|it| it.era).fold(newest.era, u32::max),
+            epoch: stamps().map(|it| it.epoch).fold(newest.epoch, u64::max),
+            term: stamps().map(|it| it.term).fold(tip.term, u64::max),
+            tip,
+        }))
+    }
+
+    /// A registry that was rolled back may have counted its epoch up again on a false history, so
+    /// its own view competes only if no node has seen more than it has.
+    fn best_view<'a>(
+        &'a self,
+        cx: &Context,
+        recovery: &'a Recovery,
+    ) -> Result<(&'a ViewSeal, &'a Arc<View>), String> {
+        let own = &recovery.own_stamp;
+        let has_seen_more = |it: &Witness| {
+            let anchored = it.disk.as_ref().map(|disk| disk.anchored.height);
+            it.stamp.is_some_and(|seen| own.is_behind(&seen)) || anchored > Some(own.head.height)
+        };
+        let is_blank = cx.state().blank;
+        let is_rolled_back = is_blank || self.witnesses.values().any(has_seen_more);
+        match &self.newest {
+            Some((seal, view)) if is_rolled_back || rank(view) > rank(&recovery.own_view) => {
+                Ok((seal, view))
+            }
+            None if is_blank => Err("no key node has shown a view: start the key nodes".into()),
+            _ => Ok((&self.own, &recovery.own_view)),
+        }
+    }
+
+    fn has_new_revocations(&self, view: &View) -> bool {
+        let mut merged = view.clone();
+        keep_revocations(&mut merged, &self.revoked);
+        merged != *view
+    }
+
+    /// Passes once every member has `answered`, or a majority can `vouch` and no more are coming.
+    /// A wiped disk answers, but could hide the one copy of an anchored block among a majority.
+    fn require_members(
+        &self,
+        cx: &Context,
+        recovery: &Recovery,
+        view: &View,
+        what: &str,
+        answered: impl Fn(&Witness) -> bool,
+        vouches: impl Fn(&Witness) -> bool,
+    ) -> Result<(), String> {
+        let banned = &self.revoked.policy.banned_platforms;
+        let members = (view.slots.values())
+            .filter(|slot| slot.state == SlotState::Member && !banned.contains(&slot.node));
+        let members: Vec<_> = members.map(|slot| self.witnesses.get(&slot.node)).collect();
+        let vouching = members.iter().flatten().filter(|it| vouches(it)).count();
+        let (count, needed) = (members.len(), members.len() / 2 + 1);
+        let progress = format!("{vouching} of {count} members have {what}, and {needed} must");
+        let all_answered = members.iter().all(|it| it.is_some_and(&answered));
+        if all_answered && vouching > 0 {
+            Ok(())
+        } else if vouching < needed && view.secret.is_anchored() {
+            self.accept_loss(cx, recovery, format!("{progress}: start the others"))
+        } else if cx.since(self.news_at) < SETTLE {
+            Err(format!("{progress}; the others get a moment more"))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn accept_loss(&self, cx: &Context, recovery: &Recovery, risk: String) -> Result<(), String> {
+        if !recovery.accept_loss {
+            Err(format!("{risk}, or recover again and accept the loss"))
+        } else if cx.since(self.news_at) < SETTLE_FOR_LOSS {
+            Err(format!("{risk} now; the loss will be accepted in a moment"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The highest head known to be anchored, unless the chain that ends in `tip` provably has it.
+    fn missing_head(&self, cx: &Context, recovery: &Recovery, tip: &Header) -> Option<Head> {
+        // What an earlier recovery gave up is not lost again.
+        let era = cx.state().view.era;
+        let own = Some(recovery.own_stamp).filter(|own| own.era == era);
+        let own = own.map(|own| (own.head, Some(cx.state().head_term)));
+        let witnesses = || {
+            let all = self.witnesses.values();
+            all.filter(|it| it.stamp.is_none_or(|stamp| stamp.era == era))
+        };
+        let seen = witnesses().filter_map(|it| it.stamp);
+        let seen = seen.map(|stamp| (stamp.head, Some(stamp.term)));
+        let disks = || witnesses().filter_map(|it| it.disk.as_ref());
+        let stored = disks().map(|disk| (disk.anchored, None));
+        // Each comes with a term that is no lower than its block's, if one is known.
+        let anchored: Vec<_> = own.into_iter().chain(seen).chain(stored).collect();
+        let highest = anchored.iter().map(|&(head, _)| head).max()?;
+        let is_proven = |&(head, term): &(Head, Option<u64>)| {
+            let is_later = tip.height >= head.height && term.is_some_and(|term| tip.term >= term);
+            head == highest && (is_later || tip.head() == head)
+        };
+        // A node's own chain goes through its anchored head, and any higher-ranked chain does too.
+        let holds = |disk: &DiskReport| {
+            let height = disk.tip.as_ref().map(|tip| tip.height);
+            disk.anchored == highest && height >= Some(highest.height)
+        };
+        let is_held = tip.height >= highest.height && disks().any(holds);
+        (!is_held && !anchored.iter().any(is_proven)).then_some(highest)
+    }
+}
+
+impl Witness {
+    fn tip(&self) -> Option<&Header> {
+        self.disk.as_ref()?.tip.as_ref()
+    }
+}
+
+fn rank(view: &View) -> (bool, u32, u64) {
+    (view.secret.is_anchored(), view.era, view.epoch)
+}

@@ -1,0 +1,202 @@
+//! What the leader proposes, and when. It is forgotten when the leader changes.
+
+mod genesis;
+mod inquiry;
+mod terms;
+mod time;
+mod window;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use genesis::Genesis;
+use inquiry::Inquiry;
+use kedge_consensus::{ProposalId, Replica};
+use kedge_core::{
+    ids::{Hash, IncarnationId},
+    trust::TrustRoot,
+    view::SecretState,
+    wire,
+};
+use terms::Terms;
+use window::Window;
+
+use crate::{
+    Registry,
+    census::Census,
+    fellows::{Fellow, Fellows},
+    message::Errand,
+    state::{Command, SlotChanges, State},
+};
+
+pub(crate) struct Leader {
+    since: Duration,
+    terms: Terms,
+    window: Window,
+    genesis: Genesis,
+    inquiry: Option<Inquiry>,
+    /// From processes with a slot, for the next batch.
+    holding: BTreeMap<IncarnationId, Hash>,
+    leaving: BTreeSet<IncarnationId>,
+    /// Each kind of decision waits for its last proposal, so it is made on the state it will meet.
+    in_flight: BTreeMap<Lane, ProposalId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Lane {
+    Term,
+    Slots,
+    Secret,
+    Time,
+    Recovery,
+}
+
+/// What the leader works with.
+pub(crate) struct Context<'a> {
+    group: &'a mut Replica<State>,
+    census: &'a Census,
+    fellows: &'a Fellows,
+    me: &'a Fellow,
+    trust: &'a TrustRoot,
+    now: Duration,
+    unix_ms: u64,
+}
+
+impl Registry {
+    /// Does nothing unless this replica leads.
+    pub(crate) fn lead(&mut self, act: impl FnOnce(&mut Leader, &mut Context)) {
+        if let Some(leader) = &mut self.leader {
+            let mut cx = Context {
+                group: &mut self.group,
+                census: &self.census,
+                fellows: &self.fellows,
+                me: &self.me,
+                trust: &self.trust,
+                now: self.timer.now(),
+                unix_ms: self.unix_ms,
+            };
+            act(leader, &mut cx);
+        }
+    }
+}
+
+impl Context<'_> {
+    fn state(&self) -> &State {
+        self.group.machine()
+    }
+
+    fn since(&self, then: Duration) -> Duration {
+        self.now.saturating_sub(then)
+    }
+
+    fn propose(&mut self, command: &Command) -> Option<ProposalId> {
+        self.group.propose(wire::encode(command)).ok()
+    }
+}
+
+impl Leader {
+    pub fn new(state: &State, census: &Census, now: Duration) -> Self {
+        Self {
+            since: now,
+            terms: Terms::new(state, census, now),
+            window: Window::new(now),
+            genesis: Genesis::default(),
+            inquiry: None,
+            holding: BTreeMap::new(),
+            leaving: BTreeSet::new(),
+            in_flight: BTreeMap::new(),
+        }
+    }
+
+    pub fn settled(&mut self, proposal: ProposalId) {
+        self.in_flight.retain(|_, id| *id > proposal);
+    }
+
+    pub fn disconnected(&mut self, peer: IncarnationId, now: Duration) {
+        self.terms.disconnected(peer, now);
+    }
+
+    pub fn recovery_note(&self) -> Option<String> {
+        self.inquiry.as_ref()?.note.clone()
+    }
+
+    pub fn run(&mut self, cx: &mut Context, errand: Errand) {
+        let state = cx.state();
+        match errand {
+            Errand::Anchor(from, anchor) if state.may_anchor(from, &anchor) => {
+                cx.propose(&Command::Anchor(from, anchor));
+            }
+            Errand::Claim(from, hash) if state.may_claim(&hash) => {
+                self.decide(cx, Lane::Secret, |_, _| Some(Command::Claim(from, hash)));
+            }
+            Errand::Holding(from, hash)
+                if state.view.secret == SecretState::Claimed(hash)
+                    && (cx.census.seated.get(&from)).is_some_and(|it| !it.slot.holds_claim) =>
+            {
+                self.holding.insert(from, hash);
+            }
+            Errand::Resign(from, term) if (state.term, state.sequencer) == (term, Some(from)) => {
+                self.terms.resigned(term);
+            }
+            Errand::Leave(from) if state.may_leave(&from) => drop(self.leaving.insert(from)),
+            Errand::Order(order) if state.record_of(&order.order.hash()).is_none() => {
+                cx.propose(&Command::Order(order));
+            }
+            Errand::Fenced(node, from, fenced) => {
+                if let Some(inquiry) = &mut self.inquiry {
+                    inquiry.record(cx, node, from, *fenced);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        if self.inquiry.as_ref().map(|it| it.attempt) != cx.state().attempt() {
+            self.inquiry = (cx.state().recovery.as_ref()).map(|it| Inquiry::new(it, cx.now));
+        }
+        self.decide(cx, Lane::Slots, Self::slot_changes);
+        if cx.state().is_open() {
+            self.decide(cx, Lane::Term, |it, cx| it.terms.review(cx, it.since));
+            self.decide(cx, Lane::Secret, |it, cx| it.genesis.review(cx));
+            self.decide(cx, Lane::Time, |_, cx| time::review(cx));
+        } else {
+            self.decide(cx, Lane::Recovery, |it, cx| it.inquiry.as_mut()?.review(cx));
+        }
+    }
+
+    fn decide(
+        &mut self,
+        cx: &mut Context,
+        lane: Lane,
+        choose: impl FnOnce(&mut Self, &Context) -> Option<Command>,
+    ) {
+        if !self.in_flight.contains_key(&lane)
+            && let Some(command) = choose(self, cx)
+            && let Some(id) = cx.propose(&command)
+        {
+            self.in_flight.insert(lane, id);
+        }
+    }
+
+    fn slot_changes(&mut self, cx: &Context) -> Option<Command> {
+        let state = cx.state();
+        let waiting = cx.census.waiting.values().map(|(candidate, _)| candidate);
+        let (reboots, newcomers): (Vec<_>, Vec<_>) = waiting
+            .filter(|it| state.takes_reboots() && state.may_seat(it).is_ok())
+            .partition(|it| state.view.seat_of_node(&it.node).is_some());
+        let mut changes = SlotChanges {
+            reboots: reboots.into_iter().cloned().collect(),
+            holding: std::mem::take(&mut self.holding).into_iter().collect(),
+            leaving: std::mem::take(&mut self.leaving).into_iter().collect(),
+            ..SlotChanges::default()
+        };
+        if state.is_open() {
+            changes.back_to_waiting = self.window.evict(cx, !newcomers.is_empty());
+            changes.joins = self.window.admit(cx, newcomers);
+        }
+        (!changes.is_empty()).then_some(Command::Slots(changes))
+    }
+}

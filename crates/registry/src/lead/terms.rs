@@ -1,0 +1,189 @@
+//! When to end a term, and who gets the next.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use kedge_core::{
+    ids::{IncarnationId, NodeId},
+    status::Refusal,
+    view::SlotState,
+};
+
+use super::Context;
+use crate::{
+    census::{Census, Seated},
+    state::{Command, State},
+};
+
+/// How long anchors may stop: if the sequencer's link broke, if it is silent, and if it still
+/// reports. An idle one anchors every 200 ms. One that reports is more likely slow than dead.
+const UNLINKED_FOR: Duration = Duration::from_millis(300);
+const SILENT_FOR: Duration = Duration::from_millis(700);
+const SLOW_FOR: Duration = Duration::from_millis(1400);
+/// Each term that ended while its sequencer lived doubles the wait for this long. If the next
+/// sequencer is no better, the cause is load, and takeovers add to it.
+const TROUBLE_COUNTS_FOR: Duration = Duration::from_secs(20);
+const MAX_DOUBLINGS: usize = 2;
+/// For the sequencer to find a new leader.
+const NEW_LEADER_GRACE: Duration = Duration::from_millis(300);
+/// A working sequencer moves to the leader's region once both have been in place this long.
+const MOVE_AFTER: Duration = Duration::from_secs(10);
+const FAILURE_COUNTS_FOR: Duration = Duration::from_secs(60);
+
+pub(super) struct Terms {
+    term: u64,
+    sequencer: Option<IncarnationId>,
+    began_at: Duration,
+    /// When the sequencer last had an excuse: the term was new, or no majority was up.
+    excused_at: Duration,
+    unlinked_at: Option<Duration>,
+    resigned: Option<u64>,
+    failed_at: BTreeMap<NodeId, Duration>,
+    troubles: VecDeque<Duration>,
+}
+
+#[derive(Debug, PartialEq)]
+enum Reason {
+    Vacant,
+    Resigned,
+    Silent,
+    Slow,
+    Stalls,
+    FarFromLeader,
+}
+
+impl Terms {
+    pub fn new(state: &State, census: &Census, now: Duration) -> Self {
+        Self {
+            term: state.term,
+            sequencer: state.sequencer,
+            began_at: now,
+            excused_at: census.anchored_at.unwrap_or(now),
+            unlinked_at: None,
+            resigned: None,
+            failed_at: BTreeMap::new(),
+            troubles: VecDeque::new(),
+        }
+    }
+
+    pub fn resigned(&mut self, term: u64) {
+        self.resigned = Some(term);
+    }
+
+    pub fn disconnected(&mut self, peer: IncarnationId, now: Duration) {
+        if self.sequencer == Some(peer) {
+            self.unlinked_at = Some(now);
+        }
+    }
+
+    pub fn review(&mut self, cx: &Context, leading_since: Duration) -> Option<Command> {
+        let state = cx.state();
+        if state.term != self.term {
+            (self.term, self.sequencer) = (state.term, state.sequencer);
+            (self.began_at, self.excused_at, self.unlinked_at) = (cx.now, cx.now, None);
+        }
+        self.failed_at
+            .retain(|_, at| cx.since(*at) < FAILURE_COUNTS_FOR);
+        self.troubles
+            .retain(|at| cx.since(*at) < TROUBLE_COUNTS_FOR);
+
+        let current = state.sequencer.and_then(|id| cx.census.seated.get(&id));
+        let reason = match current {
+            None => Reason::Vacant,
+            Some(_) if self.resigned == Some(self.term) => Reason::Resigned,
+            Some(_) if cx.since(leading_since) < NEW_LEADER_GRACE => return None,
+            Some(current) => self.complaint(cx, current)?,
+        };
+        if let Some(current) = current.filter(|_| reason != Reason::FarFromLeader) {
+            self.failed_at.insert(current.slot.node, cx.now);
+        }
+        let next = self.choose(cx);
+        let is_gain = |(_, next): (_, &Seated)| {
+            next.slot.region == cx.me.region && !self.failed_at.contains_key(&next.slot.node)
+        };
+        match reason {
+            Reason::FarFromLeader if !next.is_some_and(is_gain) => return None,
+            Reason::Vacant | Reason::Silent | Reason::Slow | Reason::Stalls if next.is_none() => {
+                return None;
+            }
+            Reason::Slow | Reason::Stalls => self.troubles.push_back(cx.now),
+            _ => {}
+        }
+        let node = next.map(|(_, next)| next.slot.node);
+        tracing::info!(term = self.term, ?reason, next = ?node, "ending a term");
+        Some(Command::Term {
+            after: self.term,
+            sequencer: next.map(|(id, _)| id),
+        })
+    }
+
+    fn complaint(&mut self, cx: &Context, current: &Seated) -> Option<Reason> {
+        let (state, census) = (cx.state(), cx.census);
+        let quiet = cx.since(self.excused_at.max(census.anchored_at.unwrap_or_default()));
+        let silence = current.silence(cx.now);
+        if quiet >= UNLINKED_FOR && !census.can_anchor(&state.view, cx.now) {
+            // No sequencer could do better. A live one gets its time again when the majority is back.
+            if silence < SILENT_FOR {
+                self.excused_at = cx.now - UNLINKED_FOR;
+            }
+            return None;
+        }
+        let slow_for = SLOW_FOR * (1 << self.troubles.len().min(MAX_DOUBLINGS));
+        let members = state.count(|slot| slot.state == SlotState::Member);
+        let reports = census
+            .members()
+            .filter_map(|(_, it)| it.live_report(cx.now));
+        let stalls = reports.filter(|it| it.stalled_term == Some(self.term));
+        let age = cx.since(self.began_at);
+        let is_unlinked = self.unlinked_at.is_some_and(|at| cx.since(at) < SILENT_FOR);
+        if quiet.min(silence)
+            >= if is_unlinked {
+                UNLINKED_FOR
+            } else {
+                SILENT_FOR
+            }
+        {
+            Some(Reason::Silent)
+        } else if quiet >= slow_for {
+            Some(Reason::Slow)
+        } else if 3 * stalls.count() >= members && age >= slow_for {
+            Some(Reason::Stalls)
+        } else {
+            let is_far = current.slot.region != cx.me.region;
+            (is_far && age >= MOVE_AFTER && quiet < SILENT_FOR).then_some(Reason::FarFromLeader)
+        }
+    }
+
+    fn choose<'a>(&self, cx: &'a Context) -> Option<(IncarnationId, &'a Seated)> {
+        let mut distances = BTreeMap::from([(cx.me.region.as_str(), Duration::ZERO)]);
+        for process in cx.group.status().processes {
+            if let Some(fellow) = cx.fellows.get(&IncarnationId(process.peer.incarnation))
+                && let Some(round_trip) = process.round_trip
+            {
+                distances.entry(&fellow.region).or_insert(round_trip);
+            }
+        }
+        let ranked = cx.census.members().filter_map(|(&id, node)| {
+            let report = node.live_report(cx.now)?;
+            let height = report.height.filter(|_| node.is_storing(cx.now))?;
+            let is_caught_up = report.refusal.is_none() || height >= cx.state().head.height;
+            let has_resigned = self.resigned == Some(self.term) && self.sequencer == Some(id);
+            let is_willing = !has_resigned && report.refusal != Some(Refusal::Stopping);
+            let distance = distances.get(node.slot.region.as_str()).copied();
+            let rank = (
+                node.silence(cx.now) >= SILENT_FOR,
+                self.failed_at.get(&node.slot.node),
+                node.slot.leaving,
+                distance.unwrap_or(Duration::MAX),
+                Reverse(height),
+                node.silence(cx.now),
+            );
+            (is_caught_up && is_willing).then_some((rank, id, node))
+        });
+        let (_, id, node) = ranked.min_by_key(|&(rank, ..)| rank)?;
+        Some((id, node))
+    }
+}

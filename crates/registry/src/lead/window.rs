@@ -1,0 +1,135 @@
+//! The join window: who becomes a joiner, and which joiners go back to waiting.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kedge_core::{
+    ids::{IncarnationId, NodeId},
+    view::SlotState,
+};
+
+use super::Context;
+use crate::{candidate::Candidate, census::Seated};
+
+/// Anchors have stopped if this much time passes without one.
+const STALL: Duration = Duration::from_millis(600);
+/// By now a new sequencer has failed too, and any joiner may be the cause, whatever it reports.
+const LONG_STALL: Duration = Duration::from_secs(4);
+/// How long a new joiner may hold up anchors. It doubles each time that the node is sent back, or
+/// a slow one could never join a cluster that needs its ack.
+const START_WITHIN: Duration = Duration::from_secs(2);
+const MAX_DOUBLINGS: u32 = 3;
+/// A joiner that does no harm but fills the window goes after this long.
+const SILENT_FOR: Duration = Duration::from_secs(4);
+const IDLE_FOR: Duration = Duration::from_secs(30);
+const FORGIVEN_AFTER: Duration = Duration::from_secs(300);
+
+pub(super) struct Window {
+    since: Duration,
+    /// When the members were last too few to anchor, with or without the joiners.
+    members_down_at: Duration,
+    /// How often each node was sent back lately, and when last.
+    sent_back: BTreeMap<NodeId, (u32, Duration)>,
+}
+
+impl Window {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            since: now,
+            members_down_at: now,
+            sent_back: BTreeMap::new(),
+        }
+    }
+
+    pub fn admit(&self, cx: &Context, mut newcomers: Vec<&Candidate>) -> Vec<Candidate> {
+        if !cx.state().view.secret.is_anchored() || newcomers.is_empty() {
+            return newcomers.into_iter().cloned().collect();
+        }
+        newcomers.retain(|it| {
+            let sent_back = self.sent_back.get(&it.node);
+            sent_back.is_none_or(|&(_, at)| cx.since(at) >= self.patience(&it.node))
+        });
+        let mut sizes = BTreeMap::<&str, usize>::new();
+        for slot in cx.state().view.slots.values() {
+            *sizes.entry(&slot.region).or_default() += 1;
+        }
+        let mut joins = Vec::new();
+        for _ in 0..room(cx) {
+            // Even regions keep the next window wide.
+            let rank = |it: &Candidate| {
+                let size = sizes.get(it.region.as_str()).copied();
+                (self.sent_back.get(&it.node).map(|&(_, at)| at), size)
+            };
+            let Some(best) = (0..newcomers.len()).min_by_key(|&at| rank(newcomers[at])) else {
+                break;
+            };
+            let joiner = newcomers.swap_remove(best);
+            *sizes.entry(&joiner.region).or_default() += 1;
+            joins.push(joiner.clone());
+        }
+        joins
+    }
+
+    pub fn evict(&mut self, cx: &Context, others_wait: bool) -> Vec<IncarnationId> {
+        let (state, census) = (cx.state(), cx.census);
+        self.sent_back
+            .retain(|_, (_, at)| cx.since(*at) < FORGIVEN_AFTER);
+        let members = state.count(|slot| slot.state == SlotState::Member && !slot.leaving);
+        let storing = census.members().map(|(_, node)| node);
+        let storing = storing.filter(|node| !node.slot.leaving && node.is_storing(cx.now));
+        if 2 * storing.count() <= members {
+            self.members_down_at = cx.now;
+        }
+        let anchored_at = census.anchored_at.unwrap_or_default();
+        let stall = cx.since(anchored_at.max(self.members_down_at));
+        let costs_majority = stall >= STALL && !census.can_anchor(&state.view, cx.now);
+        let is_joining_open = state.view.secret.is_anchored();
+
+        let must_go = |node: &Seated| {
+            let silence = node.silence(cx.now).min(cx.since(self.since));
+            let age = cx.since(node.since.max(self.since));
+            let had_time = age >= self.patience(&node.slot.node);
+            let is_idle = !node.is_storing(cx.now);
+            let has_died = node.report.is_some() && silence >= 2 * STALL;
+            silence >= SILENT_FOR
+                || (costs_majority && is_idle && (had_time || has_died))
+                || (stall >= LONG_STALL && had_time)
+                || (is_joining_open && others_wait && is_idle && age >= IDLE_FOR)
+        };
+        let joiners = census.seated.iter().filter(|(_, node)| !node.is_member());
+        let evicted: Vec<_> = joiners.filter(|(_, node)| must_go(node)).collect();
+        for (_, node) in &evicted {
+            tracing::warn!(node = %node.slot.node, "sending a joiner back to waiting");
+            let (count, at) = self.sent_back.entry(node.slot.node).or_default();
+            (*count, *at) = (*count + 1, cx.now);
+        }
+        evicted.into_iter().map(|(&id, _)| id).collect()
+    }
+
+    fn patience(&self, node: &NodeId) -> Duration {
+        let count = self.sent_back.get(node).map_or(0, |&(count, _)| count);
+        START_WITHIN * (1 << count.min(MAX_DOUBLINGS))
+    }
+}
+
+/// How many more slots leave those that store blocks a majority, also after the worst likely loss.
+fn room(cx: &Context) -> usize {
+    let mut by_region = BTreeMap::<&str, usize>::new();
+    let mut has_idle_joiner = false;
+    for node in cx.census.seated.values() {
+        if node.is_storing(cx.now) {
+            *by_region.entry(&node.slot.region).or_default() += 1;
+        } else {
+            has_idle_joiner |= !node.is_member();
+        }
+    }
+    let storing: usize = by_region.values().sum();
+    let largest = by_region.into_values().max().unwrap_or(0);
+    // No window can make up for a region that holds half. Then a third of the nodes may fail.
+    let lost = if 2 * largest < storing {
+        largest
+    } else {
+        storing / 3
+    };
+    let room = (2 * (storing - lost)).saturating_sub(cx.state().view.slots.len() + 1);
+    room.max(usize::from(!has_idle_joiner))
+}

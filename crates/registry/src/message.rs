@@ -1,0 +1,64 @@
+//! What one replica says to another.
+
+use kedge_core::{
+    attest::Attestation,
+    crypto::Signed,
+    ids::{Hash, IncarnationId, NodeId},
+    session::{Anchor, Fenced},
+    status::Report,
+    trust::ReplicaPass,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{admin::Outsider, candidate::Candidate, state::SignedOrder};
+
+/// What one replica says to another. It can hold a whole snapshot.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PeerMessage(pub(crate) Body);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// Nothing else is accepted from a process before this.
+    Hello(Box<Hello>),
+    Consensus(kedge_consensus::Message),
+    Gossip(Gossip),
+    Errand(Errand),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub attestation: Attestation,
+    pub pass: Signed<ReplicaPass>,
+    pub pins: Pins,
+}
+
+/// The platform of each registry slot. They travel outside the log too, so that a replica with an
+/// old or empty disk can catch up from a machine that it has never heard of.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Pins {
+    pub epoch: u64,
+    pub platforms: Vec<NodeId>,
+}
+
+/// What a replica has heard lately. All get it, so a new leader knows at once who is alive.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Gossip {
+    pub clock_ms: u64,
+    pub reports: Vec<(IncarnationId, Report)>,
+    pub candidates: Vec<Candidate>,
+    pub outsiders: Vec<Outsider>,
+    /// From the leader: what a recovery waits for.
+    pub recovery: Option<String>,
+}
+
+/// What only the leader can act on. Whoever asked repeats it, so it may be dropped.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Errand {
+    Anchor(IncarnationId, Anchor),
+    Claim(IncarnationId, Hash),
+    Holding(IncarnationId, Hash),
+    Resign(IncarnationId, u64),
+    Leave(IncarnationId),
+    Order(Box<SignedOrder>),
+    Fenced(NodeId, IncarnationId, Box<Fenced>),
+}

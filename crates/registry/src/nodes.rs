@@ -1,0 +1,327 @@
+//! A replica's side of its talk with key nodes.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kedge_core::{
+    crypto::SecretKey,
+    ids::{Hash, IncarnationId, NodeId, Nonce},
+    session::{Confirm, Confirmed, Fenced, Registration, Stamp, ToNode, ToRegistry},
+    status::Refusal,
+};
+
+use crate::{
+    Admit, Clock, Output, Registry,
+    admin::Outsider,
+    candidate::{Candidate, MAX_SLOTS, shown},
+    census::MAX_OUTSIDERS,
+    message::Errand,
+    rounds::{Ask, Question},
+};
+
+/// A node that confirmed here this recently is told of each epoch. The others have another replica.
+const AT_HOME_FOR: Duration = Duration::from_secs(1);
+
+pub(crate) struct Nodes {
+    nonce_key: SecretKey,
+    /// Linked processes that have or had a slot, and when each last confirmed here.
+    linked: BTreeMap<IncarnationId, Option<Duration>>,
+    /// Linked processes whose attestation was verified here.
+    applicants: BTreeMap<IncarnationId, Applicant>,
+    /// Who last sent an anchor here, and whether it is owed a notice.
+    anchorer: Option<(IncarnationId, bool)>,
+    /// What the last notices said.
+    noticed: Option<Stamp>,
+}
+
+struct Applicant {
+    candidate: Candidate,
+    registration: Box<Registration>,
+    /// Whether it has attested to this replica's nonce.
+    is_fresh: bool,
+}
+
+impl Nodes {
+    pub fn new(nonce_key: SecretKey) -> Self {
+        Self {
+            nonce_key,
+            linked: BTreeMap::new(),
+            applicants: BTreeMap::new(),
+            anchorer: None,
+            noticed: None,
+        }
+    }
+
+    pub fn disconnected(&mut self, id: &IncarnationId) {
+        self.linked.remove(id);
+        self.applicants.remove(id);
+        self.anchorer.take_if(|(anchorer, _)| anchorer == id);
+    }
+
+    pub fn anchor_decided(&mut self, from: IncarnationId) {
+        if let Some((anchorer, is_owed)) = &mut self.anchorer {
+            *is_owed |= *anchorer == from;
+        }
+    }
+
+    fn nonce(&self, id: &IncarnationId) -> Nonce {
+        Nonce(Hash(*self.nonce_key.subkey("nonce", &id.0).expose()).truncated())
+    }
+}
+
+impl Registry {
+    pub fn receive_node(&mut self, clock: Clock, from: IncarnationId, message: ToRegistry) {
+        self.read(clock);
+        let is_seated = self.census.seated.contains_key(&from);
+        if is_seated {
+            let (now, confirmed_at) = (self.now(), self.nodes.linked.entry(from).or_default());
+            if matches!(message, ToRegistry::Confirm(_)) {
+                *confirmed_at = Some(now);
+            }
+        }
+        match message {
+            ToRegistry::Confirm(confirm) => self.confirm(from, is_seated, confirm),
+            ToRegistry::Ping { id } => {
+                let (nonce, ready) = (self.nodes.nonce(&from), self.is_ready());
+                self.tell(from, ToNode::Pong { id, nonce, ready });
+            }
+            ToRegistry::Register(registration) => self.register(from, is_seated, registration),
+            ToRegistry::Fenced(fenced) => self.fenced(from, is_seated, fenced),
+            _ if !is_seated => self.ask(from, false, Ask::Standing),
+            ToRegistry::Claim { hash } => self.tell_leader(Errand::Claim(from, hash)),
+            ToRegistry::Holding { hash } => self.tell_leader(Errand::Holding(from, hash)),
+            ToRegistry::Resign { term } => self.tell_leader(Errand::Resign(from, term)),
+            ToRegistry::Leave => self.tell_leader(Errand::Leave(from)),
+            ToRegistry::Anchor(anchor) => {
+                let state = self.state();
+                if anchor.term < state.term || anchor.head.height <= state.head.height {
+                    self.notice(from);
+                } else {
+                    self.nodes.anchorer.take_if(|(id, _)| *id != from);
+                    self.nodes.anchorer.get_or_insert((from, false));
+                    self.tell_leader(Errand::Anchor(from, anchor));
+                }
+            }
+        }
+    }
+
+    fn confirm(&mut self, from: IncarnationId, is_seated: bool, confirm: Confirm) {
+        if let Some(report) = confirm.report.filter(|_| is_seated) {
+            self.timer.witness(from, report.clock_ms);
+            self.census.record_report(&from, report.clone(), self.now());
+            if self.news.reports.len() < MAX_SLOTS {
+                self.news.reports.push((from, report));
+            }
+        }
+        let Confirm {
+            id, epoch, nonces, ..
+        } = confirm;
+        self.ask(from, is_seated, Ask::Confirm { id, epoch, nonces });
+    }
+
+    fn register(&mut self, from: IncarnationId, is_seated: bool, registration: Box<Registration>) {
+        let known = self.nodes.applicants.get(&from);
+        if known.is_none_or(|known| known.registration.attestation != registration.attestation) {
+            let (candidate, nonce) = match Candidate::verify(&registration, from, &self.trust) {
+                Ok(verified) => verified,
+                Err(refusal) => return self.reject(from, &registration, refusal),
+            };
+            let is_fresh = nonce == self.nodes.nonce(&from) || known.is_some_and(|it| it.is_fresh);
+            if !is_seated && self.nodes.applicants.len() >= 2 * MAX_SLOTS {
+                return;
+            }
+            let applicant = Applicant {
+                candidate,
+                registration,
+                is_fresh,
+            };
+            self.nodes.applicants.insert(from, applicant);
+        }
+        let applicant = &self.nodes.applicants[&from];
+        if !is_seated && applicant.is_fresh && self.state().departure(&from).is_none() {
+            let candidate = applicant.candidate.clone();
+            self.census.record_candidate(candidate.clone(), self.now());
+            if self.news.candidates.len() < MAX_SLOTS {
+                self.news.candidates.push(candidate);
+            }
+        }
+        self.ask(from, is_seated, Ask::Keys);
+    }
+
+    /// No state of the registry could make this attestation good, so no round is needed.
+    fn reject(&mut self, from: IncarnationId, registration: &Registration, refusal: Refusal) {
+        let platform = registration.attestation.certificate.unverified();
+        self.note_outsider(Outsider {
+            node: NodeId::of_platform(&platform.key),
+            region: shown(&platform.region),
+            address: shown(&registration.peer_address),
+            refusal: refusal.clone(),
+            age_ms: 0,
+        });
+        self.tell(from, ToNode::Denied(refusal));
+    }
+
+    fn fenced(&mut self, from: IncarnationId, is_seated: bool, fenced: Box<Fenced>) {
+        match self.platform_of(&from) {
+            Some(node) if self.state().attempt() == Some(fenced.attempt) => {
+                self.tell_leader(Errand::Fenced(node, from, fenced));
+                if !is_seated {
+                    self.ask(from, false, Ask::Standing);
+                }
+            }
+            _ => self.ask(from, is_seated, Ask::Fence(fenced.attempt)),
+        }
+    }
+
+    fn platform_of(&self, id: &IncarnationId) -> Option<NodeId> {
+        let seated = self.census.seated.get(id).map(|it| it.slot.node);
+        seated.or_else(|| Some(self.nodes.applicants.get(id)?.candidate.node))
+    }
+
+    fn ask(&mut self, from: IncarnationId, is_seated: bool, ask: Ask) {
+        self.rounds.push(Question {
+            from,
+            is_stranger: !is_seated,
+            ask,
+        });
+    }
+
+    /// Lets processes that got or lost a slot know, before they ask again.
+    pub(crate) fn tell_of_standing(&mut self, changed: Vec<IncarnationId>) {
+        for id in changed {
+            let is_seated = self.census.seated.contains_key(&id);
+            if is_seated && self.nodes.applicants.contains_key(&id) {
+                self.nodes.linked.entry(id).or_default();
+                self.ask(id, true, Ask::Keys);
+            } else if !is_seated && self.nodes.linked.remove(&id).is_some() {
+                self.ask(id, true, Ask::Standing);
+            }
+        }
+    }
+
+    /// `stamp` is from a round that began after the questions came, and the view is as new.
+    pub(crate) fn answer_nodes(&mut self, mut stamp: Stamp, mut questions: Vec<Question>) {
+        stamp.leader = self.leader_slot();
+        questions.retain(|question| !self.answer_unless_confirm(question));
+        let roots = questions.iter().filter_map(|question| match question.ask {
+            Ask::Confirm { nonces, .. } => nonces,
+            _ => None,
+        });
+        let mut leases = self.publisher.leases(roots.collect(), stamp.head.height);
+        for Question { from, ask, .. } in questions {
+            if let Ask::Confirm { id, epoch, nonces } = ask {
+                let confirmed = Confirmed {
+                    id,
+                    stamp,
+                    view: self.publisher.update(self.state(), epoch),
+                    lease: nonces.and_then(|_| leases.next()),
+                };
+                self.tell(from, ToNode::Confirmed(Box::new(confirmed)));
+            }
+        }
+    }
+
+    /// Returns false for a confirm that is to be granted.
+    fn answer_unless_confirm(&mut self, question: &Question) -> bool {
+        let (from, state) = (question.from, self.state());
+        let is_seated = self.census.seated.contains_key(&from);
+        let (attempt, gives_keys) = (state.attempt(), state.takes_reboots());
+        if state.broken || (state.blank && attempt.is_none()) {
+            return true;
+        }
+        if let Ask::Fence(asked) = question.ask
+            && attempt.is_none()
+        {
+            self.tell(from, ToNode::Unfence { attempt: asked });
+            return true;
+        }
+        if let Some(attempt) = attempt.filter(|_| self.platform_of(&from).is_some()) {
+            self.tell(from, ToNode::Fence { attempt });
+        }
+        match question.ask {
+            _ if !is_seated => self.deny(from),
+            Ask::Confirm { .. } => return attempt.is_some(),
+            Ask::Keys if gives_keys => self.admit(from),
+            _ => {}
+        }
+        true
+    }
+
+    fn admit(&mut self, id: IncarnationId) {
+        let Some(applicant) = self.nodes.applicants.get(&id) else {
+            return;
+        };
+        let (node, registration) = (applicant.candidate.node, &applicant.registration);
+        let admit = Admit {
+            node,
+            node_keys: self.root.node_keys(&node, self.state().view.key_generation),
+            tls_key: registration.tls_key.clone(),
+            client_address: registration.client_address.clone(),
+            names: registration.names.clone(),
+        };
+        self.outputs.push_back(Output::Admit(id, Box::new(admit)));
+    }
+
+    fn deny(&mut self, id: IncarnationId) {
+        let (state, applicant) = (self.state(), self.nodes.applicants.get(&id));
+        let verdict = match applicant {
+            Some(applicant) => state.may_seat(&applicant.candidate).err(),
+            None => state.departure(&id).cloned(),
+        };
+        // What a recovery has yet to replace is no ground to stop a node for good.
+        let refusal = match verdict.filter(|_| state.is_open()) {
+            Some(refusal) => refusal,
+            None if applicant.is_some_and(|it| it.is_fresh) => Refusal::Waiting,
+            None => Refusal::Registering,
+        };
+        if let Some(Applicant { candidate, .. }) = applicant {
+            self.note_outsider(Outsider {
+                node: candidate.node,
+                region: candidate.region.clone(),
+                address: candidate.incarnation.peer_address.clone(),
+                refusal: refusal.clone(),
+                age_ms: 0,
+            });
+        }
+        self.tell(id, ToNode::Denied(refusal));
+    }
+
+    fn note_outsider(&mut self, outsider: Outsider) {
+        if self.news.outsiders.len() < MAX_OUTSIDERS {
+            self.census.record_outsider(outsider.clone(), self.now());
+            self.news.outsiders.push(outsider);
+        }
+    }
+
+    pub(crate) fn notify_nodes(&mut self) {
+        if let Some((id, is_owed @ true)) = &mut self.nodes.anchorer {
+            *is_owed = false;
+            let id = *id;
+            self.notice(id);
+        }
+        let Some(leader) = self.group.leader().filter(|_| self.state().is_open()) else {
+            return;
+        };
+        let (stamp, now) = (self.state().stamp(leader.slot), self.now());
+        let before = self.nodes.noticed.replace(stamp).unwrap_or(stamp);
+        // The replica that a node relies on may have died with the sequencer or the leader.
+        let is_urgent = (before.term, before.leader) != (stamp.term, stamp.leader);
+        if !is_urgent && before.epoch == stamp.epoch {
+            return;
+        }
+        for (&id, confirmed_at) in &self.nodes.linked {
+            if is_urgent || confirmed_at.is_some_and(|at| now < at + AT_HOME_FOR) {
+                (self.outputs).push_back(Output::ToNode(id, ToNode::Notice(stamp)));
+            }
+        }
+    }
+
+    fn notice(&mut self, to: IncarnationId) {
+        if self.state().is_open() {
+            self.tell(to, ToNode::Notice(self.state().stamp(self.leader_slot())));
+        }
+    }
+
+    fn tell(&mut self, to: IncarnationId, message: ToNode) {
+        self.outputs.push_back(Output::ToNode(to, message));
+    }
+}

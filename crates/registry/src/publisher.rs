@@ -1,0 +1,83 @@
+//! Signs views and leases. What depends only on the view is worked out once an epoch, if asked for.
+
+use std::{cell::OnceCell, sync::Arc};
+
+use kedge_core::{
+    crypto::{Signed, SigningKey},
+    ids::{ClusterId, Hash},
+    lease::{Lease, LeaseTerms, MerkleTree, Roster},
+    view::{SignedView, View, ViewSeal, ViewUpdate},
+};
+
+use crate::state::State;
+
+pub(crate) struct Publisher {
+    key: SigningKey,
+    cluster: ClusterId,
+    view: Arc<View>,
+    seal: OnceCell<Signed<ViewSeal>>,
+    roster: OnceCell<Hash>,
+}
+
+impl Publisher {
+    pub fn new(key: SigningKey, cluster: ClusterId, view: Arc<View>) -> Self {
+        Self {
+            key,
+            cluster,
+            view,
+            seal: OnceCell::new(),
+            roster: OnceCell::new(),
+        }
+    }
+
+    /// Returns whether the view is another.
+    pub fn follow(&mut self, view: &Arc<View>) -> bool {
+        // The reference held here makes the state copy its view before it changes it.
+        let is_new = !Arc::ptr_eq(&self.view, view);
+        if is_new {
+            *self = Self::new(self.key.clone(), self.cluster, view.clone());
+        }
+        is_new
+    }
+
+    pub fn update(&self, state: &State, after: u64) -> Option<ViewUpdate> {
+        let behind = self.view.epoch.checked_sub(after).filter(|&it| it > 0)?;
+        let seal = self
+            .seal
+            .get_or_init(|| self.key.sign(&self.cluster, self.view.seal()))
+            .clone();
+        Some(match (state.history.len() as u64).checked_sub(behind) {
+            Some(known) => ViewUpdate::Changes {
+                after,
+                batches: state.history.range(known as usize..).cloned().collect(),
+                seal,
+            },
+            None => ViewUpdate::Whole(SignedView {
+                view: self.view.clone(),
+                seal,
+            }),
+        })
+    }
+
+    /// One lease for each root, in order, under one signature.
+    pub fn leases(&self, roots: Vec<Hash>, height: u64) -> impl Iterator<Item = Lease> + use<> {
+        let count = roots.len();
+        let signed = MerkleTree::new(roots).map(|tree| {
+            let terms = LeaseTerms {
+                nonces: tree.root(),
+                era: self.view.era,
+                epoch: self.view.epoch,
+                height,
+                roster: *self.roster.get_or_init(|| Roster::of(&self.view).hash()),
+            };
+            (self.key.sign(&self.cluster, terms), tree)
+        });
+        (0..count).filter_map(move |leaf| {
+            let (terms, tree) = signed.as_ref()?;
+            Some(Lease {
+                terms: terms.clone(),
+                path: tree.path(leaf),
+            })
+        })
+    }
+}

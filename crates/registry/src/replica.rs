@@ -1,0 +1,388 @@
+//! Routes a replica's inputs, and turns the consensus group's events into outputs.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kedge_consensus::{Event, POLL_INTERVAL, Replica};
+use kedge_core::{
+    crypto::Signed,
+    ids::{IncarnationId, Nonce},
+    trust::{RegistryRoot, ReplicaPass, TrustRoot},
+};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use crate::{
+    Clock, Config, Output, PeerMessage, StartError, Ticket,
+    census::Census,
+    clock::Timer,
+    desk::Desk,
+    fellows::{Fellow, Fellows},
+    lead::Leader,
+    log_file::LogFile,
+    message::{Body, Errand, Gossip, Hello, Pins},
+    nodes::Nodes,
+    publisher::Publisher,
+    rounds::{Outcome, Rounds},
+    state::{Decided, State},
+};
+
+/// How often timers are looked at.
+const TICK: Duration = Duration::from_millis(20);
+const GREET_EVERY: Duration = Duration::from_millis(500);
+/// News waits this long for more. Without news, only the clock is sent, and less often.
+const GOSSIP_EVERY: Duration = Duration::from_millis(40);
+const HEARTBEAT_EVERY: Duration = Duration::from_millis(250);
+const READY_FOR: Duration = Duration::from_secs(1);
+
+pub struct Registry {
+    pub(crate) trust: TrustRoot,
+    pub(crate) root: RegistryRoot,
+    pub(crate) id: IncarnationId,
+    pub(crate) me: Fellow,
+    pub(crate) rng: ChaCha20Rng,
+    pub(crate) group: Replica<State>,
+    pub(crate) fellows: Fellows,
+    pub(crate) census: Census,
+    pub(crate) rounds: Rounds,
+    pub(crate) publisher: Publisher,
+    pub(crate) nodes: Nodes,
+    pub(crate) desk: Desk,
+    pub(crate) leader: Option<Leader>,
+    pub(crate) timer: Timer,
+    pub(crate) unix_ms: u64,
+    /// To tell the other replicas.
+    pub(crate) news: Gossip,
+    /// What the leader last said that a recovery waits for.
+    pub(crate) recovery_note: Option<String>,
+    /// The driver empties it after each batch of inputs.
+    pub(crate) outputs: VecDeque<Output>,
+    log_file: LogFile,
+    confirmed_at: Option<Duration>,
+    tick_at: Duration,
+    greet_at: Duration,
+    gossiped_at: Duration,
+}
+
+impl Registry {
+    /// `log` is the whole log file, or empty if there is none.
+    pub fn new(config: Config, log: &[u8]) -> Result<Self, StartError> {
+        let Config { trust, root, .. } = config;
+        let (id, key, cluster) = (config.incarnation, root.signing_key(), trust.cluster());
+        if key.public() != trust.registry {
+            return Err(StartError::WrongRoot);
+        }
+        let me = Fellow::verify(&config.attestation, &id, &trust)?;
+        let log_file = LogFile::new(&root, &config.sealing_key);
+        let place = kedge_consensus::Config {
+            slots: trust.replicas.len().try_into().unwrap_or(u8::MAX),
+            slot: me.slot,
+            incarnation: id.0,
+        };
+        let group = Replica::new(place, State::blank(&trust), &log_file.open(log)?)?;
+        let view = &group.machine().view;
+        let pass = ReplicaPass {
+            slot: me.slot,
+            incarnation: id,
+        };
+        let hello = Hello {
+            attestation: config.attestation,
+            pass: key.sign(&cluster, pass),
+            pins: Pins::of(view),
+        };
+        let mut rng = ChaCha20Rng::from_seed(*config.seed.expose());
+        let mut census = Census::default();
+        census.follow(view, Duration::ZERO);
+        Ok(Self {
+            fellows: Fellows::new(hello),
+            publisher: Publisher::new(key, cluster, view.clone()),
+            nodes: Nodes::new(config.seed.subkey("kedge attestation nonces", &[])),
+            desk: Desk::new(Nonce::random(&mut rng), group.machine().action_count()),
+            rounds: Rounds::default(),
+            leader: None,
+            timer: Timer::default(),
+            unix_ms: 0,
+            news: Gossip::default(),
+            recovery_note: None,
+            outputs: VecDeque::new(),
+            confirmed_at: None,
+            tick_at: Duration::ZERO,
+            greet_at: Duration::ZERO,
+            gossiped_at: Duration::ZERO,
+            trust,
+            root,
+            id,
+            me,
+            rng,
+            group,
+            census,
+            log_file,
+        })
+    }
+
+    /// To show to nodes and admins on each link.
+    pub fn pass(&self) -> &Signed<ReplicaPass> {
+        &self.fellows.hello.pass
+    }
+
+    /// A link to or from what may be another replica is up.
+    pub fn replica_connected(&mut self, peer: IncarnationId) {
+        self.fellows.connected(peer);
+        self.greet(peer);
+    }
+
+    /// The last link to a process, of any kind, is gone.
+    pub fn disconnected(&mut self, peer: IncarnationId) {
+        self.fellows.disconnected(&peer);
+        self.nodes.disconnected(&peer);
+        if let Some(leader) = &mut self.leader {
+            leader.disconnected(peer, self.timer.now());
+        }
+    }
+
+    pub fn receive_replica(&mut self, clock: Clock, from: IncarnationId, message: PeerMessage) {
+        self.read(clock);
+        match (message.0, self.fellows.get(&from).map(|it| it.slot)) {
+            (Body::Hello(hello), _) => {
+                let policy = &self.group.machine().view.policy;
+                match self.fellows.greet(from, *hello, &self.trust, policy) {
+                    Ok(true) => self.greet(from),
+                    Ok(false) => {}
+                    Err(why) => tracing::warn!(process = ?from, "ignoring a replica: {why}"),
+                }
+            }
+            (_, None) => {}
+            (Body::Consensus(message), Some(slot)) => {
+                let incarnation = from.0;
+                let peer = kedge_consensus::Peer { slot, incarnation };
+                self.group.receive(clock.since_boot, peer, message);
+                self.follow_view();
+            }
+            (Body::Gossip(gossip), Some(_)) => self.hear(from, gossip),
+            (Body::Errand(errand), Some(_)) => self.lead(|leader, cx| leader.run(cx, errand)),
+        }
+    }
+
+    pub fn stored(&mut self, ticket: Ticket) {
+        self.group.stored(ticket);
+    }
+
+    pub fn poll(&mut self, clock: Clock) -> Option<Output> {
+        if self.outputs.is_empty() {
+            self.read(clock);
+            self.advance();
+        }
+        self.outputs.pop_front()
+    }
+
+    /// The time since boot at which to poll again, at most 10 ms after the last poll.
+    pub fn wake_at(&self) -> Duration {
+        let round = self.rounds.due_in(self.now());
+        self.timer.reading() + round.map_or(POLL_INTERVAL, |due| due.min(POLL_INTERVAL))
+    }
+
+    /// Gives up leading, for good, before a planned stop.
+    pub fn hand_over(&mut self) {
+        self.group.hand_over();
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.group.is_leading()
+    }
+
+    /// Whether a quorum round succeeded lately.
+    pub fn is_ready(&self) -> bool {
+        self.confirmed_at
+            .is_some_and(|at| self.now() < at + READY_FOR)
+    }
+
+    pub(crate) fn state(&self) -> &State {
+        self.group.machine()
+    }
+
+    pub(crate) fn now(&self) -> Duration {
+        self.timer.now()
+    }
+
+    pub(crate) fn read(&mut self, clock: Clock) {
+        self.timer.read(clock.since_boot);
+        self.unix_ms = clock.unix_ms;
+    }
+
+    pub(crate) fn leader_slot(&self) -> u8 {
+        self.group.leader().map_or(self.me.slot, |peer| peer.slot)
+    }
+
+    pub(crate) fn tell_leader(&mut self, errand: Errand) {
+        if self.leader.is_some() {
+            self.lead(|leader, cx| leader.run(cx, errand));
+        } else if let Some(leader) = self.group.leader().filter(|it| it.slot != self.me.slot) {
+            self.send(IncarnationId(leader.incarnation), Body::Errand(errand));
+        }
+    }
+
+    fn advance(&mut self) {
+        self.drain_group();
+        let now = self.now();
+        if now >= self.tick_at {
+            self.tick_at = now + TICK;
+            self.tick(now);
+        }
+        self.serve_admins();
+        if self.rounds.due_in(now) == Some(Duration::ZERO) {
+            self.rounds.start(self.group.confirm(), now);
+        }
+        self.drain_group();
+    }
+
+    fn drain_group(&mut self) {
+        while let Some(event) = self.group.poll(self.timer.reading()) {
+            self.handle(event);
+        }
+        self.follow_view();
+        self.notify_nodes();
+        let (applied, epoch) = (self.group.applied(), self.state().view.epoch);
+        // The head comes from the round. Only the view has to be here already.
+        let knows = |outcome: &Outcome| {
+            applied >= outcome.position
+                || (applied.term == outcome.position.term && epoch == outcome.stamp.epoch)
+        };
+        if let Some((stamp, questions)) = self.rounds.finish(knows) {
+            self.confirmed_at = Some(self.now());
+            self.answer_nodes(stamp, questions);
+        }
+    }
+
+    fn handle(&mut self, event: Event<Option<Decided>>) {
+        let now = self.now();
+        match event {
+            Event::Send {
+                slot,
+                incarnation,
+                message,
+            } => {
+                let is_addressed = |(id, fellow): &(IncarnationId, &Fellow)| {
+                    fellow.slot == slot && incarnation.is_none_or(|it| it == id.0)
+                };
+                let to = self.fellows.iter().filter(is_addressed).map(|(id, _)| id);
+                let message = PeerMessage(Body::Consensus(message));
+                (self.outputs).extend(to.map(|id| Output::ToReplica(id, message.clone())));
+            }
+            Event::Store(write) => {
+                let store = self.log_file.seal(write, &mut self.rng);
+                self.outputs.push_back(Output::Store(store));
+            }
+            Event::Applied {
+                proposal, output, ..
+            } => {
+                if let (Some(leader), Some(proposal)) = (&mut self.leader, proposal) {
+                    leader.settled(proposal);
+                }
+                if let Some(Decided { from, storers }) = output {
+                    self.nodes.anchor_decided(from);
+                    storers.inspect(|storers| self.census.record_anchor(storers, now));
+                }
+            }
+            Event::Confirmed(confirmed) => self.rounds.confirmed(&confirmed),
+            Event::StartedLeading { term } => {
+                tracing::info!(term, "leading the registry");
+                self.leader = Some(Leader::new(self.state(), &self.census, now));
+            }
+            Event::StoppedLeading => self.leader = None,
+            Event::Restored { .. } | Event::Abandoned(_) => {}
+        }
+    }
+
+    /// Called whenever the state may have changed, before anything is read from it.
+    fn follow_view(&mut self) {
+        let view = &self.group.machine().view;
+        if self.publisher.follow(view) {
+            self.fellows.follow(view);
+            let changed = self.census.follow(view, self.timer.now());
+            self.tell_of_standing(changed);
+        }
+    }
+
+    fn tick(&mut self, now: Duration) {
+        self.census.expire(now);
+        self.lead(Leader::tick);
+        if now >= self.greet_at {
+            self.greet_at = now + GREET_EVERY;
+            let links: Vec<_> = self.fellows.links().collect();
+            links.into_iter().for_each(|peer| self.greet(peer));
+            self.warn_if_unfit();
+        }
+        let news = &self.news;
+        let is_quiet =
+            news.reports.is_empty() && news.candidates.is_empty() && news.outsiders.is_empty();
+        if now
+            >= self.gossiped_at
+                + if is_quiet {
+                    HEARTBEAT_EVERY
+                } else {
+                    GOSSIP_EVERY
+                }
+        {
+            self.gossiped_at = now;
+            self.gossip();
+        }
+        let is_fresh = self.confirmed_at.is_some_and(|at| now < at + READY_FOR / 2);
+        if !is_fresh && self.rounds.is_idle() {
+            self.rounds.request();
+        }
+    }
+
+    fn warn_if_unfit(&mut self) {
+        if self.state().broken {
+            self.group.hand_over();
+            tracing::error!(
+                "this release can't read the group's commands: \
+                 run a newer one, with an empty data directory"
+            );
+        } else if !self.fellows.is_pinned(&self.me) {
+            tracing::warn!("this registry slot is pinned to another platform");
+        }
+    }
+
+    fn gossip(&mut self) {
+        let mut gossip = std::mem::take(&mut self.news);
+        gossip.clock_ms = self.unix_ms;
+        if let Some(leader) = &self.leader {
+            gossip.recovery = leader.recovery_note();
+            self.recovery_note.clone_from(&gossip.recovery);
+        }
+        let message = PeerMessage(Body::Gossip(gossip));
+        let fellows = self.fellows.iter();
+        (self.outputs).extend(fellows.map(|(id, _)| Output::ToReplica(id, message.clone())));
+    }
+
+    fn hear(&mut self, from: IncarnationId, gossip: Gossip) {
+        self.timer.witness(from, gossip.clock_ms);
+        let now = self.now();
+        self.fellows.record_vote(&from, gossip.clock_ms, now);
+        for (id, report) in gossip.reports {
+            self.census.record_report(&id, report, now);
+        }
+        for candidate in gossip.candidates {
+            self.census.record_candidate(candidate, now);
+        }
+        for outsider in gossip.outsiders {
+            self.census.record_outsider(outsider, now);
+        }
+        if self
+            .group
+            .leader()
+            .is_some_and(|it| it.incarnation == from.0)
+        {
+            self.recovery_note = gossip.recovery;
+        }
+    }
+
+    fn greet(&mut self, peer: IncarnationId) {
+        self.send(peer, Body::Hello(Box::new(self.fellows.hello.clone())));
+    }
+
+    fn send(&mut self, to: IncarnationId, body: Body) {
+        self.outputs
+            .push_back(Output::ToReplica(to, PeerMessage(body)));
+    }
+}

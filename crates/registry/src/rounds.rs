@@ -1,0 +1,155 @@
+//! Holds questions until a quorum round that began after they arrived has succeeded.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kedge_consensus::{ConfirmId, Confirmed, Position};
+use kedge_core::{
+    ids::{Hash, IncarnationId},
+    session::Stamp,
+    wire,
+};
+
+/// Rounds overlap, but start no closer than this, which keeps the other replicas' load flat.
+const SPACING: Duration = Duration::from_millis(1);
+
+/// 200 nodes asking every millisecond over the longest round trip. The oldest give way.
+const MAX_QUESTIONS: usize = 1 << 15;
+/// Anyone can ask, and those without a slot must not crowd out those with one.
+const MAX_STRANGERS: usize = MAX_QUESTIONS / 8;
+
+pub(crate) struct Question {
+    pub from: IncarnationId,
+    pub is_stranger: bool,
+    pub ask: Ask,
+}
+
+pub(crate) enum Ask {
+    Confirm {
+        id: u64,
+        epoch: u64,
+        nonces: Option<Hash>,
+    },
+    /// The sender's keys, or why it has no slot.
+    Keys,
+    /// Why the sender has no slot, if so.
+    Standing,
+    /// Whether this recovery still runs.
+    Fence(kedge_core::ids::Nonce),
+}
+
+/// What the leader had committed.
+#[derive(Clone, Copy)]
+pub(crate) struct Outcome {
+    pub position: Position,
+    pub stamp: Stamp,
+}
+
+#[derive(Default)]
+pub(crate) struct Rounds {
+    /// For the next round.
+    unasked: Vec<Question>,
+    wanted: bool,
+    running: VecDeque<Round>,
+    questions: usize,
+    strangers: usize,
+    started: u64,
+    started_at: Duration,
+    finished: u64,
+}
+
+struct Round {
+    number: u64,
+    id: ConfirmId,
+    questions: Vec<Question>,
+    outcome: Option<Outcome>,
+}
+
+impl Rounds {
+    pub fn push(&mut self, question: Question) {
+        if self.questions >= MAX_QUESTIONS {
+            self.pop();
+        }
+        if self.questions < MAX_QUESTIONS
+            && !(question.is_stranger && self.strangers >= MAX_STRANGERS)
+        {
+            self.questions += 1;
+            self.strangers += usize::from(question.is_stranger);
+            self.unasked.push(question);
+            self.wanted = true;
+        }
+    }
+
+    /// The number of a round that has yet to start.
+    pub fn request(&mut self) -> u64 {
+        self.wanted = true;
+        self.started + 1
+    }
+
+    pub fn has_finished(&self, round: u64) -> bool {
+        self.finished >= round
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.running.is_empty()
+    }
+
+    /// How long until the next round should start, if one is wanted.
+    pub fn due_in(&self, now: Duration) -> Option<Duration> {
+        let spacing = if self.is_idle() {
+            Duration::ZERO
+        } else {
+            SPACING
+        };
+        (self.wanted).then(|| (self.started_at + spacing).saturating_sub(now))
+    }
+
+    /// † `id` must be asked for now, after these questions arrived.
+    pub fn start(&mut self, id: ConfirmId, now: Duration) {
+        if self.running.len() >= MAX_QUESTIONS {
+            self.pop();
+        }
+        (self.wanted, self.started_at) = (false, now);
+        self.started += 1;
+        self.running.push_back(Round {
+            number: self.started,
+            id,
+            questions: std::mem::take(&mut self.unasked),
+            outcome: None,
+        });
+    }
+
+    pub fn confirmed(&mut self, confirmed: &Confirmed) {
+        let Ok(Some(stamp)) = wire::decode(&confirmed.summary) else {
+            return;
+        };
+        let position = confirmed.position;
+        let open = self.running.partition_point(|it| it.outcome.is_some());
+        let covered = self.running.range_mut(open..);
+        for round in covered.take_while(|round| round.id <= confirmed.id) {
+            round.outcome = Some(Outcome { position, stamp });
+        }
+    }
+
+    /// The questions of the oldest rounds, once this replica has applied enough to answer them.
+    pub fn finish(&mut self, knows: impl Fn(&Outcome) -> bool) -> Option<(Stamp, Vec<Question>)> {
+        let mut finished: Option<(Stamp, Vec<Question>)> = None;
+        while let Some(outcome) = self.running.front().and_then(|round| round.outcome)
+            && knows(&outcome)
+            && let Some(mut round) = self.pop()
+        {
+            self.finished = round.number;
+            if let Some((_, earlier)) = finished.take() {
+                round.questions.splice(..0, earlier);
+            }
+            finished = Some((outcome.stamp, round.questions));
+        }
+        finished
+    }
+
+    fn pop(&mut self) -> Option<Round> {
+        let round = self.running.pop_front()?;
+        self.questions -= round.questions.len();
+        self.strangers -= round.questions.iter().filter(|it| it.is_stranger).count();
+        Some(round)
+    }
+}

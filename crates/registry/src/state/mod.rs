@@ -1,0 +1,216 @@
+//! The replicated state, and the commands that change it.
+//!
+//! A command is checked when it is applied, whatever its proposer believed. Invariants:
+//! - One command makes at most one epoch.
+//! - The term rises whenever the sequencer changes, and the sequencer is a member's current process.
+//! - Within an era the head only moves along one chain, and an anchored secret never changes.
+
+mod log;
+mod orders;
+mod recovery;
+mod slots;
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use kedge_consensus::{BadSnapshot, StateMachine};
+use kedge_core::{
+    ids::{Hash, IncarnationId},
+    log::{Head, Header},
+    session::{Anchor, Stamp},
+    status::Refusal,
+    trust::TrustRoot,
+    view::{Change, Storers, View},
+    wire,
+};
+pub(crate) use orders::SignedOrder;
+pub(crate) use recovery::{Adoption, Recovery, Resumption, keep_revocations};
+use serde::{Deserialize, Serialize};
+
+use crate::{admin::ActionRecord, candidate::Candidate};
+
+/// Seconds' worth in a join storm. A node that is further behind gets the whole view.
+const MAX_HISTORY: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct State {
+    pub view: Arc<View>,
+    pub term: u64,
+    pub sequencer: Option<IncarnationId>,
+    pub head: Head,
+    /// The term of the head's block.
+    pub head_term: u64,
+    /// The head that came with the term.
+    base: Head,
+    pub time_ms: u64,
+    /// Processes that lost their slot for good, oldest first.
+    departed: VecDeque<(IncarnationId, Refusal)>,
+    /// Emptied at genesis.
+    dropped_claims: BTreeSet<Hash>,
+    pub actions: VecDeque<ActionRecord>,
+    pub recovery: Option<Recovery>,
+    /// Started from no log at all. It must not pass for a new cluster, which would mint a secret.
+    pub blank: bool,
+    /// It missed a command that it could not read, so it is no longer the group's state.
+    pub broken: bool,
+    /// The batches that led to `view`, newest last.
+    #[serde(skip)]
+    pub history: VecDeque<Arc<Vec<Change>>>,
+    /// What the command in hand has changed so far.
+    #[serde(skip)]
+    batch: Vec<Change>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    Anchor(IncarnationId, Anchor),
+    /// Ends term `after`.
+    Term {
+        after: u64,
+        sequencer: Option<IncarnationId>,
+    },
+    Slots(SlotChanges),
+    Claim(IncarnationId, Hash),
+    DropClaim(Hash),
+    Genesis(Hash),
+    Time(u64),
+    Order(Box<SignedOrder>),
+    Adopt(Adoption),
+    Resume(Resumption),
+}
+
+/// Gathered, so that a storm of joins makes few epochs.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SlotChanges {
+    pub back_to_waiting: Vec<IncarnationId>,
+    pub reboots: Vec<Candidate>,
+    pub joins: Vec<Candidate>,
+    pub holding: Vec<(IncarnationId, Hash)>,
+    pub leaving: Vec<IncarnationId>,
+}
+
+/// What became of an anchor.
+#[derive(Debug)]
+pub(crate) struct Decided {
+    pub from: IncarnationId,
+    /// `None` if it was refused.
+    pub storers: Option<Storers>,
+}
+
+impl State {
+    pub fn first(trust: &TrustRoot) -> Self {
+        let head = Header::genesis().head();
+        Self {
+            view: Arc::new(View::first(trust)),
+            term: 0,
+            sequencer: None,
+            head,
+            head_term: 0,
+            base: head,
+            time_ms: 0,
+            departed: VecDeque::new(),
+            dropped_claims: BTreeSet::new(),
+            actions: VecDeque::new(),
+            recovery: None,
+            blank: false,
+            broken: false,
+            history: VecDeque::new(),
+            batch: Vec::new(),
+        }
+    }
+
+    pub fn blank(trust: &TrustRoot) -> Self {
+        Self {
+            blank: true,
+            ..Self::first(trust)
+        }
+    }
+
+    /// Whether nodes and clients may rely on it.
+    pub fn is_open(&self) -> bool {
+        !self.blank && !self.broken && self.recovery.is_none()
+    }
+
+    pub fn stamp(&self, leader: u8) -> Stamp {
+        Stamp {
+            era: self.view.era,
+            epoch: self.view.epoch,
+            term: self.term,
+            sequencer: self.sequencer,
+            head: self.head,
+            time_ms: self.time_ms,
+            leader,
+        }
+    }
+
+    fn execute(&mut self, command: Command) -> Option<Decided> {
+        match command {
+            Command::Anchor(from, anchor) => {
+                let storers = self.anchor(from, &anchor).then_some(anchor.storers);
+                return Some(Decided { from, storers });
+            }
+            Command::Order(order) => self.obey(*order),
+            Command::Slots(changes) => self.change_slots(changes),
+            Command::Adopt(adoption) => self.adopt(adoption),
+            Command::Resume(resumption) => self.resume(resumption),
+            _ if !self.is_open() => {}
+            Command::Term { after, sequencer } => self.grant(after, sequencer),
+            Command::Claim(from, hash) => self.claim(from, hash),
+            Command::DropClaim(hash) => self.drop_claim(hash),
+            Command::Genesis(hash) => self.anchor_secret(hash),
+            Command::Time(time_ms) => self.time_ms = time_ms,
+        }
+        None
+    }
+
+    fn change(&mut self, change: Change) {
+        Arc::make_mut(&mut self.view).apply(change.clone());
+        self.batch.push(change);
+    }
+
+    /// Makes the changes so far one epoch.
+    fn close_batch(&mut self) {
+        if !self.batch.is_empty() {
+            self.next_epoch();
+        }
+    }
+
+    fn next_epoch(&mut self) {
+        Arc::make_mut(&mut self.view).epoch += 1;
+        if self.history.len() == MAX_HISTORY {
+            self.history.pop_front();
+        }
+        self.history
+            .push_back(Arc::new(std::mem::take(&mut self.batch)));
+        if self.sequencer.is_some_and(|id| !self.is_member(&id)) {
+            self.begin_term(None);
+        }
+    }
+}
+
+impl StateMachine for State {
+    type Output = Option<Decided>;
+
+    fn apply(&mut self, command: &[u8]) -> Self::Output {
+        let command = wire::decode(command);
+        self.broken |= command.is_err();
+        let decided = self.execute(command.ok().filter(|_| !self.broken)?);
+        self.close_batch();
+        decided
+    }
+
+    fn snapshot(&self) -> Vec<u8> {
+        wire::encode(self)
+    }
+
+    fn restore(&mut self, snapshot: &[u8]) -> Result<(), BadSnapshot> {
+        *self = wire::decode(snapshot).map_err(|error| BadSnapshot(error.to_string()))?;
+        Ok(())
+    }
+
+    fn summary(&self) -> Vec<u8> {
+        wire::encode(&(!self.broken).then(|| self.stamp(0)))
+    }
+}

@@ -1,0 +1,127 @@
+//! The three commits of a recovery: stop everything, adopt the newest view, resume from a head.
+
+use std::sync::Arc;
+
+use kedge_core::{
+    ids::Nonce,
+    log::Header,
+    policy::{Policy, PolicyChange, ReleaseState},
+    session::Stamp,
+    view::{View, ViewSeal},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{SignedOrder, State};
+
+/// Epoch and term leap this far, past any that a silent node or a client may have seen.
+const LEAP: u64 = 1 << 20;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Recovery {
+    pub order: SignedOrder,
+    pub accept_loss: bool,
+    /// What the registry itself knew, before any adoption.
+    pub own_view: Arc<View>,
+    pub own_stamp: Stamp,
+    /// Names the view that the present one was made from.
+    pub adopted: Option<ViewSeal>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Adoption {
+    pub attempt: Nonce,
+    pub source: ViewSeal,
+    /// That view, with the revocations of all the others.
+    pub view: View,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Resumption {
+    pub attempt: Nonce,
+    pub tip: Header,
+    /// The highest that any node has seen.
+    pub era: u32,
+    pub epoch: u64,
+    pub term: u64,
+}
+
+impl Recovery {
+    pub fn attempt(&self) -> Nonce {
+        self.order.order.nonce
+    }
+}
+
+impl State {
+    pub fn attempt(&self) -> Option<Nonce> {
+        self.recovery.as_ref().map(Recovery::attempt)
+    }
+
+    pub(super) fn begin_recovery(&mut self, order: SignedOrder, accept_loss: bool) {
+        let (own_view, own_stamp) = match self.recovery.take() {
+            Some(earlier) => (earlier.own_view, earlier.own_stamp),
+            None => (self.view.clone(), self.stamp(0)),
+        };
+        self.recovery = Some(Recovery {
+            order,
+            accept_loss,
+            own_view,
+            own_stamp,
+            adopted: None,
+        });
+        self.begin_term(None);
+        // A replica that has confirmed this epoch knows that it must not answer.
+        self.next_epoch();
+    }
+
+    pub(super) fn adopt(&mut self, adoption: Adoption) {
+        let recovery = self.recovery.as_mut();
+        let Some(recovery) = recovery.filter(|it| it.attempt() == adoption.attempt) else {
+            return;
+        };
+        recovery.adopted = Some(adoption.source);
+        let mut view = adoption.view;
+        keep_revocations(&mut view, &self.view);
+        view.era = view.era.max(self.view.era);
+        view.epoch = view.epoch.max(self.view.epoch);
+        self.view = Arc::new(view);
+        // A process that a lost history replaced may be the one that runs.
+        self.departed.clear();
+        self.evict_revoked();
+        self.next_epoch();
+        self.history.clear();
+    }
+
+    pub(super) fn resume(&mut self, resumption: Resumption) {
+        let is_ready =
+            |it: &mut Recovery| it.attempt() == resumption.attempt && it.adopted.is_some();
+        if self.recovery.take_if(is_ready).is_none() {
+            return;
+        }
+        let view = Arc::make_mut(&mut self.view);
+        view.era = view.era.max(resumption.era) + 1;
+        view.epoch = view.epoch.max(resumption.epoch) + LEAP;
+        self.history.clear();
+        (self.head, self.head_term) = (resumption.tip.head(), resumption.tip.term);
+        self.term = self.term.max(resumption.term) + LEAP;
+        self.begin_term(None);
+        self.blank = false;
+    }
+}
+
+/// Adds to `view` all that `other` has revoked for good.
+pub(crate) fn keep_revocations(view: &mut View, other: &View) {
+    view.key_generation = view.key_generation.max(other.key_generation);
+    let (ours, theirs): (&mut Policy, _) = (Arc::make_mut(&mut view.policy), &other.policy);
+    ours.banned_platforms.extend(&theirs.banned_platforms);
+    ours.revoked_issuers.extend(&theirs.revoked_issuers);
+    let releases = theirs.releases.iter();
+    (ours.releases).extend(releases.filter(|(_, state)| **state == ReleaseState::Revoked));
+    for (name, app) in &theirs.apps {
+        if app.revoked {
+            ours.apply(PolicyChange::RevokeApp(name.clone()));
+        }
+        for instance in &app.revoked_instances {
+            ours.apply(PolicyChange::RevokeInstance(name.clone(), instance.clone()));
+        }
+    }
+}

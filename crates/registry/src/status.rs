@@ -1,0 +1,164 @@
+//! Puts together what `kedge status` shows.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use kedge_consensus::{ProcessStatus, Role};
+use kedge_core::{
+    ids::IncarnationId,
+    view::{Slot, SlotState},
+};
+
+use crate::{
+    Registry,
+    admin::{Margin, NodeStatus, Outsider, Removal, ReplicaProcess, ReplicaStatus, Status},
+    census::Seated,
+};
+
+impl Registry {
+    /// What this replica knows now, without a quorum round.
+    pub fn status(&self) -> Status {
+        self.status_as(self.is_ready())
+    }
+
+    pub(crate) fn status_as(&self, confirmed: bool) -> Status {
+        let state = self.state();
+        let outsiders = self.census.outsiders.values();
+        Status {
+            confirmed,
+            replica: self.me.slot,
+            challenge: self.desk.challenge,
+            actions: state.action_count(),
+            view: state.view.clone(),
+            stamp: state.stamp(self.leader_slot()),
+            sequencer: (state.sequencer).and_then(|id| Some(state.slot_of(&id)?.1.node)),
+            anchor_age_ms: self.census.anchored_at.map(|at| self.age_ms(at)),
+            leader: self.group.leader().map(|peer| peer.slot),
+            replicas: self.replicas(),
+            blocked: self.blocked(),
+            nodes: (state.view.slots.values())
+                .map(|slot| self.node(slot))
+                .collect(),
+            outsiders: outsiders
+                .map(|(outsider, at)| Outsider {
+                    age_ms: self.age_ms(*at),
+                    ..outsider.clone()
+                })
+                .collect(),
+            margin: self.margin(),
+            removal: self.removal(),
+            recovery: self.recovery_progress(),
+        }
+    }
+
+    pub(crate) fn blocked(&self) -> Option<String> {
+        self.group.status().blocked.map(|why| why.to_string())
+    }
+
+    pub(crate) fn recovery_progress(&self) -> Option<String> {
+        let state = self.state();
+        if state.recovery.is_some() {
+            let note = self.recovery_note.clone();
+            Some(note.unwrap_or_else(|| "the key nodes are being fenced".into()))
+        } else {
+            (state.blank && self.is_ready())
+                .then(|| "the registry has lost its state: run `kedge recover`".into())
+        }
+    }
+
+    fn age_ms(&self, at: Duration) -> u64 {
+        millis(self.now().saturating_sub(at))
+    }
+
+    fn replicas(&self) -> Vec<ReplicaStatus> {
+        let processes = self.group.status().processes;
+        let slots = (0..).zip(&self.fellows.hello.pins.platforms);
+        let replica = |(slot, &platform)| {
+            let of_slot = processes.iter().filter(|it| it.peer.slot == slot);
+            ReplicaStatus {
+                slot,
+                platform,
+                processes: of_slot.filter_map(|it| self.process(it)).collect(),
+            }
+        };
+        slots.map(replica).collect()
+    }
+
+    fn process(&self, process: &ProcessStatus) -> Option<ReplicaProcess> {
+        let incarnation = IncarnationId(process.peer.incarnation);
+        let me = (incarnation == self.id).then_some(&self.me);
+        let fellow = me.or_else(|| self.fellows.get(&incarnation))?;
+        let role = match process.role {
+            Role::Leader => "leader",
+            Role::Voter => "voter",
+            Role::Learner => "learner",
+            Role::Outside => "outside",
+        };
+        Some(ReplicaProcess {
+            incarnation,
+            region: fellow.region.clone(),
+            release: fellow.release,
+            role: role.into(),
+            applied: process.applied.index,
+            round_trip_ms: process.round_trip.map(millis),
+        })
+    }
+
+    fn seated(&self, slot: &Slot) -> Option<&Seated> {
+        self.census.seated.get(&slot.incarnation.as_ref()?.id)
+    }
+
+    fn is_storing(&self, slot: &Slot) -> bool {
+        self.seated(slot)
+            .is_some_and(|it| it.is_storing(self.now()))
+    }
+
+    fn node(&self, slot: &Slot) -> NodeStatus {
+        let seated = self.seated(slot);
+        let report = seated.and_then(|it| it.report.as_ref());
+        NodeStatus {
+            node: slot.node,
+            live: seated.is_some_and(|it| it.live_report(self.now()).is_some()),
+            age_ms: report.map(|&(_, at)| self.age_ms(at)),
+            report: report.map(|(report, _)| report.clone()),
+        }
+    }
+
+    fn margin(&self) -> Margin {
+        let (state, view) = (self.state(), &self.state().view);
+        let is_member = |slot: &Slot| slot.state == SlotState::Member;
+        let (slots, members) = (view.slots.len(), state.count(is_member));
+        let storing = state.count(|slot| self.is_storing(slot));
+        let members_storing = state.count(|slot| is_member(slot) && self.is_storing(slot));
+        let spare = |storing: usize, of: usize| storing as i32 - (of / 2 + 1) as i32;
+        let regions: BTreeSet<_> = view.slots.values().map(|slot| &slot.region).collect();
+        let is_critical = |region: &&String| {
+            let elsewhere = |slot: &Slot| slot.region != **region;
+            !view.is_quorum(&self.census.storers(view, self.now(), elsewhere))
+        };
+        Margin {
+            slots: slots as u32,
+            members: members as u32,
+            members_storing: members_storing as u32,
+            spare: spare(storing, slots).min(spare(members_storing, members)),
+            critical_regions: regions.into_iter().filter(is_critical).cloned().collect(),
+        }
+    }
+
+    fn removal(&self) -> Option<Removal> {
+        let slots = self.state().view.slots.values();
+        let members = slots.filter(|slot| slot.state == SlotState::Member);
+        let (leaving, staying): (Vec<_>, Vec<_>) = members.partition(|slot| slot.leaving);
+        let missing = staying.iter().filter(|slot| !self.is_storing(slot));
+        let height = |slot| self.seated(slot)?.live_report(self.now())?.height;
+        (!leaving.is_empty()).then(|| Removal {
+            leaving: leaving.iter().map(|slot| slot.node).collect(),
+            needed: staying.len() as u32 / 2 + 1,
+            missing: missing.map(|slot| slot.node).collect(),
+            best_height: staying.iter().filter_map(|slot| height(slot)).max(),
+        })
+    }
+}
+
+fn millis(duration: Duration) -> u64 {
+    duration.as_millis().try_into().unwrap_or(u64::MAX)
+}
