@@ -1,8 +1,21 @@
 //! Runs Kedge clusters behind hostile hosts, puts load on them, and checks every answer.
+//!
+//! Tests start at [`cluster::Cluster`]. A workload file goes through [`run::run`]: [`layout`] makes a cluster's
+//! files, [`host`] runs its servers, [`load`] records what clients get while [`faults`] strike, and [`check`]
+//! judges the records.
 
+pub mod access;
+pub mod bench;
+pub mod caller;
 pub mod check;
+pub mod cluster;
+pub mod faults;
 pub mod host;
+pub mod layout;
+pub mod load;
 pub mod record;
+pub mod reference;
+pub mod run;
 pub mod timeline;
 pub mod traffic;
 pub mod value;

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use kedge_core::ids::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::value::Content;
@@ -137,9 +138,9 @@ pub fn seconds(span: Micros) -> f64 {
     span as f64 / SECOND as f64
 }
 
-/// A short, nonzero stand-in for a node's client address.
-pub fn node_tag(address: &str) -> u32 {
-    crate::value::fingerprint(address.as_bytes()) as u32 | 1
+/// A short, nonzero stand-in for a node's id.
+pub fn node_tag(NodeId([a, b, c, d, ..]): NodeId) -> u32 {
+    u32::from_le_bytes([a | 1, b, c, d])
 }
 
 pub struct RecordWriter(BufWriter<File>);
@@ -203,7 +204,7 @@ mod tests {
             wait: 900,
             stage: Stage::Measured,
             app: 1500,
-            node: node_tag("127.0.0.1:1"),
+            node: node_tag(NodeId([200; 16])),
             request: Request::Derive {
                 path: 2000,
                 context: 1 << 41,

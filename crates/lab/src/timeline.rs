@@ -1,5 +1,6 @@
 //! What was done to the servers during a run, and what their hosts saw. The checker reads it beside the records.
 
+use kedge_core::ids::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::record::Micros;
@@ -30,12 +31,14 @@ pub struct Event {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Revocation {
-    /// The node's client address, as clients dial it.
-    pub node: String,
+    pub node: NodeId,
     pub acknowledged: Micros,
     /// When another key node last sent it more than a handshake; 0 if never, or not watched.
     #[serde(default)]
     pub last_sent_to: Micros,
+    /// When it last answered a plain client that kept asking it; 0 if never, or not watched.
+    #[serde(default)]
+    pub last_served: Micros,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -155,6 +155,9 @@ pub struct Overrides {
     /// Client identities.
     #[arg(long, value_name = "N")]
     pub clients: Option<u32>,
+    /// Stretch or shrink the phases, and the listed faults' times, to this length.
+    #[arg(long, value_name = "S")]
+    pub seconds: Option<f64>,
     /// The seed of the traffic and the faults.
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
@@ -174,6 +177,42 @@ pub const FIGURES: [&str; 11] = [
     "max_join_s",
     "max_recovery_s",
 ];
+
+/// Every fault but `add`, which random faults use only to replace a revoked node.
+pub const RANDOM_ACTIONS: [Action; 29] = {
+    use Action::*;
+    [
+        Kill,
+        Restart,
+        Pause,
+        Slow,
+        Clone,
+        PowerLoss,
+        Revoke,
+        Partition,
+        PartitionOneWay,
+        PartitionPartial,
+        TamperNetwork,
+        RedirectNetwork,
+        RollbackDisk,
+        WipeDisk,
+        CorruptDisk,
+        TruncateDisk,
+        SwapDisk,
+        SpliceDisk,
+        RollbackLiveDisk,
+        WipeLiveDisk,
+        CorruptLiveDisk,
+        TruncateLiveDisk,
+        SwapLiveDisk,
+        SpliceLiveDisk,
+        FillDisk,
+        SkewClock,
+        JumpClock,
+        SlowClock,
+        FreezeClock,
+    ]
+};
 
 /// Regions are told apart by three bits of a loopback address.
 pub const MAX_REGIONS: usize = 8;
@@ -215,6 +254,16 @@ impl Workload {
             }
             self.nodes = nodes;
         }
+        if let Some(seconds) = overrides.seconds {
+            let ratio = seconds / self.seconds();
+            self.phases
+                .iter_mut()
+                .for_each(|phase| phase.seconds *= ratio);
+            for fault in &mut self.faults {
+                fault.at_s *= ratio;
+                fault.for_s = fault.for_s.map(|lasts| lasts * ratio);
+            }
+        }
         self.secrets = overrides.secrets.unwrap_or(self.secrets);
         self.clients = overrides.clients.unwrap_or(self.clients);
         self.seed = overrides.seed.unwrap_or(self.seed);
@@ -224,6 +273,12 @@ impl Workload {
 
     pub fn seconds(&self) -> f64 {
         self.phases.iter().map(|phase| phase.seconds).sum()
+    }
+
+    /// The highest total rate of any phase.
+    pub fn peak_per_s(&self) -> f64 {
+        let total = |mut phase: Phase| phase.rates_mut().map(|rate| *rate).iter().sum();
+        self.phases.iter().cloned().map(total).fold(0.0, f64::max)
     }
 
     pub fn starts_cold(&self) -> bool {

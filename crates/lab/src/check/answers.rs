@@ -6,6 +6,7 @@ use super::history::{self, Entry, Fact};
 use super::model::Verdict;
 use super::{Promise, Violation};
 use crate::record::{Answer, Condition, Micros, Page, Record, Request};
+use crate::reference::Reference;
 use crate::value::{self, Content};
 
 /// What the checks keep of each record: 24 bytes a derive, and about 70 for the rest.
@@ -122,6 +123,27 @@ impl Answers {
             },
         };
         self.entries.push(entry(key, fact));
+    }
+
+    pub fn add_derive_to_match(
+        &mut self,
+        reference: &Reference,
+        request: (u32, u32, u64),
+        key: [u8; 8],
+    ) {
+        let derive = Derive {
+            request,
+            key: u64::from_le_bytes(key),
+        };
+        let (app, path, context) = request;
+        let (path, context) = value::derive_request(path, context);
+        let right = reference.derive(&value::app_name(app), &path, &context);
+        if value::fingerprint(&right) != derive.key {
+            self.violations.push(Violation {
+                promise: Promise::SameKey,
+                detail: format!("{derive} did not give the key that the master secret gives"),
+            });
+        }
     }
 
     pub fn merge(mut self, mut other: Self) -> Self {

@@ -129,13 +129,8 @@ fn versions(entries: &[Entry]) -> Result<(BTreeMap<u64, Version>, Unseen), Strin
                 condition,
                 version: Some(version),
             } => {
-                if versions
-                    .insert(
-                        version,
-                        Version::new(entry.call, entry.ret, version, put, condition),
-                    )
-                    .is_some()
-                {
+                let made = Version::new(entry.call, entry.ret, version, put, condition);
+                if versions.insert(version, made).is_some() {
                     return Err(format!("two writes were both given version {version}"));
                 }
             }

@@ -18,7 +18,8 @@ use self::answers::Answers;
 pub use self::report::{ClassSummary, Figure, Promise, Report, Violation};
 use self::waits::{Class, Waits};
 pub use self::waits::{DEADLINE, Tally};
-use crate::record::{self, Micros, Record, SECOND, node_tag, seconds};
+use crate::record::{self, Answer, Micros, Record, Request, SECOND, Stage, node_tag, seconds};
+use crate::reference::Reference;
 use crate::timeline::{Span, Timeline};
 use crate::workload::FIGURES;
 
@@ -32,34 +33,55 @@ const VIOLATIONS_SHOWN: usize = 50;
 pub struct Checker {
     answers: Answers,
     waits: Waits,
+    reference: Option<Reference>,
     clock_error: Micros,
 }
 
 impl Checker {
+    /// Without a reference, derived keys are compared only with each other, and each takes memory.
     /// `clock_error` is the most by which a recording machine's clock may be wrong.
-    pub fn read(files: &[PathBuf], clock_error: Micros) -> Result<Self> {
-        let read = |path: &PathBuf| {
-            let mut checker = Self {
-                clock_error,
-                ..Self::default()
-            };
-            record::read(path, |record| checker.add(record)).map(|()| checker)
-        };
-        files
-            .par_iter()
-            .map(read)
-            .try_reduce(Self::default, |a, b| {
-                Ok(Self {
-                    answers: a.answers.merge(b.answers),
-                    waits: a.waits.merge(b.waits),
-                    clock_error,
-                })
+    pub fn new(reference: Option<Reference>, clock_error: Micros) -> Self {
+        Self {
+            reference,
+            clock_error,
+            ..Self::default()
+        }
+    }
+
+    pub fn read(self, files: &[PathBuf]) -> Result<Self> {
+        self.read_with(files, Self::add)
+    }
+
+    /// Reads the records of earlier loads on the same cluster. They are checked, but are in no figure.
+    pub fn read_earlier(self, files: &[PathBuf]) -> Result<Self> {
+        self.read_with(files, |checker, record| {
+            checker.add(Record {
+                stage: Stage::Unmeasured,
+                ..record
             })
+        })
     }
 
     pub fn add(&mut self, record: Record) {
         self.waits.add(&record);
-        self.answers.add(record, self.clock_error);
+        match (&self.reference, record.request, &record.answer) {
+            (Some(reference), Request::Derive { path, context }, &Answer::Key(key)) => self
+                .answers
+                .add_derive_to_match(reference, (record.app, path, context), key),
+            _ => self.answers.add(record, self.clock_error),
+        }
+    }
+
+    fn read_with(mut self, files: &[PathBuf], add: fn(&mut Self, Record)) -> Result<Self> {
+        let read = |path: &PathBuf| {
+            let mut part = Self::new(self.reference.clone(), self.clock_error);
+            record::read(path, |record| add(&mut part, record)).map(|()| part)
+        };
+        for part in files.par_iter().map(read).collect::<Result<Vec<_>>>()? {
+            self.answers = self.answers.merge(part.answers);
+            self.waits = self.waits.merge(part.waits);
+        }
+        Ok(self)
     }
 
     pub fn report(self, timeline: &Timeline, expect: &BTreeMap<String, f64>) -> Report {
@@ -133,18 +155,18 @@ fn slowest_revocation(
     for revocation in &timeline.revocations {
         let last_answer = waits
             .last_answer
-            .get(&node_tag(&revocation.node))
+            .get(&node_tag(revocation.node))
             .copied()
             .unwrap_or(0);
         for (last, did) in [
-            (last_answer, "answered a client"),
+            (last_answer.max(revocation.last_served), "answered a client"),
             (revocation.last_sent_to, "was sent data"),
         ] {
             let after = seconds(last.saturating_sub(revocation.acknowledged));
             slowest = Some(after.max(slowest.unwrap_or(0.0)));
             if after > REVOCATION_LIMIT_S {
                 let detail = format!(
-                    "the node at {} {did} {after:.1} s after its revocation",
+                    "node {} {did} {after:.1} s after its revocation",
                     revocation.node
                 );
                 violations.push(Violation {

@@ -1,7 +1,9 @@
 //! The checker's findings, as text, as JSON and as an exit code.
 
-use std::fmt;
+use std::path::Path;
+use std::{fmt, fs};
 
+use anyhow::{Context, Result};
 use serde::Serialize;
 
 use super::waits::Tally;
@@ -53,7 +55,8 @@ pub enum Promise {
 #[derive(Clone, Debug, Serialize)]
 pub struct Figure {
     pub name: &'static str,
-    /// Absent if the run had nothing to measure. Infinite (null in JSON) if the awaited thing never happened.
+    /// Absent if the run had nothing to measure. Infinite (null in JSON) if the awaited thing never
+    /// happened, which is always a miss.
     pub value: Option<f64>,
     pub expected: Option<f64>,
     pub missed: bool,
@@ -89,6 +92,16 @@ impl Report {
             .value
     }
 
+    /// Writes `report.json`, and the waits of each second as `waits.csv`.
+    pub fn write(&self, folder: &Path) -> Result<()> {
+        let write = || {
+            fs::create_dir_all(folder)?;
+            fs::write(folder.join("report.json"), serde_json::to_vec_pretty(self)?)?;
+            fs::write(folder.join("waits.csv"), &self.waits_csv)
+        };
+        write().with_context(|| format!("cannot write the report to {}", folder.display()))
+    }
+
     /// For tests: panics with the whole report unless every answer was checked and found right.
     #[track_caller]
     pub fn assert_promises_kept(&self) {
@@ -112,7 +125,7 @@ impl Figure {
             name,
             value,
             expected,
-            missed: value.zip(expected).is_some_and(misses),
+            missed: value.is_some_and(f64::is_infinite) || value.zip(expected).is_some_and(misses),
         }
     }
 }
@@ -185,13 +198,9 @@ impl fmt::Display for Report {
             let digits = if figure.name.ends_with("share") { 7 } else { 2 };
             write!(f, "{:<26}{:>12}", figure.name, number(figure.value, digits))?;
             if let Some(bound) = figure.expected {
-                write!(
-                    f,
-                    "   expected {bound}{}",
-                    if figure.missed { "   MISSED" } else { "" }
-                )?;
+                write!(f, "   expected {bound}")?;
             }
-            writeln!(f)?;
+            writeln!(f, "{}", if figure.missed { "   MISSED" } else { "" })?;
         }
         writeln!(f)?;
         for violation in &self.violations {

@@ -1,10 +1,11 @@
 //! Each check passes what a correct server can answer, and fails what it cannot.
 
+use kedge_core::ids::NodeId;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::record::{Answer, Condition, Page, Request, Stage};
+use crate::record::{Condition, Page};
 use crate::timeline::Revocation;
 use crate::value::Content;
 
@@ -401,12 +402,13 @@ fn one_wrong_answer_on_a_hot_key_is_found() {
 fn a_revoked_node_must_fall_silent_within_ten_seconds() {
     let run = |answered_ms, sent_s| {
         let revocation = Revocation {
-            node: "a:1".into(),
+            node: NodeId([1; 16]),
+            last_served: 0,
             acknowledged: START,
             last_sent_to: START + sent_s * SECOND,
         };
         let record = Record {
-            node: node_tag("a:1"),
+            node: node_tag(NodeId([1; 16])),
             ..at(answered_ms, 0, GET, Answer::NotFound)
         };
         let report = report(

@@ -8,10 +8,10 @@ use std::net::{Ipv4Addr, TcpListener};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-/// The addresses of one cluster. A socket held open keeps other clusters on this machine from using them.
+/// The addresses of one cluster.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Subnet {
     number: u8,
-    _claim: TcpListener,
 }
 
 /// Harm done to the bytes that flow from any of `from` to any of `to`, whoever dialled.
@@ -43,12 +43,11 @@ const HOSTS_A_PAGE: usize = 250;
 const CLAIM_PORT: u16 = 7000;
 
 impl Subnet {
-    pub fn claim() -> Result<Self> {
+    /// No other cluster on this machine gets the subnet while the returned socket is open.
+    pub fn claim() -> Result<(Self, TcpListener)> {
         let claim = |number| {
-            Some(Self {
-                number,
-                _claim: TcpListener::bind((Ipv4Addr::new(127, number, 0, 0), CLAIM_PORT)).ok()?,
-            })
+            let socket = TcpListener::bind((Ipv4Addr::new(127, number, 0, 0), CLAIM_PORT));
+            Some((Self { number }, socket.ok()?))
         };
         // A random start makes it unlikely to follow a cluster whose processes are still dying.
         let free = (100..=250)
@@ -72,6 +71,12 @@ impl Subnet {
 
     pub fn client(&self, region: usize, index: usize) -> Ipv4Addr {
         self.address(region, CLIENT_PAGE, index)
+    }
+
+    /// Every address that a client in these regions may have.
+    pub fn clients(self, regions: usize) -> impl Iterator<Item = Ipv4Addr> {
+        (0..regions)
+            .flat_map(move |region| (0..HOSTS_A_PAGE).map(move |index| self.client(region, index)))
     }
 
     fn address(&self, region: usize, page: u8, index: usize) -> Ipv4Addr {

@@ -19,6 +19,7 @@ pub struct Group(Child);
 /// A child that is killed when dropped. It is reaped only then, so its id cannot come to mean another process.
 pub struct Process {
     child: Child,
+    paused: bool,
     slower: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
 }
 
@@ -59,6 +60,7 @@ impl Group {
             child.with_context(|| format!("cannot start {}", command.get_program().display()))?;
         Ok(Process {
             child,
+            paused: false,
             slower: None,
         })
     }
@@ -88,8 +90,13 @@ impl Process {
     }
 
     pub fn pause(&mut self) {
-        self.resume();
+        self.stop_slowing();
         self.signal(Signal::STOP);
+        self.paused = true;
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.paused
     }
 
     /// Lets the process run for only one part in `factor` of the time.
@@ -111,6 +118,7 @@ impl Process {
     pub fn resume(&mut self) {
         self.stop_slowing();
         self.signal(Signal::CONT);
+        self.paused = false;
     }
 
     pub fn signal(&self, signal: Signal) {

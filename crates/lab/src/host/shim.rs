@@ -75,9 +75,16 @@ impl Shim {
         self.publish()
     }
 
-    /// Sets how far the wall clock is ahead (or, if negative, behind).
+    /// Moves only the wall clock.
     pub fn skew_wall_clock(&mut self, seconds: f64) -> Result<()> {
-        self.wall_offset = (seconds * 1e9) as i64;
+        self.wall_offset += (seconds * 1e9) as i64;
+        self.publish()
+    }
+
+    /// Runs the clocks at their normal rate, and sets the wall clock right.
+    pub fn mend_clocks(&mut self) -> Result<()> {
+        self.set_clock_rate(1.0)?;
+        self.wall_offset = self.real_anchor - self.fake_anchor;
         self.publish()
     }
 

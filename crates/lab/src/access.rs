@@ -1,0 +1,113 @@
+//! Makes clients of a cluster, each with a certificate of its own.
+
+use std::net::IpAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use kedge_client::{Config, Credential, Profile, Trust};
+use kedge_server::files::{ClientCaKey, Stored};
+use kedge_server::x509::{Ca, ClientGrant};
+use rand::seq::IndexedRandom;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, RootCertStore};
+
+use crate::caller::{Plain, Protocol};
+use crate::host::network::Subnet;
+use crate::layout::{KeyNode, Manifest};
+
+pub struct Access {
+    pub nodes: Arc<[KeyNode]>,
+    subnet: Option<Subnet>,
+    trust: Arc<Trust>,
+    roots: Arc<RootCertStore>,
+    ca: Ca,
+}
+
+/// A service instance: its credential, and where it runs.
+#[derive(Clone)]
+pub struct Instance {
+    /// The certificate and its key.
+    pub pem: String,
+    pub region: String,
+    pub source: Option<IpAddr>,
+}
+
+const LIFETIME: Duration = Duration::from_secs(30 * 86_400);
+/// Seeds in the client's own region. As many again follow from other regions, for when its own is cut off.
+const SEEDS: usize = 2;
+
+impl Access {
+    /// `folder` is one that [`crate::layout::Operator::lay_out`] made.
+    pub fn open(folder: &Path) -> Result<Self> {
+        let Manifest { nodes, subnet } = Manifest::read(folder)?;
+        let root = Profile::load(folder.join("admin.toml"))?.trust_root;
+        let mut roots = RootCertStore::empty();
+        roots.add(root.node_ca.clone().into())?;
+        Ok(Self {
+            nodes: nodes.into(),
+            subnet,
+            trust: Trust::new(&root)?,
+            roots: Arc::new(roots),
+            ca: Ca::for_clients(&ClientCaKey::read(&folder.join("client-ca.key"))?.0),
+        })
+    }
+
+    /// The instance `iNUMBER` of an app, which may write. `region` is a position and a name.
+    pub fn instance(&self, app: &str, number: u32, region: (usize, &str)) -> Result<Instance> {
+        let credential = self.ca.issue_client(&ClientGrant {
+            app: app.parse()?,
+            instance: format!("i{number}"),
+            may_write: true,
+            lifetime: LIFETIME,
+        })?;
+        Ok(Instance {
+            pem: credential.certificate + &credential.key,
+            region: region.1.into(),
+            source: self.source(region.0, number),
+        })
+    }
+
+    pub fn source(&self, region: usize, number: u32) -> Option<IpAddr> {
+        self.subnet
+            .map(|subnet| subnet.client(region, number as usize).into())
+    }
+
+    pub fn library(&self, instance: &Instance) -> Result<Config> {
+        let rng = &mut rand::rng();
+        let is_near = |node: &&KeyNode| node.site.region == instance.region;
+        let (near, far): (Vec<_>, Vec<_>) = self.nodes.iter().partition(is_near);
+        let seeds = near.sample(rng, SEEDS).chain(far.sample(rng, SEEDS));
+        let seeds: Vec<_> = seeds.map(|node| node.site.address.clone()).collect();
+        Ok(Config {
+            region: Some(instance.region.clone()),
+            source: instance.source,
+            ..Config::new(
+                seeds,
+                self.trust.clone(),
+                Credential::from_pem(&instance.pem)?,
+            )
+        })
+    }
+
+    /// A plain HTTP client of these nodes.
+    pub fn plain(
+        &self,
+        instance: &Instance,
+        nodes: Arc<[KeyNode]>,
+        protocol: Protocol,
+    ) -> Result<Plain> {
+        let pem = instance.pem.as_bytes();
+        let chain = vec![CertificateDer::from_pem_slice(pem)?];
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let mut tls = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(self.roots.clone())
+            .with_client_auth_cert(chain, PrivateKeyDer::from_pem_slice(pem)?)?;
+        tls.alpn_protocols = vec![protocol.alpn().into()];
+        tls.resumption = rustls::client::Resumption::disabled();
+        Ok(Plain::new(Arc::new(tls), protocol, nodes, instance))
+    }
+}

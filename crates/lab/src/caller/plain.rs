@@ -1,0 +1,370 @@
+//! A client that knows only the HTTP interface. With several nodes it stays with one near node until that fails,
+//! then tries others. With one node it asks once.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use bytes::Bytes;
+use hyper::http::request::Builder;
+use hyper::{Request, Response};
+use kedge_client::{Code, Condition, Error, Listed, Listing, Secret, Which, Written};
+use kedge_core::ids::NodeId;
+use parking_lot::Mutex;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use rand::seq::IteratorRandom;
+use rustls::ClientConfig;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use tokio::time::timeout;
+
+use super::Derived;
+use super::http::{Connection, Protocol};
+use crate::access::Instance;
+use crate::layout::KeyNode;
+
+pub struct Plain {
+    tls: Arc<ClientConfig>,
+    protocol: Protocol,
+    nodes: Arc<[KeyNode]>,
+    region: String,
+    pub source: Option<IpAddr>,
+    /// How long one request may take, retries included.
+    pub timeout: Duration,
+    route: Mutex<Route>,
+}
+
+struct Route {
+    node: usize,
+    since: Instant,
+    idle: Vec<Connection>,
+}
+
+struct Reply {
+    response: Response<Bytes>,
+    node: NodeId,
+}
+
+#[derive(Deserialize)]
+struct KeyBody {
+    key: String,
+}
+
+/// Beyond the 5 s in which a node must say something.
+const TIMEOUT: Duration = Duration::from_secs(6);
+/// When there are other nodes to try: above a new connection and a write across regions.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(900);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+const NEAR_ATTEMPTS: u32 = 2;
+/// How long a client stays in another region before it tries its own again.
+const STAY_AWAY: Duration = Duration::from_secs(5);
+/// An outage opens a connection for each waiting request; this many outlast it.
+const MAX_IDLE: usize = 16;
+
+impl Plain {
+    pub fn new(
+        tls: Arc<ClientConfig>,
+        protocol: Protocol,
+        nodes: Arc<[KeyNode]>,
+        instance: &Instance,
+    ) -> Self {
+        let route = Route::to(pick(&nodes, Some(&instance.region), None));
+        Self {
+            tls,
+            protocol,
+            nodes,
+            region: instance.region.clone(),
+            source: instance.source,
+            timeout: TIMEOUT,
+            route: Mutex::new(route),
+        }
+    }
+
+    /// The same client, with no connection yet.
+    pub fn afresh(&self) -> Self {
+        Self {
+            tls: self.tls.clone(),
+            nodes: self.nodes.clone(),
+            region: self.region.clone(),
+            route: Mutex::new(Route::to(pick(&self.nodes, Some(&self.region), None))),
+            ..*self
+        }
+    }
+
+    pub async fn derive(&self, path: &str, context: &str) -> Result<Derived, Error> {
+        let reply = self
+            .post("/v1/derive", json!({"path": path, "context": context}))
+            .await?;
+        reply.keys(vec![reply.json()?])
+    }
+
+    pub async fn derive_batch(&self, requests: &[(String, String)]) -> Result<Derived, Error> {
+        #[derive(Deserialize)]
+        struct Body {
+            keys: Vec<KeyBody>,
+        }
+        let requests = requests
+            .iter()
+            .map(|(path, context)| json!({"path": path, "context": context}));
+        let body = json!({"requests": requests.collect::<Vec<_>>()});
+        let reply = self.post("/v1/derive/batch", body).await?;
+        reply.keys(reply.json::<Body>()?.keys)
+    }
+
+    pub async fn get(&self, name: &str, which: Which) -> Result<Secret, Error> {
+        let query = match which {
+            Which::Current => String::new(),
+            Which::Previous => "?version=previous".into(),
+            Which::Version(version) => format!("?version={version}"),
+        };
+        let request = Request::get(format!("/v1/secrets/{}{query}", encode(name)));
+        let reply = self.call(request, Bytes::new(), Code::Unavailable).await?;
+        let etag = reply.response.headers().get("etag");
+        let version = etag.and_then(|etag| etag.to_str().ok()?.trim_matches('"').parse().ok());
+        Ok(Secret {
+            version: version.ok_or_else(|| reply.malformed())?,
+            node: reply.node,
+            value: reply.response.into_body(),
+        })
+    }
+
+    /// Puts the value, or deletes if there is none.
+    pub async fn write(
+        &self,
+        name: &str,
+        value: Option<Bytes>,
+        condition: Condition,
+    ) -> Result<Written, Error> {
+        #[derive(Deserialize)]
+        struct Body {
+            version: u64,
+        }
+        let tags = |versions: &[u64]| {
+            let used = versions.iter().filter(|&&version| version != 0);
+            used.map(|version| format!("\"{version}\""))
+                .collect::<Vec<_>>()
+                .join(", ")
+        };
+        let request = Request::builder()
+            .method(if value.is_some() { "PUT" } else { "DELETE" })
+            .uri(format!("/v1/secrets/{}", encode(name)))
+            .header("idempotency-key", format!("{:x}", rand::random::<u128>()));
+        let request = match condition {
+            Condition::Always => request,
+            Condition::Absent => request.header("if-none-match", "*"),
+            Condition::Present => request.header("if-match", "*"),
+            Condition::Version(version) => request.header("if-match", tags(&[version])),
+            Condition::OneOf(versions) => request.header("if-match", tags(&versions)),
+            Condition::NoneOf(versions) => request.header("if-none-match", tags(&versions)),
+        };
+        let reply = self
+            .call(request, value.unwrap_or_default(), Code::OutcomeUnknown)
+            .await?;
+        Ok(Written {
+            version: reply.json::<Body>()?.version,
+            node: reply.node,
+        })
+    }
+
+    pub async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Listing, Error> {
+        #[derive(Deserialize)]
+        struct Body {
+            secrets: Vec<Listed>,
+            next: Option<String>,
+            version: u64,
+        }
+        let after = after.map_or(String::new(), |after| format!("&after={}", encode(after)));
+        let target = format!("/v1/secrets?prefix={}{after}&limit={limit}", encode(prefix));
+        let reply = self
+            .call(Request::get(target), Bytes::new(), Code::Unavailable)
+            .await?;
+        let Body {
+            secrets,
+            next,
+            version,
+        } = reply.json()?;
+        Ok(Listing {
+            secrets,
+            next,
+            version,
+            node: reply.node,
+        })
+    }
+
+    pub async fn status(&self) -> Result<serde_json::Value, Error> {
+        self.call(Request::get("/v1/status"), Bytes::new(), Code::Unavailable)
+            .await?
+            .json()
+    }
+
+    async fn post(&self, target: &str, body: serde_json::Value) -> Result<Reply, Error> {
+        let request = Request::post(target).header("content-type", "application/json");
+        self.call(request, body.to_string().into(), Code::Unavailable)
+            .await
+    }
+
+    /// `if_lost` is what it means when a request that was sent gets no answer.
+    async fn call(&self, request: Builder, body: Bytes, if_lost: Code) -> Result<Reply, Error> {
+        let request = request.body(body).expect("names are percent-encoded");
+        let deadline = Instant::now() + self.timeout;
+        let alone = self.nodes.len() == 1;
+        let (mut uncertain, mut failures) = (None, 0);
+        loop {
+            let left = deadline.saturating_duration_since(Instant::now());
+            let limit = if alone {
+                left
+            } else {
+                left.min(ATTEMPT_TIMEOUT)
+            };
+            let (node, idle) = self.route();
+            let mut sent = false;
+            let attempt =
+                timeout(limit, self.attempt(node, idle, request.clone(), &mut sent)).await;
+            let error = match attempt.map_err(anyhow::Error::from).flatten() {
+                Ok(reply) if reply.response.status().is_success() => return Ok(reply),
+                Ok(reply) => reply.error(),
+                Err(cause) => {
+                    let code = if sent { if_lost } else { Code::Unavailable };
+                    Error::new(
+                        code,
+                        format!("{}: {cause:#}", self.nodes[node].site.address),
+                    )
+                }
+            };
+            match error.code {
+                Code::OutcomeUnknown => uncertain = Some(error.clone()),
+                Code::Unavailable | Code::Overloaded => {}
+                _ => return Err(error),
+            }
+            failures += 1;
+            self.leave(node, failures);
+            let pause = RETRY_PAUSE * (failures - 1);
+            if alone || Instant::now() + pause >= deadline {
+                return Err(uncertain.unwrap_or(error));
+            }
+            tokio::time::sleep(pause).await;
+        }
+    }
+
+    async fn attempt(
+        &self,
+        node: usize,
+        mut idle: Option<Connection>,
+        request: Request<Bytes>,
+        sent: &mut bool,
+    ) -> anyhow::Result<Reply> {
+        let KeyNode { id, site } = &self.nodes[node];
+        if let Some(connection) = &mut idle
+            && !connection.ready().await
+        {
+            idle = None;
+        }
+        let mut connection = match idle {
+            Some(connection) => connection,
+            // Boxed, so that the handshake's state does not make every request's future large.
+            None => {
+                Box::pin(Connection::open(
+                    self.tls.clone(),
+                    self.protocol,
+                    self.source,
+                    &site.address,
+                ))
+                .await?
+            }
+        };
+        *sent = true;
+        let response = connection.send(&site.address, request).await?;
+        let mut route = self.route.lock();
+        if route.node == node && route.idle.len() < MAX_IDLE {
+            route.idle.push(connection);
+        }
+        Ok(Reply {
+            response,
+            node: *id,
+        })
+    }
+
+    fn route(&self) -> (usize, Option<Connection>) {
+        let mut route = self.route.lock();
+        if self.nodes[route.node].site.region != self.region && route.since.elapsed() > STAY_AWAY {
+            *route = Route::to(pick(&self.nodes, Some(&self.region), None));
+        }
+        (route.node, route.idle.pop())
+    }
+
+    fn leave(&self, failed: usize, failures: u32) {
+        let mut route = self.route.lock();
+        if route.node == failed {
+            let region = (failures < NEAR_ATTEMPTS).then_some(self.region.as_str());
+            *route = Route::to(pick(&self.nodes, region, Some(failed)));
+        }
+    }
+}
+
+impl Route {
+    fn to(node: usize) -> Self {
+        Self {
+            node,
+            since: Instant::now(),
+            idle: Vec::new(),
+        }
+    }
+}
+
+impl Reply {
+    fn json<T: DeserializeOwned>(&self) -> Result<T, Error> {
+        serde_json::from_slice(self.response.body()).map_err(|_| self.malformed())
+    }
+
+    fn keys(&self, keys: Vec<KeyBody>) -> Result<Derived, Error> {
+        let mut bytes = Vec::new();
+        for KeyBody { key } in keys {
+            BASE64_STANDARD
+                .decode_vec(key, &mut bytes)
+                .map_err(|_| self.malformed())?;
+        }
+        Ok(Derived {
+            bytes,
+            node: self.node,
+        })
+    }
+
+    fn error(&self) -> Error {
+        match self.json::<kedge_core::error::Error>() {
+            Ok(error) if error.code.http_status() == self.response.status() => Error {
+                node: Some(self.node),
+                ..error.into()
+            },
+            _ => self.malformed(),
+        }
+    }
+
+    fn malformed(&self) -> Error {
+        let message = format!("a malformed answer with status {}", self.response.status());
+        Error {
+            node: Some(self.node),
+            ..Error::new(Code::Invalid, message)
+        }
+    }
+}
+
+/// A random node, in `region` and other than `failed` where there is such a one.
+fn pick(nodes: &[KeyNode], region: Option<&str>, failed: Option<usize>) -> usize {
+    let others = || (0..nodes.len()).filter(|&node| Some(node) != failed);
+    let near = others().filter(|&node| Some(nodes[node].site.region.as_str()) == region);
+    let rng = &mut rand::rng();
+    near.choose(rng)
+        .or_else(|| others().choose(rng))
+        .unwrap_or(0)
+}
+
+fn encode(text: &str) -> impl std::fmt::Display {
+    utf8_percent_encode(text, NON_ALPHANUMERIC)
+}

@@ -1,0 +1,441 @@
+//! A real cluster on this machine, for tests: the unmodified `kedge`, set up by the production commands, with each
+//! process on its own loopback address behind a hostile host.
+//!
+//! ```no_run
+//! use kedge_lab::cluster::{Cluster, Spec};
+//!
+//! # fn main() -> anyhow::Result<()> {
+//! let mut cluster = Cluster::start(Spec::new(3))?;
+//! let app = cluster.app("billing")?;
+//! let load = cluster.light_load()?;
+//! cluster.library(&app)?.put("password", "one")?;
+//!
+//! let victim = cluster.sequencer()?;
+//! cluster[victim].kill();
+//! cluster[victim].tamper_disk(kedge_lab::host::disk::wipe)?;
+//! cluster[victim].start()?;
+//! cluster.wait_serving(&[victim])?;
+//!
+//! assert_eq!(cluster.plain(&app, victim)?.get("password")?.value, "one");
+//! cluster.finish(load)?.assert_promises_kept();
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! `cluster[id]` is a [`Server`], with its process, disk and clocks. Any number of clusters can run at once. Their
+//! processes end with the test, however it ends. A test that panics keeps its folder; so do all if `KEDGE_LAB_KEEP`
+//! is set.
+
+mod app;
+mod network;
+mod observe;
+mod server;
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, TcpListener};
+use std::num::NonZeroUsize;
+use std::ops::{Index, IndexMut};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+pub use self::app::{App, Blocking};
+pub use self::network::{Flows, Harmed};
+pub use self::server::{Id, Server};
+use self::server::{PORT, Place};
+use crate::access::Access;
+use crate::host::disk;
+use crate::host::network::{Rule, Subnet};
+use crate::host::process::{Group, find_program, raise_file_limit};
+use crate::layout::{CONFIG, KeyNode, Manifest, Operator, Site, Sites};
+use crate::reference::Reference;
+use crate::wait;
+
+#[derive(Clone, Debug)]
+pub struct Spec {
+    pub nodes: usize,
+    pub replicas: usize,
+    pub min_nodes: usize,
+    /// Each has an authority.
+    pub regions: Vec<String>,
+    /// By the positions of two regions. What is missing is 0.
+    pub round_trip_ms: Vec<Vec<f64>>,
+    /// Without hostile hosts nothing stands between the processes, and only process and disk faults work.
+    pub hostile: bool,
+    /// Tracks unsynced writes for [`Server::cut_power`], which slows each write.
+    pub power_loss: bool,
+    /// For each server's connections; `None` leaves the choice to the server.
+    pub threads: Option<NonZeroUsize>,
+    pub seed: u64,
+    /// The executable; by default, the `kedge` that Cargo built beside this one.
+    pub kedge: Option<PathBuf>,
+    /// A new folder to use and keep; by default, a temporary one.
+    pub folder: Option<PathBuf>,
+}
+
+pub struct Cluster {
+    pub spec: Spec,
+    /// Runs any admin command: `cluster.operator.run(&["node", "remove", id])`.
+    pub operator: Operator,
+    pub access: Access,
+    // Fields drop in order: clients, then servers, then their addresses and files.
+    runtime: Runtime,
+    servers: BTreeMap<Id, Server>,
+    group: Arc<Group>,
+    subnet: Subnet,
+    harms: Vec<Vec<Rule>>,
+    revoked: Vec<observe::Revoked>,
+    reference: OnceLock<Reference>,
+    _subnet_claim: TcpListener,
+    temporary: Option<TempDir>,
+}
+
+const PROBE_APP: &str = "lab-probe";
+
+impl Spec {
+    /// Three registry replicas, one region, and hostile hosts.
+    pub fn new(nodes: usize) -> Self {
+        Self {
+            nodes,
+            replicas: 3,
+            min_nodes: nodes.min(3),
+            regions: vec!["local".into()],
+            round_trip_ms: Vec::new(),
+            hostile: true,
+            power_loss: false,
+            threads: NonZeroUsize::new(1),
+            seed: 0,
+            kedge: None,
+            folder: None,
+        }
+    }
+
+    /// Five registry replicas, and the regions `a`, `b` and `c`, this far apart.
+    pub fn in_three_regions(nodes: usize, round_trip_ms: f64) -> Self {
+        let row = |a| {
+            (0..3)
+                .map(|b| if a == b { 0.0 } else { round_trip_ms })
+                .collect()
+        };
+        Self {
+            replicas: 5,
+            regions: ["a", "b", "c"].map(Into::into).into(),
+            round_trip_ms: (0..3).map(row).collect(),
+            ..Self::new(nodes)
+        }
+    }
+}
+
+impl Cluster {
+    /// Returns once every key node serves.
+    pub fn start(spec: Spec) -> Result<Self> {
+        let mut cluster = Self::prepare(spec)?;
+        cluster.boot().inspect_err(|_| cluster.keep_folder())?;
+        Ok(cluster)
+    }
+
+    /// Starts every server that is not running, and returns once every key node serves.
+    pub fn boot(&mut self) -> Result<()> {
+        self.start_servers(&self.servers())?;
+        self.wait_ready(&[self.replicas(), self.nodes()].concat())?;
+        self.create_probe_app()?;
+        self.wait_serving(&self.nodes())?;
+        self.reference().map(drop)
+    }
+
+    /// Makes the files and the hosts, and starts no server. Go on with [`Cluster::boot`], or start
+    /// servers one by one and call [`Cluster::create_probe_app`] once the registry runs.
+    pub fn prepare(spec: Spec) -> Result<Self> {
+        raise_file_limit();
+        let (folder, temporary) = match &spec.folder {
+            Some(folder) => (std::path::absolute(folder)?, None),
+            None => {
+                let temporary = tempfile::Builder::new().prefix("kedge-lab-").tempdir()?;
+                (temporary.path().join("cluster"), Some(temporary))
+            }
+        };
+        let kedge = spec
+            .kedge
+            .clone()
+            .map_or_else(|| find_program("kedge"), Ok)?;
+        let operator = Operator {
+            kedge: std::path::absolute(kedge)?,
+            folder,
+        };
+        let (subnet, claim) = Subnet::claim()?;
+
+        let mut hosts = 0..;
+        let mut sites = |count| -> Result<Vec<_>> {
+            (0..count)
+                .zip(&mut hosts)
+                .map(|(number, host)| site(&spec, subnet, number, host))
+                .collect()
+        };
+        let sites = Sites {
+            authorities: sites(spec.regions.len())?,
+            replicas: sites(spec.replicas)?,
+            nodes: sites(spec.nodes)?,
+        };
+        let manifest = operator.lay_out(&sites, spec.min_nodes, Some(subnet))?;
+
+        let mut cluster = Self {
+            access: Access::open(&operator.folder)?,
+            runtime: tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(2)
+                .enable_all()
+                .build()?,
+            servers: BTreeMap::new(),
+            group: Arc::new(Group::new()?),
+            harms: Vec::new(),
+            revoked: Vec::new(),
+            reference: OnceLock::new(),
+            _subnet_claim: claim,
+            spec,
+            operator,
+            subnet,
+            temporary,
+        };
+        let mut places = Vec::new();
+        for (number, site) in sites.authorities.iter().enumerate() {
+            places.push(cluster.place(Id::Authority(number), "authority", site, None)?);
+        }
+        for (number, site) in sites.replicas.iter().enumerate() {
+            places.push(cluster.place(Id::Replica(number), "registry", site, None)?);
+        }
+        cluster.host(places)?;
+        cluster.host_nodes(0, &manifest.nodes)?;
+        Ok(cluster)
+    }
+
+    /// The app through which [`Cluster::serves`] and [`Cluster::wait_serving`] ask.
+    pub fn create_probe_app(&self) -> Result<()> {
+        wait::for_ok("the registry takes an order", || {
+            self.operator.create_apps(&[PROBE_APP.into()])
+        })
+    }
+
+    pub fn start_servers(&mut self, servers: &[Id]) -> Result<()> {
+        let chosen = self
+            .servers
+            .par_iter_mut()
+            .filter(|(id, _)| servers.contains(id));
+        chosen.try_for_each(|(_, server)| server.start())
+    }
+
+    /// Kills them at one instant: none sees another go.
+    pub fn kill_servers(&mut self, servers: &[Id]) {
+        servers.iter().for_each(|&id| self[id].pause());
+        let chosen = self
+            .servers
+            .par_iter_mut()
+            .filter(|(id, _)| servers.contains(id));
+        chosen.for_each(|(_, server)| server.kill());
+    }
+
+    /// Starts new key nodes, and does not wait for them.
+    pub fn add_nodes(&mut self, count: usize) -> Result<Vec<Id>> {
+        let nodes = self.prepare_nodes(count)?;
+        self.start_servers(&nodes)?;
+        Ok(nodes)
+    }
+
+    /// Makes new key nodes' files and hosts, and does not start them.
+    pub fn prepare_nodes(&mut self, count: usize) -> Result<Vec<Id>> {
+        let first = self.access.nodes.len();
+        let site = |new| {
+            site(
+                &self.spec,
+                self.subnet,
+                first + new,
+                self.servers.len() + new,
+            )
+        };
+        let sites = (0..count).map(site).collect::<Result<Vec<_>>>()?;
+        let added = self.operator.issue_nodes(first, &sites)?;
+        self.host_nodes(first, &added)?;
+        let nodes = [&self.access.nodes[..], &added].concat();
+        self.access.nodes = nodes.clone().into();
+        Manifest {
+            nodes,
+            subnet: Some(self.subnet),
+        }
+        .write(self.folder())?;
+        Ok((first..first + count).map(Id::Node).collect())
+    }
+
+    /// Boots a server's platform a second time, on a new host, from a copy of its disk.
+    pub fn boot_clone(&mut self, original: Id) -> Result<Id> {
+        let id = Id::Clone(
+            self.select(|server| matches!(server.id, Id::Clone(_)))
+                .len(),
+        );
+        let site = site(
+            &self.spec,
+            self.subnet,
+            self[original].region,
+            self.servers.len(),
+        )?;
+        let node = self[original].node.as_ref().map(|node| KeyNode {
+            id: node.id,
+            site: site.clone(),
+        });
+        let place = self.place(id, self[original].role, &site, node)?;
+        disk::restore(
+            &self[original].save_disk("clone")?,
+            &place.folder.join("data"),
+        )?;
+        std::fs::copy(self[original].config(), place.folder.join(CONFIG))?;
+        self.host(vec![place])?;
+        self[id].start()?;
+        Ok(id)
+    }
+
+    /// Every server, running or not.
+    pub fn servers(&self) -> Vec<Id> {
+        self.select(|_| true)
+    }
+
+    /// The key nodes that are not revoked, without clones.
+    pub fn nodes(&self) -> Vec<Id> {
+        self.select(|server| matches!(server.id, Id::Node(_)) && !server.revoked)
+    }
+
+    pub fn replicas(&self) -> Vec<Id> {
+        self.select(|server| matches!(server.id, Id::Replica(_)))
+    }
+
+    /// Every server in the region at this position.
+    pub fn region(&self, region: usize) -> Vec<Id> {
+        self.select(|server| server.region == region)
+    }
+
+    pub fn others(&self, than: &[Id]) -> Vec<Id> {
+        self.select(|server| !than.contains(&server.id))
+    }
+
+    /// A key node's id and address.
+    pub fn key_node(&self, id: Id) -> Result<&KeyNode> {
+        self[id]
+            .node
+            .as_ref()
+            .with_context(|| format!("{id} is not a key node"))
+    }
+
+    /// What derived keys must be. It is read from a serving node's disk once, so later faults cannot change it.
+    pub fn reference(&self) -> Result<Reference> {
+        if let Some(known) = self.reference.get() {
+            return Ok(known.clone());
+        }
+        let serving = self
+            .nodes()
+            .into_iter()
+            .find(|&node| self[node].ready().is_ok());
+        let read = Reference::from_disk(
+            self.folder(),
+            &self[serving.context("no node serves")?].folder,
+        )?;
+        Ok(self.reference.get_or_init(|| read).clone())
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.operator.folder
+    }
+
+    /// Leaves the folder, with its logs and records, in place when the cluster ends.
+    pub fn keep_folder(&mut self) {
+        if let Some(temporary) = self.temporary.take() {
+            _ = temporary.keep();
+            eprintln!(
+                "The cluster's logs and records are in {}.",
+                self.folder().display()
+            );
+        }
+    }
+
+    fn select(&self, wanted: impl Fn(&Server) -> bool) -> Vec<Id> {
+        self.servers
+            .values()
+            .filter(|server| wanted(server))
+            .map(|server| server.id)
+            .collect()
+    }
+
+    fn host_nodes(&mut self, first: usize, nodes: &[KeyNode]) -> Result<()> {
+        let place = |(number, node): (usize, &KeyNode)| {
+            self.place(Id::Node(number), "node", &node.site, Some(node.clone()))
+        };
+        self.host((first..).zip(nodes).map(place).collect::<Result<_>>()?)
+    }
+
+    fn place(
+        &self,
+        id: Id,
+        role: &'static str,
+        site: &Site,
+        node: Option<KeyNode>,
+    ) -> Result<Place> {
+        let region = self
+            .spec
+            .regions
+            .iter()
+            .position(|name| *name == site.region);
+        Ok(Place {
+            ip: kedge_server::config::host_of(&site.address)?.parse::<Ipv4Addr>()?,
+            region: region.context("the region is not the cluster's")?,
+            folder: self.folder().join(id.to_string()),
+            id,
+            role,
+            node,
+        })
+    }
+
+    fn host(&mut self, places: Vec<Place>) -> Result<()> {
+        let (spec, kedge, group) = (&self.spec, &self.operator.kedge, &self.group);
+        let servers = places
+            .into_par_iter()
+            .map(|place| Ok((place.id, Server::new(place, spec, kedge, group)?)));
+        let mut servers = servers.collect::<Result<BTreeMap<_, _>>>()?;
+        self.servers.append(&mut servers);
+        Ok(())
+    }
+}
+
+/// Where the server with this number among its kind runs, if it is the cluster's `host`th.
+fn site(spec: &Spec, subnet: Subnet, number: usize, host: usize) -> Result<Site> {
+    let region = number % spec.regions.len();
+    Ok(Site {
+        region: spec.regions[region].clone(),
+        address: format!("{}:{PORT}", subnet.server(region, host)?),
+    })
+}
+
+impl Index<Id> for Cluster {
+    type Output = Server;
+
+    fn index(&self, id: Id) -> &Server {
+        self.servers
+            .get(&id)
+            .unwrap_or_else(|| panic!("the cluster has no {id}"))
+    }
+}
+
+impl IndexMut<Id> for Cluster {
+    fn index_mut(&mut self, id: Id) -> &mut Server {
+        self.servers
+            .get_mut(&id)
+            .unwrap_or_else(|| panic!("the cluster has no {id}"))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.kill_servers(&self.servers());
+        if std::thread::panicking() || std::env::var_os("KEDGE_LAB_KEEP").is_some() {
+            self.keep_folder();
+        }
+    }
+}

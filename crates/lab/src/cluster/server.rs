@@ -1,0 +1,374 @@
+//! One server process, and the host around it.
+
+use std::fmt;
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use kedge_server::config::{AuthorityConfig, ConfigFile, NodeConfig, ReplicaConfig};
+use rustix::process::Signal;
+
+use super::Spec;
+use crate::host::disk;
+use crate::host::network::Rule;
+use crate::host::process::{Group, Helper, Process, Usage, find_program};
+use crate::host::proxy::{self, Links};
+use crate::host::shim::Shim;
+use crate::layout::{CONFIG, KeyNode};
+
+/// Names a server by its kind and number. Those of a kind take the regions in turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Id {
+    Authority(usize),
+    Replica(usize),
+    Node(usize),
+    /// A second boot of another server: see [`super::Cluster::boot_clone`].
+    Clone(usize),
+}
+
+pub struct Server {
+    pub id: Id,
+    pub ip: Ipv4Addr,
+    /// A position in [`Spec::regions`].
+    pub region: usize,
+    /// Holds its configuration, its credential, `data` and `server.log`.
+    pub folder: PathBuf,
+    /// The executable that the next start uses.
+    pub kedge: PathBuf,
+    /// For a key node, or a clone of one.
+    pub node: Option<KeyNode>,
+    pub revoked: bool,
+    /// The word after `kedge serve`.
+    pub(super) role: &'static str,
+    pub(super) crashes: Vec<String>,
+    group: Arc<Group>,
+    process: Option<Process>,
+    past: Usage,
+    host: Option<(Shim, Helper)>,
+}
+
+pub(super) struct Place {
+    pub id: Id,
+    pub role: &'static str,
+    pub ip: Ipv4Addr,
+    pub region: usize,
+    pub folder: PathBuf,
+    pub node: Option<KeyNode>,
+}
+
+/// What others dial. Every server has an IP address of its own, so all use the same ports.
+pub(super) const PORT: u16 = 7200;
+const METRICS_PORT: u16 = PORT + 1;
+const PEER_PORT: u16 = PORT + 2;
+/// Behind a proxy, the server really listens this far below the port that others dial.
+const HIDDEN_OFFSET: u16 = 100;
+const LOG_LINES_SHOWN: usize = 8;
+
+impl Server {
+    pub(super) fn new(place: Place, spec: &Spec, kedge: &Path, group: &Arc<Group>) -> Result<Self> {
+        let Place {
+            id,
+            role,
+            ip,
+            region,
+            folder,
+            node,
+        } = place;
+        let mut server = Self {
+            id,
+            ip,
+            region,
+            folder,
+            node,
+            role,
+            kedge: kedge.into(),
+            revoked: false,
+            crashes: Vec::new(),
+            group: group.clone(),
+            process: None,
+            past: Usage::default(),
+            host: None,
+        };
+        server.configure(spec)?;
+        if spec.hostile {
+            let mut proxy =
+                group.spawn_helper(Command::new(find_program("kedge-lab")?).arg("proxy"))?;
+            proxy.tell(&proxy::Setup {
+                host: ip,
+                ports: [PORT, PEER_PORT]
+                    .map(|port| (port, port - HIDDEN_OFFSET))
+                    .into(),
+                round_trip_ms: spec.round_trip_ms.clone(),
+                seed: spec.seed ^ u64::from(ip.to_bits() & 0xffff),
+            })?;
+            proxy.hear::<Links>()?;
+            server.host = Some((Shim::new(&server.folder, spec.power_loss)?, proxy));
+        }
+        Ok(server)
+    }
+
+    /// Does nothing if it is running.
+    pub fn start(&mut self) -> Result<()> {
+        if self.is_running() {
+            return Ok(());
+        }
+        self.kill();
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(self.log_path())?;
+        let mut command = Command::new(&self.kedge);
+        command.args(["serve", self.role]).arg(self.config());
+        command
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log);
+        if let Some((shim, _)) = &self.host {
+            shim.preload(&mut command);
+        }
+        self.process = Some(self.group.spawn(&mut command)?);
+        Ok(())
+    }
+
+    /// SIGKILL. It is dead when this returns.
+    pub fn kill(&mut self) {
+        self.past = self.usage();
+        let Some(process) = self.process.take() else {
+            return;
+        };
+        let ended_itself = process.has_ended();
+        // An error exit is how a server gives up. A signal, or Rust's code for a panic, is a bug.
+        if let Ok(status) = process.end()
+            && ended_itself
+            && matches!(status.code(), None | Some(101))
+        {
+            self.crashes.push(format!(
+                "{} crashed ({status}):\n{}",
+                self.id,
+                self.log_tail()
+            ));
+        }
+    }
+
+    /// SIGTERM, and waits until it has ended.
+    pub fn stop(&mut self) -> Result<()> {
+        self.resume();
+        self.process
+            .iter()
+            .for_each(|process| process.signal(Signal::TERM));
+        crate::wait::until(&format!("{} stops", self.id), || !self.is_running())?;
+        self.kill();
+        Ok(())
+    }
+
+    pub fn restart(&mut self) -> Result<()> {
+        self.kill();
+        self.start()
+    }
+
+    /// Kills it and drops what it had not synced. Needs [`Spec::power_loss`].
+    pub fn cut_power(&mut self) -> Result<()> {
+        self.kill();
+        let data = self.data();
+        self.shim().lose_unsynced(&data)
+    }
+
+    pub fn pause(&mut self) {
+        self.process.iter_mut().for_each(Process::pause);
+    }
+
+    pub fn slow(&mut self, factor: u32) {
+        self.process
+            .iter_mut()
+            .for_each(|process| process.slow(factor));
+    }
+
+    /// Ends a pause or a slowdown.
+    pub fn resume(&mut self) {
+        self.process.iter_mut().for_each(Process::resume);
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process
+            .as_ref()
+            .is_some_and(|process| !process.has_ended())
+    }
+
+    /// Its clocks, and whether its disk is full. Panics without [`Spec::hostile`].
+    pub fn shim(&mut self) -> &mut Shim {
+        &mut self.host.as_mut().expect("the cluster has hostile hosts").0
+    }
+
+    /// Keeps a copy of its disk under a name, as a crash would leave it, and returns the copy's path.
+    pub fn save_disk(&mut self, name: &str) -> Result<PathBuf> {
+        let was_paused = self.process.as_ref().is_some_and(Process::is_paused);
+        self.pause();
+        let saved = disk::restore(&self.data(), &self.saved_disk(name));
+        if !was_paused {
+            self.resume();
+        }
+        saved.map(|()| self.saved_disk(name))
+    }
+
+    pub fn saved_disk(&self, name: &str) -> PathBuf {
+        self.folder.join("saved").join(name)
+    }
+
+    /// Puts back what [`Server::save_disk`] kept. Kill the server first, unless it is to happen under it.
+    pub fn restore_disk(&mut self, name: &str) -> Result<()> {
+        let saved = self.saved_disk(name);
+        self.tamper_disk(|data| disk::restore(&saved, data))
+    }
+
+    /// Changes its data directory, for example with [`disk::wipe`].
+    pub fn tamper_disk(&mut self, change: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+        change(&self.data())?;
+        self.host
+            .as_ref()
+            .map_or(Ok(()), |(shim, _)| shim.forget_writes())
+    }
+
+    /// Succeeds if `/readyz` does. The error says why it refuses.
+    pub fn ready(&self) -> Result<()> {
+        ensure!(
+            self.is_running(),
+            "{} is not running:\n{}",
+            self.id,
+            self.log_tail()
+        );
+        self.page("/readyz").map(drop)
+    }
+
+    /// The sum of the Prometheus samples whose lines start with `prefix`, such as `name{label="value"`.
+    pub fn metric(&self, prefix: &str) -> Result<f64> {
+        let page = self.page("/metrics")?;
+        let samples = page.lines().filter(|line| line.starts_with(prefix));
+        let values = samples.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
+        values
+            .reduce(|a, b| a + b)
+            .with_context(|| format!("{} has no metric {prefix}", self.id))
+    }
+
+    /// A page of its metrics port, which no network fault touches.
+    pub fn page(&self, path: &str) -> Result<String> {
+        let fetch = || {
+            let patience = Duration::from_secs(2);
+            let mut stream = TcpStream::connect_timeout(&(self.ip, METRICS_PORT).into(), patience)?;
+            stream.set_read_timeout(Some(patience))?;
+            stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+            let mut response = String::new();
+            stream.read_to_string(&mut response)?;
+            match response.split_once("\r\n\r\n") {
+                Some((head, body)) if head.split(' ').nth(1) == Some("200") => Ok(body.to_owned()),
+                Some((_, body)) => bail!("{}", body.trim()),
+                None => bail!("the answer is not HTTP"),
+            }
+        };
+        fetch().with_context(|| format!("{path} of {}", self.id))
+    }
+
+    pub fn config(&self) -> PathBuf {
+        self.folder.join(CONFIG)
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.folder.join("data")
+    }
+
+    /// All that it has printed, over all its boots.
+    pub fn log(&self) -> String {
+        String::from_utf8_lossy(&fs::read(self.log_path()).unwrap_or_default()).into()
+    }
+
+    /// Over all its boots.
+    pub fn usage(&self) -> Usage {
+        let now = self
+            .process
+            .as_ref()
+            .map(Process::usage)
+            .unwrap_or_default();
+        Usage {
+            cpu_s: self.past.cpu_s + now.cpu_s,
+            peak_resident_bytes: self.past.peak_resident_bytes.max(now.peak_resident_bytes),
+        }
+    }
+
+    pub(super) fn log_tail(&self) -> String {
+        let log = self.log();
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n")
+    }
+
+    /// Gives its proxy those of the rules that concern it, and returns what the proxy has counted.
+    pub(super) fn apply_rules<'a>(
+        &mut self,
+        rules: impl Iterator<Item = &'a Rule>,
+    ) -> Result<Links> {
+        let Some((_, proxy)) = &mut self.host else {
+            return Ok(Links::new());
+        };
+        let own = rules.filter(|rule| rule.from.contains(&self.ip) || rule.to.contains(&self.ip));
+        proxy.tell(&own.collect::<Vec<_>>())?;
+        proxy.hear()
+    }
+
+    fn log_path(&self) -> PathBuf {
+        self.folder.join("server.log")
+    }
+
+    fn configure(&self, spec: &Spec) -> Result<()> {
+        let hidden = if spec.hostile { HIDDEN_OFFSET } else { 0 };
+        let at = |port| SocketAddr::from((self.ip, port));
+        let (listen, metrics) = (at(PORT - hidden), Some(at(METRICS_PORT)));
+        let (path, threads) = (&self.config(), spec.threads);
+        match self.role {
+            "authority" => AuthorityConfig {
+                listen,
+                metrics,
+                ..ConfigFile::load(path)?
+            }
+            .save(path),
+            "registry" => ReplicaConfig {
+                listen,
+                metrics,
+                threads,
+                data: self.data(),
+                ..ConfigFile::load(path)?
+            }
+            .save(path),
+            _ => {
+                let port = |port| kedge_server::config::Port {
+                    listen: at(port - hidden),
+                    advertise: Some(at(port).to_string()),
+                };
+                let (client, peer) = (port(PORT), port(PEER_PORT));
+                NodeConfig {
+                    client,
+                    peer,
+                    metrics,
+                    threads,
+                    data: self.data(),
+                    ..ConfigFile::load(path)?
+                }
+                .save(path)
+            }
+        }
+    }
+}
+
+/// The name of its folder.
+impl fmt::Display for Id {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Authority(number) => write!(f, "authority-{number}"),
+            Self::Replica(number) => write!(f, "registry-{number}"),
+            Self::Node(number) => write!(f, "node-{number}"),
+            Self::Clone(number) => write!(f, "clone-{number}"),
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! The load: a workload's clients, spread over processes that each write a record of what they sent and got.
+
+mod pace;
+mod recorder;
+pub mod worker;
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::host::disk;
+use crate::host::process::{Group, Helper, find_program, raise_file_limit};
+use crate::record::Micros;
+use crate::traffic::{Population, Shard};
+use crate::value;
+use crate::workload::Workload;
+
+/// One machine's part of a load. Its steps are [`Load::preload`], [`Load::connect`], [`Load::start`],
+/// [`Load::wait`] or [`Load::stop`], and [`Load::read_back`]. Its processes end when it is dropped.
+pub struct Load {
+    workers: Vec<Helper>,
+    _group: Group,
+}
+
+/// Which part of a load runs here, and against what.
+pub struct Placement<'a> {
+    /// A folder that [`crate::layout::Operator::lay_out`] made.
+    pub cluster: &'a Path,
+    /// The folder for the records.
+    pub records: &'a Path,
+    pub share: Shard,
+    /// The region of all these clients. Without it they are spread over the workload's regions.
+    pub region: Option<&'a str>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Setup {
+    workload: Workload,
+    cluster: PathBuf,
+    record: PathBuf,
+    shard: Shard,
+    region: Option<String>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Order {
+    Preload,
+    Connect,
+    Start(Micros),
+    /// Ends the phases early. It gets no reply of its own.
+    Stop,
+    ReadBack,
+}
+
+/// A client holds two or three connections, and a process may open 20,000 files.
+const CLIENTS_A_PROCESS: f64 = 4000.0;
+/// Well below what one thread can send, so that the load's own queue adds little to a wait.
+const REQUESTS_A_PROCESS: f64 = 15_000.0;
+const SECRETS_A_PROCESS: f64 = 1e6;
+const RECORD_EXTENSION: &str = "record";
+
+impl Load {
+    /// Starts the processes. The workload's [`apps`] must exist before the first step.
+    pub fn new(workload: &Workload, placement: &Placement) -> Result<Self> {
+        let Placement {
+            cluster,
+            records,
+            share,
+            region,
+        } = *placement;
+        ensure!(
+            share.count <= workload.clients,
+            "there are more shares than clients"
+        );
+        raise_file_limit();
+        std::fs::create_dir_all(records)
+            .with_context(|| format!("cannot make {}", records.display()))?;
+        let needed = (f64::from(workload.clients) / CLIENTS_A_PROCESS)
+            .max(workload.peak_per_s() / REQUESTS_A_PROCESS)
+            .max(workload.secrets as f64 / SECRETS_A_PROCESS);
+        // Every machine computes the same count, so their shards fit together.
+        let processes =
+            ((needed / f64::from(share.count)).ceil() as u32).min(workload.clients / share.count);
+        let (group, program, began) = (
+            Group::new()?,
+            find_program("kedge-lab")?,
+            crate::record::now(),
+        );
+        let start = |process| {
+            let shard = Shard {
+                index: share.index + share.count * process,
+                count: share.count * processes,
+            };
+            let mut worker = group.spawn_helper(Command::new(&program).arg("load-worker"))?;
+            worker.tell(&Setup {
+                workload: workload.clone(),
+                cluster: cluster.into(),
+                record: records.join(format!("{began}-{}.{RECORD_EXTENSION}", shard.index)),
+                shard,
+                region: region.map(Into::into),
+            })?;
+            Ok(worker)
+        };
+        Ok(Self {
+            workers: (0..processes).map(start).collect::<Result<_>>()?,
+            _group: group,
+        })
+    }
+
+    /// Writes this share of the workload's secrets.
+    pub fn preload(&mut self) -> Result<()> {
+        self.tell(Order::Preload)?;
+        self.wait().context("cannot load the secrets")
+    }
+
+    pub fn connect(&mut self) -> Result<()> {
+        self.tell(Order::Connect)?;
+        self.wait().context("cannot connect the clients")
+    }
+
+    /// Returns at once. The first phase begins at `at`.
+    pub fn start(&mut self, at: Micros) -> Result<()> {
+        self.tell(Order::Start(at))
+    }
+
+    /// Waits until the phases are over.
+    pub fn wait(&mut self) -> Result<()> {
+        let replies = self.workers.iter_mut().map(Helper::hear::<Option<String>>);
+        match replies
+            .collect::<Result<Vec<_>>>()?
+            .into_iter()
+            .flatten()
+            .next()
+        {
+            Some(error) => bail!(error),
+            None => Ok(()),
+        }
+    }
+
+    /// Ends the phases now.
+    pub fn stop(&mut self) -> Result<()> {
+        self.tell(Order::Stop)?;
+        self.wait()
+    }
+
+    /// Reads what was written, so that the check sees a write that was lost after its last read.
+    pub fn read_back(&mut self) -> Result<()> {
+        self.tell(Order::ReadBack)?;
+        self.wait().context("cannot read the secrets back")
+    }
+
+    fn tell(&mut self, order: Order) -> Result<()> {
+        self.workers
+            .iter_mut()
+            .try_for_each(|worker| worker.tell(&order))
+    }
+}
+
+/// The names of the apps that a workload uses.
+pub fn apps(workload: &Workload) -> Vec<String> {
+    Population::of(workload)
+        .apps
+        .iter()
+        .map(|&(app, _)| value::app_name(app))
+        .collect()
+}
+
+/// The records in a folder and its subfolders. Fails if there are none.
+pub fn records_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    let files = disk::files(folder)
+        .into_iter()
+        .map(|file| folder.join(file));
+    let records: Vec<_> = files
+        .filter(|file| file.extension().is_some_and(|it| it == RECORD_EXTENSION))
+        .collect();
+    ensure!(
+        !records.is_empty(),
+        "{} is not a folder with records from `kedge-lab load`",
+        folder.display()
+    );
+    Ok(records)
+}

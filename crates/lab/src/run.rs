@@ -1,0 +1,115 @@
+//! `kedge-lab run`: a whole workload, on a new cluster on this machine.
+
+use std::fs;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use anyhow::Result;
+
+use crate::check::Report;
+use crate::cluster::{Cluster, Spec};
+use crate::faults::{self, Injector};
+use crate::record::{self, SECOND};
+use crate::timeline::{Event, Span};
+use crate::workload::{Action, Workload};
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Options {
+    /// Use and keep this new folder: logs, records, timeline.json, report.json and waits.csv.
+    #[arg(long, value_name = "DIR")]
+    pub out: Option<PathBuf>,
+    /// The executable to test [default: the `kedge` beside this one].
+    #[arg(long, value_name = "FILE")]
+    pub kedge: Option<PathBuf>,
+    /// Threads for each server's connections [default: the cores, shared among the key nodes].
+    #[arg(long, value_name = "N")]
+    pub server_threads: Option<NonZeroUsize>,
+}
+
+/// More threads than this only add to the scheduler's work, since the load and the hosts need cores too.
+const MAX_DEFAULT_THREADS: usize = 4;
+
+/// Prints its progress to stderr. A temporary folder is kept if a promise was broken or a step failed.
+pub fn run(workload: &Workload, options: &Options) -> Result<Report> {
+    let strikes = faults::plan(workload);
+    let cores = std::thread::available_parallelism()?.get();
+    let spec = Spec {
+        replicas: workload.registries,
+        regions: workload.regions.clone(),
+        round_trip_ms: workload.round_trips()?,
+        power_loss: strikes
+            .iter()
+            .any(|strike| strike.fault.action == Action::PowerLoss),
+        threads: options.server_threads.or(NonZeroUsize::new(
+            (cores / workload.nodes).clamp(1, MAX_DEFAULT_THREADS),
+        )),
+        seed: workload.seed,
+        kedge: options.kedge.clone(),
+        folder: options.out.clone(),
+        ..Spec::new(workload.nodes)
+    };
+    let mut cluster = Cluster::prepare(spec)?;
+    let report = step(&format!("Started {} key nodes", workload.nodes), || {
+        cluster.boot()
+    })
+    .and_then(|()| drive(&mut cluster, workload, strikes));
+    if !report
+        .as_ref()
+        .is_ok_and(|report| report.violation_count == 0)
+    {
+        cluster.keep_folder();
+    }
+    report
+}
+
+fn drive(
+    cluster: &mut Cluster,
+    workload: &Workload,
+    strikes: Vec<faults::Strike>,
+) -> Result<Report> {
+    let mut load = step(&format!("Loaded {} secrets", workload.secrets), || {
+        cluster.prepare_load(workload)
+    })?;
+    let mut injector = Injector::new(cluster, strikes)?;
+    step(&format!("Made {} clients", workload.clients), || {
+        load.connect()
+    })?;
+
+    eprintln!("Running for {} s.", workload.seconds());
+    // On a whole second, so that the seconds of the report are those of the workload.
+    let start = (record::now() + SECOND / 4).next_multiple_of(SECOND);
+    load.start(start)?;
+    injector.run(start, workload.seconds())?;
+    load.wait()?;
+    let mut timeline = injector.finish()?;
+    if let Err(error) = step("Read everything back", || load.read_back()) {
+        let at = record::now();
+        timeline.events.push(Event {
+            at,
+            what: format!("{error:#}"),
+        });
+        timeline.recoveries.push(Span { from: at, to: None });
+    }
+    drop(load);
+    let timeline = cluster.observe(timeline)?;
+    cluster.kill_servers(&cluster.servers());
+
+    fs::write(
+        cluster.folder().join("timeline.json"),
+        serde_json::to_vec_pretty(&timeline)?,
+    )?;
+    let report = step("Checked the records", || {
+        cluster.report(&timeline, &workload.expect)
+    })?;
+    report.write(cluster.folder())?;
+    Ok(report)
+}
+
+/// Runs a step and says how long it took.
+pub fn step<T>(done: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let began = Instant::now();
+    let result = work()?;
+    eprintln!("{done} in {:.1} s.", began.elapsed().as_secs_f64());
+    Ok(result)
+}
