@@ -2,6 +2,7 @@
 //! messages about them. Nothing here does I/O or reads a clock.
 
 pub mod attest;
+pub mod audit;
 pub mod crypto;
 pub mod derive;
 pub mod error;

@@ -1,4 +1,23 @@
 //! What a key node shows to the outside: its client port, its metrics port and its audit trail.
+//!
+//! A request's way: `port` hands its connection to a `lane`, `tls` and `identity` say who calls,
+//! `http` or `framed` parses it, and `client` answers it, after a confirm from `rounds` if it needs one.
 
 pub mod api;
+pub mod audit;
+mod client;
+mod framed;
+mod history;
+mod http;
+mod identity;
+mod lane;
+mod metrics;
 pub mod monitor;
+mod pace;
+mod port;
+mod rounds;
+mod shares;
+mod tls;
+mod watch;
+
+pub use port::{Front, Setup};

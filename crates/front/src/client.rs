@@ -1,0 +1,296 @@
+//! One connected client, and its requests in the form that HTTP and frames share.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU8, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use kedge_core::{
+    derive::DeriveRequest,
+    error::{Code, Error},
+    frames::{Listed, Page, Which},
+    limits,
+    policy::Caller,
+    status::Refusal,
+    write::{Outcome, Write, WriteId},
+};
+use kedge_node::Keys;
+use serde_json::json;
+use tokio::{sync::Notify, time::Instant};
+
+use crate::{
+    audit::Event,
+    lane::{App, Lane},
+    metrics::Op,
+    pace::Turn,
+    rounds::{Forward, Need},
+    shares::Held,
+};
+
+/// Roughly what a waiting request takes, besides its body.
+const REQUEST_BYTES: usize = 2 << 10;
+
+pub struct Client {
+    pub lane: Arc<Lane>,
+    pub caller: Arc<Caller>,
+    app: Arc<App>,
+    /// Keys given since the last audit record.
+    derived: AtomicU64,
+    last_active: AtomicU64,
+    order: AtomicU8,
+    ordered: Notify,
+}
+
+/// What the lane wants of a connection. It only ever rises.
+#[derive(Debug, Clone, Copy)]
+pub enum Order {
+    /// Tell the client to move, and keep answering.
+    Leave = 1,
+    /// Answer what has been asked, then close.
+    Close = 2,
+}
+
+impl Client {
+    pub fn new(lane: Arc<Lane>, caller: Caller) -> Self {
+        Self {
+            app: lane.app(&caller.app),
+            derived: AtomicU64::new(0),
+            last_active: AtomicU64::new(lane.sweeps()),
+            order: AtomicU8::new(0),
+            ordered: Notify::new(),
+            caller: Arc::new(caller),
+            lane,
+        }
+    }
+
+    /// Appends the keys to `out`. After an error, `out` must be discarded.
+    pub fn derive<'a>(
+        &self,
+        keys: &Keys<'_>,
+        requests: impl ExactSizeIterator<Item = DeriveRequest<'a>>,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Error> {
+        let (count, start) = (requests.len() as u64, out.len());
+        for request in requests {
+            keys.derive(&request, out)?;
+        }
+        self.derived.fetch_add(count, Relaxed);
+        self.charge((out.len() - start) as u64 / 128);
+        Ok(())
+    }
+
+    pub async fn get(&self, name: &str, which: Which) -> Result<(u64, Bytes), Error> {
+        limits::check_name(name)?;
+        let which = match which {
+            Which::Current => kedge_store::Which::Current,
+            Which::Previous => kedge_store::Which::Previous,
+            Which::Version(version) => kedge_store::Which::Version(version),
+        };
+        let round = self.lane.rounds.confirm(Need::Head);
+        let found = round.permit().await?.get(&self.caller, name, which);
+        let version = found
+            .as_ref()
+            .map(|(version, _)| *version)
+            .map_err(|error| error.code);
+        self.lane
+            .audit
+            .record(Some(&self.caller), Event::Get { name, version });
+        found.inspect(|(_, value)| self.charge(value.len() as u64 / 1024))
+    }
+
+    pub async fn list(&self, prefix: &str, after: Option<&str>, limit: u32) -> Result<Page, Error> {
+        limits::check_name_part(prefix)?;
+        limits::check_name_part(after.unwrap_or_default())?;
+        if !(1..=limits::MAX_PAGE).contains(&(limit as usize)) {
+            return Err(Error::new(Code::Invalid, "a page holds 1 to 1,000 names"));
+        }
+        let round = self.lane.rounds.confirm(Need::Head);
+        let page = round
+            .permit()
+            .await?
+            .list(&self.caller, prefix, after, limit as usize)?;
+        self.lane
+            .audit
+            .record(Some(&self.caller), Event::List { prefix });
+        self.charge(page.secrets.len() as u64 / 2);
+        let secrets = page
+            .secrets
+            .into_iter()
+            .map(|(name, version)| Listed { name, version });
+        Ok(Page {
+            secrets: secrets.collect(),
+            next: page.next,
+            version: page.version,
+        })
+    }
+
+    /// Returns the floor for a write of `name`: the lease's epoch, or without one a confirmed epoch.
+    pub async fn may_write(
+        &self,
+        name: &str,
+        deletes: bool,
+        lease: Option<u64>,
+    ) -> Result<u64, Error> {
+        let gate = &self.lane.shared.gate;
+        let known = gate.standing().view.as_ref().map_or(0, |view| view.epoch);
+        let floor = match lease {
+            Some(epoch) if epoch <= known => epoch,
+            _ => self.lane.rounds.confirm(Need::View).permit().await?.epoch,
+        };
+        check_lease(lease.unwrap_or(0), floor)?;
+        let allowed = gate.authorize(&self.caller).and_then(|_| {
+            let standing = gate.standing();
+            let view = standing.view.as_ref().ok_or(Refusal::Registering)?;
+            view.policy
+                .authorize_write(&self.caller, gate.time_ms())
+                .map(|_| floor)
+        });
+        allowed.inspect_err(|error| {
+            let version = Err(error.code);
+            let event = if deletes {
+                Event::Delete { name, version }
+            } else {
+                Event::Put { name, version }
+            };
+            self.lane.audit.record(Some(&self.caller), event);
+        })
+    }
+
+    pub async fn write(
+        &self,
+        write: Write,
+        floor: u64,
+        id: Option<WriteId>,
+        held: Held,
+        deadline: Instant,
+    ) -> Result<Outcome, Error> {
+        write.check()?;
+        self.charge(write.weight() as u64 / 256);
+        let forward = Forward {
+            caller: self.caller.clone(),
+            floor,
+            id,
+            write,
+            held,
+        };
+        self.lane.rounds.write(forward, deadline).await
+    }
+
+    /// Needs no confirm, so that a node that refuses can say why.
+    pub fn status(&self) -> Result<serde_json::Value, Error> {
+        let shared = &self.lane.shared;
+        let (gate, refusal) = (&shared.gate, shared.refusal());
+        let view = gate.standing().view.clone();
+        if let Some(view) = &view {
+            view.policy.authorize(&self.caller, gate.time_ms())?;
+        }
+        Ok(json!({
+            "node": gate.node,
+            "state": if refusal.is_none() { "serving" } else { "refusing" },
+            "reason": refusal.as_ref().map(Refusal::to_string),
+            "remedy": refusal.as_ref().map(Refusal::remedy),
+            "epoch": view.as_ref().map_or(0, |view| view.epoch),
+            "height": gate.counters.applied_height.load(Relaxed),
+            "secret_hash": view.and_then(|view| view.secret.hash()),
+        }))
+    }
+
+    /// Counts an answer, and audits a denial that has no record of its own.
+    pub fn answered(&self, op: Op, failure: Option<&Error>) {
+        self.lane.counts.count(op, failure.map(|error| error.code));
+        if let Some(Error {
+            code: Code::Forbidden,
+            message,
+        }) = failure
+            && !matches!(op, Op::Get | Op::Put | Op::Delete)
+        {
+            let event = Event::Denied {
+                request: op.name(),
+                why: message,
+            };
+            self.lane.audit.record(Some(&self.caller), event);
+        }
+    }
+
+    pub fn record_derives(&self) {
+        let keys = self.derived.swap(0, Relaxed);
+        if keys > 0 {
+            self.lane
+                .audit
+                .record(Some(&self.caller), Event::Derives { keys });
+        }
+    }
+
+    /// Takes memory for a request and its `bytes` from the app's share.
+    pub fn hold(&self, bytes: usize) -> Result<Held, Error> {
+        self.app
+            .memory
+            .hold(REQUEST_BYTES + bytes)
+            .ok_or_else(overloaded)
+    }
+
+    /// Adds about this many microseconds to the app's recent work.
+    pub fn charge(&self, micros: u64) {
+        self.app.work.fetch_add(micros, Relaxed);
+    }
+
+    pub fn turn(&self) -> Turn {
+        self.lane.pace.turn(&self.app.work)
+    }
+
+    pub fn touch(&self) {
+        self.last_active.store(self.lane.sweeps(), Relaxed);
+    }
+
+    /// In the lane's sweeps.
+    pub fn last_active(&self) -> u64 {
+        self.last_active.load(Relaxed)
+    }
+
+    pub fn order(&self, order: Order) {
+        if self.order.fetch_max(order as u8, Relaxed) < order as u8 {
+            self.ordered.notify_waiters();
+        }
+    }
+
+    pub fn has_order(&self, order: Order) -> bool {
+        self.order.load(Relaxed) >= order as u8
+    }
+
+    pub async fn ordered(&self, order: Order) {
+        loop {
+            let changed = self.ordered.notified();
+            if self.has_order(order) {
+                return;
+            }
+            changed.await;
+        }
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.record_derives();
+    }
+}
+
+/// How long a client may leave its answers unread, or a frame half sent.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub fn overloaded() -> Error {
+    let why = "this app is using more than its share of this node; slow down, or try another node";
+    Error::new(Code::Overloaded, why)
+}
+
+/// A confirm is newer than any lease that came before it, unless the registry has been rolled back.
+pub fn check_lease(leased_epoch: u64, confirmed_epoch: u64) -> Result<(), Error> {
+    if confirmed_epoch < leased_epoch {
+        let why = "the registry is behind this client's lease; try another node";
+        return Err(Error::new(Code::Unavailable, why));
+    }
+    Ok(())
+}

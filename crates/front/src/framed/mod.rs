@@ -1,0 +1,195 @@
+//! Library clients, over frames. One task serves a connection: it answers all that one read
+//! brought with one write, and a leased derive allocates nothing and waits for nothing.
+
+mod answers;
+
+use std::{io, pin::pin, sync::Arc};
+
+use futures_util::{FutureExt as _, StreamExt as _};
+use kedge_core::{
+    frames::{self, Reply, RequestFrame},
+    wire,
+};
+use tokio::{
+    io::{AsyncReadExt as _, AsyncWriteExt as _},
+    task,
+    time::{Instant, sleep, timeout},
+};
+
+use self::answers::Answers;
+use crate::{
+    api::listen,
+    client::{Client, Order, STALL_TIMEOUT},
+    metrics::Op,
+    pace::Turn,
+    shares::Held,
+    tls::Stream,
+};
+
+/// What a quiet connection keeps of each buffer.
+const IDLE_BUFFER_BYTES: usize = 2 << 10;
+/// The most that is read, or gathered for a write, in one turn. A longer frame needs memory from
+/// its app's share.
+const TURN_BYTES: usize = 32 << 10;
+const PREFIX_BYTES: usize = size_of::<u32>();
+
+pub async fn serve(stream: Box<Stream>, client: Arc<Client>) {
+    let mut connection = Connection {
+        stream,
+        input: Vec::new(),
+        answers: Answers::new(&client),
+        client: &client,
+    };
+    if connection.run().await.is_ok() {
+        listen::linger(connection.stream).await;
+    }
+}
+
+struct Connection<'a> {
+    stream: Box<Stream>,
+    input: Vec<u8>,
+    answers: Answers<'a>,
+    client: &'a Arc<Client>,
+}
+
+impl Connection<'_> {
+    async fn run(&mut self) -> io::Result<()> {
+        let mut leave = pin!(self.client.ordered(Order::Leave).fuse());
+        let mut close = pin!(self.client.ordered(Order::Close));
+        let mut reading = true;
+        while reading || !self.answers.pending.is_empty() {
+            self.input.reserve(IDLE_BUFFER_BYTES / 2);
+            let room = (self.input.capacity() - self.input.len()).min(TURN_BYTES);
+            let mut limited = (&mut self.stream).take(room as u64);
+            tokio::select! {
+                read = limited.read_buf(&mut self.input), if reading => {
+                    let read = read?;
+                    if read == 0 {
+                        return Ok(());
+                    }
+                    self.answer_input().await?;
+                    self.resize_buffers(read, room);
+                }
+                Some(done) = self.answers.pending.next() => self.answers.finish(done),
+                () = &mut leave => self.answers.reply(0, Reply::GoingAway),
+                () = &mut close, if reading => reading = false,
+            }
+            while self.answers.out.len() < TURN_BYTES
+                && let Some(Some(done)) = self.answers.pending.next().now_or_never()
+            {
+                self.answers.finish(done);
+            }
+            self.send().await?;
+        }
+        Ok(())
+    }
+
+    async fn answer_input(&mut self) -> io::Result<()> {
+        loop {
+            let turn = self.client.turn();
+            if let Turn::After(wait) = turn {
+                // A long pause would also hold back this client's lease and its other answers.
+                Box::pin(sleep(wait / 4)).await;
+            }
+            let used = self.answer_frames(matches!(turn, Turn::Excess(_)))?;
+            self.input.drain(..used);
+            if self.answers.out.len() >= TURN_BYTES {
+                self.send().await?;
+                task::yield_now().await;
+                continue;
+            }
+            let Some(length) = self.long_frame() else {
+                return Ok(());
+            };
+            let held = timeout(STALL_TIMEOUT, self.read_long_frame(length));
+            if let Some(_held) = Box::pin(held).await?? {
+                self.answer_frames(false)?;
+            }
+            self.input = Vec::new();
+            return Ok(());
+        }
+    }
+
+    /// Stops when it is time to write. Returns how many bytes it used.
+    fn answer_frames(&mut self, refuse: bool) -> io::Result<usize> {
+        let (mut used, mut grant) = (0, None);
+        let arrived = Instant::now();
+        while self.answers.out.len() < TURN_BYTES
+            && let Some((frame, length)) =
+                frames::decode::<RequestFrame>(&self.input[used..]).map_err(io::Error::other)?
+        {
+            self.answers.answer(
+                frame,
+                &self.input[used..][..length],
+                refuse,
+                arrived,
+                &mut grant,
+            );
+            used += length;
+        }
+        if used > 0 {
+            self.client.touch();
+        }
+        Ok(used)
+    }
+
+    /// The length of the unfinished frame, if it is long and its id has arrived.
+    fn long_frame(&self) -> Option<usize> {
+        let length = PREFIX_BYTES + u32::from_le_bytes(*self.input.first_chunk()?) as usize;
+        (length > TURN_BYTES && self.input.len() >= 16).then_some(length)
+    }
+
+    /// Reads the rest of the frame. Without memory for it, skips and refuses it.
+    async fn read_long_frame(&mut self, length: usize) -> io::Result<Option<Held>> {
+        self.send().await?;
+        let have = self.input.len();
+        match self.client.hold(length) {
+            Ok(held) => {
+                self.input.resize(length, 0);
+                self.stream.read_exact(&mut self.input[have..]).await?;
+                Ok(Some(held))
+            }
+            Err(error) => {
+                let (id, _) =
+                    wire::decode_prefix(&self.input[PREFIX_BYTES..]).map_err(io::Error::other)?;
+                let mut rest = (&mut self.stream).take((length - have) as u64);
+                tokio::io::copy(&mut rest, &mut tokio::io::sink()).await?;
+                self.answers.fail(id, Op::Other, error);
+                Ok(None)
+            }
+        }
+    }
+
+    /// Nothing is read meanwhile, so a client that does not read cannot pile up answers.
+    async fn send(&mut self) -> io::Result<()> {
+        let out = &mut self.answers.out;
+        if out.is_empty() {
+            return Ok(());
+        }
+        // These answers exist already. Without memory for them, the client gets no time to be slow.
+        let held = (out.len() > 2 * TURN_BYTES).then(|| self.client.hold(out.len()));
+        let patience = if matches!(held, Some(Err(_))) {
+            STALL_TIMEOUT / 10
+        } else {
+            STALL_TIMEOUT
+        };
+        let write = async {
+            self.stream.write_all(out).await?;
+            self.stream.flush().await
+        };
+        timeout(patience, write).await??;
+        self.client.charge(5);
+        out.clear();
+        out.shrink_to(2 * TURN_BYTES);
+        Ok(())
+    }
+
+    fn resize_buffers(&mut self, read: usize, room: usize) {
+        if read == room && room < TURN_BYTES / 2 {
+            self.input.reserve(2 * room);
+        } else if read < IDLE_BUFFER_BYTES / 16 && self.answers.pending.is_empty() {
+            self.input.shrink_to(IDLE_BUFFER_BYTES);
+            self.answers.out.shrink_to(IDLE_BUFFER_BYTES);
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! The recent changes to secrets, by app, from which watches are answered.
+//!
+//! For each app, every change after its floor and through the newest version is here. Versions are
+//! positions in the one log, so a watch can go on at any node whose floor is low enough.
+
+use std::collections::{HashMap, VecDeque};
+
+use kedge_core::{
+    error::{Code, Error},
+    frames::Change,
+    ids::{AppId, Hash},
+    log::{Block, Effect, Space},
+};
+use parking_lot::RwLock;
+use tokio::sync::watch;
+
+/// About 200,000 changes. The app with the most loses its oldest first.
+const MAX_BYTES: usize = 16 << 20;
+/// Bounds one reply, and how long the node's thread can wait for the lock.
+const MAX_SCAN: usize = 1024;
+const MAX_REPLY_BYTES: usize = 16 << 10;
+/// A recovery starts its versions at a new multiple of 2^40.
+const ERA_SHIFT: u32 = 40;
+
+#[derive(Default)]
+pub struct History(RwLock<Recent>);
+
+#[derive(Default)]
+struct Recent {
+    /// `None` until the first block.
+    head: Option<Hash>,
+    floor: u64,
+    through: u64,
+    bytes: usize,
+    apps: HashMap<AppId, AppChanges>,
+}
+
+#[derive(Default)]
+struct AppChanges {
+    changes: VecDeque<Change>,
+    floor: u64,
+    bytes: usize,
+    changed: watch::Sender<()>,
+}
+
+pub struct Changes {
+    pub changes: Vec<Change>,
+    pub through: u64,
+    /// Whether there is more to scan already.
+    pub more: bool,
+}
+
+impl History {
+    pub fn apply(&self, block: &Block) {
+        let header = block.header();
+        let mut recent = self.0.write();
+        // After a state copy the changes in between are unknown, and a recovery may have undone some.
+        if recent.head != Some(header.parent)
+            || recent.through >> ERA_SHIFT != header.version >> ERA_SHIFT
+        {
+            let first = block.effects().iter().map(Effect::version).min();
+            recent.floor = first.map_or(header.version, |first| first.saturating_sub(1));
+        }
+        (recent.head, recent.through) = (Some(block.head().hash), header.version);
+        for effect in block
+            .effects()
+            .iter()
+            .filter(|effect| effect.key().space == Space::Secret)
+        {
+            let change = Change {
+                name: effect.key().name.to_string(),
+                version: effect.version(),
+                deleted: matches!(effect, Effect::Delete { .. }),
+            };
+            recent.push(effect.key().app, change);
+        }
+        recent.trim();
+    }
+
+    pub fn subscribe(&self, app: AppId) -> watch::Receiver<()> {
+        self.0
+            .write()
+            .apps
+            .entry(app)
+            .or_default()
+            .changed
+            .subscribe()
+    }
+
+    pub fn since(&self, app: AppId, prefix: &str, after: u64) -> Result<Changes, Error> {
+        let recent = self.0.read();
+        let mut found = Changes {
+            changes: Vec::new(),
+            through: after.max(recent.through),
+            more: false,
+        };
+        let app = recent.apps.get(&app);
+        if after < recent.floor.max(app.map_or(0, |app| app.floor)) {
+            let why = "this node no longer has the changes after that version; list the secrets again, and watch from the list's version";
+            return Err(Error::new(Code::TooOld, why));
+        }
+        let Some(AppChanges { changes, .. }) = app else {
+            return Ok(found);
+        };
+        let start = changes.partition_point(|change| change.version <= after);
+        let mut bytes = 0;
+        for (scanned, change) in changes.range(start..).enumerate() {
+            if change.name.starts_with(prefix) {
+                bytes += weight(change);
+                found.changes.push(change.clone());
+            }
+            if scanned == MAX_SCAN || bytes >= MAX_REPLY_BYTES {
+                (found.through, found.more) = (change.version, true);
+                break;
+            }
+        }
+        Ok(found)
+    }
+
+    /// Whether a block has been applied, without which nothing is known of the past.
+    pub fn has_begun(&self) -> bool {
+        self.0.read().head.is_some()
+    }
+}
+
+impl Recent {
+    fn push(&mut self, app: AppId, change: Change) {
+        let app = self.apps.entry(app).or_default();
+        self.bytes += weight(&change);
+        app.bytes += weight(&change);
+        app.changes.push_back(change);
+        if app.changed.receiver_count() > 0 {
+            app.changed.send_replace(());
+        }
+    }
+
+    fn trim(&mut self) {
+        while self.bytes > MAX_BYTES
+            && let Some(largest) = self.apps.values_mut().max_by_key(|app| app.bytes)
+        {
+            for change in largest.changes.drain(..largest.changes.len().div_ceil(16)) {
+                self.bytes -= weight(&change);
+                largest.bytes -= weight(&change);
+                largest.floor = change.version;
+            }
+            largest.changes.shrink_to(2 * largest.changes.len());
+        }
+    }
+}
+
+fn weight(change: &Change) -> usize {
+    size_of::<Change>() + change.name.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_core::log::{Header, Key};
+
+    use super::*;
+
+    const BUSY: AppId = AppId([1; 8]);
+    const QUIET: AppId = AppId([2; 8]);
+
+    fn block_after(parent: &Header, deletes: &[(AppId, &str)]) -> Block {
+        let versions = parent.version + 1..;
+        let effects = deletes
+            .iter()
+            .zip(versions)
+            .map(|(&(app, name), version)| Effect::Delete {
+                key: Key::secret(app, name),
+                version,
+            });
+        let header = Header {
+            height: parent.height + 1,
+            parent: parent.head().hash,
+            version: parent.version + deletes.len() as u64,
+            ..Header::default()
+        };
+        Block::new(header, effects.collect(), Vec::new())
+    }
+
+    fn versions(
+        history: &History,
+        app: AppId,
+        prefix: &str,
+        after: u64,
+    ) -> Result<(Vec<u64>, u64), Code> {
+        let found = history
+            .since(app, prefix, after)
+            .map_err(|error| error.code)?;
+        Ok((
+            found.changes.iter().map(|change| change.version).collect(),
+            found.through,
+        ))
+    }
+
+    #[test]
+    fn a_skipped_block_makes_older_watches_too_old() {
+        let history = History::default();
+        let first = block_after(
+            &Header::genesis(),
+            &[(BUSY, "a/1"), (QUIET, "a/2"), (BUSY, "b")],
+        );
+        history.apply(&first);
+        assert_eq!(versions(&history, BUSY, "a/", 0), Ok((vec![1], 3)));
+
+        let skipped = block_after(first.header(), &[(BUSY, "a/3")]);
+        history.apply(&block_after(skipped.header(), &[(BUSY, "a/4")]));
+        assert_eq!(versions(&history, BUSY, "a/", 3), Err(Code::TooOld));
+        assert_eq!(versions(&history, BUSY, "a/", 4), Ok((vec![5], 5)));
+    }
+
+    #[test]
+    fn a_busy_app_loses_only_its_own_past_and_pages_have_no_gaps() {
+        let history = History::default();
+        let mut block = block_after(&Header::genesis(), &[(QUIET, "a")]);
+        history.apply(&block);
+        let name = "n".repeat(500);
+        for _ in 0..40 {
+            block = block_after(block.header(), &[(BUSY, &name[..]); 1000]);
+            history.apply(&block);
+        }
+        assert_eq!(versions(&history, BUSY, "", 1), Err(Code::TooOld));
+        assert_eq!(versions(&history, QUIET, "", 0), Ok((vec![1], 40_001)));
+
+        let (mut seen, mut after) = (Vec::new(), 39_000);
+        while after < 40_001 {
+            let (page, through) = versions(&history, BUSY, "", after).unwrap();
+            seen.extend(page);
+            after = through;
+        }
+        assert_eq!(seen, Vec::from_iter(39_001..=40_001));
+    }
+}

@@ -1,0 +1,254 @@
+//! Plain clients, over HTTP/1.1 and HTTP/2. Every answer waits for a confirm.
+
+use std::{convert::Infallible, pin::pin, sync::Arc};
+
+use bytes::Bytes;
+use hyper::{
+    Method, Request, Version,
+    body::Incoming,
+    header::{CONNECTION, HeaderValue},
+    server::conn::http2,
+    service::service_fn,
+};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use kedge_core::{error::Error, write::Write};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    api::{
+        self, Body, BodyReader, DEADLINE, DeriveJson, Rejection, Response, Route, listen, render,
+    },
+    client::{Client, Order, STALL_TIMEOUT, overloaded},
+    metrics::Op,
+    pace::Turn,
+    rounds::Need,
+    shares::Held,
+    tls::Stream,
+    watch::Watch,
+};
+
+pub const ALPN_1: &[u8] = b"http/1.1";
+pub const ALPN_2: &[u8] = b"h2";
+const MAX_STREAMS: u32 = 256;
+/// Input that a connection may have sent and nobody has yet read: four of the largest values.
+const WINDOW_BYTES: u32 = 256 << 10;
+/// A longer answer is counted in its app's memory until it has been sent.
+const SMALL_ANSWER_BYTES: usize = 4 << 10;
+/// About what it costs to read a request and send its answer.
+const REQUEST_MICROS: u64 = 12;
+
+pub async fn serve_1(stream: Box<Stream>, client: Arc<Client>) {
+    let service = service_fn(|request| Box::pin(respond(&client, request)));
+    let mut connection = listen::http1(None).serve_connection(TokioIo::new(stream), service);
+    // Closing an idle connection could cross a request, so until the end a drain only marks answers.
+    tokio::select! {
+        biased;
+        _ = std::future::poll_fn(|cx| connection.poll_without_shutdown(cx)) => {}
+        () = client.ordered(Order::Close) => {
+            std::pin::Pin::new(&mut connection).graceful_shutdown();
+            let _ = std::future::poll_fn(|cx| connection.poll_without_shutdown(cx)).await;
+        }
+    }
+    listen::linger(connection.into_parts().io.into_inner()).await;
+}
+
+pub async fn serve_2(stream: Box<Stream>, client: Arc<Client>) {
+    let service = service_fn(|request| {
+        let client = client.clone();
+        async move { respond(&client, request).await }
+    });
+    let connection = http2::Builder::new(TokioExecutor::new())
+        .max_concurrent_streams(MAX_STREAMS)
+        .max_header_list_size(listen::MAX_HEAD_BYTES as u32)
+        .initial_connection_window_size(WINDOW_BYTES)
+        .initial_stream_window_size(WINDOW_BYTES)
+        .serve_connection(TokioIo::new(stream), service);
+    let mut connection = pin!(connection);
+    tokio::select! {
+        biased;
+        _ = &mut connection => return,
+        () = client.ordered(Order::Leave) => connection.as_mut().graceful_shutdown(),
+    }
+    let _ = connection.await;
+}
+
+async fn respond(client: &Arc<Client>, request: Request<Incoming>) -> Result<Response, Infallible> {
+    client.touch();
+    client.charge(REQUEST_MICROS);
+    let (head, body) = request.into_parts();
+    let (is_head, version) = (head.method == Method::HEAD, head.version);
+    let route = Route::parse(&head);
+    // Frees hyper's read buffer for the next request.
+    drop(head);
+    let mut response = match route {
+        Ok(route) => {
+            let op = op_of(&route);
+            let answer = answer(client, route, body)
+                .await
+                .and_then(|response| held(client, response));
+            client.answered(op, answer.as_ref().err());
+            answer.unwrap_or_else(|error| render::error(&error))
+        }
+        Err(rejection) => {
+            let code = match &rejection {
+                Rejection::Error(error) => error.code,
+                Rejection::Method(_) => kedge_core::error::Code::Invalid,
+            };
+            client.lane.counts.count(Op::Other, Some(code));
+            render::rejection(&rejection)
+        }
+    };
+    if version < Version::HTTP_2 && client.lane.shared.is_draining() {
+        response
+            .headers_mut()
+            .insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    Ok(if is_head {
+        render::without_body(response)
+    } else {
+        response
+    })
+}
+
+async fn answer(client: &Arc<Client>, route: Route, body: Incoming) -> Result<Response, Error> {
+    let deadline = Instant::now() + DEADLINE;
+    let body = BodyReader::new(body, route.body_limit().unwrap_or(0))?;
+    let held = client.hold(body.most_bytes())?;
+    match client.turn() {
+        Turn::Now => {}
+        // Refusing one derive would cost as much as answering it.
+        Turn::Excess(_) if route != Route::Derive => return Err(overloaded()),
+        Turn::After(wait) | Turn::Excess(wait) => Box::pin(sleep(wait)).await,
+    }
+    match route {
+        Route::Derive => {
+            let body = body.finish(deadline).await?;
+            let round = client.lane.rounds.confirm(Need::View);
+            let request = api::parse_derive(&body)?;
+            let permit = round.permit_by(deadline).await?;
+            let mut key = Vec::new();
+            client.derive(
+                &permit.keys(&client.caller, 1)?,
+                [request.request()].into_iter(),
+                &mut key,
+            )?;
+            Ok(render::key(&request, &key))
+        }
+        Route::Batch => {
+            let body = body.finish(deadline).await?;
+            let round = client.lane.rounds.confirm(Need::View);
+            let permit = round.permit_by(deadline).await?;
+            let requests = api::parse_batch(&body)?;
+            let (keys, mut out) = (permit.keys(&client.caller, requests.len())?, Vec::new());
+            client.derive(&keys, requests.iter().map(DeriveJson::request), &mut out)?;
+            client.charge(requests.len() as u64 / 2);
+            Ok(render::keys(&requests, &out))
+        }
+        Route::Get {
+            name,
+            which,
+            preconditions,
+        } => {
+            let (version, value) = client.get(&name, which).await?;
+            render::secret(version, value, &preconditions)
+        }
+        Route::List {
+            prefix,
+            after,
+            limit,
+        } => Ok(render::json(
+            &client.list(&prefix, after.as_deref(), limit).await?,
+        )),
+        Route::Put(pending) => {
+            // † Confirmed before the value is read, so that it never enters a revoked node.
+            let floor = client.may_write(&pending.name, false, None).await?;
+            let write = pending.with_value(body.finish(deadline).await?);
+            Box::pin(self::write(client, write, floor, held, deadline))
+                .await
+                .map(render::stored)
+        }
+        Route::Delete(write) => {
+            let floor = client.may_write(&write.name, true, None).await?;
+            Box::pin(self::write(client, write, floor, held, deadline))
+                .await
+                .map(render::deleted)
+        }
+        Route::Watch { prefix, after } => {
+            let watch = Box::pin(Watch::start(client.clone(), prefix, after)).await?;
+            let (chunks, stream) = mpsc::channel(1);
+            tokio::spawn(send_events(watch, chunks));
+            Ok(render::event_stream(stream))
+        }
+        Route::Status => Ok(render::json(&client.status()?)),
+    }
+}
+
+async fn write(
+    client: &Client,
+    write: Write,
+    floor: u64,
+    held: Held,
+    deadline: Instant,
+) -> Result<u64, Error> {
+    client
+        .write(write, floor, None, held, deadline)
+        .await?
+        .into_result()
+}
+
+async fn send_events(mut watch: Watch, chunks: mpsc::Sender<Bytes>) {
+    loop {
+        let next = tokio::select! {
+            next = watch.next() => next,
+            () = chunks.closed() => return,
+        };
+        let chunk = match &next {
+            Ok((changes, through)) => render::events(changes, *through),
+            Err(error) => render::error_event(error),
+        };
+        let sent = timeout(STALL_TIMEOUT, chunks.send(chunk)).await;
+        if next.is_err() || !matches!(sent, Ok(Ok(()))) {
+            return;
+        }
+    }
+}
+
+fn held(client: &Client, mut response: Response) -> Result<Response, Error> {
+    struct Unsent {
+        bytes: Bytes,
+        _held: Held,
+    }
+
+    impl AsRef<[u8]> for Unsent {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+
+    if let Body::Whole(bytes) = response.body_mut()
+        && bytes.len() > SMALL_ANSWER_BYTES
+    {
+        let _held = client.hold(bytes.len())?;
+        *bytes = Bytes::from_owner(Unsent {
+            bytes: std::mem::take(bytes),
+            _held,
+        });
+    }
+    Ok(response)
+}
+
+fn op_of(route: &Route) -> Op {
+    match route {
+        Route::Derive => Op::Derive,
+        Route::Batch => Op::Batch,
+        Route::Put(_) => Op::Put,
+        Route::Delete(_) => Op::Delete,
+        Route::Get { .. } => Op::Get,
+        Route::List { .. } => Op::List,
+        Route::Watch { .. } => Op::Watch,
+        Route::Status => Op::Status,
+    }
+}

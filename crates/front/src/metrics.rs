@@ -1,0 +1,272 @@
+//! The node's metrics. Labels come from fixed lists, so none can hold a name.
+
+use std::{
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use kedge_core::error::Code;
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet},
+    metrics::{
+        MetricType,
+        counter::ConstCounter,
+        gauge::ConstGauge,
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::Registry,
+};
+
+use crate::{lane::Lane, port::Shared};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Op {
+    Derive,
+    Batch,
+    Get,
+    List,
+    Put,
+    Delete,
+    Watch,
+    Lease,
+    Status,
+    Other,
+}
+
+const OPS: [&str; Op::Other as usize + 1] = [
+    "derive", "batch", "get", "list", "put", "delete", "watch", "lease", "status", "other",
+];
+/// Success, then each [`Code`] in order.
+const RESULTS: [&str; Code::OutcomeUnknown as usize + 2] = [
+    "ok",
+    "invalid",
+    "forbidden",
+    "not_found",
+    "idempotency_key_reused",
+    "too_old",
+    "version_mismatch",
+    "too_large",
+    "overloaded",
+    "quota_exceeded",
+    "unavailable",
+    "outcome_unknown",
+];
+
+/// One lane's, so that no two threads write to a counter.
+#[derive(Default)]
+pub struct Counts {
+    requests: [[AtomicU64; RESULTS.len()]; OPS.len()],
+    pub handshakes: AtomicU64,
+    pub handshakes_failed: AtomicU64,
+    pub connections_refused: AtomicU64,
+}
+
+pub struct Timings {
+    pub confirm: Histogram,
+    pub write: Histogram,
+}
+
+impl Op {
+    pub fn name(self) -> &'static str {
+        OPS[self as usize]
+    }
+}
+
+impl Counts {
+    pub fn count(&self, op: Op, failure: Option<Code>) {
+        self.requests[op as usize][failure.map_or(0, |code| code as usize + 1)]
+            .fetch_add(1, Relaxed);
+    }
+}
+
+impl Default for Timings {
+    fn default() -> Self {
+        let histogram = || Histogram::new(exponential_buckets(0.000_25, 2.0, 15));
+        Self {
+            confirm: histogram(),
+            write: histogram(),
+        }
+    }
+}
+
+pub fn register(registry: &mut Registry, shared: Arc<Shared>, lanes: Arc<[Arc<Lane>]>) {
+    let Timings { confirm, write } = &shared.timings;
+    registry.register(
+        "confirm_seconds",
+        "How long clients' rounds waited for a confirm",
+        confirm.clone(),
+    );
+    registry.register(
+        "write_seconds",
+        "How long forwarded writes waited for their outcome",
+        write.clone(),
+    );
+    registry.register_collector(Box::new(Node { shared, lanes }));
+}
+
+struct Node {
+    shared: Arc<Shared>,
+    lanes: Arc<[Arc<Lane>]>,
+}
+
+impl Node {
+    fn sum(&self, counter: impl Fn(&Counts) -> &AtomicU64) -> u64 {
+        self.lanes
+            .iter()
+            .map(|lane| counter(&lane.counts).load(Relaxed))
+            .sum()
+    }
+}
+
+impl Collector for Node {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let help = "Clients' requests, by kind and result.";
+        let mut requests =
+            encoder.encode_descriptor("requests", help, None, MetricType::Counter)?;
+        for (op, op_name) in OPS.into_iter().enumerate() {
+            for (result, result_name) in RESULTS.into_iter().enumerate() {
+                let count = self.sum(|counts| &counts.requests[op][result]);
+                if count > 0 || result == 0 {
+                    let labels = [("op", op_name), ("result", result_name)];
+                    requests
+                        .encode_family(&labels)?
+                        .encode_counter::<NoLabelSet, _, u64>(&count, None)?;
+                }
+            }
+        }
+
+        let shared = &self.shared;
+        let (node, get) = (&shared.gate.counters, |counter: &AtomicU64| {
+            counter.load(Relaxed)
+        });
+        let counters = [
+            (
+                "handshakes",
+                "Clients' handshakes that succeeded.",
+                self.sum(|counts| &counts.handshakes),
+            ),
+            (
+                "handshakes_failed",
+                "Clients' handshakes that did not.",
+                self.sum(|counts| &counts.handshakes_failed),
+            ),
+            (
+                "connections_refused",
+                "Connections past their app's share.",
+                self.sum(|counts| &counts.connections_refused),
+            ),
+            (
+                "audit_records",
+                "Audit records made.",
+                shared.trail.records(),
+            ),
+            (
+                "audit_records_lost",
+                "Audit records that were not written.",
+                shared.trail.records_lost(),
+            ),
+            (
+                "terms_sequenced",
+                "Terms in which this node was the sequencer.",
+                get(&node.terms_sequenced),
+            ),
+            (
+                "confirms",
+                "Confirms from the registry.",
+                get(&node.confirms),
+            ),
+            (
+                "secrets_sealed",
+                "Times that it sealed the secret to a joiner.",
+                get(&node.secrets_sealed),
+            ),
+            (
+                "claims_wiped",
+                "Secrets wiped because their claim lost.",
+                get(&node.claims_wiped),
+            ),
+            (
+                "replies_rejected",
+                "Peers' replies that failed a check.",
+                get(&node.replies_rejected),
+            ),
+            (
+                "blocks_fetched",
+                "Blocks fetched from peers.",
+                get(&node.blocks_fetched),
+            ),
+            (
+                "pieces_fetched",
+                "Pieces of state fetched from peers.",
+                get(&node.pieces_fetched),
+            ),
+        ];
+        for (name, help, value) in counters {
+            ConstCounter::new(value).encode(encoder.encode_descriptor(
+                name,
+                help,
+                None,
+                MetricType::Counter,
+            )?)?;
+        }
+
+        let lanes = || self.lanes.iter();
+        let epoch = shared
+            .gate
+            .standing()
+            .view
+            .as_ref()
+            .map_or(0, |view| view.epoch);
+        let pressure = lanes()
+            .map(|lane| lane.pace.pressure().as_millis() as u64)
+            .max();
+        let gauges = [
+            (
+                "serving",
+                "1 while the node answers clients.",
+                u64::from(shared.refusal().is_none()),
+            ),
+            ("epoch", "The epoch of its view.", epoch),
+            ("term", "The sequencer's term.", get(&node.term)),
+            (
+                "applied_height",
+                "The newest block that readers see.",
+                get(&node.applied_height),
+            ),
+            (
+                "connections",
+                "Clients' open connections.",
+                shared.connections.used() as u64,
+            ),
+            (
+                "request_memory_bytes",
+                "Memory held for requests in progress.",
+                lanes().map(|lane| lane.memory.used() as u64).sum(),
+            ),
+            (
+                "overload_wait_milliseconds",
+                "How long heavy apps are made to wait; past 100 they are also refused.",
+                pressure.unwrap_or(0),
+            ),
+        ];
+        for (name, help, value) in gauges {
+            ConstGauge::new(value as i64).encode(encoder.encode_descriptor(
+                name,
+                help,
+                None,
+                MetricType::Gauge,
+            )?)?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Debug for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Node")
+    }
+}

@@ -1,0 +1,389 @@
+//! One lane's requests to the node: confirms, which all waiting requests share, and writes.
+//!
+//! † A request joins only a round that has not been sent, so its confirm starts after it arrived.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use kedge_core::{
+    error::{Code, Error},
+    frames::RosterUpdate,
+    ids::{Hash, Nonce},
+    lease::{Lease, MerkleTree, Roster, nonce_leaf},
+    policy::Caller,
+    status::Refusal,
+    write::{Action, Outcome, Write, WriteId},
+};
+use kedge_node::{Permit, Reply, Request};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{SetOnce, mpsc, oneshot},
+    task,
+    time::{Instant, sleep_until, timeout_at},
+};
+
+use crate::{
+    audit::{Event, Log},
+    port::Shared,
+    shares::Held,
+};
+
+/// A token's low byte names its lane.
+pub const MAX_LANES: usize = 256;
+/// While a round is out, the next waits this long at most. Nearby, rounds then follow one another
+/// and grow with the load; over a long round trip they overlap.
+const OVERLAP: Duration = Duration::from_millis(2);
+/// The node answers sooner, unless its thread is stuck.
+const PATIENCE: Duration = Duration::from_millis(3500);
+/// Clients renew every 2 s, so few hold an older one.
+const ROSTERS_KEPT: usize = 16;
+
+/// What a round must wait for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Need {
+    View,
+    /// The confirmed head, applied.
+    Head,
+}
+
+pub struct Rounds {
+    open: Arc<Mutex<[Option<Open>; 2]>>,
+    /// Bounded by the memory that each request holds until it is answered.
+    inbox: mpsc::UnboundedSender<Message>,
+    rosters: Mutex<VecDeque<(Hash, Arc<Roster>)>>,
+}
+
+/// A request's place in a round.
+pub struct Ticket(Arc<SetOnce<Result<Confirmed, Error>>>);
+
+struct Confirmed {
+    permit: Permit,
+    nonces: Option<MerkleTree>,
+}
+
+struct Open {
+    ticket: Ticket,
+    nonces: Vec<Hash>,
+}
+
+struct Sent {
+    ticket: Ticket,
+    nonces: Option<MerkleTree>,
+    need: Need,
+    at: Instant,
+}
+
+pub struct Forward {
+    pub caller: Arc<Caller>,
+    pub floor: u64,
+    pub id: Option<WriteId>,
+    pub write: Write,
+    pub held: Held,
+}
+
+/// Outlives its connection, so that a client cannot keep a write out of the audit trail by leaving.
+struct Forwarded {
+    caller: Arc<Caller>,
+    name: String,
+    deletes: bool,
+    at: Instant,
+    done: oneshot::Sender<Result<Outcome, Error>>,
+    _held: Held,
+}
+
+enum Message {
+    Opened,
+    Write(Box<Forward>, oneshot::Sender<Result<Outcome, Error>>),
+    Reply(Box<Reply>),
+}
+
+pub fn lane_of(reply: &Reply) -> usize {
+    let (Reply::Confirmed { token, .. } | Reply::Written { token, .. }) = reply;
+    *token as usize % MAX_LANES
+}
+
+impl Rounds {
+    pub fn start(lane: usize, shared: Arc<Shared>, audit: Arc<Log>) -> Self {
+        let (inbox, messages) = mpsc::unbounded_channel();
+        let open = Arc::<Mutex<_>>::default();
+        let courier = Courier {
+            shared,
+            audit,
+            open: Arc::clone(&open),
+            token: lane as u64,
+            sent: VecDeque::new(),
+            writes: HashMap::new(),
+        };
+        tokio::spawn(courier.run(messages));
+        Self {
+            open,
+            inbox,
+            rosters: Mutex::default(),
+        }
+    }
+
+    pub fn confirm(&self, need: Need) -> Ticket {
+        self.join(need, None).0
+    }
+
+    /// The roster comes as changes from the one that the client holds, if that is still known.
+    pub async fn lease(
+        &self,
+        nonce: &Nonce,
+        held: Option<Hash>,
+    ) -> Result<(Lease, RosterUpdate), Error> {
+        let (ticket, leaf) = self.join(Need::View, Some(nonce_leaf(nonce)));
+        let confirmed = ticket.confirmed().await?;
+        let (Some((lease, roster)), Some(nonces)) = (&confirmed.permit.lease, &confirmed.nonces)
+        else {
+            return Err(Refusal::NoRegistry.into());
+        };
+        let hash = lease.terms.unverified().roster;
+        let mut rosters = self.rosters.lock();
+        if rosters.front().is_none_or(|(newest, _)| *newest != hash) {
+            rosters.push_front((hash, roster.clone()));
+            rosters.truncate(ROSTERS_KEPT);
+        }
+        let update = match rosters.iter().find(|(known, _)| Some(*known) == held) {
+            Some((known, _)) if *known == hash => RosterUpdate::Same,
+            Some((_, old)) => RosterUpdate::between(old, roster),
+            None => RosterUpdate::Whole(Roster::clone(roster)),
+        };
+        Ok((lease.for_leaf(nonces.path(leaf)), update))
+    }
+
+    pub async fn write(&self, forward: Forward, deadline: Instant) -> Result<Outcome, Error> {
+        if Instant::now() >= deadline {
+            let why = "the write ran out of time before it was sent on; try again";
+            return Err(Error::new(Code::Unavailable, why));
+        }
+        let (done, outcome) = oneshot::channel();
+        let _ = self.inbox.send(Message::Write(Box::new(forward), done));
+        let Ok(Ok(outcome)) = timeout_at(deadline, outcome).await else {
+            let why = "the write was sent on but not confirmed in time, so it may apply; \
+                       repeat it with the same Idempotency-Key, or read the secret";
+            return Err(Error::new(Code::OutcomeUnknown, why));
+        };
+        outcome
+    }
+
+    pub fn deliver(&self, reply: Reply) {
+        let _ = self.inbox.send(Message::Reply(Box::new(reply)));
+    }
+
+    /// Also returns the nonce's place in the round's tree.
+    fn join(&self, need: Need, nonce: Option<Hash>) -> (Ticket, usize) {
+        let mut open = self.open.lock();
+        let round = open[need as usize].get_or_insert_with(|| {
+            let _ = self.inbox.send(Message::Opened);
+            Open {
+                ticket: Ticket(Arc::default()),
+                nonces: Vec::new(),
+            }
+        });
+        let leaf = round.nonces.len();
+        round.nonces.extend(nonce);
+        (Ticket(round.ticket.0.clone()), leaf)
+    }
+}
+
+impl Ticket {
+    pub async fn permit(&self) -> Result<&Permit, Error> {
+        Ok(&self.confirmed().await?.permit)
+    }
+
+    /// For a request that may have used up its time already. Otherwise it needs no timer of its own.
+    pub async fn permit_by(&self, deadline: Instant) -> Result<&Permit, Error> {
+        if Instant::now() + PATIENCE + OVERLAP <= deadline {
+            return self.permit().await;
+        }
+        let permit = Box::pin(timeout_at(deadline, self.permit())).await;
+        permit.unwrap_or_else(|_| {
+            let why = "the request's body arrived too slowly to be answered in time; try again";
+            Err(Error::new(Code::Unavailable, why))
+        })
+    }
+
+    async fn confirmed(&self) -> Result<&Confirmed, Error> {
+        self.0.wait().await.as_ref().map_err(Error::clone)
+    }
+}
+
+/// Carries a lane's requests to the node, and wakes those who wait from the lane's own thread.
+struct Courier {
+    shared: Arc<Shared>,
+    audit: Arc<Log>,
+    open: Arc<Mutex<[Option<Open>; 2]>>,
+    token: u64,
+    /// Oldest first.
+    sent: VecDeque<(u64, Sent)>,
+    writes: HashMap<u64, Forwarded>,
+}
+
+impl Courier {
+    async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Message>) {
+        let mut timer = std::pin::pin!(sleep_until(Instant::now()));
+        let mut wake = None;
+        loop {
+            tokio::select! {
+                biased;
+                Some(message) = inbox.recv() => self.handle(message),
+                () = &mut timer, if wake.is_some() => wake = None,
+                else => return,
+            }
+            if [Need::View, Need::Head]
+                .iter()
+                .any(|&need| self.is_due(need))
+            {
+                // Lets every connection with input join first.
+                task::yield_now().await;
+            }
+            while let Ok(message) = inbox.try_recv() {
+                self.handle(message);
+            }
+            let next = self.advance();
+            // An early timer costs one idle wake, which is less than setting it for every round.
+            if let Some(next) = next.filter(|&next| wake.is_none_or(|wake| next < wake)) {
+                timer.as_mut().reset(next);
+                wake = Some(next);
+            }
+        }
+    }
+
+    fn handle(&mut self, message: Message) {
+        match message {
+            Message::Opened => {}
+            Message::Write(forward, done) => self.forward(*forward, done),
+            Message::Reply(reply) => match *reply {
+                Reply::Confirmed { token, result } => self.confirmed(token, result),
+                Reply::Written { token, result } => self.written(token, result),
+            },
+        }
+    }
+
+    /// Sends the rounds that are due and fails those that are overdue. Returns when to come back.
+    fn advance(&mut self) -> Option<Instant> {
+        while let Some((token, oldest)) = self.sent.front()
+            && oldest.at.elapsed() >= PATIENCE
+        {
+            self.confirmed(*token, Err(Refusal::NoRegistry));
+        }
+        let mut next = None;
+        for need in [Need::View, Need::Head] {
+            if self.is_due(need) {
+                self.send(need);
+            } else if self.open.lock()[need as usize].is_some() {
+                next = next.into_iter().chain(self.held_until(need)).min();
+            }
+        }
+        next.or(self.sent.front().map(|(_, oldest)| oldest.at + PATIENCE))
+    }
+
+    fn is_due(&self, need: Need) -> bool {
+        self.open.lock()[need as usize].is_some()
+            && self
+                .held_until(need)
+                .is_none_or(|until| until <= Instant::now())
+    }
+
+    fn held_until(&self, need: Need) -> Option<Instant> {
+        let newest = self.sent.iter().rev().find(|(_, sent)| sent.need == need);
+        newest.map(|(_, sent)| sent.at + OVERLAP)
+    }
+
+    fn send(&mut self, need: Need) {
+        let Some(Open { ticket, nonces }) = self.open.lock()[need as usize].take() else {
+            return;
+        };
+        let (token, nonces) = (self.next_token(), MerkleTree::new(nonces));
+        let (read, root) = (need == Need::Head, nonces.as_ref().map(MerkleTree::root));
+        self.sent.push_back((
+            token,
+            Sent {
+                ticket,
+                nonces,
+                need,
+                at: Instant::now(),
+            },
+        ));
+        (self.shared.to_node)(Request::Confirm {
+            token,
+            read,
+            nonces: root,
+        });
+    }
+
+    fn confirmed(&mut self, token: u64, result: Result<Permit, Refusal>) {
+        let place = self.sent.binary_search_by_key(&token, |(token, _)| *token);
+        if let Some((
+            _,
+            Sent {
+                ticket, nonces, at, ..
+            },
+        )) = place.ok().and_then(|place| self.sent.remove(place))
+        {
+            self.shared
+                .timings
+                .confirm
+                .observe(at.elapsed().as_secs_f64());
+            let confirmed = result.map(|permit| Confirmed { permit, nonces });
+            let _ = ticket.0.set(confirmed.map_err(Error::from));
+        }
+    }
+
+    fn forward(&mut self, forward: Forward, done: oneshot::Sender<Result<Outcome, Error>>) {
+        let Forward {
+            caller,
+            floor,
+            id,
+            write,
+            held,
+        } = forward;
+        let token = self.next_token();
+        let forwarded = Forwarded {
+            caller: caller.clone(),
+            name: write.name.clone(),
+            deletes: write.action == Action::Delete,
+            at: Instant::now(),
+            done,
+            _held: held,
+        };
+        self.writes.insert(token, forwarded);
+        (self.shared.to_node)(Request::Write {
+            token,
+            caller,
+            floor,
+            id,
+            write,
+        });
+    }
+
+    fn written(&mut self, token: u64, result: Result<Outcome, Error>) {
+        let Some(write) = self.writes.remove(&token) else {
+            return;
+        };
+        self.shared
+            .timings
+            .write
+            .observe(write.at.elapsed().as_secs_f64());
+        let name = &write.name;
+        let version = result
+            .clone()
+            .and_then(Outcome::into_result)
+            .map_err(|error| error.code);
+        let event = match write.deletes {
+            true => Event::Delete { name, version },
+            false => Event::Put { name, version },
+        };
+        self.audit.record(Some(&write.caller), event);
+        let _ = write.done.send(result);
+    }
+
+    fn next_token(&mut self) -> u64 {
+        self.token += MAX_LANES as u64;
+        self.token
+    }
+}

@@ -1,0 +1,113 @@
+//! A fixed amount of something, such as memory or connections, shared fairly between apps.
+//!
+//! An app may hold up to eight times what is still free. So one app alone can use most of the
+//! pool, greedy apps end up with equal parts, and there is always room for a modest one.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use kedge_core::ids::AppName;
+use parking_lot::Mutex;
+
+const TIMES_FREE: usize = 8;
+
+pub struct Pool {
+    capacity: usize,
+    used: Arc<AtomicUsize>,
+    shares: Mutex<HashMap<AppName, Share>>,
+}
+
+#[derive(Clone)]
+pub struct Share(Arc<Account>);
+
+struct Account {
+    capacity: usize,
+    used_by_all: Arc<AtomicUsize>,
+    used: AtomicUsize,
+}
+
+/// Gives its amount back when dropped.
+pub struct Held {
+    share: Share,
+    amount: usize,
+}
+
+impl Pool {
+    pub fn new(capacity: usize) -> Self {
+        Self {
+            capacity,
+            used: Arc::default(),
+            shares: Mutex::default(),
+        }
+    }
+
+    pub fn used(&self) -> usize {
+        self.used.load(Relaxed)
+    }
+
+    pub fn share(&self, app: &AppName) -> Share {
+        let mut shares = self.shares.lock();
+        if shares.len() == shares.capacity() {
+            shares.retain(|_, share| Arc::strong_count(&share.0) > 1);
+        }
+        let open = || {
+            let (capacity, used_by_all) = (self.capacity, self.used.clone());
+            Share(Arc::new(Account {
+                capacity,
+                used_by_all,
+                used: AtomicUsize::new(0),
+            }))
+        };
+        shares.entry(app.clone()).or_insert_with(open).clone()
+    }
+}
+
+impl Share {
+    pub fn hold(&self, amount: usize) -> Option<Held> {
+        let account = &self.0;
+        let used = account.used.fetch_add(amount, Relaxed) + amount;
+        let used_by_all = account.used_by_all.fetch_add(amount, Relaxed) + amount;
+        let held = Held {
+            share: self.clone(),
+            amount,
+        };
+        (used <= account.capacity.saturating_sub(used_by_all) * TIMES_FREE).then_some(held)
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.share.0.used.fetch_sub(self.amount, Relaxed);
+        self.share.0.used_by_all.fetch_sub(self.amount, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_greedy_app_leaves_room_and_ends_with_an_equal_part() {
+        let pool = Pool::new(900);
+        let [first, second] = ["a", "b"].map(|app| pool.share(&app.parse().unwrap()));
+        let grab = |share: &Share| std::iter::from_fn(|| share.hold(1)).collect::<Vec<_>>();
+        let mut of_first = grab(&first);
+        assert_eq!(of_first.len(), 800);
+        let mut of_second = grab(&second);
+        assert_eq!(of_second.len(), 88);
+
+        for _ in 0..1000 {
+            of_first.pop();
+            of_second.extend(grab(&second));
+            of_first.extend(grab(&first));
+        }
+        assert!(of_first.len().abs_diff(of_second.len()) <= TIMES_FREE + 1);
+        drop((of_first, of_second));
+        assert_eq!(pool.used(), 0);
+    }
+}

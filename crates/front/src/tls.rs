@@ -1,0 +1,162 @@
+//! The client port's handshake: TLS 1.3 with a client certificate, and no resumption.
+
+use std::{
+    fmt, io,
+    sync::{Arc, OnceLock},
+};
+
+use arc_swap::ArcSwapOption;
+use kedge_core::{
+    frames,
+    policy::{Caller, Policy},
+    trust::TrustRoot,
+};
+use kedge_node::Gate;
+use rustls::{
+    DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme,
+    client::danger::HandshakeSignatureValid,
+    crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature},
+    pki_types::{CertificateDer, UnixTime},
+    server::{
+        NoServerSessionStorage,
+        danger::{ClientCertVerified, ClientCertVerifier},
+    },
+    sign::{CertifiedKey, SigningKey, SingleCertAndKey},
+};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
+
+use crate::{http, identity};
+
+pub type Stream = tokio_rustls::server::TlsStream<TcpStream>;
+
+pub struct Tls {
+    provider: Arc<CryptoProvider>,
+    key: Arc<dyn SigningKey>,
+    certificate: ArcSwapOption<SingleCertAndKey>,
+    /// Lets clients ask for the status of a node that has no view yet.
+    first_policy: Arc<Policy>,
+}
+
+pub struct Accepted {
+    pub stream: Box<Stream>,
+    pub caller: Caller,
+}
+
+impl Tls {
+    pub fn new(key: Arc<dyn SigningKey>, root: &TrustRoot) -> Self {
+        Self {
+            provider: Arc::new(aws_lc_rs::default_provider()),
+            key,
+            certificate: ArcSwapOption::empty(),
+            first_policy: Arc::new(Policy::first(root)),
+        }
+    }
+
+    pub fn set_certificate(&self, der: Vec<u8>) {
+        let certified = CertifiedKey::new(vec![der.into()], self.key.clone());
+        self.certificate.store(Some(Arc::new(certified.into())));
+    }
+
+    pub async fn accept(&self, stream: TcpStream, gate: &Gate) -> io::Result<Accepted> {
+        let certificate = self
+            .certificate
+            .load_full()
+            .ok_or(io::ErrorKind::NotConnected)?;
+        let policy = gate
+            .standing()
+            .view
+            .as_ref()
+            .map(|view| view.policy.clone());
+        let verifier = Arc::new(Verifier {
+            policy: policy.unwrap_or_else(|| self.first_policy.clone()),
+            time_ms: gate.time_ms(),
+            algorithms: self.provider.signature_verification_algorithms,
+            caller: OnceLock::new(),
+        });
+        // A configuration for each connection, since that is how a verifier can say whom it saw.
+        let mut config = ServerConfig::builder_with_provider(self.provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .map_err(io::Error::other)?
+            .with_client_cert_verifier(verifier.clone())
+            .with_cert_resolver(certificate);
+        config.alpn_protocols = [frames::ALPN, http::ALPN_2, http::ALPN_1]
+            .map(Vec::from)
+            .into();
+        // A resumed session would skip the verifier.
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        let stream = Box::new(TlsAcceptor::from(Arc::new(config)).accept(stream).await?);
+        let caller = verifier
+            .caller
+            .get()
+            .cloned()
+            .ok_or(io::ErrorKind::PermissionDenied)?;
+        Ok(Accepted { stream, caller })
+    }
+}
+
+struct Verifier {
+    policy: Arc<Policy>,
+    /// Cluster time, or 0 before the cluster has one.
+    time_ms: u64,
+    algorithms: WebPkiSupportedAlgorithms,
+    /// Only a claim, until the handshake has ended.
+    caller: OnceLock<Caller>,
+}
+
+impl ClientCertVerifier for Verifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        host_time: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        // The host's clock cannot prolong a certificate: each request checks its end in cluster time.
+        let time_ms = match self.time_ms {
+            0 => host_time.as_secs().saturating_mul(1000),
+            time_ms => time_ms,
+        };
+        let caller = identity::identify(
+            &self.policy,
+            leaf,
+            intermediates,
+            time_ms,
+            self.algorithms.all,
+        )?;
+        self.caller.get_or_init(|| caller);
+        Ok(ClientCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        verify_tls13_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.algorithms.supported_schemes()
+    }
+}
+
+impl fmt::Debug for Verifier {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Verifier")
+    }
+}

@@ -1,0 +1,123 @@
+//! One client's watch: its place in the history, and the checks before each reply.
+
+use std::{sync::Arc, time::Duration};
+
+use kedge_core::{
+    error::{Code, Error},
+    frames::{Change, WATCH_HEARTBEAT},
+    ids::AppId,
+    limits,
+    status::Refusal,
+};
+use tokio::{
+    sync::watch,
+    task,
+    time::{Instant, sleep_until},
+};
+
+use crate::{
+    audit::Event,
+    client::{Client, Order},
+    rounds::Need,
+    shares::Held,
+};
+
+/// Leaves time for a confirm within the promised interval.
+const HEARTBEAT: Duration = WATCH_HEARTBEAT.saturating_sub(Duration::from_millis(200));
+/// One reply being sent, which each watch may have.
+const WATCH_BYTES: usize = 16 << 10;
+
+pub struct Watch {
+    client: Arc<Client>,
+    app: AppId,
+    prefix: String,
+    after: u64,
+    changed: watch::Receiver<()>,
+    confirm_at: Instant,
+    /// Whether a confirm has come that the client has not yet heard of.
+    owes_heartbeat: bool,
+    _held: Held,
+}
+
+impl Watch {
+    /// Without `after`, it starts now.
+    pub async fn start(
+        client: Arc<Client>,
+        prefix: String,
+        after: Option<u64>,
+    ) -> Result<Self, Error> {
+        limits::check_name_part(&prefix)?;
+        let held = client.hold(WATCH_BYTES)?;
+        let shared = &client.lane.shared;
+        let round = client.lane.rounds.confirm(Need::Head);
+        let now = round
+            .permit()
+            .await?
+            .list(&client.caller, &prefix, None, 1)?
+            .version;
+        let (app, after) = (shared.gate.authorize(&client.caller)?, after.unwrap_or(now));
+        if after > now {
+            let why = format!("a watch cannot start in the future; the newest version is {now}");
+            return Err(Error::new(Code::Invalid, why));
+        }
+        if after < now && !shared.history.has_begun() {
+            return Err(Refusal::CatchingUp.into());
+        }
+        shared.history.since(app, &prefix, after)?;
+        client
+            .lane
+            .audit
+            .record(Some(&client.caller), Event::Watch { prefix: &prefix });
+        Ok(Self {
+            changed: shared.history.subscribe(app),
+            client,
+            app,
+            prefix,
+            after,
+            confirm_at: Instant::now() + HEARTBEAT,
+            owes_heartbeat: true,
+            _held: held,
+        })
+    }
+
+    /// The next changes, or none as a heartbeat, and the version through which all have been told.
+    pub async fn next(&mut self) -> Result<(Vec<Change>, u64), Error> {
+        let Self {
+            client, changed, ..
+        } = self;
+        let shared = &client.lane.shared;
+        loop {
+            if Instant::now() >= self.confirm_at {
+                self.confirm_at = Instant::now() + HEARTBEAT;
+                // † A heartbeat says that nothing was missed, which only a new confirm can show.
+                client.lane.rounds.confirm(Need::Head).permit().await?;
+                self.owes_heartbeat = true;
+            }
+            changed.mark_unchanged();
+            let found = shared.history.since(self.app, &self.prefix, self.after);
+            // † After the history was read, so by a view no older than the floor of these changes.
+            shared.gate.authorize(&client.caller)?;
+            let found = found?;
+            client.charge(1 + found.changes.len() as u64 / 2);
+            self.after = found.through;
+            if !found.changes.is_empty() || (self.owes_heartbeat && !found.more) {
+                self.owes_heartbeat &= found.more;
+                client.touch();
+                return Ok((found.changes, found.through));
+            }
+            if found.more {
+                task::yield_now().await;
+                continue;
+            }
+            tokio::select! {
+                biased;
+                () = client.ordered(Order::Leave) => {
+                    shared.gate.authorize(&client.caller)?;
+                    return Err(Refusal::Stopping.into());
+                }
+                _ = changed.changed() => {}
+                () = sleep_until(self.confirm_at) => {}
+            }
+        }
+    }
+}
