@@ -1,9 +1,10 @@
 //! Getting attested and registered, which yields the keys to this node's disk.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     attest::Attestation,
+    audit::AuditKey,
     crypto::SecretKey,
     session::{Admission, Registration, ToRegistry},
     status::Refusal,
@@ -65,6 +66,8 @@ impl Enrolment {
         let new_keys = admission.node_keys.iter().skip(self.disk_keys.len());
         self.disk_keys
             .extend(new_keys.map(|key| setup.sealing_key.subkey("kedge disk key", key.expose())));
+        let audit_key = AuditKey::all(&admission.node_keys).last();
+        cx.gate.audit_key.store(audit_key.map(Arc::new));
         cx.outputs
             .push_back(Output::Certificate(admission.certificate));
     }

@@ -11,9 +11,10 @@ use std::{
     },
 };
 
-use arc_swap::{ArcSwap, Guard};
+use arc_swap::{ArcSwap, ArcSwapOption, Guard};
 use bytes::Bytes;
 use kedge_core::{
+    audit::{AuditHead, AuditKey},
     derive::{DeriveRequest, Deriver},
     error::{Code, Error},
     ids::{AppId, AppName, NodeId},
@@ -37,6 +38,8 @@ pub struct Gate {
     standing: ArcSwap<Standing>,
     time_ms: AtomicU64,
     budget: AtomicI64,
+    pub(crate) audit_key: ArcSwapOption<AuditKey>,
+    pub(crate) audit_head: ArcSwapOption<AuditHead>,
 }
 
 /// For status and metrics.
@@ -93,6 +96,8 @@ impl Gate {
             standing: ArcSwap::from_pointee(standing),
             time_ms: AtomicU64::new(0),
             budget: AtomicI64::new(0),
+            audit_key: ArcSwapOption::empty(),
+            audit_head: ArcSwapOption::empty(),
         }
     }
 
@@ -128,6 +133,16 @@ impl Gate {
             .policy
             .authorize(caller, self.time_ms())?
             .id)
+    }
+
+    /// The newest, once the node is admitted.
+    pub fn audit_key(&self) -> Option<Arc<AuditKey>> {
+        self.audit_key.load_full()
+    }
+
+    /// The node's reports carry it to the registry.
+    pub fn set_audit_head(&self, head: AuditHead) {
+        self.audit_head.store(Some(Arc::new(head)));
     }
 
     fn keys<'a>(&self, caller: &'a Caller, count: usize) -> Result<Keys<'a>, Error> {

@@ -1,0 +1,308 @@
+openapi: 3.1.0
+info:
+  title: Kedge
+  version: "1"
+  description: Keys and secrets from any key node. The client's certificate names the app. See api.md.
+servers:
+  - url: https://{node}
+    variables:
+      node: {default: "127.0.0.1:8443", description: A key node or a load balancer}
+security:
+  - certificate: []
+paths:
+  /v1/derive:
+    post:
+      operationId: derive
+      summary: Derive a key
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/DeriveRequest"}
+      responses:
+        "200":
+          description: The same bytes from every node, for ever
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Key"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/TooMany"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/derive/batch:
+    post:
+      operationId: deriveBatch
+      summary: Derive up to 1,000 keys
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [requests]
+              additionalProperties: false
+              properties:
+                requests: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/DeriveRequest"}}
+      responses:
+        "200":
+          description: The keys, in the order asked
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [keys]
+                properties:
+                  keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/TooMany"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/secrets:
+    get:
+      operationId: listSecrets
+      summary: List names in byte order
+      parameters:
+        - {$ref: "#/components/parameters/Prefix"}
+        - {name: after, in: query, description: The last page's `next`, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [secrets, next, version]
+                properties:
+                  secrets:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, version]
+                      properties:
+                        name: {type: string}
+                        version: {$ref: "#/components/schemas/Version"}
+                  next: {type: [string, "null"], description: Null on the last page}
+                  version: {$ref: "#/components/schemas/Version", description: Where a watch can start}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/TooMany"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/secrets/{name}:
+    parameters:
+      - name: name
+        in: path
+        required: true
+        description: 1 to 512 bytes of UTF-8. Its slashes may be percent-encoded or not
+        schema: {type: string, minLength: 1}
+      - {name: If-Match, in: header, description: Versions in double quotes or `*`, schema: {type: string}}
+      - {name: If-None-Match, in: header, description: Versions in double quotes or `*`, schema: {type: string}}
+    get:
+      operationId: getSecret
+      summary: Read a secret
+      parameters:
+        - {name: version, in: query, schema: {type: string, pattern: "^([0-9]+|previous)$"}}
+      responses:
+        "200":
+          description: The bytes as they were written
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/octet-stream: {}
+        "304":
+          description: If-None-Match names this version
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/VersionMismatch"}
+        "429": {$ref: "#/components/responses/TooMany"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      operationId: putSecret
+      summary: Write a secret
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {name: ttl, in: query, description: Its lifetime in seconds, schema: {type: integer, minimum: 1, maximum: 4294967295}}
+      requestBody:
+        description: Up to 65,536 bytes, stored as they are
+        content:
+          application/octet-stream: {}
+      responses:
+        "200":
+          description: A majority of nodes have stored it
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Written"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/KeyReused"}
+        "412": {$ref: "#/components/responses/VersionMismatch"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/TooMany"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+    delete:
+      operationId: deleteSecret
+      summary: Delete a secret and its previous value
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      responses:
+        "200":
+          description: A majority of nodes have stored the delete
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Written"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/KeyReused"}
+        "412": {$ref: "#/components/responses/VersionMismatch"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/TooMany"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+  /v1/watch:
+    get:
+      operationId: watch
+      summary: Follow changes, without gaps
+      parameters:
+        - {$ref: "#/components/parameters/Prefix"}
+        - {name: after, in: query, description: Without it the watch starts now, schema: {$ref: "#/components/schemas/Version"}}
+        - {name: Last-Event-ID, in: header, description: Overrides `after`, schema: {$ref: "#/components/schemas/Version"}}
+      responses:
+        "200":
+          description: Events `put` and `delete` hold a Change, `heartbeat` a Written, and a final `error` an Error
+          content:
+            text/event-stream: {}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "410": {$ref: "#/components/responses/TooOld"}
+        "429": {$ref: "#/components/responses/TooMany"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/status:
+    get:
+      operationId: status
+      summary: Say whether this node serves
+      responses:
+        "200":
+          description: Also while the node refuses all else
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, state, reason, remedy, epoch, height, secret_hash]
+                properties:
+                  node: {type: string}
+                  state: {enum: [serving, refusing]}
+                  reason: {type: [string, "null"]}
+                  remedy: {type: [string, "null"]}
+                  epoch: {type: integer}
+                  height: {type: integer}
+                  secret_hash: {type: [string, "null"]}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/TooMany"}
+components:
+  securitySchemes:
+    certificate: {type: mutualTLS}
+  parameters:
+    Prefix: {name: prefix, in: query, schema: {type: string}}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: Repeats of the write apply at most once, for at least 15 minutes
+      schema: {type: string, minLength: 1, maxLength: 255}
+  headers:
+    ETag: {description: The version in double quotes, required: true, schema: {type: string, pattern: '^"[0-9]+"$'}}
+  schemas:
+    Version: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
+    DeriveRequest:
+      type: object
+      required: [path]
+      additionalProperties: false
+      properties:
+        path: {type: string, minLength: 1, description: "Up to 1,024 bytes"}
+        context: {type: string, default: "", description: "Up to 1,024 bytes"}
+        length: {type: integer, minimum: 16, maximum: 1024, default: 32}
+        generation: {type: integer, enum: [0], default: 0}
+    Key:
+      type: object
+      required: [key, generation]
+      properties:
+        key: {type: string, contentEncoding: base64}
+        generation: {type: integer}
+    Written:
+      type: object
+      required: [version]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+    Change:
+      type: object
+      required: [name, version, deleted]
+      properties:
+        name: {type: string}
+        version: {$ref: "#/components/schemas/Version"}
+        deleted: {type: boolean}
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string}
+        message: {type: string, minLength: 1, description: The cause and the next step}
+  responses:
+    Invalid:
+      description: The request is malformed
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error", properties: {code: {enum: [invalid]}}}
+    Forbidden:
+      description: The certificate may not do this
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error", properties: {code: {enum: [forbidden]}}}
+    NotFound:
+      description: No such secret or version
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error", properties: {code: {enum: [not_found]}}}
+    KeyReused:
+      description: The Idempotency-Key was used for another write
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error", properties: {code: {enum: [idempotency_key_reused]}}}
+    TooOld:
+      description: This node no longer has those changes
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error", properties: {code: {enum: [too_old]}}}
+    VersionMismatch:
+      description: A condition failed
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error", properties: {code: {enum: [version_mismatch]}}}
+    TooLarge:
+      description: The body is over its limit
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error", properties: {code: {enum: [too_large]}}}
+    TooMany:
+      description: The app is past its share or its quota
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error", properties: {code: {enum: [overloaded, quota_exceeded]}}}
+    Unavailable:
+      description: Certainly not applied; try another node
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error", properties: {code: {enum: [unavailable]}}}
+    OutcomeUnknown:
+      description: The write may have been applied
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error", properties: {code: {enum: [outcome_unknown]}}}
