@@ -84,7 +84,7 @@ impl Node {
                 }
             }
             ToNode::Unfence { attempt } => {
-                drop(self.fence.take_if(|fence| fence.attempt == attempt))
+                self.fence.take_if(|fence| fence.attempt == attempt);
             }
         }
     }

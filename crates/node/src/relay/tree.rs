@@ -64,3 +64,118 @@ pub(crate) fn split(route: &Route, region: &str, view: &View) -> Vec<(Seat, Seat
     children.extend(late[..direct].iter().map(|&seat| (seat, Seats::default())));
     children
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use kedge_core::{
+        ids::{Hash, IncarnationId, NodeId, PublicKey, SealKey},
+        trust::{AdminSet, TrustRoot},
+        view::{Incarnation, Slot, SlotState},
+    };
+
+    use super::*;
+
+    fn view(nodes: Seat) -> View {
+        let admins = AdminSet {
+            generation: 0,
+            keys: Vec::new(),
+            threshold: 1,
+        };
+        let key = PublicKey::default();
+        let root = TrustRoot {
+            admins,
+            authority: key,
+            registry: key,
+            node_ca: Vec::new(),
+            replicas: Vec::new(),
+            client_ca: Vec::new(),
+            min_nodes: 1,
+        };
+        let process = Incarnation {
+            id: IncarnationId::default(),
+            seal_key: SealKey::default(),
+            release: Hash::default(),
+            peer_address: String::new(),
+            client_address: String::new(),
+            since_epoch: 1,
+        };
+        let slot = |seat: Seat| Slot {
+            node: NodeId::default(),
+            region: (seat % 3).to_string(),
+            issuer: None,
+            state: SlotState::Member,
+            leaving: false,
+            holds_claim: false,
+            incarnation: Some(process.clone()),
+        };
+        View {
+            slots: (0..nodes)
+                .map(|seat| (seat, Arc::new(slot(seat))))
+                .collect(),
+            ..View::first(&root)
+        }
+    }
+
+    fn edges(parent: Seat, route: &Route, view: &View) -> Vec<(Seat, Seat)> {
+        let children = split(route, &view.slots[&parent].region, view);
+        let subtree = |(child, below)| {
+            [
+                vec![(parent, child)],
+                edges(
+                    child,
+                    &Route {
+                        below,
+                        ..route.clone()
+                    },
+                    view,
+                ),
+            ]
+            .concat()
+        };
+        children.into_iter().flat_map(subtree).collect()
+    }
+
+    #[test]
+    fn reaches_everyone_once_and_never_through_a_late_seat() {
+        for (nodes, late_every) in [(2, 1), (5, 2), (20, 3), (60, 7), (200, 1), (200, 5)] {
+            let prompt = (0..nodes).filter(|seat| seat % late_every != 0).collect();
+            let route = Route {
+                below: (1..nodes).collect(),
+                prompt,
+                shuffle: nodes.into(),
+            };
+            let edges = edges(0, &route, &view(nodes));
+            assert!(
+                edges
+                    .iter()
+                    .all(|&(parent, _)| parent == 0 || route.prompt.contains(parent))
+            );
+            let mut reached: Vec<_> = edges.iter().map(|&(_, child)| child).collect();
+            reached.sort_unstable();
+            assert_eq!(reached, (1..nodes).collect::<Vec<_>>());
+        }
+    }
+
+    #[test]
+    fn enters_each_region_once_and_keeps_its_fanout() {
+        for nodes in [20, 60, 200, 1000] {
+            let route = Route {
+                below: (1..nodes).collect(),
+                prompt: (0..nodes).collect(),
+                shuffle: 3,
+            };
+            let edges = edges(0, &route, &view(nodes));
+            assert_eq!(
+                edges
+                    .iter()
+                    .filter(|(parent, child)| parent % 3 != child % 3)
+                    .count(),
+                2
+            );
+            let sends = |seat| edges.iter().filter(|&&(parent, _)| parent == seat).count();
+            assert_eq!((0..nodes).map(sends).max(), Some(FANOUT));
+        }
+    }
+}
