@@ -4,7 +4,7 @@ use std::{io, path::PathBuf, process, thread};
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
-use kedge_server::{authority, replica};
+use kedge_server::{authority, node, replica};
 
 #[derive(Args)]
 pub struct Serve {
@@ -37,7 +37,7 @@ impl Serve {
         match self.role {
             Role::Authority => authority::run(&self.config),
             Role::Registry => replica::run(&self.config),
-            Role::Node => anyhow::bail!("this build has no key node"),
+            Role::Node => node::run(&self.config),
         }
     }
 }

@@ -8,6 +8,7 @@ pub mod config;
 mod data;
 pub mod files;
 mod metrics;
+pub mod node;
 mod process;
 pub mod replica;
 pub mod x509;

@@ -1,0 +1,184 @@
+//! The loop that feeds a [`Node`] and carries out what it asks for.
+
+use std::sync::Arc;
+
+use kedge_core::{ids::Nonce, status::Refusal, view::View, wire};
+use kedge_front::Front;
+use kedge_net::{Inbox, Lane, Network, Peer, Role};
+use kedge_node::{Clock, Event, Gate, Job, Node, Output};
+use tokio::{
+    runtime::Handle,
+    sync::{mpsc, watch},
+};
+
+use crate::process::Timer;
+
+/// Events between two polls. Those in one batch share a confirm or a block.
+const BATCH: usize = 1024;
+
+/// Where a node's outputs go.
+pub(super) struct Outlets {
+    pub network: Network,
+    /// By slot.
+    pub replicas: Vec<String>,
+    pub front: Front,
+    pub background: Handle,
+    /// What the authority is to attest.
+    pub nonce: watch::Sender<Nonce>,
+    pub events: mpsc::UnboundedSender<Event>,
+}
+
+pub(super) struct Driver {
+    node: Node,
+    gate: Arc<Gate>,
+    outlets: Outlets,
+    known_epoch: Option<u64>,
+    logged: Option<Refusal>,
+}
+
+impl Driver {
+    pub(super) fn new(node: Node, outlets: Outlets) -> Self {
+        Self {
+            gate: node.gate().clone(),
+            node,
+            outlets,
+            known_epoch: None,
+            logged: Some(Refusal::Registering),
+        }
+    }
+
+    /// Returns once the node has stopped.
+    pub(super) async fn run(
+        mut self,
+        mut links: mpsc::Receiver<Event>,
+        mut local: mpsc::UnboundedReceiver<Event>,
+    ) {
+        let (mut timer, mut from_links, mut from_here) = (Timer::new(), Vec::new(), Vec::new());
+        loop {
+            let (since_boot, wall_ms) = timer.now();
+            let clock = Clock {
+                since_boot,
+                wall_ms,
+            };
+            for event in from_links.drain(..).chain(from_here.drain(..)) {
+                self.node.handle(clock, event);
+            }
+            while let Some(output) = self.node.poll(clock) {
+                if let Output::Stopped = output {
+                    return;
+                }
+                self.outlets.act(output);
+            }
+            self.follow_standing();
+            tokio::select! {
+                biased;
+                _ = links.recv_many(&mut from_links, BATCH) => {
+                    from_here.extend(std::iter::from_fn(|| local.try_recv().ok()).take(BATCH));
+                }
+                _ = local.recv_many(&mut from_here, BATCH) => {}
+                () = timer.until(self.node.next_wake()) => {}
+            }
+        }
+    }
+
+    fn follow_standing(&mut self) {
+        let standing = self.gate.standing();
+        if let Some(view) = &standing.view
+            && self.known_epoch.replace(view.epoch) != Some(view.epoch)
+        {
+            self.outlets.know(view);
+        }
+        if standing.refusal() != self.logged.as_ref() {
+            self.logged = standing.refusal().cloned();
+            log_standing(self.logged.as_ref());
+        }
+    }
+}
+
+impl Outlets {
+    fn act(&self, output: Output) {
+        match output {
+            Output::Peer {
+                to,
+                address,
+                envelope,
+            } => {
+                let lane = if envelope.is_bulk() {
+                    Lane::Bulk
+                } else {
+                    Lane::Fast
+                };
+                self.network
+                    .send(to, &address, lane, wire::encode(&envelope).into());
+            }
+            Output::Registry { slot, message } => {
+                if let Some(address) = self.replicas.get(usize::from(slot)) {
+                    self.network
+                        .send_to_slot(slot, address, wire::encode(&message).into());
+                }
+            }
+            Output::Attest(nonce) => _ = self.nonce.send(nonce),
+            Output::Job(job) => self.start(job),
+            Output::Certificate(der) => self.front.certificate(der),
+            Output::Disconnect(peer) => self.network.close(peer),
+            Output::Reply(reply) => self.front.reply(reply),
+            Output::Applied(block) => self.front.applied(&block),
+            Output::Stopped => {}
+        }
+    }
+
+    fn start(&self, job: Job) {
+        let (urgent, events) = (job.is_urgent(), self.events.clone());
+        let run = move || _ = events.send(Event::Done(job.run()));
+        if urgent {
+            tokio::task::spawn_blocking(run);
+        } else {
+            self.background.spawn_blocking(run);
+        }
+    }
+
+    fn know(&self, view: &View) {
+        let incarnations = view
+            .slots
+            .values()
+            .filter_map(|slot| slot.incarnation.as_ref());
+        self.network
+            .set_known(incarnations.map(|incarnation| incarnation.id).collect());
+    }
+}
+
+fn log_standing(refusal: Option<&Refusal>) {
+    use Refusal::*;
+    match refusal {
+        None => tracing::info!("serving"),
+        Some(Stopping) => {}
+        Some(
+            why @ (Registering | Waiting | AwaitingGenesis | AwaitingSecret | Opening | Copying
+            | CatchingUp),
+        ) => {
+            tracing::info!("not serving yet: {why}");
+        }
+        Some(why) => tracing::warn!("not serving, because {why}; {}", why.remedy()),
+    }
+}
+
+pub(super) struct Events(pub mpsc::Sender<Event>);
+
+impl Inbox for Events {
+    /// Room for one forwarded write from a member that is newer than this node's view.
+    const STRANGER_MESSAGE_BYTES: usize = 128 << 10;
+
+    async fn deliver(&self, Peer { id, role }: Peer, message: &[u8]) {
+        let event = match role {
+            Role::Node => wire::decode(message).map(|envelope| Event::Peer { from: id, envelope }),
+            Role::Replica { slot } => {
+                wire::decode(message).map(|message| Event::Registry { slot, message })
+            }
+            Role::Authority | Role::Admin => return,
+        };
+        match event {
+            Ok(event) => _ = self.0.send(event).await,
+            Err(error) => tracing::debug!("dropped a message from {role:?} {id:?}: {error}"),
+        }
+    }
+}

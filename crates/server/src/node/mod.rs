@@ -1,0 +1,179 @@
+//! A key node: its boot, its threads and its planned stop. `driver` runs it in between.
+//!
+//! | Threads | Work |
+//! |---|---|
+//! | main | the protocol and its fast links |
+//! | its blocking pool | urgent jobs, such as fsync; each gets a thread at once |
+//! | background | handshakes, bulk links and the metrics port |
+//! | its blocking pool | other jobs, a few at a time |
+//! | the front's | clients |
+
+mod driver;
+
+use std::{num::NonZeroUsize, path::Path, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use kedge_core::{
+    attest::{Enclave, Role},
+    ids::{NodeId, Nonce},
+};
+use kedge_front::{Front, monitor::Monitor};
+use kedge_net::{Badge, Endpoint, Network};
+use kedge_node::{Event, Node, Setup};
+use kedge_store::FsDisk;
+use tokio::sync::{mpsc, watch};
+
+use self::driver::{Driver, Events, Outlets};
+use crate::{
+    boot::{Boot, fresh_seed},
+    config::{ConfigFile, NodeConfig, check_slots},
+    data::DataLock,
+    metrics,
+    process::{self, StopSignals},
+};
+
+/// A few messages from each neighbour in the relay tree. Beyond this, links wait.
+const LINK_QUEUE: usize = 256;
+/// Beyond the front's own limit, so that it ends a drain and this only backs it up.
+const DRAIN_LIMIT: Duration = Duration::from_secs(10);
+/// A hand-over takes a few round trips, unless the registry is stopping too.
+const HAND_OVER_LIMIT: Duration = Duration::from_secs(3);
+/// With the drain, within the 30 s that orchestrators usually allow.
+const LEAVE_LIMIT: Duration = Duration::from_secs(18);
+
+/// Serves until SIGTERM or SIGINT.
+pub fn run(config: &Path) -> Result<()> {
+    process::run(serve(NodeConfig::load(config)?))
+}
+
+async fn serve(config: NodeConfig) -> Result<()> {
+    let mut signals = StopSignals::new()?;
+    let boot = Boot::new(&config.trust_root, &config.credential, &config.releases)?;
+    ensure!(
+        boot.platform.role == Role::Node,
+        "the platform credential is a registry replica's; make a key node's with `kedge platform issue`"
+    );
+    check_slots(&config.registry, &boot.root)?;
+    let _lock = DataLock::take(&config.data).await?;
+    let peers = process::listen("peer.listen", config.peer.listen).await?;
+    let clients = process::listen("client.listen", config.client.listen).await?;
+    let monitor = metrics::listen(config.metrics).await?;
+
+    let id = NodeId::of_platform(&boot.platform.key);
+    let client_address = config.client.advertised(clients.local_addr()?);
+    tracing::info!(
+        "key node {id} in region {:?} takes clients at {client_address}",
+        boot.platform.region
+    );
+    let node = Node::new(Setup {
+        root: (*boot.root).clone(),
+        node: id,
+        region: boot.platform.region.clone(),
+        tls_key: boot.tls_key.spki(),
+        unseal_key: boot.unseal_key.clone(),
+        sealing_key: boot.enclave.sealing_key(),
+        peer_address: config.peer.advertised(peers.local_addr()?),
+        client_address,
+        names: config.names.clone(),
+        disk: Arc::new(FsDisk::new(&config.data)?),
+        seed: fresh_seed(),
+    });
+
+    let threads = config
+        .threads
+        .unwrap_or_else(|| client_threads(process::cores()));
+    let background = process::threads(
+        "background",
+        threads.get().div_ceil(4),
+        threads.get().max(2),
+    )?;
+    let endpoint = boot
+        .endpoint(Badge::Node)
+        .dialling_from(config.peer.listen.ip());
+    let (from_links, link_queue) = mpsc::channel(LINK_QUEUE);
+    let network = Network::start(
+        endpoint.clone(),
+        peers,
+        Events(from_links),
+        background.clone(),
+    );
+
+    // The front bounds its requests, and the node its jobs.
+    let (events, local_queue) = mpsc::unbounded_channel();
+    let (links, requests) = (network.clone(), events.clone());
+    let mut registry = metrics::registry(move || links.traffic());
+    let front = kedge_front::Setup {
+        gate: node.gate().clone(),
+        root: (*boot.root).clone(),
+        listener: clients.into_std()?,
+        tls_key: boot.tls_key.signer(),
+        threads,
+        audit: config.data.join("audit"),
+        to_node: Box::new(move |request| _ = requests.send(Event::Request(request))),
+    };
+    let front = Front::start(front, &mut registry).context("cannot start the client port")?;
+    if let Some(listener) = monitor {
+        let front = front.clone();
+        background.spawn(Monitor::new(registry, move || front.ready()).serve(listener));
+    }
+
+    let (nonce, nonces) = watch::channel(Nonce::default());
+    tokio::spawn(attest(
+        boot,
+        endpoint,
+        config.authorities,
+        nonces,
+        events.clone(),
+    ));
+    let outlets = Outlets {
+        network: network.clone(),
+        replicas: config.registry,
+        front: front.clone(),
+        background,
+        nonce,
+        events: events.clone(),
+    };
+    let driver = tokio::spawn(Driver::new(node, outlets).run(link_queue, local_queue));
+
+    signals.next().await;
+    tracing::info!("stopping once clients have their answers; signal again to stop at once");
+    let leave = config.leave_on_stop;
+    let hand_over = async {
+        let _ = events.send(Event::Stop { leave });
+        let _ = driver.await;
+        network.flush().await;
+    };
+    let limit = if leave { LEAVE_LIMIT } else { HAND_OVER_LIMIT };
+    let finished =
+        signals.allow(DRAIN_LIMIT, front.drain()).await && signals.allow(limit, hand_over).await;
+    if leave && !finished {
+        tracing::warn!(
+            "stopped before it had left the cluster; if it is gone for good, run `kedge node remove {id}`"
+        );
+    } else {
+        tracing::info!("stopped");
+    }
+    Ok(())
+}
+
+/// From four cores up, one is left to the protocol.
+fn client_threads(cores: usize) -> NonZeroUsize {
+    NonZeroUsize::new(cores - usize::from(cores >= 4)).unwrap_or(NonZeroUsize::MIN)
+}
+
+/// The node repeats its question until it has an answer, so each try takes its newest nonce.
+async fn attest(
+    boot: Boot,
+    endpoint: Endpoint,
+    authorities: Vec<String>,
+    mut nonces: watch::Receiver<Nonce>,
+    events: mpsc::UnboundedSender<Event>,
+) {
+    while nonces.changed().await.is_ok() {
+        let attestation = boot
+            .attest(&endpoint, &authorities, || *nonces.borrow())
+            .await;
+        let _ = events.send(Event::Attested(Box::new(attestation)));
+        nonces.mark_unchanged();
+    }
+}
