@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+pub use kedge_server::overview::count;
 use serde_json::Value;
 use tabwriter::TabWriter;
 
@@ -76,11 +77,6 @@ pub fn table<const N: usize>(
 pub fn quoted(word: impl AsRef<OsStr>) -> String {
     let word = word.as_ref().to_string_lossy();
     shlex::try_quote(&word).unwrap_or_default().into()
-}
-
-/// Such as "1 node" or "3 nodes".
-pub fn count(number: usize, noun: &str) -> String {
-    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
 
 #[test]

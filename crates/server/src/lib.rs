@@ -9,6 +9,7 @@ mod data;
 pub mod files;
 mod metrics;
 pub mod node;
+pub mod overview;
 mod process;
 pub mod replica;
 pub mod x509;

@@ -20,7 +20,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, value_parser};
 use kedge_core::policy::Quota;
 use kedge_registry::admin::Status;
-use kedge_server::files;
+use kedge_server::{files, overview::Overview};
 use serde_json::{Value, json};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
@@ -30,7 +30,7 @@ use self::{
     setup::{APPS, Layout},
 };
 use crate::{
-    operator::{Operator, Registry, app, findings, machine, node},
+    operator::{Operator, Registry, app, machine},
     report::{self, count, quoted},
 };
 
@@ -137,13 +137,16 @@ fn await_service(
                 if status.confirmed {
                     processes.dismiss(&status.view.policy.banned_platforms);
                 }
-                let nodes = node::all(&status);
+                let Overview {
+                    nodes, findings, ..
+                } = Overview::of(&status);
                 let serves = |id| nodes.iter().any(|node| node.id == id && node.serving);
                 if status.confirmed && processes.nodes().all(|(id, _)| serves(id)) {
                     return Ok(status);
                 }
-                let findings = findings::all(&status, &nodes).into_iter();
-                let lines = findings.map(|it| format!("\n  {}; {}", it.problem, it.remedy));
+                let lines = findings
+                    .iter()
+                    .map(|it| format!("\n  {}; {}", it.problem, it.remedy));
                 lines.collect()
             }
             Err(error) => format!("{error:#}"),
@@ -207,6 +210,7 @@ fn welcome(layout: &Layout, status: &Status) -> String {
     let Some(node) = nodes.first().map(|server| &server.address) else {
         return "Every key node of this cluster is revoked. Choose another --dir.\n".into();
     };
+    let replica = layout.servers.iter().find(|it| it.role == "registry");
     // curl reads what follows a colon in --cert as a password.
     let pem = demo
         .with_extension("pem")
@@ -234,7 +238,7 @@ fn welcome(layout: &Layout, status: &Status) -> String {
         count(status.replicas.len(), "registry replica"),
         demo = quoted(&demo),
         admin = quoted(&layout.admin),
-        metrics = node.metrics(),
+        metrics = replica.expect("there is one").address.metrics(),
         manifest = layout.folder.join(MANIFEST).display(),
     )
 }

@@ -3,10 +3,9 @@
 mod admins;
 pub mod app;
 mod ca;
-pub mod findings;
 pub mod init;
 pub mod machine;
-pub mod node;
+mod node;
 pub mod platform;
 mod profile;
 mod proposal;

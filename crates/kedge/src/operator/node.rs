@@ -9,16 +9,17 @@ use anyhow::{Result, bail};
 use clap::{Subcommand, value_parser};
 use kedge_core::{
     error::{Code, Error},
-    ids::{Hash, NodeId, PublicKey},
-    status::Refusal,
-    view::SlotState,
+    ids::NodeId,
 };
 use kedge_registry::admin::{Action, Revocation, Status};
-use serde::Serialize;
+use kedge_server::overview::{
+    findings,
+    nodes::{self, Node},
+};
 use serde_json::json;
 
 use super::{
-    Operator, Registry, findings,
+    Operator, Registry,
     proposal::{self, Change},
 };
 use crate::report::{Report, table};
@@ -53,32 +54,12 @@ pub enum Command {
     },
 }
 
-/// One key node, as the registry knows it.
-#[derive(Serialize)]
-pub struct Node {
-    pub id: NodeId,
-    pub region: String,
-    pub address: String,
-    /// `member`, `joining`, `leaving`, or `outside` if it has no slot.
-    pub state: &'static str,
-    pub live: bool,
-    pub serving: bool,
-    pub sequencer: bool,
-    pub height: Option<u64>,
-    pub copied_percent: Option<u16>,
-    pub release: Option<Hash>,
-    pub issuer: Option<PublicKey>,
-    /// Why it does not serve, and what to do.
-    pub reason: Option<String>,
-    pub remedy: Option<&'static str>,
-}
-
 impl Command {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
         let registry = Registry::connect(operator)?;
         let status = registry.status(operator)?;
         let action = match self {
-            Self::List => return Ok(list(&all(&status))),
+            Self::List => return Ok(list(&nodes::all(&status))),
             Self::Revoke { id, unlisted } => Action::Revoke(Revocation::Node(match unlisted {
                 true => id.parse()?,
                 false => find(&status, &id)?,
@@ -96,74 +77,6 @@ impl Command {
             None,
         )
     }
-}
-
-/// In the order of their regions and addresses.
-pub fn all(status: &Status) -> Vec<Node> {
-    let seated = status.view.slots.values().map(|slot| {
-        let heard = status
-            .nodes
-            .iter()
-            .find(|it| it.node == slot.node && it.live);
-        let report = heard.and_then(|it| it.report.as_ref());
-        let process = slot.incarnation.as_ref();
-        let problem = match (process, report) {
-            (None, _) => Some((
-                "its release is revoked".into(),
-                "restart it with an allowed release",
-            )),
-            (_, None) => Some((
-                "it is silent".into(),
-                "restart it or mend its network; if it is gone for good, run `kedge node remove`",
-            )),
-            (_, Some(report)) => report.refusal.as_ref().map(explain),
-        };
-        let (reason, remedy) = problem.unzip();
-        Node {
-            id: slot.node,
-            region: slot.region.clone(),
-            address: process.map_or(String::new(), |it| it.client_address.clone()),
-            state: match slot.state {
-                _ if slot.leaving => "leaving",
-                SlotState::Joining => "joining",
-                SlotState::Member => "member",
-            },
-            live: heard.is_some(),
-            serving: reason.is_none(),
-            sequencer: status.sequencer == Some(slot.node),
-            height: report.and_then(|it| it.height),
-            copied_percent: report.and_then(|it| it.copied).map(|it| it / 10),
-            release: process.map(|it| it.release),
-            issuer: slot.issuer,
-            reason,
-            remedy,
-        }
-    });
-    let outside = status.outsiders.iter().map(|outsider| {
-        let (reason, remedy) = explain(&outsider.refusal);
-        Node {
-            id: outsider.node,
-            region: outsider.region.clone(),
-            address: outsider.address.clone(),
-            state: "outside",
-            live: true,
-            serving: false,
-            sequencer: false,
-            height: None,
-            copied_percent: None,
-            release: None,
-            issuer: None,
-            reason: Some(reason),
-            remedy: Some(remedy),
-        }
-    });
-    let mut nodes: Vec<_> = seated.chain(outside).collect();
-    nodes.sort_by(|a, b| (&a.region, &a.address).cmp(&(&b.region, &b.address)));
-    nodes
-}
-
-fn explain(refusal: &Refusal) -> (String, &'static str) {
-    (refusal.to_string(), refusal.remedy())
 }
 
 fn list(nodes: &[Node]) -> Report {
@@ -194,7 +107,7 @@ fn list(nodes: &[Node]) -> Report {
 fn find(status: &Status, given: &str) -> Result<NodeId> {
     let prefix = given.trim().to_ascii_lowercase();
     let mut known = status.view.policy.banned_platforms.clone();
-    known.extend(all(status).iter().map(|node| node.id));
+    known.extend(nodes::all(status).iter().map(|node| node.id));
     known.retain(|id| prefix.len() >= SHORTEST_PREFIX && id.to_string().starts_with(&prefix));
     match Vec::from_iter(known)[..] {
         [id] => Ok(id),

@@ -6,8 +6,7 @@ use kedge_core::{ids::NodeId, policy::ReleaseState};
 use kedge_registry::admin::{Removal, ReplicaStatus, Status};
 use serde::Serialize;
 
-use super::node::Node;
-use crate::report::count;
+use super::{count, nodes::Node};
 
 /// An idle sequencer anchors several times a second.
 const STALLED_MS: u64 = 3_000;

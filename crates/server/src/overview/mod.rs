@@ -1,0 +1,122 @@
+//! The cluster as an operator sees it: in `kedge status`, and on each replica's metrics port.
+//!
+//! That port asks for no credential, so this holds nothing about apps or their secrets.
+
+pub mod findings;
+pub mod nodes;
+pub(crate) mod page;
+
+use std::collections::BTreeMap;
+
+use kedge_core::{
+    ids::{Hash, NodeId},
+    policy::ReleaseState,
+};
+use kedge_registry::admin::{Margin, Removal, ReplicaStatus, Status};
+use serde::Serialize;
+
+use self::{
+    findings::{Finding, Health},
+    nodes::Node,
+};
+
+#[derive(Serialize)]
+pub struct Overview {
+    pub health: Health,
+    pub verdict: &'static str,
+    pub findings: Vec<Finding>,
+    /// False if the registry has no quorum, so that the rest may be stale.
+    pub confirmed: bool,
+    pub era: u32,
+    pub epoch: u64,
+    pub term: u64,
+    pub height: u64,
+    pub secret_hash: Option<Hash>,
+    pub sequencer: Option<NodeId>,
+    /// The slot of the replica that leads.
+    pub leader: Option<u8>,
+    pub margin: Margin,
+    pub removal: Option<Removal>,
+    pub regions: BTreeMap<String, Region>,
+    pub releases: BTreeMap<Hash, Release>,
+    pub registry: Vec<ReplicaStatus>,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Default, Serialize)]
+pub struct Region {
+    pub nodes: usize,
+    pub serving: usize,
+    pub replicas: usize,
+}
+
+#[derive(Default, Serialize)]
+pub struct Release {
+    /// `None` if it was only endorsed offline.
+    pub state: Option<ReleaseState>,
+    pub nodes: usize,
+    pub replicas: usize,
+}
+
+impl Overview {
+    pub fn of(status: &Status) -> Self {
+        let nodes = nodes::all(status);
+        let findings = findings::all(status, &nodes);
+        let health = findings.first().map_or(Health::Safe, |worst| worst.health);
+        let (regions, releases) = tally(status, &nodes);
+        Self {
+            health,
+            verdict: match health {
+                Health::Down => "DOWN: the cluster refuses requests.",
+                Health::AtRisk => {
+                    "AT RISK: the cluster serves, but one more failure could stop it."
+                }
+                Health::Degraded => "DEGRADED: the cluster serves, and needs attention.",
+                Health::Safe => {
+                    "SAFE: every node serves, and the cluster can lose any one machine."
+                }
+            },
+            findings,
+            confirmed: status.confirmed,
+            era: status.view.era,
+            epoch: status.view.epoch,
+            term: status.stamp.term,
+            height: status.stamp.head.height,
+            secret_hash: status.view.secret.hash(),
+            sequencer: status.sequencer,
+            leader: status.leader,
+            margin: status.margin.clone(),
+            removal: status.removal.clone(),
+            regions,
+            releases,
+            registry: status.replicas.clone(),
+            nodes,
+        }
+    }
+}
+
+/// Such as "1 node" or "3 nodes".
+pub fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+fn tally(status: &Status, nodes: &[Node]) -> (BTreeMap<String, Region>, BTreeMap<Hash, Release>) {
+    let mut regions = BTreeMap::<_, Region>::new();
+    let mut releases = BTreeMap::<_, Release>::new();
+    for (&hash, &state) in &status.view.policy.releases {
+        releases.entry(hash).or_default().state = Some(state);
+    }
+    for node in nodes {
+        let region = regions.entry(node.region.clone()).or_default();
+        region.nodes += 1;
+        region.serving += usize::from(node.serving);
+        if let Some(hash) = node.release {
+            releases.entry(hash).or_default().nodes += 1;
+        }
+    }
+    for process in status.replicas.iter().flat_map(|it| &it.processes) {
+        regions.entry(process.region.clone()).or_default().replicas += 1;
+        releases.entry(process.release).or_default().replicas += 1;
+    }
+    (regions, releases)
+}

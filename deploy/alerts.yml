@@ -1,0 +1,68 @@
+# Prometheus rules for one Kedge cluster whose servers are scraped as the job "kedge".
+# `kedge status` names the machines behind each alert; docs/runbook.md says what to do.
+groups:
+  - name: kedge
+    rules:
+      - alert: KedgeDown
+        # The gauge is absent when no replica has a quorum.
+        expr: max(kedge_cluster_health) == 0 or absent(kedge_cluster_health)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: Kedge refuses requests. Run `kedge status`.
+
+      - alert: KedgeAtRisk
+        expr: max(kedge_cluster_health) == 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: One more failure could stop Kedge. Run `kedge status`.
+
+      - alert: KedgeDegraded
+        expr: max(kedge_cluster_health) == 2
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: A Kedge server needs attention. Run `kedge status`.
+
+      - alert: KedgeRequestsFail
+        expr: >
+          sum(rate(kedge_requests_total{result=~"unavailable|outcome_unknown|overloaded"}[2m]))
+          / sum(rate(kedge_requests_total[2m])) > 0.01
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: Over 1% of requests fail. If they are overloaded, add key nodes.
+
+      - alert: KedgeWritesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(kedge_write_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: Over 1% of writes take over a second. Check the disks and the links between regions.
+
+      - alert: KedgeQuotaExceeded
+        expr: sum(increase(kedge_requests_total{result="quota_exceeded"}[10m])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: An app is at its quota. Raise it with `kedge app quota`.
+
+      - alert: KedgePeerReplyRejected
+        expr: increase(kedge_replies_rejected_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} got a reply that failed a check. A peer may be broken or tampered with."
+
+      - alert: KedgeAuditRecordsLost
+        expr: increase(kedge_audit_records_lost_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} could not write all of its audit trail. Check its disk."
+
+      - alert: KedgeServerUnreachable
+        # The only sign of a dead authority, without which no server can restart.
+        expr: up{job="kedge"} == 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer on its metrics port."
