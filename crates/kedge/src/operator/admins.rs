@@ -84,7 +84,8 @@ pub(super) fn finish(operator: &mut Operator, admins: &Endorsed<AdminSet>) -> Re
     let status = Registry::connect(operator)?.status(operator)?;
     let order = proposal::draft(Action::ReplaceAdmins(succession.clone()), &status)
         .signed_by(&operator.key()?.signer(), &operator.trust().cluster());
-    let report = proposal::submit(operator, &order)?;
+    let mut report = proposal::submit(operator, &order)?;
+    report.text += "\nThe nodes in the cluster stay. Issuers, and folders of nodes that have not yet joined, must be made again.";
     operator.learn(&[&admins.successions[..], &[succession]].concat())?;
     Ok(report)
 }

@@ -28,7 +28,7 @@ pub enum Command {
     /// Make a new cluster's keys, admin profiles, and folders for its authority and registry
     Init(init::Init),
     /// Say whether the cluster is safe, and what to do if it is not
-    Status,
+    Status(status::Status),
     /// List, revoke or remove key nodes
     #[command(subcommand)]
     Node(node::Command),
@@ -62,7 +62,7 @@ impl Command {
         let operator = || Operator::new(profile()?);
         match self {
             Self::Init(init) => init.run(),
-            Self::Status => status::run(&mut operator()?),
+            Self::Status(status) => status.run(&mut operator()?),
             Self::Node(command) => command.run(&mut operator()?),
             Self::App(command) => command.run(&mut operator()?),
             Self::Ca(command) => command.run(&mut operator()?),

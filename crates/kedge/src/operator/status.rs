@@ -1,8 +1,13 @@
 //! `kedge status`: the verdict first, then what to do, then the figures behind it.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
+use clap::Args;
 use kedge_core::{ids::Hash, policy::ReleaseState};
 use kedge_server::overview::{Overview, Region, Release, findings::Health};
 
@@ -12,25 +17,52 @@ use crate::{
     report::{Report, count, one_line, table},
 };
 
-pub fn run(operator: &mut Operator) -> Result<Report> {
-    let status = Registry::connect(operator)?.any_status()?;
-    operator.learn(&status.view.policy.successions)?;
-    let overview = Overview::of(&status);
+#[derive(Args)]
+pub struct Status {
+    /// Wait up to this long, such as 5m, for the cluster to be safe, and fail if it is not
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    wait: Option<Duration>,
+}
+
+impl Status {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        let (registry, start) = (Registry::connect(operator)?, Instant::now());
+        let overview = loop {
+            let overview = registry.any_status().and_then(|status| {
+                operator.learn(&status.view.policy.successions)?;
+                Ok(Overview::of(&status))
+            });
+            let safe = overview.as_ref().is_ok_and(|it| it.health == Health::Safe);
+            if safe || self.wait.is_none_or(|wait| start.elapsed() >= wait) {
+                break overview?;
+            }
+            thread::sleep(Duration::from_millis(200));
+        };
+        let least = if self.wait.is_some() {
+            Health::Safe
+        } else {
+            Health::AtRisk
+        };
+        let mut report = Report::new(describe(&overview), serde_json::to_value(&overview)?);
+        if overview.health < least {
+            report.exit = exit::UNAVAILABLE;
+        }
+        Ok(report)
+    }
+}
+
+fn describe(overview: &Overview) -> String {
     let sections = match overview.confirmed {
         true => vec![
-            advice(&overview),
-            summary(&overview),
+            advice(overview),
+            summary(overview),
             region_table(&overview.regions),
-            replica_table(&overview),
+            replica_table(overview),
             release_table(&overview.releases),
         ],
-        false => vec![advice(&overview), replica_table(&overview)],
+        false => vec![advice(overview), replica_table(overview)],
     };
-    let mut report = Report::new(sections.join("\n"), serde_json::to_value(&overview)?);
-    if overview.health == Health::Down {
-        report.exit = exit::UNAVAILABLE;
-    }
-    Ok(report)
+    sections.join("\n")
 }
 
 fn advice(overview: &Overview) -> String {

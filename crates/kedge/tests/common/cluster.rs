@@ -96,6 +96,11 @@ impl Cluster {
         self.admin(&["status", "--json"]).json()
     }
 
+    #[track_caller]
+    pub fn await_safe(&self) {
+        self.admin(&["status", "--wait", "2m"]).ok();
+    }
+
     pub fn curl(&self, app: &str, node: usize) -> Curl {
         self.curl_with(&self.manifest.apps[app].pem, node)
     }
@@ -105,9 +110,13 @@ impl Cluster {
     }
 
     pub fn kill(&mut self, server: &Server) {
-        super::signal(server.pid, Signal::KILL);
+        self.stop(server, Signal::KILL);
+    }
+
+    pub fn stop(&mut self, server: &Server, how: Signal) {
+        super::signal(server.pid, how);
         let gone = format!("/proc/{}", server.pid);
-        wait_until("a killed process to go", || {
+        wait_until("a process to go", || {
             self.restarted.retain_mut(|it| it.exit().is_none());
             !Path::new(&gone).exists()
         });

@@ -7,7 +7,21 @@ use std::{
 
 use serde_json::{Value, json};
 
-use super::Run;
+use super::{Run, Server};
+
+/// A page of a server's metrics port, or nothing if it does not answer.
+pub fn page(server: &Server, path: &str) -> String {
+    let url = format!("{}{path}", server.metrics);
+    Command::new("curl")
+        .args(["-s", "--noproxy", "*", &url])
+        .run()
+        .text()
+}
+
+pub fn metric(server: &Server, name: &str) -> Option<f64> {
+    let value = |line: &str| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok();
+    page(server, "/metrics").lines().find_map(value)
+}
 
 #[derive(Clone)]
 pub struct Curl {

@@ -3,6 +3,7 @@
 
 mod cluster;
 mod http;
+mod load;
 mod process;
 
 use std::{
@@ -13,8 +14,9 @@ use std::{
 #[allow(unused_imports)]
 pub use self::{
     cluster::{App, Cluster, Manifest, Server},
-    http::{Answer, Curl},
-    process::{KEDGE, Ran, Run, Running, kedge, signal},
+    http::{Answer, Curl, metric, page},
+    load::Load,
+    process::{KEDGE, Ran, Run, Running, another_build, kedge, signal},
 };
 
 /// For a busy machine with 2 cores. A test that passes never waits this long.
@@ -35,4 +37,14 @@ pub fn wait_for<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
 #[track_caller]
 pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
     wait_for(what, || holds().then_some(()));
+}
+
+/// A loopback address that no other test uses.
+pub fn own_ip() -> String {
+    let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
+    format!("127.{a}.{b}.{c}")
+}
+
+pub fn own_address() -> String {
+    format!("{}:7443", own_ip())
 }

@@ -4,7 +4,7 @@ use std::{
     ffi::OsStr,
     fs::File,
     io::Write,
-    path::Path,
+    path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
     thread,
 };
@@ -19,6 +19,17 @@ pub fn kedge(profile: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new(KEDGE);
     command.arg("--profile").arg(profile);
     command
+}
+
+/// Writes an executable that works like `kedge`, and has another measurement.
+pub fn another_build(path: &Path) -> PathBuf {
+    let copy = r#"cp "$0" "$1" && echo another build >>"$1""#;
+    Command::new("sh")
+        .args(["-c", copy, KEDGE])
+        .arg(path)
+        .run()
+        .ok();
+    path.into()
 }
 
 pub fn signal(pid: u32, signal: Signal) {

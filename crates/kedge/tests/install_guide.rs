@@ -1,0 +1,76 @@
+//! Follows docs/install.md, with a loopback address for each machine and no ssh or systemd.
+
+mod common;
+
+use std::{collections::BTreeMap, fs, path::Path, process::Command};
+
+use common::{KEDGE, Run, Running, kedge, wait_for, wait_until};
+use rustix::process::Signal;
+
+const GUIDE: &str = include_str!("../../../docs/install.md");
+const DOMAIN: &str = ".example.com";
+/// Servers take the script's standard input, so they end with the test.
+const DEPLOY: &str = r#"
+exec 3<&0
+deploy() {
+  mkdir -p machines && mv "$2" "machines/$1-$3"
+  kedge serve "$1" "machines/$1-$3/server.toml" --stop-with-stdin <&3 2>"machines/$1-$3.log" &
+  echo $! >>"machines/$3.pids"
+}
+"#;
+
+#[test]
+fn the_guide_makes_a_cluster_that_survives_the_loss_of_a_region() {
+    let blocks = GUIDE.split("```sh\n").skip(1);
+    let mut script: String = blocks.map(|it| it.split("```").next().unwrap()).collect();
+    let hosts = script
+        .split([' ', '\n', '=', ':', '/'])
+        .filter(|it| it.ends_with(DOMAIN));
+    let hosts: BTreeMap<_, _> = hosts.map(|it| (it.to_owned(), common::own_ip())).collect();
+    for (host, ip) in &hosts {
+        script = script.replace(host, ip);
+    }
+
+    let folder = tempfile::tempdir().unwrap();
+    let log = folder.path().join("guide.log");
+    let path = format!(
+        "{}:{}",
+        Path::new(KEDGE).parent().unwrap().display(),
+        std::env::var("PATH").unwrap()
+    );
+    let mut bash = Command::new("bash");
+    bash.current_dir(&folder)
+        .env("PATH", path)
+        .env("NO_PROXY", "*");
+    bash.args(["-euxc", &format!("{DEPLOY}{script}touch finished; wait")]);
+    let mut bash = Running::start(&mut bash, &log);
+    let transcript = || fs::read_to_string(&log).unwrap();
+    wait_until("the guide to end", || {
+        assert!(bash.exit().is_none(), "{}", transcript());
+        folder.path().join("finished").exists()
+    });
+    assert!(transcript().contains("\nSAFE"), "{}", transcript());
+
+    let admin = folder.path().join("prod/admin.toml");
+    let status = || kedge(&admin).args(["status", "--json"]).run().json();
+    wait_until("the autoscaled node", || {
+        status()["margin"]["members_storing"] == 7
+    });
+
+    for (_, ip) in hosts.iter().filter(|(host, _)| host.contains(".east.")) {
+        let pids = fs::read_to_string(folder.path().join(format!("machines/{ip}.pids"))).unwrap();
+        pids.lines()
+            .for_each(|pid| common::signal(pid.parse().unwrap(), Signal::KILL));
+    }
+    let service = |line: &str, input: &[u8]| {
+        let mut command = kedge(folder.path().join("api-1.toml"));
+        let ran = command.args(line.split(' ')).feed(input);
+        (ran.code == Some(0)).then(|| ran.text())
+    };
+    wait_for("a write", || service("put later", b"value"));
+    assert_eq!(service("get db/password", b"").unwrap(), "hunter2");
+    wait_until("the loss to show", || {
+        status()["regions"]["east"]["serving"] == 0
+    });
+    assert_eq!(status()["health"], "at_risk");
+}
