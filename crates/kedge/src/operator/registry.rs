@@ -1,6 +1,7 @@
 //! An admin's connection to the registry, with the patience that each kind of call needs.
 
 use std::{
+    io::{self, IsTerminal},
     thread,
     time::{Duration, Instant},
 };
@@ -16,11 +17,13 @@ use kedge_server::admin::Admin;
 use tokio::runtime::{self, Runtime};
 
 use super::Operator;
+use crate::report::one_line;
 
 /// Long enough for an election or a cold start.
 const PATIENCE: Duration = Duration::from_secs(15);
 /// A recovery also waits for the key nodes to check their disks.
-const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(30);
+const NOTICEABLE: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Registry {
@@ -84,7 +87,7 @@ impl Registry {
             Action::Recover(recover) => (Some(self.slot_of(recover.challenge)?), RECOVERY_PATIENCE),
             _ => (None, PATIENCE),
         };
-        let deadline = Instant::now() + patience;
+        let (start, mut told) = (Instant::now(), String::new());
         loop {
             let obstacle = match self.call(slot, Call::Order(Box::new(order.clone()))) {
                 Ok(Answer::Done { epoch }) => return Ok(epoch),
@@ -92,7 +95,11 @@ impl Registry {
                 Ok(other) => return Err(unexpected(other)),
                 Err(unreachable) => unreachable.message,
             };
-            if Instant::now() > deadline {
+            if start.elapsed() > NOTICEABLE && obstacle != told && io::stderr().is_terminal() {
+                eprintln!("Waiting: {}", one_line(&obstacle));
+                told.clone_from(&obstacle);
+            }
+            if start.elapsed() > patience {
                 let why = format!("this may still take effect, but has not yet: {obstacle}");
                 bail!(Error::new(Code::OutcomeUnknown, why));
             }

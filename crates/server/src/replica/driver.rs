@@ -15,7 +15,7 @@ use serde::Serialize;
 use tokio::sync::mpsc;
 
 use super::{Health, QUEUE, STRANGER_MESSAGE_BYTES, log};
-use crate::{config::host_of, process::Timer, x509::Ca};
+use crate::{config::host_of, overview::page, process::Timer, x509::Ca};
 
 const LINK_CHECK: Duration = Duration::from_millis(100);
 
@@ -60,6 +60,7 @@ impl Driver {
     /// Returns only when the disk fails.
     pub(super) async fn run(mut self, mut queue: mpsc::Receiver<Input>) -> anyhow::Error {
         let (mut timer, mut batch) = (Timer::new(), Vec::new());
+        let mut status_due = Duration::ZERO;
         loop {
             let (since_boot, unix_ms) = timer.now();
             let clock = Clock {
@@ -76,6 +77,10 @@ impl Driver {
                 self.act(output);
             }
             self.report();
+            if since_boot >= status_due {
+                status_due = since_boot + page::REFRESH;
+                self.health.status.set(self.registry.status());
+            }
             tokio::select! {
                 biased;
                 _ = queue.recv_many(&mut batch, QUEUE) => {}

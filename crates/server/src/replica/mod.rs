@@ -29,6 +29,7 @@ use crate::{
     data::DataLock,
     files::{SealedRoot, Stored},
     metrics,
+    overview::page::Newest,
     process::{self, StopSignals},
     x509::Ca,
 };
@@ -55,6 +56,7 @@ struct Health {
     ready: Gauge,
     leading: Gauge,
     log_writes: Counter,
+    status: Newest,
 }
 
 async fn serve(config: ReplicaConfig) -> Result<()> {
@@ -165,11 +167,13 @@ impl Health {
             "Synced writes to the log",
             self.log_writes.clone(),
         );
+        metrics.register_collector(Box::new(self.status.clone()));
         let health = self.clone();
-        Monitor::new(metrics, move || match health.network.get() {
+        let monitor = Monitor::new(metrics, move || match health.network.get() {
             None => Err("no authority has attested it".into()),
             Some(_) if health.ready.get() == 0 => Err("it reaches no quorum of replicas".into()),
             Some(_) => Ok(()),
-        })
+        });
+        self.status.add_pages(monitor)
     }
 }
