@@ -87,3 +87,22 @@ pub fn disk_keys(cluster: &Path, node: &NodeConfig) -> Result<Vec<SecretKey>> {
         .map(|key| sealing_key.subkey("kedge disk key", key.expose()))
         .collect())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_gives_the_published_vectors() {
+        let vectors = include_str!("../../../docs/derivation-vectors.json");
+        let mut vectors: Vec<serde_json::Value> = serde_json::from_str(vectors).unwrap();
+        vectors.retain(|vector| vector["length"] == KEY_BYTES);
+        assert!(!vectors.is_empty());
+        for vector in vectors {
+            let text = |field: &str| vector[field].as_str().unwrap();
+            let reference = Reference::new(&hex::decode(text("secret")).unwrap());
+            let key = reference.derive(text("app"), text("path"), text("context"));
+            assert_eq!(hex::encode(key), text("key"));
+        }
+    }
+}

@@ -266,6 +266,25 @@ fn foreign_and_garbled_values_are_caught() {
 }
 
 #[test]
+fn a_key_on_which_every_node_agrees_is_still_checked_against_the_master_secret() {
+    let reference = Reference::new(&[1; 32]);
+    let violations = |secret: Reference| {
+        let key = crate::value::fingerprint(&secret.derive("app-0", "lab/3", "7"));
+        let request = Request::Derive {
+            path: 3,
+            context: 7,
+        };
+        let mut checker = Checker::new(Some(reference.clone()), 0);
+        checker.add(at(0, 1, request, Answer::Key(key.to_le_bytes())));
+        checker
+            .report(&Timeline::default(), &BTreeMap::new())
+            .violation_count
+    };
+    assert_eq!(violations(reference.clone()), 0);
+    assert_eq!(violations(Reference::new(&[2; 32])), 1);
+}
+
+#[test]
 fn each_derive_has_exactly_one_key_of_its_own() {
     let derive = |app, path, key| Record {
         app,

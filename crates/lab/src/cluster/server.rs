@@ -301,7 +301,10 @@ impl Server {
     pub(super) fn log_tail(&self) -> String {
         let log = self.log();
         let lines: Vec<_> = log.lines().collect();
-        lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n")
+        // A panic says more than the end of its backtrace.
+        let panic = lines.iter().rposition(|line| line.contains("panicked at"));
+        let first = panic.unwrap_or(lines.len().saturating_sub(LOG_LINES_SHOWN));
+        lines[first..lines.len().min(first + LOG_LINES_SHOWN)].join("\n")
     }
 
     /// Gives its proxy those of the rules that concern it, and returns what the proxy has counted.
