@@ -1,10 +1,10 @@
 //! Small files that are encrypted, authenticated and replaced as a whole.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::aead::{Aad, LessSafeKey};
 use kedge_core::{crypto::SecretKey, ids, wire};
 use rand::CryptoRng;
 
-use crate::{Disk, DiskError};
+use crate::{Disk, DiskError, file};
 
 /// A host can plant a file of any size, so larger ones are not even read.
 const MAX_BYTES: u64 = 16 << 20;
@@ -20,7 +20,7 @@ pub fn write_sealed(
     let salt = ids::Nonce::random(rng);
     let mut sealed = bytes.to_vec();
     cipher(key, &salt)
-        .seal_in_place_append_tag(only_nonce(), Aad::from(name), &mut sealed)
+        .seal_in_place_append_tag(file::nonce(0), Aad::from(name), &mut sealed)
         .expect("a small file is within the cipher's limit");
     let draft = format!("{name}.new");
     let file = disk.create(&draft)?;
@@ -40,19 +40,14 @@ pub fn read_sealed(disk: &dyn Disk, name: &str, keys: &[SecretKey]) -> Option<Ve
     let (salt, sealed) = wire::decode_prefix(&bytes).ok()?;
     keys.iter().rev().find_map(|key| {
         let mut plain = sealed.to_vec();
-        let opened = cipher(key, &salt).open_in_place(only_nonce(), Aad::from(name), &mut plain);
+        let opened = cipher(key, &salt).open_in_place(file::nonce(0), Aad::from(name), &mut plain);
         let len = opened.ok()?.len();
         plain.truncate(len);
         Some(plain)
     })
 }
 
-fn cipher(key: &SecretKey, salt: &ids::Nonce) -> LessSafeKey {
-    let key = key.subkey("sealed file", &salt.0);
-    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key.expose()).expect("the key has 32 bytes"))
-}
-
 /// Each salt gives a new key, which is used once.
-fn only_nonce() -> Nonce {
-    Nonce::assume_unique_for_key([0; 12])
+fn cipher(key: &SecretKey, salt: &ids::Nonce) -> LessSafeKey {
+    file::cipher(&key.subkey("sealed file", &salt.0))
 }

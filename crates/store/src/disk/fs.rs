@@ -45,7 +45,10 @@ impl Disk for FsDisk {
         let path = self.folder.join(name);
         // Opening a named pipe would block for ever.
         if !fs::metadata(&path)?.is_file() {
-            return Err(io::Error::other(format!("{name} is not a regular file")));
+            return Err(io::Error::new(
+                io::ErrorKind::NotFound,
+                format!("{name} is not a regular file"),
+            ));
         }
         Ok(Arc::new(fs::File::open(path)?))
     }

@@ -1,0 +1,146 @@
+//! The blocks that are stored but not applied, and where the recently applied ones lie.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use kedge_core::{
+    ids::Hash,
+    log::{Block, Head, Header},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Tuning,
+    frame::{self, Change},
+    index::Place,
+    state::State,
+};
+
+#[derive(Default)]
+pub struct Chain {
+    stored: BTreeMap<Hash, Stored>,
+    heads: BTreeSet<Head>,
+    pub history: History,
+}
+
+pub struct Stored {
+    pub header: Header,
+    pub changes: Vec<Change>,
+    /// Of each put's value.
+    pub places: Vec<Place>,
+    pub extent: Extent,
+    /// `None` only during a replay, which applies most blocks without needing them whole.
+    pub block: Option<Block>,
+}
+
+/// Where a frame lies, with its values.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Extent {
+    pub place: Place,
+    pub len: u32,
+}
+
+/// An unbroken run of blocks that ends with the applied one.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct History {
+    blocks: VecDeque<Extent>,
+    bytes: u64,
+}
+
+impl Chain {
+    pub fn get(&self, hash: &Hash) -> Option<&Stored> {
+        self.stored.get(hash)
+    }
+
+    /// Lowest first.
+    pub fn all(&self) -> impl Iterator<Item = &Stored> {
+        self.heads.iter().map(|head| &self.stored[&head.hash])
+    }
+
+    pub fn insert(&mut self, head: Head, stored: Stored) {
+        self.heads.insert(head);
+        self.stored.insert(head.hash, stored);
+    }
+
+    pub fn take_all(&mut self) -> Vec<Stored> {
+        self.heads.clear();
+        std::mem::take(&mut self.stored).into_values().collect()
+    }
+
+    /// Moves the state to an anchored header, applying whichever of its ancestors are stored.
+    /// Returns those, so that they are freed after the caller has unlocked the state.
+    pub fn advance(&mut self, state: &mut State, header: &Header, tuning: &Tuning) -> Vec<Stored> {
+        let head = header.head();
+        let (mut path, mut base) = (Vec::new(), head.hash);
+        while let Some(stored) = self.remove(&base) {
+            base = stored.header.parent;
+            path.push(stored);
+        }
+        if base != state.head.hash {
+            self.history = History::default();
+        }
+        for stored in path.iter().rev() {
+            frame::apply_changes(&mut state.index, &stored.changes, &stored.places);
+            self.history.push(stored.extent, tuning);
+        }
+        (state.applied, state.head) = (header.clone(), head);
+        self.drop_excluded(head);
+        path
+    }
+
+    // † A block goes only when an anchored head excludes or covers it.
+    fn drop_excluded(&mut self, anchored: Head) {
+        let (mut excluded, mut highest) = (BTreeSet::new(), anchored.height);
+        for head in &self.heads {
+            if head.height > highest + 1 {
+                break;
+            }
+            let parent = &self.stored[&head.hash].header.parent;
+            let is_excluded = match head.height.saturating_sub(anchored.height) {
+                0 => true,
+                1 => *parent != anchored.hash,
+                _ => excluded.contains(parent),
+            };
+            if is_excluded {
+                excluded.insert(head.hash);
+                highest = highest.max(head.height);
+            }
+        }
+        excluded.iter().for_each(|hash| drop(self.remove(hash)));
+    }
+
+    fn remove(&mut self, hash: &Hash) -> Option<Stored> {
+        let stored = self.stored.remove(hash)?;
+        self.heads.remove(&Head {
+            height: stored.header.height,
+            hash: *hash,
+        });
+        Some(stored)
+    }
+}
+
+impl History {
+    /// The applied block has depth 0, its parent 1.
+    pub fn at_depth(&self, depth: u64) -> Option<Extent> {
+        self.blocks.iter().nth_back(depth.try_into().ok()?).copied()
+    }
+
+    pub fn segments(&self) -> BTreeSet<u32> {
+        let mut ids: Vec<u32> = self
+            .blocks
+            .iter()
+            .map(|extent| extent.place.segment)
+            .collect();
+        ids.dedup();
+        ids.into_iter().collect()
+    }
+
+    fn push(&mut self, extent: Extent, tuning: &Tuning) {
+        self.blocks.push_back(extent);
+        self.bytes += u64::from(extent.len);
+        while (self.blocks.len() > tuning.history_blocks || self.bytes > tuning.history_bytes)
+            && let Some(oldest) = self.blocks.pop_front()
+        {
+            self.bytes -= u64::from(oldest.len);
+        }
+    }
+}

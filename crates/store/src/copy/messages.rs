@@ -1,0 +1,91 @@
+//! What a copying store asks of a peer, and the answers.
+
+use std::fmt;
+
+use bytes::Bytes;
+use kedge_core::log::{Head, Record, ValueRef};
+use serde::{Deserialize, Serialize};
+
+use crate::index::{PackedKey, Summary};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CopyRequest {
+    pub(super) id: u64,
+    pub(super) wanted: Wanted,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Wanted {
+    Ranges(Vec<Question>),
+    Values(Vec<(PackedKey, ValueRef)>),
+}
+
+/// About the keys from `start` up to but not including `end`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Question {
+    pub start: PackedKey,
+    pub end: PackedKey,
+    /// How many records a peer last had there.
+    pub count: u64,
+    /// The asker has so few of them that digests would save nothing.
+    pub list: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CopyReply {
+    pub(super) id: u64,
+    pub(super) head: Head,
+    pub(super) floor: u64,
+    pub(super) given: Given,
+}
+
+/// In the request's order. It stops early when the reply is full.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Given {
+    Ranges(Vec<Answer>),
+    Values(Vec<Option<Bytes>>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Answer {
+    Parts(Vec<Summary>),
+    /// All records from the question's start up to but not including `end`.
+    Records {
+        records: Vec<Record>,
+        end: PackedKey,
+    },
+}
+
+impl CopyReply {
+    /// The source's applied head when it answered.
+    pub fn head(&self) -> Head {
+        self.head
+    }
+
+    /// The floor epoch of the newest data in the reply.
+    pub fn floor(&self) -> u64 {
+        self.floor
+    }
+}
+
+impl fmt::Debug for CopyRequest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.wanted {
+            Wanted::Ranges(ranges) => write!(f, "CopyRequest({} ranges)", ranges.len()),
+            Wanted::Values(values) => write!(f, "CopyRequest({} values)", values.len()),
+        }
+    }
+}
+
+impl fmt::Debug for CopyReply {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.given {
+            Given::Ranges(ranges) => {
+                write!(f, "CopyReply({} ranges at {:?})", ranges.len(), self.head)
+            }
+            Given::Values(values) => {
+                write!(f, "CopyReply({} values at {:?})", values.len(), self.head)
+            }
+        }
+    }
+}

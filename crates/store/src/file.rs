@@ -1,0 +1,356 @@
+//! An encrypted, append-only file of frames: a segment of the log, or a checkpoint.
+//!
+//! Each file has its own key, from a random salt in its name, and each sealed item's nonce is its
+//! offset. Only the process that drew the salt ever writes the file, and never two different items
+//! at one offset, so no rollback or clone can repeat a nonce.
+
+use std::{
+    collections::VecDeque,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use bytes::Bytes;
+use kedge_core::{crypto::SecretKey, ids, log::ValueRef, wire};
+use parking_lot::{Mutex, RwLock};
+
+use crate::{Disk, File, frame::Frame, index::Place};
+
+pub const TAG_BYTES: usize = 16;
+/// The file's marker, then the lengths of the sealed frame and of its sealed values.
+const HEADER_BYTES: usize = 16;
+/// Lengths are read before they can be checked, so a damaged one must not cost more memory than this.
+const MAX_FRAME_BYTES: usize = 256 << 20;
+const WRITE_BYTES: usize = 1 << 20;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Segment,
+    Checkpoint,
+}
+
+impl Kind {
+    pub fn of(name: &str) -> Option<Self> {
+        [Self::Segment, Self::Checkpoint]
+            .into_iter()
+            .find(|kind| name.starts_with(kind.prefix()))
+    }
+
+    fn prefix(self) -> &'static str {
+        match self {
+            Self::Segment => "log-v1-",
+            Self::Checkpoint => "index-v1-",
+        }
+    }
+}
+
+pub struct DataFile {
+    pub name: String,
+    pub kind: Kind,
+    /// A segment's position in the log. For a checkpoint, that of the first segment to replay over it.
+    pub order: u64,
+    /// Random, so that a place never points into a file from before a rollback.
+    pub id: u32,
+    cipher: LessSafeKey,
+    /// Starts each frame, so that a reader finds the next one after damage.
+    marker: [u8; 8],
+    file: RwLock<Option<Arc<dyn File>>>,
+    durable: AtomicU64,
+    /// The frames after `durable`, by offset.
+    tail: Mutex<VecDeque<(u64, Bytes)>>,
+}
+
+/// A frame that verified.
+pub struct Found {
+    pub frame: Frame,
+    pub offset: u64,
+    values_start: u64,
+    pub end: u64,
+}
+
+#[derive(Debug)]
+pub enum FlushError {
+    Io(io::Error),
+    /// The file on disk is no longer the one that was written.
+    Lost,
+}
+
+impl From<io::Error> for FlushError {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error)
+    }
+}
+
+impl DataFile {
+    /// It appears on disk at the first flush.
+    pub fn new(kind: Kind, order: u64, salt: ids::Nonce, key: &SecretKey) -> Self {
+        let stem = format!("{}{order:010}-{salt}", kind.prefix());
+        let public = key.subkey("file name", stem.as_bytes());
+        let [tag, marker, id] = std::array::from_fn(|i| public.expose().as_chunks::<8>().0[i]);
+        let key = key.subkey("file", stem.as_bytes());
+        Self {
+            name: format!("{stem}-{}", hex::encode(tag)),
+            kind,
+            order,
+            id: (u64::from_le_bytes(id) as u32).max(1),
+            cipher: cipher(&key),
+            marker,
+            file: RwLock::default(),
+            durable: AtomicU64::new(0),
+            tail: Mutex::default(),
+        }
+    }
+
+    /// `None` unless one of `keys` made this name.
+    pub fn recognize(name: &str, keys: &[SecretKey]) -> Option<Self> {
+        let kind = Kind::of(name)?;
+        let mut fields = name[kind.prefix().len()..].split('-');
+        let (order, salt) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
+        keys.iter()
+            .map(|key| Self::new(kind, order, salt, key))
+            .find(|file| file.name == name)
+    }
+
+    /// Reads from `file`, all of which is durable, from now on.
+    pub fn attach(&self, file: Arc<dyn File>) -> io::Result<()> {
+        self.durable.store(file.size()?, SeqCst);
+        *self.file.write() = Some(file);
+        Ok(())
+    }
+
+    pub fn durable(&self) -> u64 {
+        self.durable.load(SeqCst)
+    }
+
+    pub fn size(&self) -> u64 {
+        let tail = self.tail.lock();
+        tail.back().map_or(self.durable(), |(offset, bytes)| {
+            offset + bytes.len() as u64
+        })
+    }
+
+    pub fn place(&self, offset: u64) -> Place {
+        Place {
+            segment: self.id,
+            offset: offset as u32,
+        }
+    }
+
+    /// Seals a frame and its values into memory. Returns the values' places.
+    pub fn append<'a>(&self, frame: &Frame, values: impl Iterator<Item = &'a Bytes>) -> Vec<Place> {
+        let (offset, refs) = (self.size(), frame.values());
+        let values_len: usize = refs
+            .iter()
+            .map(|value| value.len as usize + TAG_BYTES)
+            .sum();
+        let mut bytes = wire::encode_onto(frame, vec![0; HEADER_BYTES]);
+        let lengths = [bytes.len() - HEADER_BYTES + TAG_BYTES, values_len]
+            .map(|len| (len as u32).to_le_bytes());
+        let header = [&self.marker, lengths.as_flattened()].concat();
+        bytes[..HEADER_BYTES].copy_from_slice(&header);
+        bytes.reserve_exact(TAG_BYTES + values_len);
+        self.seal_from(HEADER_BYTES, offset, &header, &mut bytes);
+        let seal = |(value, plain): (&ValueRef, &Bytes)| {
+            let start = bytes.len();
+            bytes.extend_from_slice(plain);
+            self.seal_from(start, offset, &value.hash, &mut bytes);
+            self.place(offset + start as u64)
+        };
+        let places = refs.iter().zip(values).map(seal).collect();
+        self.tail.lock().push_back((offset, bytes.into()));
+        places
+    }
+
+    /// Makes the frames before `end` durable under `name`. After an error it can be tried again.
+    pub fn flush(&self, disk: &dyn Disk, name: &str, end: u64) -> Result<(), FlushError> {
+        let frames = self
+            .tail
+            .lock()
+            .iter()
+            .take_while(|(offset, _)| *offset < end)
+            .cloned()
+            .collect::<Vec<_>>();
+        let (mut offset, is_new) = (self.durable(), self.durable() == 0);
+        if frames.is_empty() {
+            return Ok(());
+        }
+        if is_new {
+            *self.file.write() = Some(disk.create(name)?);
+        }
+        let file = self.file.read().clone().ok_or(FlushError::Lost)?;
+        if file.size()? < offset {
+            return Err(FlushError::Lost);
+        }
+        let mut buffer = Vec::new();
+        for (start, frame) in &frames {
+            let is_last = start + frame.len() as u64 >= end;
+            let mut bytes = &frame[..];
+            if !buffer.is_empty() || !(is_last || frame.len() >= WRITE_BYTES) {
+                buffer.extend_from_slice(frame);
+                bytes = &buffer;
+            }
+            if is_last || bytes.len() >= WRITE_BYTES {
+                file.write_at(offset, bytes)?;
+                offset += bytes.len() as u64;
+                buffer.clear();
+            }
+        }
+        file.sync()?;
+        if is_new {
+            disk.sync()?;
+        }
+        if !self.is_on_disk(disk, name, offset) {
+            return Err(FlushError::Lost);
+        }
+        let mut tail = self.tail.lock();
+        self.durable.store(offset, SeqCst);
+        tail.drain(..frames.len());
+        Ok(())
+    }
+
+    /// False if the file under `name` is gone, is another, or has fewer than `size` bytes.
+    pub fn is_on_disk(&self, disk: &dyn Disk, name: &str, size: u64) -> bool {
+        let mut marker = [0; 8];
+        let mut check = || {
+            let file = disk.open(name)?;
+            file.read_at(0, &mut marker)?;
+            Ok::<_, io::Error>(marker == self.marker && file.size()? >= size)
+        };
+        // Other errors, such as too many open files, say nothing about this one.
+        let is_absence = |error: io::Error| {
+            matches!(
+                error.kind(),
+                io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof
+            )
+        };
+        size < 8 || check().unwrap_or_else(|error| !is_absence(error))
+    }
+
+    /// The seal binds the value's hash, so these are the bytes that `value` stands for, or none.
+    pub fn read_value(&self, offset: u64, value: &ValueRef) -> Option<Bytes> {
+        let mut bytes = self.read(offset, value.len as usize + TAG_BYTES)?;
+        self.unseal(offset, &value.hash, &mut bytes)?;
+        bytes.truncate(value.len as usize);
+        Some(bytes.into())
+    }
+
+    pub fn read_frame(&self, offset: u64) -> Option<Found> {
+        let header = self.read(offset, HEADER_BYTES)?;
+        let (lengths, _) = header.strip_prefix(&self.marker)?.as_chunks();
+        let [frame_len, values_len] =
+            [lengths[0], lengths[1]].map(|len| u64::from(u32::from_le_bytes(len)));
+        let start = offset + HEADER_BYTES as u64;
+        let values_start = start + frame_len;
+        if values_start > self.size() || frame_len > MAX_FRAME_BYTES as u64 {
+            return None;
+        }
+        let mut bytes = self.read(start, frame_len as usize)?;
+        let frame = wire::decode(self.unseal(start, &header, &mut bytes)?).ok()?;
+        Some(Found {
+            frame,
+            offset,
+            values_start,
+            end: values_start + values_len,
+        })
+    }
+
+    /// Gives `visit` each value that follows a frame, or `None` for one that is damaged or cut off.
+    pub fn read_values(&self, found: &Found, mut visit: impl FnMut(Place, Option<&[u8]>)) {
+        let present = found.end.min(self.size()) - found.values_start;
+        let mut bytes = self
+            .read(found.values_start, present as usize)
+            .unwrap_or_default();
+        let mut start = 0;
+        for value in found.frame.values() {
+            let (offset, end) = (
+                found.values_start + start as u64,
+                start + value.len as usize + TAG_BYTES,
+            );
+            let plain = bytes
+                .get_mut(start..end)
+                .and_then(|sealed| self.unseal(offset, &value.hash, sealed));
+            visit(self.place(offset), plain);
+            start = end;
+        }
+    }
+
+    /// Visits every frame that verifies. Says whether those are the whole file.
+    pub fn read_all(&self, mut visit: impl FnMut(Found)) -> bool {
+        let (mut offset, mut is_clean) = (0, true);
+        while offset < self.durable() {
+            if let Some(found) = self.read_frame(offset) {
+                offset = found.end;
+                visit(found);
+            } else {
+                offset = self.next_marker(offset + 1);
+                is_clean = false;
+            }
+        }
+        is_clean && offset == self.durable()
+    }
+
+    fn next_marker(&self, mut offset: u64) -> u64 {
+        const WINDOW: u64 = 16 << 10;
+        while offset < self.durable() {
+            let len = (WINDOW + 7).min(self.durable() - offset);
+            let window = self.read(offset, len as usize).unwrap_or_default();
+            if let Some(at) = window.windows(8).position(|bytes| bytes == self.marker) {
+                return offset + at as u64;
+            }
+            offset += WINDOW;
+        }
+        offset
+    }
+
+    /// The bytes must lie within one frame, or all be durable.
+    fn read(&self, offset: u64, len: usize) -> Option<Vec<u8>> {
+        if offset >= self.durable() {
+            let tail = self.tail.lock();
+            if let Some(index) = tail
+                .partition_point(|(start, _)| *start <= offset)
+                .checked_sub(1)
+            {
+                let (start, frame) = &tail[index];
+                return Some(frame.get((offset - start) as usize..)?.get(..len)?.to_vec());
+            }
+        }
+        let mut bytes = vec![0; len];
+        self.file
+            .read()
+            .as_ref()?
+            .read_at(offset, &mut bytes)
+            .ok()?;
+        Some(bytes)
+    }
+
+    /// Seals `bytes[start..]`, where `bytes` will lie at `offset`.
+    fn seal_from(&self, start: usize, offset: u64, bound: &[u8], bytes: &mut Vec<u8>) {
+        let nonce = nonce(offset + start as u64);
+        let tag =
+            self.cipher
+                .seal_in_place_separate_tag(nonce, Aad::from(bound), &mut bytes[start..]);
+        bytes.extend_from_slice(tag.expect("a frame is within the cipher's limit").as_ref());
+    }
+
+    fn unseal<'a>(&self, offset: u64, bound: &[u8], sealed: &'a mut [u8]) -> Option<&'a [u8]> {
+        Some(
+            self.cipher
+                .open_in_place(nonce(offset), Aad::from(bound), sealed)
+                .ok()?,
+        )
+    }
+}
+
+pub fn cipher(key: &SecretKey) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key.expose()).expect("the key has 32 bytes"))
+}
+
+pub fn nonce(offset: u64) -> Nonce {
+    let mut nonce = [0; 12];
+    nonce[..8].copy_from_slice(&offset.to_le_bytes());
+    Nonce::assume_unique_for_key(nonce)
+}

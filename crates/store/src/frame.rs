@@ -1,0 +1,128 @@
+//! What the frames of segments and checkpoints say.
+
+use bytes::Bytes;
+use kedge_core::{
+    log::{Block, Effect, Header, Key, Record, ValueRef},
+    write::Receipt,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    chain::History,
+    index::{Index, PackedKey, Place, SavedLeaf},
+};
+
+/// Replaying a frame over a state that already includes it does no harm.
+#[derive(Serialize, Deserialize)]
+pub enum Frame {
+    /// Followed by the value of each put.
+    Block {
+        header: Header,
+        changes: Vec<Change>,
+        receipts: Vec<Receipt>,
+    },
+    /// The state moves to this anchored header, through whichever of its ancestors are stored.
+    Applied(Header),
+    /// From a peer's state.
+    Merged(Vec<Change>),
+    /// Followed by these values, which came from a peer or from a segment that is being emptied.
+    Values(Vec<(PackedKey, ValueRef)>),
+    /// Opens a checkpoint.
+    Start { applied: Header, history: History },
+    /// The rest of a checkpoint.
+    Leaves(Vec<SavedLeaf>),
+}
+
+/// An effect without its value.
+#[derive(Serialize, Deserialize)]
+pub enum Change {
+    Put(Record),
+    Delete(Key, u64),
+}
+
+impl Frame {
+    pub fn of_block(block: &Block) -> Self {
+        let change = |effect: &Effect| match effect {
+            Effect::Put { record, .. } => Change::Put(record.clone()),
+            Effect::Delete { key, version } => Change::Delete(key.clone(), *version),
+        };
+        let changes = block.effects().iter().map(change).collect();
+        Self::Block {
+            header: block.header().clone(),
+            changes,
+            receipts: block.receipts().to_vec(),
+        }
+    }
+
+    pub fn into_block(self, values: Vec<Bytes>) -> Option<Block> {
+        let Self::Block {
+            header,
+            changes,
+            receipts,
+        } = self
+        else {
+            return None;
+        };
+        let mut values = values.into_iter();
+        let effect = |change| match change {
+            Change::Put(record) => Some(Effect::Put {
+                record,
+                value: values.next()?,
+            }),
+            Change::Delete(key, version) => Some(Effect::Delete { key, version }),
+        };
+        let effects = changes.into_iter().map(effect).collect::<Option<_>>()?;
+        let head = header.head();
+        Some(Block::new(header, effects, receipts)).filter(|block| block.head() == head)
+    }
+
+    /// The values that follow this frame, in order.
+    pub fn values(&self) -> Vec<ValueRef> {
+        let put = |change: &Change| match change {
+            Change::Put(record) => Some(record.current),
+            Change::Delete(..) => None,
+        };
+        match self {
+            Self::Block { changes, .. } => changes.iter().filter_map(put).collect(),
+            Self::Values(values) => values.iter().map(|(_, value)| *value).collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Roughly how many changes to the index a replay costs.
+    pub fn weight(&self) -> u64 {
+        match self {
+            Self::Block { changes, .. } | Self::Merged(changes) => 1 + changes.len() as u64,
+            Self::Values(values) => 1 + values.len() as u64,
+            _ => 1,
+        }
+    }
+}
+
+impl Change {
+    pub fn key(&self) -> &Key {
+        match self {
+            Self::Put(record) => &record.key,
+            Self::Delete(key, _) => key,
+        }
+    }
+}
+
+/// `places` has one for each put, or none at all.
+pub fn apply_changes(index: &mut Index, changes: &[Change], places: &[Place]) {
+    let mut places = places.iter().copied();
+    for change in changes {
+        match change {
+            Change::Put(record) => index.put(record, places.next().unwrap_or(Place::MISSING)),
+            Change::Delete(key, _) => index.delete(key),
+        }
+    }
+}
+
+pub fn apply_values(index: &mut Index, values: &[(PackedKey, ValueRef)], places: &[Place]) {
+    for ((key, value), place) in values.iter().zip(places) {
+        if *place != Place::MISSING {
+            index.place(key, *value, *place);
+        }
+    }
+}

@@ -1,0 +1,317 @@
+//! Every record, in memory and in key order, with the place of each value on disk.
+//!
+//! Each leaf keeps the digest of its records, so the digest of any range of keys is cheap. Leaves
+//! split and vanish but never merge, which lets a checkpoint walk through them while they change.
+
+mod entry;
+mod leaf;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound::{Excluded, Included, Unbounded},
+};
+
+pub use entry::{END, Entry, NAME_START, PackedKey, Place, Slot, pack, pack_parts};
+use kedge_core::{
+    ids::AppId,
+    log::{Digest, DigestKey, Key, Record, Space, ValueRef},
+};
+use leaf::Leaf;
+pub use leaf::SavedLeaf;
+
+use crate::{Usage, file::TAG_BYTES};
+
+/// The most that a moved value takes besides its key and its bytes. Counting less would make small
+/// values look like garbage, and compaction would move them for ever.
+const VALUE_OVERHEAD: usize = TAG_BYTES + 31;
+
+pub struct Index {
+    digest_key: DigestKey,
+    /// By the lowest key that each may hold. The one under the empty key is always there.
+    leaves: BTreeMap<Box<[u8]>, Leaf>,
+    /// The leaves that hold a record with a lifetime, by their earliest expiry.
+    expiring: BTreeSet<(u64, Box<[u8]>)>,
+    totals: Totals,
+}
+
+#[derive(Default)]
+pub struct Totals {
+    pub digest: Digest,
+    pub records: u64,
+    pub secrets: u64,
+    pub value_bytes: u64,
+    pub leaf_bytes: u64,
+    pub missing_values: u64,
+    pub by_app: BTreeMap<AppId, Usage>,
+    /// The bytes in use, for each segment that has any.
+    pub by_segment: BTreeMap<u32, u64>,
+}
+
+/// Stands for the records from where the last summary ended, up to but not including `end`.
+#[derive(Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Summary {
+    pub end: PackedKey,
+    pub count: u64,
+    pub digest: Digest,
+}
+
+impl Index {
+    pub fn new(digest_key: DigestKey) -> Self {
+        let leaves = BTreeMap::from([(Box::default(), Leaf::default())]);
+        Self {
+            digest_key,
+            leaves,
+            expiring: BTreeSet::new(),
+            totals: Totals::default(),
+        }
+    }
+
+    pub fn totals(&self) -> &Totals {
+        &self.totals
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<Entry> {
+        self.leaf_of(key).1.find(key).entry
+    }
+
+    /// Without a `place`, the current value stays where it is, or is missing.
+    pub fn put(&mut self, record: &Record, place: Place) {
+        self.update(&pack(&record.key), true, |old| {
+            let mut entry = Entry::new(record, old);
+            if place != Place::MISSING {
+                entry.current.place = place;
+            }
+            Some(entry)
+        });
+    }
+
+    pub fn delete(&mut self, key: &Key) {
+        self.update(&pack(key), true, |_| None);
+    }
+
+    /// Notes a copy of a value, if the key still has that value.
+    pub fn place(&mut self, key: &[u8], value: ValueRef, place: Place) {
+        self.move_slot(key, place, |slot| slot.value == value);
+    }
+
+    /// Notes that a value can't be read, unless it has moved since.
+    pub fn forget(&mut self, key: &[u8], place: Place) {
+        self.move_slot(key, Place::MISSING, |slot| slot.place == place);
+    }
+
+    /// Visits the entries from `start` on, for as long as `visit` returns true.
+    pub fn scan(&self, start: &[u8], mut visit: impl FnMut(&[u8], Entry) -> bool) {
+        self.leaves_from(start)
+            .all(|(_, leaf)| leaf.scan(start, &mut visit));
+    }
+
+    /// Like [`Self::scan`], but skips the leaves that have all their values.
+    pub fn scan_missing(&self, start: &[u8], mut visit: impl FnMut(&[u8], Entry) -> bool) {
+        self.leaves_from(start)
+            .all(|(_, leaf)| leaf.missing == 0 || leaf.scan(start, &mut visit));
+    }
+
+    pub fn expired(&self, now_ms: u64, limit: usize) -> Vec<Key> {
+        let due = self.expiring.iter().take_while(|(at, _)| *at <= now_ms);
+        due.flat_map(|(_, bound)| self.leaves[bound].entries())
+            .filter(|(_, entry)| entry.expires_ms.is_some_and(|at| at <= now_ms))
+            .map(|(key, _)| entry::unpack(&key))
+            .take(limit)
+            .collect()
+    }
+
+    pub fn summarize(&self, start: &[u8], end: &[u8]) -> Summary {
+        let mut summary = Summary {
+            end: end.to_vec(),
+            count: 0,
+            digest: Digest::default(),
+        };
+        let mut leaves = self.leaves_from(start).peekable();
+        while let Some((bound, leaf)) = leaves.next().filter(|(bound, _)| *bound < end) {
+            if bound >= start && leaves.peek().map_or(END, |(next, _)| next) <= end {
+                summary.count += u64::from(leaf.count);
+                summary.digest ^= leaf.digest;
+                continue;
+            }
+            leaf.scan(start, &mut |key, entry| {
+                if key < end {
+                    summary.count += 1;
+                    summary.digest ^= self.digest_key.record(&entry.record(key));
+                }
+                key < end
+            });
+        }
+        summary
+    }
+
+    /// Cuts a range into at most `parts` of like size. `None` if it is too small to be worth it.
+    pub fn split(&self, start: &[u8], end: &[u8], parts: usize) -> Option<Vec<Summary>> {
+        let inner = self.leaves_from(start).skip(1).map(|(bound, _)| bound);
+        let inner: Vec<&[u8]> = inner.take_while(|bound| *bound < end).collect();
+        if inner.is_empty() {
+            return None;
+        }
+        let step = (inner.len() + 1).div_ceil(parts);
+        let ends = inner.into_iter().skip(step - 1).step_by(step).chain([end]);
+        let mut from = start;
+        Some(
+            ends.map(|to| self.summarize(std::mem::replace(&mut from, to), to))
+                .collect(),
+        )
+    }
+
+    /// About `bytes` of the leaves whose bounds are `start` or higher, and the bound of the next.
+    pub fn save(&self, start: &[u8], bytes: usize) -> (Vec<SavedLeaf>, Option<PackedKey>) {
+        let (mut saved, mut size) = (Vec::new(), 0);
+        for (bound, leaf) in self.leaves.range::<[u8], _>((Included(start), Unbounded)) {
+            if size >= bytes {
+                return (saved, Some(bound.to_vec()));
+            }
+            size += leaf.size();
+            saved.push(leaf.save(bound));
+        }
+        (saved, None)
+    }
+
+    /// Takes in a saved leaf, forgetting the places of values that no longer `exist`.
+    pub fn load(&mut self, saved: &SavedLeaf, exists: impl Fn(Slot) -> bool) {
+        let leaf = Leaf::load(saved);
+        let mut gone = Vec::new();
+        leaf.scan(&[], &mut |key, entry| {
+            self.totals.count(key, entry, 1);
+            let lost = entry
+                .slots()
+                .filter(|slot| !slot.is_missing() && !exists(*slot));
+            gone.extend(lost.map(|slot| (key.to_vec(), slot.place)));
+            true
+        });
+        self.totals.digest ^= leaf.digest;
+        self.insert_leaf(saved.bound.as_slice().into(), leaf);
+        gone.into_iter()
+            .for_each(|(key, place)| self.forget(&key, place));
+    }
+
+    fn move_slot(&mut self, key: &[u8], place: Place, is_meant: impl Fn(&Slot) -> bool) {
+        self.update(key, false, |mut entry| {
+            let slots = entry
+                .iter_mut()
+                .flat_map(|entry| [Some(&mut entry.current), entry.previous.as_mut()]);
+            slots
+                .flatten()
+                .filter(|slot| is_meant(slot))
+                .for_each(|slot| slot.place = place);
+            entry
+        });
+    }
+
+    fn update(
+        &mut self,
+        key: &[u8],
+        changes_record: bool,
+        change: impl FnOnce(Option<Entry>) -> Option<Entry>,
+    ) {
+        let mut below = self.leaves.range_mut::<[u8], _>((Unbounded, Included(key)));
+        let (bound, leaf) = below.next_back().expect("the first leaf is always there");
+        let at = leaf.find(key);
+        let (old, new) = (at.entry, change(at.entry));
+        if old == new {
+            return;
+        }
+        for (entry, sign) in [(old, -1), (new, 1)] {
+            let Some(entry) = entry else { continue };
+            self.totals.count(key, entry, sign);
+            if changes_record {
+                let digest = self.digest_key.record(&entry.record(key));
+                leaf.digest ^= digest;
+                self.totals.digest ^= digest;
+            }
+        }
+        let (old_size, old_expiry) = (leaf.size(), leaf.earliest_expiry);
+        leaf.replace(key, at, new);
+        self.totals.leaf_bytes = self.totals.leaf_bytes + leaf.size() as u64 - old_size as u64;
+        if old_expiry != leaf.earliest_expiry {
+            if let Some(at) = old_expiry {
+                self.expiring.remove(&(at, bound.clone()));
+            }
+            self.expiring
+                .extend(leaf.earliest_expiry.map(|at| (at, bound.clone())));
+        }
+        if (leaf.size() > leaf::MAX_BYTES && leaf.count > 1)
+            || (leaf.count == 0 && !bound.is_empty())
+        {
+            let bound = bound.clone();
+            self.reshape(bound);
+        }
+    }
+
+    /// Splits a leaf in two, or drops it if it is empty.
+    fn reshape(&mut self, bound: Box<[u8]>) {
+        let leaf = self
+            .leaves
+            .remove(&bound)
+            .expect("the caller has just seen it");
+        self.totals.leaf_bytes -= leaf.size() as u64;
+        if let Some(at) = leaf.earliest_expiry {
+            self.expiring.remove(&(at, bound.clone()));
+        }
+        let entries = leaf.entries();
+        let (low, high) = entries.split_at(entries.len() / 2);
+        let Some((middle, _)) = high.first() else {
+            return;
+        };
+        let (mut low_digest, mut high_digest) = (leaf.digest, Digest::default());
+        high.iter()
+            .for_each(|(key, entry)| high_digest ^= self.digest_key.record(&entry.record(key)));
+        low_digest ^= high_digest;
+        self.insert_leaf(bound, Leaf::build(low, low_digest));
+        self.insert_leaf(middle.as_slice().into(), Leaf::build(high, high_digest));
+    }
+
+    fn insert_leaf(&mut self, bound: Box<[u8]>, leaf: Leaf) {
+        self.totals.leaf_bytes += leaf.size() as u64;
+        self.expiring
+            .extend(leaf.earliest_expiry.map(|at| (at, bound.clone())));
+        self.leaves.insert(bound, leaf);
+    }
+
+    fn leaf_of(&self, key: &[u8]) -> (&[u8], &Leaf) {
+        let mut below = self.leaves.range::<[u8], _>((Unbounded, Included(key)));
+        let (bound, leaf) = below.next_back().expect("the first leaf is always there");
+        (bound, leaf)
+    }
+
+    fn leaves_from(&self, key: &[u8]) -> impl Iterator<Item = (&[u8], &Leaf)> + use<'_> {
+        let later = self.leaves.range::<[u8], _>((Excluded(key), Unbounded));
+        std::iter::once(self.leaf_of(key)).chain(later.map(|(bound, leaf)| (&**bound, leaf)))
+    }
+}
+
+impl Totals {
+    /// Adds an entry with a `sign` of 1, and takes it away with -1.
+    fn count(&mut self, key: &[u8], entry: Entry, sign: i64) {
+        let add =
+            |total: &mut u64, amount: u64| *total = total.wrapping_add_signed(sign * amount as i64);
+        add(&mut self.records, 1);
+        if let (app, Space::Secret) = entry::owner(key) {
+            let usage = self.by_app.entry(app).or_default();
+            add(&mut usage.secrets, 1);
+            add(&mut usage.bytes, entry.current.value.len.into());
+            add(&mut self.secrets, 1);
+        }
+        for slot in entry.slots() {
+            add(&mut self.value_bytes, slot.value.len.into());
+            if slot.is_missing() {
+                add(&mut self.missing_values, 1);
+                continue;
+            }
+            let used = self.by_segment.entry(slot.place.segment).or_default();
+            add(
+                used,
+                u64::from(slot.value.len) + (key.len() + VALUE_OVERHEAD) as u64,
+            );
+            if *used == 0 {
+                self.by_segment.remove(&slot.place.segment);
+            }
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! The writing end of the log: frames wait in memory until a [`SyncJob`] makes them durable.
+
+use std::{io, sync::Arc};
+
+use bytes::Bytes;
+use kedge_core::{crypto::SecretKey, ids::Nonce};
+use rand_chacha::ChaCha20Rng;
+
+use crate::{
+    DiskError,
+    chain::Extent,
+    file::{DataFile, FlushError, Kind},
+    frame::Frame,
+    index::Place,
+    state::Shared,
+};
+
+/// Positions count the bytes appended since the store was opened.
+pub struct Log {
+    shared: Arc<Shared>,
+    key: SecretKey,
+    rng: ChaCha20Rng,
+    next_order: u64,
+    active: Option<Arc<DataFile>>,
+    /// The segments with frames in memory, oldest first.
+    unsynced: Vec<Arc<DataFile>>,
+    appended: u64,
+    /// The frames after this position can wait for a sync that others need.
+    needed: u64,
+    durable: u64,
+    is_syncing: bool,
+    /// What a restart would replay.
+    pub replay: Replay,
+}
+
+#[derive(Default)]
+pub struct Replay {
+    pub segments: u64,
+    pub bytes: u64,
+    pub weight: u64,
+}
+
+/// Writes and syncs all that was appended before it was made.
+pub struct SyncJob {
+    shared: Arc<Shared>,
+    segments: Vec<(Arc<DataFile>, u64)>,
+    position: u64,
+}
+
+pub struct SyncDone {
+    position: u64,
+    failure: Option<(u32, FlushError)>,
+}
+
+impl SyncJob {
+    pub fn run(self) -> SyncDone {
+        let flush = |(segment, end): &(Arc<DataFile>, u64)| {
+            let error = segment
+                .flush(&*self.shared.disk, &segment.name, *end)
+                .err()?;
+            Some((segment.id, error))
+        };
+        SyncDone {
+            position: self.position,
+            failure: self.segments.iter().find_map(flush),
+        }
+    }
+}
+
+impl SyncDone {
+    pub(crate) fn lost_segment(&self) -> Option<u32> {
+        self.failure
+            .as_ref()
+            .filter(|(_, error)| matches!(error, FlushError::Lost))
+            .map(|(id, _)| *id)
+    }
+}
+
+impl Log {
+    pub fn new(
+        shared: Arc<Shared>,
+        key: SecretKey,
+        rng: ChaCha20Rng,
+        next_order: u64,
+        replay: Replay,
+    ) -> Self {
+        Self {
+            shared,
+            key,
+            rng,
+            next_order,
+            active: None,
+            unsynced: Vec::new(),
+            appended: 0,
+            needed: 0,
+            durable: 0,
+            is_syncing: false,
+            replay,
+        }
+    }
+
+    /// Returns where the frame and its values lie.
+    pub fn append<'a>(
+        &mut self,
+        frame: &Frame,
+        values: impl Iterator<Item = &'a Bytes>,
+    ) -> (Extent, Vec<Place>) {
+        let written = self.append_lazily(frame, values);
+        self.require_all();
+        written
+    }
+
+    /// Like [`Self::append`], but this frame alone is no reason to sync.
+    pub fn append_lazily<'a>(
+        &mut self,
+        frame: &Frame,
+        values: impl Iterator<Item = &'a Bytes>,
+    ) -> (Extent, Vec<Place>) {
+        let segment = self.active();
+        let offset = segment.size();
+        let places = segment.append(frame, values);
+        let len = segment.size() - offset;
+        let extent = Extent {
+            place: segment.place(offset),
+            len: len as u32,
+        };
+        self.appended += len;
+        self.replay.bytes += len;
+        self.replay.weight += frame.weight();
+        if self
+            .unsynced
+            .last()
+            .is_none_or(|last| last.id != segment.id)
+        {
+            self.unsynced.push(segment);
+        }
+        (extent, places)
+    }
+
+    /// Asks for everything so far to be synced. Returns the position to give [`Self::is_durable`].
+    pub fn require_all(&mut self) -> u64 {
+        self.needed = self.appended;
+        self.needed
+    }
+
+    pub fn is_durable(&self, position: u64) -> bool {
+        self.durable >= position
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.is_durable(self.needed)
+    }
+
+    pub fn unsynced_bytes(&self) -> u64 {
+        self.appended - self.durable
+    }
+
+    /// Ends the active segment. Returns the order of the next.
+    pub fn roll(&mut self) -> u64 {
+        self.active = None;
+        self.next_order
+    }
+
+    pub fn set_key(&mut self, key: SecretKey) {
+        self.key = key;
+        self.roll();
+    }
+
+    /// Gives up on writing a segment. What it has in memory stays readable.
+    pub fn abandon(&mut self, id: u32) {
+        self.unsynced.retain(|segment| segment.id != id);
+        self.roll();
+    }
+
+    pub fn new_file(&mut self, kind: Kind, order: u64) -> DataFile {
+        loop {
+            let file = DataFile::new(kind, order, Nonce::random(&mut self.rng), &self.key);
+            if !self.shared.state.read().segments.contains_key(&file.id) {
+                return file;
+            }
+        }
+    }
+
+    pub fn sync(&mut self) -> Option<SyncJob> {
+        if self.is_syncing || self.is_synced() {
+            return None;
+        }
+        self.is_syncing = true;
+        let segments = self
+            .unsynced
+            .iter()
+            .map(|segment| (segment.clone(), segment.size()))
+            .collect();
+        Some(SyncJob {
+            shared: self.shared.clone(),
+            segments,
+            position: self.appended,
+        })
+    }
+
+    pub fn synced(&mut self, done: SyncDone) -> Result<(), DiskError> {
+        self.is_syncing = false;
+        self.unsynced
+            .retain(|segment| segment.durable() < segment.size());
+        match done.failure {
+            None => {
+                self.durable = done.position;
+                Ok(())
+            }
+            Some((_, FlushError::Io(error))) => Err(error.into()),
+            Some((_, FlushError::Lost)) => {
+                Err(io::Error::other("a file was removed, cut short or replaced").into())
+            }
+        }
+    }
+
+    fn active(&mut self) -> Arc<DataFile> {
+        if let Some(segment) = &self.active
+            && segment.size() < self.shared.tuning.segment_bytes
+        {
+            return segment.clone();
+        }
+        let segment = Arc::new(self.new_file(Kind::Segment, self.next_order));
+        self.next_order += 1;
+        self.replay.segments += 1;
+        self.shared
+            .state
+            .write()
+            .segments
+            .insert(segment.id, segment.clone());
+        self.active.insert(segment).clone()
+    }
+}

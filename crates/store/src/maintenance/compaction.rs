@@ -1,0 +1,140 @@
+//! Emptying the segments that hold the most garbage, and removing the empty ones.
+
+use std::sync::Arc;
+
+use super::jobs::{Sweep, Task};
+use crate::{Store, file::DataFile, index::PackedKey, state::State};
+
+/// Compaction starts when garbage is over a quarter of what is in use.
+const GARBAGE_DIVISOR: u64 = 4;
+/// A round walks the whole index, so it takes on an eighth of the log at once.
+const ROUND_DIVISOR: u64 = 8;
+
+#[derive(Default)]
+pub(super) struct Compaction {
+    /// The segments being emptied, and where in the index that goes on.
+    round: Option<(Vec<u32>, PackedKey)>,
+    /// Empty segments, and the position up to which the log must be durable before they can go.
+    retiring: Option<(Vec<u32>, u64)>,
+    pub moved_bytes: u64,
+}
+
+impl Store {
+    pub(super) fn compaction_task(&mut self) -> Option<Task> {
+        if self.is_disk_behind() {
+            return None;
+        }
+        if self.maintenance.compaction.round.is_none() {
+            self.maintenance.compaction.round = Some((self.segments_to_empty()?, Vec::new()));
+        }
+        let (segments, start) = self.maintenance.compaction.round.clone()?;
+        Some(Task::Compact { start, segments })
+    }
+
+    pub(super) fn compacted(&mut self, sweep: Sweep) {
+        self.forget_values(sweep.damaged);
+        if !sweep.read.is_empty() {
+            self.maintenance.compaction.moved_bytes += self.write_values(sweep.read, &sweep.values);
+        }
+        let round = &mut self.maintenance.compaction.round;
+        *round = round.take().map(|(segments, _)| segments).zip(sweep.next);
+    }
+
+    /// A segment goes only when the frames that emptied it are durable.
+    pub(super) fn retire_segments(&mut self) {
+        if !self.maintenance.checkpoints.is_sound() {
+            return;
+        }
+        let retiring = &mut self.maintenance.compaction.retiring;
+        if let Some((ids, _)) = retiring.take_if(|(_, position)| self.log.is_durable(*position)) {
+            for id in ids {
+                self.maintenance.lost.remove(&id);
+                if let Some(segment) = self.shared.state.write().segments.remove(&id) {
+                    self.maintenance
+                        .discard(segment.name.clone(), Some(segment));
+                }
+            }
+        }
+        if self.maintenance.compaction.retiring.is_none() {
+            let state = self.shared.state.read();
+            let old = self
+                .old_segments(&state)
+                .into_iter()
+                .map(|segment| segment.id);
+            let empty: Vec<u32> = old.filter(|id| used(&state, *id) == 0).collect();
+            self.maintenance.compaction.retiring =
+                (!empty.is_empty()).then(|| (empty, self.log.require_all()));
+        }
+    }
+
+    fn segments_to_empty(&self) -> Option<Vec<u32>> {
+        let state = self.shared.state.read();
+        let lost: Vec<u32> = self
+            .maintenance
+            .lost
+            .iter()
+            .copied()
+            .filter(|id| used(&state, *id) > 0)
+            .collect();
+        if !lost.is_empty() {
+            return Some(lost);
+        }
+        // Each file counts for a little more than its size, so that tiny ones are merged too.
+        let cost = |segment: &DataFile| segment.size() + self.shared.tuning.slack_bytes / 64;
+        let mut old = self.old_segments(&state);
+        old.retain(|segment| used(&state, segment.id) > 0);
+        let garbage: u64 = old
+            .iter()
+            .map(|segment| cost(segment).saturating_sub(used(&state, segment.id)))
+            .sum();
+        let in_use: u64 = state.index.totals().by_segment.values().sum();
+        if garbage <= self.shared.tuning.slack_bytes.max(in_use / GARBAGE_DIVISOR) {
+            return None;
+        }
+        old.sort_by_key(|segment| {
+            (
+                used(&state, segment.id) * 1000 / cost(segment),
+                segment.order,
+            )
+        });
+        let mut left = self.shared.tuning.slack_bytes.max(in_use / ROUND_DIVISOR);
+        let fits = |segment: &&Arc<DataFile>| {
+            let had_room = left > 0;
+            left = left.saturating_sub(cost(segment));
+            had_room
+        };
+        Some(
+            old.into_iter()
+                .take_while(fits)
+                .map(|segment| segment.id)
+                .collect(),
+        )
+    }
+
+    /// Those that neither a restart nor the history needs.
+    fn old_segments<'a>(&self, state: &'a State) -> Vec<&'a Arc<DataFile>> {
+        let replayed_from = self.maintenance.checkpoints.order();
+        let mut old: Vec<_> = state
+            .segments
+            .values()
+            .filter(|segment| segment.order < replayed_from)
+            .collect();
+        if !old.is_empty() {
+            let history = self.chain.history.segments();
+            old.retain(|segment| {
+                !history.contains(&segment.id) || self.maintenance.lost.contains(&segment.id)
+            });
+        }
+        old
+    }
+}
+
+fn used(state: &State, segment: u32) -> u64 {
+    state
+        .index
+        .totals()
+        .by_segment
+        .get(&segment)
+        .copied()
+        .unwrap_or(0)
+}

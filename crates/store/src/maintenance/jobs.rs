@@ -1,0 +1,195 @@
+//! The slow parts of maintenance. They read the shared state and the disk, and decide nothing.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kedge_core::log::ValueRef;
+
+use crate::{
+    file::{DataFile, FlushError},
+    frame::Frame,
+    index::{PackedKey, Place},
+    state::Shared,
+    tuning::Room,
+};
+
+/// A checkpoint is synced in pieces of this size, so that no sync of the log waits behind a large one.
+const CHECKPOINT_SYNC_BYTES: u64 = 8 << 20;
+/// How many entries a sweep visits under one lock, and under how many locks in one job.
+const SWEEP_CHUNK: usize = 512;
+const SWEEP_CHUNKS: usize = 256;
+/// A sweep's reads run beside clients' reads, so a scrub stops after this many frames.
+const SCRUB_FRAMES: usize = 64;
+
+/// Run it on any thread, and give the result to [`Store::finish`](crate::Store::finish).
+pub struct MaintenanceJob {
+    pub(super) shared: Arc<Shared>,
+    pub(super) task: Task,
+}
+
+pub struct Maintained(pub(super) Outcome);
+
+pub(super) enum Task {
+    /// Looks for files that are gone, cut short, replaced or not ours.
+    Audit(Vec<Arc<DataFile>>),
+    WriteCheckpoint(Arc<DataFile>, Arc<Frame>),
+    CommitCheckpoint(Arc<DataFile>),
+    /// The files are closed here too, since that is when a large one is freed.
+    Remove(Vec<String>, Vec<Arc<DataFile>>),
+    Compact {
+        start: PackedKey,
+        segments: Vec<u32>,
+    },
+    ScrubValues(PackedKey),
+    ScrubFrames(Arc<DataFile>, u64),
+}
+
+pub(super) enum Outcome {
+    Audited {
+        lost: Vec<Arc<DataFile>>,
+        names: Vec<String>,
+    },
+    CheckpointWritten(Arc<DataFile>, bool),
+    CheckpointCommitted(Arc<DataFile>, bool),
+    Removed(bool),
+    Compacted(Sweep),
+    ValuesScrubbed(Sweep),
+    /// With the offset to go on from, or `None` after damage.
+    FramesScrubbed(Arc<DataFile>, Option<u64>),
+}
+
+#[derive(Default)]
+pub(crate) struct Sweep {
+    pub read: Vec<(PackedKey, ValueRef)>,
+    pub values: Vec<Bytes>,
+    pub damaged: Vec<(PackedKey, Place)>,
+    /// `None` at the end of the index.
+    pub next: Option<PackedKey>,
+}
+
+impl MaintenanceJob {
+    pub fn run(self) -> Maintained {
+        let (shared, disk) = (&*self.shared, &*self.shared.disk);
+        Maintained(match self.task {
+            Task::Audit(mut files) => {
+                files.retain(|file| !file.is_on_disk(disk, &file.name, file.durable()));
+                Outcome::Audited {
+                    lost: files,
+                    names: disk.list().unwrap_or_default(),
+                }
+            }
+            Task::WriteCheckpoint(file, start) => {
+                let is_written = write_checkpoint(shared, &file, &start).is_ok();
+                Outcome::CheckpointWritten(file, is_written)
+            }
+            Task::CommitCheckpoint(file) => {
+                let is_committed = disk
+                    .rename(&draft_name(&file), &file.name)
+                    .and_then(|()| disk.sync())
+                    .is_ok();
+                Outcome::CheckpointCommitted(file, is_committed)
+            }
+            Task::Remove(names, _files) => Outcome::Removed(
+                names
+                    .iter()
+                    .filter(|name| disk.remove(name).is_err())
+                    .count()
+                    == 0,
+            ),
+            Task::Compact { start, segments } => {
+                Outcome::Compacted(sweep(shared, start, shared.tuning.batch(), |place| {
+                    segments.contains(&place.segment)
+                }))
+            }
+            Task::ScrubValues(start) => {
+                // At ten a second, this reads ten million values in about an hour.
+                let room = Room {
+                    items: 256,
+                    bytes: 1 << 20,
+                };
+                Outcome::ValuesScrubbed(sweep(shared, start, room, |_| true))
+            }
+            Task::ScrubFrames(file, offset) => {
+                let step = |offset, _| {
+                    if offset < file.durable() {
+                        Some(file.read_frame(offset)?.end)
+                    } else {
+                        Some(offset)
+                    }
+                };
+                let next = (0..SCRUB_FRAMES).try_fold(offset, step);
+                Outcome::FramesScrubbed(file, next)
+            }
+        })
+    }
+}
+
+pub(super) fn draft_name(checkpoint: &DataFile) -> String {
+    format!("{}.new", checkpoint.name)
+}
+
+/// Leaves are saved as they are found, while writes go on. Replaying the log from `start` evens that out.
+fn write_checkpoint(shared: &Shared, file: &DataFile, start: &Frame) -> Result<(), FlushError> {
+    let name = draft_name(file);
+    file.append(start, [].into_iter());
+    let mut next = Some(Vec::new());
+    while let Some(from) = next {
+        let leaves;
+        (leaves, next) = shared
+            .state
+            .read()
+            .index
+            .save(&from, shared.tuning.checkpoint_frame_bytes);
+        file.append(&Frame::Leaves(leaves), [].into_iter());
+        if next.is_none() || file.size() - file.durable() >= CHECKPOINT_SYNC_BYTES {
+            file.flush(&*shared.disk, &name, file.size())?;
+        }
+    }
+    Ok(())
+}
+
+/// Reads the values whose places are `wanted`, in key order from `start`, until `room` is used up.
+pub(crate) fn sweep(
+    shared: &Shared,
+    start: PackedKey,
+    mut room: Room,
+    wanted: impl Fn(Place) -> bool,
+) -> Sweep {
+    let mut sweep = Sweep {
+        next: Some(start),
+        ..Sweep::default()
+    };
+    for _ in 0..SWEEP_CHUNKS {
+        let Some(from) = sweep.next.take_if(|_| !room.is_used_up()) else {
+            break;
+        };
+        let (mut found, mut visited) = (Vec::new(), 0);
+        let state = shared.state.read();
+        state.index.scan(&from, |key, entry| {
+            if visited == SWEEP_CHUNK || room.is_used_up() {
+                sweep.next = Some(key.to_vec());
+                return false;
+            }
+            visited += 1;
+            for slot in entry
+                .slots()
+                .filter(|slot| !slot.is_missing() && wanted(slot.place))
+            {
+                room.take(1, slot.value.len as usize);
+                found.push((key.to_vec(), state.locate(slot)));
+            }
+            true
+        });
+        drop(state);
+        for (key, located) in found {
+            match located.read() {
+                Some(value) => {
+                    sweep.read.push((key, located.slot.value));
+                    sweep.values.push(value);
+                }
+                None => sweep.damaged.push((key, located.slot.place)),
+            }
+        }
+    }
+    sweep
+}

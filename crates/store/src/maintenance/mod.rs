@@ -1,0 +1,208 @@
+//! Background work, one job at a time: checkpoints, compaction, the scrub, and the audit of the folder.
+
+mod checkpoint;
+mod compaction;
+mod jobs;
+mod scrub;
+
+use std::{collections::BTreeSet, mem, sync::Arc};
+
+pub(crate) use checkpoint::Checkpoints;
+use compaction::Compaction;
+pub(crate) use jobs::sweep;
+pub use jobs::{Maintained, MaintenanceJob};
+use jobs::{Outcome, Task};
+use scrub::Scrub;
+
+use crate::{
+    Stats, Store,
+    file::{DataFile, Kind},
+    index::{PackedKey, Place},
+};
+
+const AUDIT_TICKS: u64 = 10;
+/// After the disk refused a job.
+const RETRY_TICKS: u64 = 10;
+
+#[derive(Default)]
+pub(crate) struct Maintenance {
+    checkpoints: Checkpoints,
+    compaction: Compaction,
+    scrub: Scrub,
+    /// Segments that are no longer on disk as they were written. What can still be read is moved.
+    lost: BTreeSet<u32>,
+    trash: (Vec<String>, Vec<Arc<DataFile>>),
+    /// The store's only measure of time: the calls of `maintain` that did not follow a `finish`.
+    ticks: u64,
+    audit_due: u64,
+    checkpoint_due: u64,
+    is_running: bool,
+    has_just_finished: bool,
+    pub disk_errors: u64,
+}
+
+impl Maintenance {
+    pub fn new(checkpoints: Checkpoints) -> Self {
+        Self {
+            checkpoints,
+            ..Self::default()
+        }
+    }
+
+    /// Whether the files on disk, once the log is synced, bring the state back.
+    pub fn is_sound(&self) -> bool {
+        self.checkpoints.is_sound() && self.lost.is_empty()
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats {
+            disk_bytes: self
+                .checkpoints
+                .committed
+                .as_ref()
+                .map_or(0, |file| file.durable()),
+            compacted_bytes: self.compaction.moved_bytes,
+            scrubbed_bytes: self.scrub.read_bytes,
+            disk_errors: self.disk_errors,
+            ..Stats::default()
+        }
+    }
+
+    fn discard(&mut self, name: String, file: Option<Arc<DataFile>>) {
+        self.trash.0.push(name);
+        self.trash.1.extend(file);
+    }
+
+    fn note_outcome(&mut self, is_ok: bool) {
+        if !is_ok {
+            self.disk_errors += 1;
+            self.checkpoint_due = self.ticks + RETRY_TICKS;
+        }
+    }
+}
+
+impl Store {
+    /// Call it about every 100 ms, and again at once after [`Self::finish`]. One job runs at a time.
+    pub fn maintain(&mut self) -> Option<MaintenanceJob> {
+        if !mem::take(&mut self.maintenance.has_just_finished) {
+            self.maintenance.ticks += 1;
+            self.copy.tick();
+        }
+        self.take_damage_reports();
+        if self.maintenance.is_running {
+            return None;
+        }
+        self.retire_segments();
+        let task = self.next_task()?;
+        self.maintenance.is_running = true;
+        Some(MaintenanceJob {
+            shared: self.shared.clone(),
+            task,
+        })
+    }
+
+    pub fn finish(&mut self, done: Maintained) {
+        (
+            self.maintenance.is_running,
+            self.maintenance.has_just_finished,
+        ) = (false, true);
+        match done.0 {
+            Outcome::Audited { lost, names } => self.audited(&lost, names),
+            Outcome::CheckpointWritten(file, is_ok) => {
+                self.maintenance.note_outcome(is_ok);
+                self.checkpoint_written(file, is_ok);
+            }
+            Outcome::CheckpointCommitted(file, is_ok) => {
+                self.maintenance.note_outcome(is_ok);
+                self.checkpoint_committed(file, is_ok);
+            }
+            Outcome::Removed(is_ok) => self.maintenance.note_outcome(is_ok),
+            Outcome::Compacted(sweep) => self.compacted(sweep),
+            Outcome::ValuesScrubbed(sweep) => self.values_scrubbed(sweep),
+            Outcome::FramesScrubbed(file, next) => self.frames_scrubbed(&file, next),
+        }
+    }
+
+    pub(crate) fn segments_lost(&mut self, ids: impl IntoIterator<Item = u32>) {
+        for id in ids {
+            // A sync can report a segment that an audit reported first, and that is gone by now.
+            if self.shared.state.read().segments.contains_key(&id) {
+                self.log.abandon(id);
+                self.maintenance.lost.insert(id);
+            }
+        }
+        self.rewrite();
+    }
+
+    pub(crate) fn take_damage_reports(&mut self) {
+        let damaged = mem::take(&mut *self.shared.damaged.lock());
+        self.forget_values(damaged);
+    }
+
+    pub(crate) fn forget_values(&mut self, damaged: Vec<(PackedKey, Place)>) {
+        if !damaged.is_empty() {
+            // Damage seldom comes alone.
+            self.maintenance.scrub.due = 0;
+            let mut state = self.shared.state.write();
+            damaged
+                .iter()
+                .for_each(|(key, place)| state.index.forget(key, *place));
+        }
+    }
+
+    fn next_task(&mut self) -> Option<Task> {
+        let now = self.maintenance.ticks;
+        if !self.maintenance.trash.0.is_empty() {
+            let (names, files) = mem::take(&mut self.maintenance.trash);
+            return Some(Task::Remove(names, files));
+        }
+        if now >= self.maintenance.audit_due {
+            self.maintenance.audit_due = now + AUDIT_TICKS;
+            let mut files = self.files();
+            files.retain(|file| match file.kind {
+                Kind::Segment => !self.maintenance.lost.contains(&file.id),
+                Kind::Checkpoint => self.maintenance.checkpoints.is_sound(),
+            });
+            return Some(Task::Audit(files));
+        }
+        let may_checkpoint = now >= self.maintenance.checkpoint_due;
+        may_checkpoint
+            .then(|| self.checkpoint_task())
+            .flatten()
+            .or_else(|| self.compaction_task())
+            .or_else(|| self.scrub_task())
+    }
+
+    fn audited(&mut self, lost: &[Arc<DataFile>], names: Vec<String>) {
+        if !lost.is_empty() {
+            self.maintenance.disk_errors += lost.len() as u64;
+            self.segments_lost(
+                lost.iter()
+                    .filter(|file| file.kind == Kind::Segment)
+                    .map(|file| file.id),
+            );
+        }
+        // Files that we can't use are kept until we have a state of our own.
+        if self.is_whole() && self.applied.height > 0 {
+            let mut ours: BTreeSet<String> =
+                self.files().iter().map(|file| file.name.clone()).collect();
+            ours.extend(self.maintenance.checkpoints.draft_name());
+            for name in names
+                .into_iter()
+                .filter(|name| Kind::of(name).is_some() && !ours.contains(name))
+            {
+                self.maintenance.discard(name, None);
+            }
+        }
+    }
+
+    fn files(&self) -> Vec<Arc<DataFile>> {
+        let state = self.shared.state.read();
+        state
+            .segments
+            .values()
+            .chain(&self.maintenance.checkpoints.committed)
+            .cloned()
+            .collect()
+    }
+}

@@ -1,0 +1,87 @@
+//! A slow, endless walk over all that a read or a restart would need: first values, then frames.
+
+use std::sync::Arc;
+
+use super::jobs::{Sweep, Task};
+use crate::{Store, file::DataFile, index::PackedKey};
+
+/// Between passes, so that a small store is not read all the time.
+const REST_TICKS: u64 = 100;
+
+#[derive(Default)]
+pub(super) struct Scrub {
+    step: Step,
+    /// The first tick at which the next step may run.
+    pub due: u64,
+    pub read_bytes: u64,
+}
+
+enum Step {
+    Values(PackedKey),
+    /// The files that are left, and the offset in the last of them.
+    Frames(Vec<Arc<DataFile>>, u64),
+}
+
+impl Default for Step {
+    fn default() -> Self {
+        Self::Values(Vec::new())
+    }
+}
+
+impl Store {
+    pub(super) fn scrub_task(&mut self) -> Option<Task> {
+        let (now, checkpoints) = (self.maintenance.ticks, &self.maintenance.checkpoints);
+        let scrub = &mut self.maintenance.scrub;
+        if let Step::Frames(files, _) = &mut scrub.step {
+            // A newer checkpoint makes these frames needless.
+            if !checkpoints.is_settled()
+                || files
+                    .last()
+                    .is_none_or(|file| file.order < checkpoints.order())
+            {
+                (scrub.step, scrub.due) = (Step::default(), now + REST_TICKS);
+            }
+        }
+        if now < scrub.due {
+            return None;
+        }
+        scrub.due = now + 1;
+        Some(match &scrub.step {
+            Step::Values(start) => Task::ScrubValues(start.clone()),
+            Step::Frames(files, offset) => Task::ScrubFrames(files.last()?.clone(), *offset),
+        })
+    }
+
+    pub(super) fn values_scrubbed(&mut self, sweep: Sweep) {
+        self.forget_values(sweep.damaged);
+        let scrub = &mut self.maintenance.scrub;
+        scrub.read_bytes += sweep
+            .values
+            .iter()
+            .map(|value| value.len() as u64)
+            .sum::<u64>();
+        scrub.step = sweep.next.map(Step::Values).unwrap_or_else(|| {
+            let (state, checkpoints) = (self.shared.state.read(), &self.maintenance.checkpoints);
+            let replayed = state
+                .segments
+                .values()
+                .filter(|segment| segment.order >= checkpoints.order());
+            Step::Frames(replayed.chain(&checkpoints.committed).cloned().collect(), 0)
+        });
+    }
+
+    pub(super) fn frames_scrubbed(&mut self, file: &DataFile, next: Option<u64>) {
+        let Some(next) = next else {
+            self.maintenance.disk_errors += 1;
+            return self.rewrite();
+        };
+        if let Step::Frames(files, offset) = &mut self.maintenance.scrub.step {
+            self.maintenance.scrub.read_bytes += next - *offset;
+            *offset = next;
+            if next >= file.durable() {
+                files.pop();
+                *offset = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! What the store shares with its readers and jobs. Only the store changes the [`State`].
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use kedge_core::log::{Block, Head, Header};
+use parking_lot::{Mutex, RwLock};
+
+use crate::{
+    Disk, Tuning,
+    file::DataFile,
+    index::{Index, PackedKey, Place, Slot},
+};
+
+/// Reports beyond this are dropped: the next read or the scrub finds that damage again.
+const MAX_DAMAGE_REPORTS: usize = 4096;
+
+pub struct Shared {
+    pub disk: Arc<dyn Disk>,
+    pub tuning: Tuning,
+    pub state: RwLock<State>,
+    /// Values that a reader could not read, until the store marks them as missing.
+    pub damaged: Mutex<Vec<(PackedKey, Place)>>,
+}
+
+pub struct State {
+    pub index: Index,
+    pub applied: Header,
+    pub head: Head,
+    pub segments: BTreeMap<u32, Arc<DataFile>>,
+}
+
+/// Leave to read one value without the lock. It holds good even if the segment is removed meanwhile.
+pub struct Located {
+    pub slot: Slot,
+    segment: Option<Arc<DataFile>>,
+}
+
+impl Shared {
+    /// Reads a value, or reports it for repair.
+    pub fn read(&self, key: &[u8], located: &Located) -> Option<Bytes> {
+        let value = located.read();
+        if value.is_none() && !located.slot.is_missing() {
+            let mut damaged = self.damaged.lock();
+            if damaged.len() < MAX_DAMAGE_REPORTS {
+                damaged.push((key.to_vec(), located.slot.place));
+            }
+        }
+        value
+    }
+
+    pub fn read_block(&self, place: Place) -> Option<Block> {
+        let segment = self.state.read().segments.get(&place.segment)?.clone();
+        let found = segment.read_frame(place.offset.into())?;
+        let mut values = Vec::new();
+        segment.read_values(&found, |_, value| {
+            values.push(value.map(Bytes::copy_from_slice))
+        });
+        found
+            .frame
+            .into_block(values.into_iter().collect::<Option<_>>()?)
+    }
+}
+
+impl State {
+    /// Whether the index holds exactly the records of the applied block's state.
+    pub fn is_verified(&self) -> bool {
+        self.index.totals().digest == self.applied.digest
+    }
+
+    pub fn locate(&self, slot: Slot) -> Located {
+        Located {
+            slot,
+            segment: self.segments.get(&slot.place.segment).cloned(),
+        }
+    }
+}
+
+impl Located {
+    pub fn read(&self) -> Option<Bytes> {
+        self.segment
+            .as_ref()?
+            .read_value(self.slot.place.offset.into(), &self.slot.value)
+    }
+}

@@ -1,0 +1,249 @@
+//! The store itself: storing, syncing and applying blocks.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kedge_core::{
+    crypto::SecretKey,
+    ids::{AppId, Hash},
+    log::{Block, DigestKey, Effect, Header, Key, Record, ValueRef},
+};
+
+use crate::{
+    DiskError, Reader, Stats, SyncDone, SyncJob, Usage,
+    chain::{Chain, Stored},
+    copy::Copy,
+    frame::{self, Frame},
+    index::{PackedKey, pack},
+    log::Log,
+    maintenance::Maintenance,
+    state::Shared,
+};
+
+/// With this much waiting for the disk, copying and compaction wait too.
+const DISK_BEHIND_BYTES: u64 = 32 << 20;
+/// A full disk may cost this much memory: two minutes of writes at a thousand a second.
+const MAX_UNSYNCED_BYTES: u64 = 128 << 20;
+
+/// Owned by the protocol thread. The same calls, disk and seed always give the same results.
+pub struct Store {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) digest_key: DigestKey,
+    /// The same as in the shared state, to be lent without its lock.
+    pub(crate) applied: Header,
+    pub(crate) chain: Chain,
+    pub(crate) log: Log,
+    pub(crate) copy: Copy,
+    pub(crate) maintenance: Maintenance,
+}
+
+impl Store {
+    pub fn applied(&self) -> &Header {
+        &self.applied
+    }
+
+    /// Whether the store has every record and value of the applied state, as far as it knows.
+    /// A sync that starts while this holds makes all of that state durable.
+    ///
+    /// False during a copy or a repair, and while lost files are being written again.
+    pub fn is_whole(&self) -> bool {
+        let state = self.shared.state.read();
+        state.is_verified()
+            && state.index.totals().missing_values == 0
+            && self.maintenance.is_sound()
+            && self.shared.damaged.lock().is_empty()
+    }
+
+    /// Whether [`Self::record`], [`Self::usage`] and [`Self::expired`] speak of the applied state.
+    /// Values may still be missing.
+    pub fn has_all_records(&self) -> bool {
+        self.shared.state.read().is_verified()
+    }
+
+    /// Of the blocks that are stored but not applied, lowest first.
+    pub fn stored_headers(&self) -> Vec<Header> {
+        self.chain
+            .all()
+            .map(|stored| stored.header.clone())
+            .collect()
+    }
+
+    /// False while the disk is far behind, as when it is full. Append nothing then: it would only pile up in memory.
+    pub fn has_room(&self) -> bool {
+        self.log.unsynced_bytes() < MAX_UNSYNCED_BYTES
+    }
+
+    /// Stores a block of any fork, in any order. It is durable after the next sync. A block that
+    /// is stored already, or not above the applied height, changes nothing.
+    pub fn append(&mut self, block: &Block) {
+        let head = block.head();
+        if head.height <= self.applied.height || self.chain.get(&head.hash).is_some() {
+            return;
+        }
+        let values = block.effects().iter().filter_map(|effect| match effect {
+            Effect::Put { value, .. } => Some(value),
+            Effect::Delete { .. } => None,
+        });
+        let frame = Frame::of_block(block);
+        let (extent, places) = self.log.append(&frame, values);
+        if let Frame::Block {
+            header, changes, ..
+        } = frame
+        {
+            self.chain.insert(
+                head,
+                Stored {
+                    header,
+                    changes,
+                    places,
+                    extent,
+                    block: Some(block.clone()),
+                },
+            );
+        }
+    }
+
+    /// `None` while a sync is running, or if [`Self::is_synced`]. Merges and maintenance need
+    /// syncs too, so ask after those as well.
+    pub fn sync(&mut self) -> Option<SyncJob> {
+        self.log.sync()
+    }
+
+    /// After an error everything is still in memory, and the next sync tries again.
+    pub fn synced(&mut self, done: SyncDone) -> Result<(), DiskError> {
+        let lost = done.lost_segment();
+        let outcome = self.log.synced(done);
+        self.maintenance.disk_errors += u64::from(outcome.is_err());
+        if lost.is_some() {
+            self.segments_lost(lost);
+        }
+        outcome
+    }
+
+    /// Whether all that was appended and merged is durable.
+    pub fn is_synced(&self) -> bool {
+        self.log.is_synced()
+    }
+
+    /// One that is stored but not applied.
+    pub fn block(&self, hash: &Hash) -> Option<Block> {
+        self.chain.get(hash)?.block.clone()
+    }
+
+    /// Applies an anchored child of the applied block, and drops the forks that it excludes.
+    /// If the digest then differs from the block's, the store starts to repair itself.
+    ///
+    /// After a crash, the last blocks that were applied may be merely stored again.
+    pub fn apply(&mut self, block: &Block) {
+        let is_child = block.header().parent == self.shared.state.read().head.hash;
+        assert!(is_child, "only a child of the applied block can be applied");
+        self.append(block);
+        // A replay without this block would find a broken state, which a sync might have vouched for.
+        let may_wait = self.is_whole();
+        for stored in self.advance(block.header()) {
+            self.note_written(stored.header.height, &stored.changes);
+        }
+        self.check_digest();
+        if !may_wait {
+            self.log.require_all();
+        }
+    }
+
+    /// Jumps to an anchored header, keeping all old data that matches its state. Later blocks are
+    /// appended and applied as ever, while [`Self::next_copy_request`] fetches the rest.
+    ///
+    /// The old state is given up, so call this only when a peer has the new one.
+    pub fn begin_copy(&mut self, header: &Header) {
+        self.advance(header);
+        self.log.require_all();
+        self.restart_copy();
+    }
+
+    /// Read from disk. `None` if the block is too old, was jumped over, or is damaged.
+    pub fn applied_block(&self, height: u64) -> Option<Block> {
+        let extent = self
+            .chain
+            .history
+            .at_depth(self.applied.height.checked_sub(height)?)?;
+        self.shared.read_block(extent.place)
+    }
+
+    pub fn record(&self, key: &Key) -> Option<Record> {
+        let key = pack(key);
+        Some(self.shared.state.read().index.get(&key)?.record(&key))
+    }
+
+    pub fn usage(&self, app: AppId) -> Usage {
+        self.shared
+            .state
+            .read()
+            .index
+            .totals()
+            .by_app
+            .get(&app)
+            .copied()
+            .unwrap_or_default()
+    }
+
+    /// Up to `limit` keys, in any space, that expire at or before `now_ms`.
+    pub fn expired(&self, now_ms: u64, limit: usize) -> Vec<Key> {
+        self.shared.state.read().index.expired(now_ms, limit)
+    }
+
+    /// New files use this key. Old files keep theirs, so [`Self::open`] needs all of them.
+    pub fn add_key(&mut self, key: SecretKey) {
+        self.log.set_key(key);
+    }
+
+    pub fn stats(&self) -> Stats {
+        let (state, upkeep) = (self.shared.state.read(), self.maintenance.stats());
+        let totals = state.index.totals();
+        Stats {
+            secrets: totals.secrets,
+            value_bytes: totals.value_bytes,
+            disk_bytes: upkeep.disk_bytes
+                + state
+                    .segments
+                    .values()
+                    .map(|segment| segment.durable())
+                    .sum::<u64>(),
+            unsynced_bytes: self.log.unsynced_bytes(),
+            damaged_records: totals.missing_values,
+            copied_bytes: self.copy.copied_bytes,
+            ..upkeep
+        }
+    }
+
+    pub fn reader(&self) -> Reader {
+        Reader(self.shared.clone())
+    }
+
+    pub(crate) fn is_disk_behind(&self) -> bool {
+        self.log.unsynced_bytes() >= DISK_BEHIND_BYTES
+    }
+
+    /// Gives values a new place in the log. Returns their size.
+    pub(crate) fn write_values(
+        &mut self,
+        keys: Vec<(PackedKey, ValueRef)>,
+        values: &[Bytes],
+    ) -> u64 {
+        let frame = Frame::Values(keys);
+        let (_, places) = self.log.append(&frame, values.iter());
+        if let Frame::Values(keys) = &frame {
+            // Readers see the same either way, so they need not wait for all of it.
+            for (keys, places) in keys.chunks(256).zip(places.chunks(256)) {
+                frame::apply_values(&mut self.shared.state.write().index, keys, places);
+            }
+        }
+        values.iter().map(|value| value.len() as u64).sum()
+    }
+
+    fn advance(&mut self, header: &Header) -> Vec<Stored> {
+        self.log
+            .append_lazily(&Frame::Applied(header.clone()), [].into_iter());
+        self.applied = header.clone();
+        self.chain
+            .advance(&mut self.shared.state.write(), header, &self.shared.tuning)
+    }
+}

@@ -1,0 +1,75 @@
+//! The sizes that trade speed against space. None of them bears on what is right.
+
+#[derive(Debug, Clone)]
+pub struct Tuning {
+    /// Larger segments mean fewer open files, and smaller ones free space sooner.
+    pub(crate) segment_bytes: u64,
+    /// However small the index, the log grows by this much between checkpoints. As much garbage is let be.
+    pub(crate) slack_bytes: u64,
+    /// What one damaged byte of a checkpoint costs.
+    pub(crate) checkpoint_frame_bytes: usize,
+    pub(crate) history_blocks: usize,
+    pub(crate) history_bytes: u64,
+    /// The most records or values in a copy reply or a step of compaction. It bounds the pause to take them in.
+    pub(crate) batch_items: usize,
+    pub(crate) batch_bytes: usize,
+    /// During a copy, between this many and twice as many recently written keys are remembered.
+    pub(crate) recent_keys: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 64 << 20,
+            slack_bytes: 16 << 20,
+            checkpoint_frame_bytes: 16 << 10,
+            history_blocks: 1 << 15,
+            history_bytes: 64 << 20,
+            batch_items: 4096,
+            batch_bytes: 3 << 20,
+            recent_keys: 400_000,
+        }
+    }
+}
+
+impl Tuning {
+    /// For simulations: a few hundred writes bring on checkpoints, compaction and copies in many pieces.
+    pub fn tiny() -> Self {
+        Self {
+            segment_bytes: 8 << 10,
+            slack_bytes: 16 << 10,
+            checkpoint_frame_bytes: 1 << 10,
+            history_blocks: 32,
+            history_bytes: 32 << 10,
+            batch_items: 64,
+            batch_bytes: 8 << 10,
+            recent_keys: 200,
+        }
+    }
+
+    pub(crate) fn batch(&self) -> Room {
+        Room {
+            items: self.batch_items,
+            bytes: self.batch_bytes,
+        }
+    }
+}
+
+/// What is left of a batch. The item that fills it may overshoot, so that each batch has at least one.
+pub struct Room {
+    pub items: usize,
+    pub bytes: usize,
+}
+
+impl Room {
+    pub fn is_used_up(&self) -> bool {
+        self.items == 0 || self.bytes == 0
+    }
+
+    pub fn take(&mut self, items: usize, bytes: usize) -> bool {
+        let had_room = !self.is_used_up();
+        self.items = self.items.saturating_sub(items);
+        self.bytes = self.bytes.saturating_sub(bytes);
+        had_room
+    }
+}
