@@ -67,6 +67,10 @@ pub struct Keys {
 }
 
 impl Keys {
+    pub fn end_to_end(&self) -> &[u8] {
+        &self.bytes
+    }
+
     /// In the order asked.
     pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
         let mut rest = &self.bytes[..];

@@ -145,11 +145,8 @@ impl Client {
         value: impl Into<Bytes>,
         condition: Condition,
     ) -> Result<Written, Error> {
-        let action = Action::Put {
-            value: value.into(),
-            ttl_seconds: None,
-        };
-        self.write(plain_write(name, action, condition)).await
+        let action = Action::put(value);
+        self.write(Write::new(name, action, condition)).await
     }
 
     pub async fn delete(&self, name: &str) -> Result<Written, Error> {
@@ -157,7 +154,7 @@ impl Client {
     }
 
     pub async fn delete_if(&self, name: &str, condition: Condition) -> Result<Written, Error> {
-        let write = plain_write(name, Action::Delete, condition);
+        let write = Write::new(name, Action::Delete, condition);
         self.write(write).await
     }
 
@@ -227,15 +224,6 @@ impl Client {
         let sent = self.commands.send(Command::call(operation, caller)).await;
         sent.map_err(|_| stopped(Code::Unavailable))?;
         answer.await.map_err(|_| stopped(if_lost))?
-    }
-}
-
-fn plain_write(name: &str, action: Action, condition: Condition) -> Write {
-    Write {
-        name: name.into(),
-        action,
-        condition,
-        idempotency_key: None,
     }
 }
 

@@ -9,7 +9,7 @@ use kedge_core::{
 use tokio::{sync::mpsc, time::Instant};
 
 use crate::{
-    Client, Error,
+    Client, Code, Error,
     driver::{Answer, Operation},
 };
 
@@ -64,6 +64,19 @@ impl Watch {
     /// Every change up to this version has been returned.
     pub fn version(&self) -> u64 {
         self.through
+    }
+
+    /// Like [`Watch::next`], but waits for as long as the cluster is unavailable.
+    pub async fn next_through_outages(&mut self) -> Result<Changes, Error> {
+        loop {
+            match self.next().await {
+                Err(error) if matches!(error.code, Code::Unavailable | Code::Overloaded) => {
+                    tracing::warn!("a watch waits for the cluster: {error}");
+                    tokio::time::sleep(WATCH_HEARTBEAT).await;
+                }
+                next => return next,
+            }
+        }
     }
 
     /// The next changes, or a heartbeat. Dropping the future loses nothing.

@@ -55,7 +55,26 @@ impl Condition {
     }
 }
 
+impl Action {
+    /// A put with no lifetime.
+    pub fn put(value: impl Into<Bytes>) -> Self {
+        Self::Put {
+            value: value.into(),
+            ttl_seconds: None,
+        }
+    }
+}
+
 impl Write {
+    pub fn new(name: &str, action: Action, condition: Condition) -> Self {
+        Self {
+            name: name.into(),
+            action,
+            condition,
+            idempotency_key: None,
+        }
+    }
+
     pub fn check(&self) -> Result<(), Error> {
         limits::check_name(&self.name)?;
         if let Some(key) = &self.idempotency_key {

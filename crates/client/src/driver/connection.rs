@@ -112,6 +112,7 @@ pub(super) fn explain(address: &str, error: &io::Error) -> Error {
             | Alert::CertificateExpired
             | Alert::CertificateUnknown
             | Alert::UnknownCA
+            | Alert::DecryptError
             | Alert::AccessDenied),
         )) => {
             let why = format!(

@@ -1,0 +1,158 @@
+//! Stand-ins for key nodes, on real sockets with real TLS and leases, that misbehave on demand.
+
+mod node;
+
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use kedge_client::{Change, Client, Config, Credential, Trust};
+use kedge_core::{
+    crypto::{SecretKey, SigningKey},
+    ids::{IncarnationId, NodeId, Nonce, PublicKey},
+    lease::{Roster, RosterEntry},
+    trust::{AdminSet, TrustRoot},
+};
+pub use node::{Mood, Node};
+use parking_lot::Mutex;
+use rcgen::{
+    BasicConstraints, Certificate, CertificateParams, CertifiedIssuer, IsCa, KeyPair,
+    PKCS_ECDSA_P256_SHA256, PublicKeyData,
+};
+use tokio::net::TcpListener;
+
+pub struct Cluster {
+    pub root: TrustRoot,
+    pub nodes: Vec<Arc<Node>>,
+    pub state: Arc<Mutex<State>>,
+    ca: CertifiedIssuer<'static, KeyPair>,
+}
+
+/// What the registry and the data log would hold.
+pub struct State {
+    pub epoch: u64,
+    pub height: u64,
+    pub roster: Roster,
+    pub changes: Vec<Change>,
+    /// Write ids born below this height are too old to check.
+    pub receipts_from: u64,
+    receipts: HashMap<Nonce, u64>,
+    registry: SigningKey,
+}
+
+impl Cluster {
+    /// One node in each of these regions.
+    pub async fn start(regions: &[&str]) -> Self {
+        let mut params = CertificateParams::default();
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let ca = CertifiedIssuer::self_signed(params, new_key()).unwrap();
+        let registry = SigningKey::from_seed(&SecretKey::random(&mut rand::rng()));
+        let root = TrustRoot {
+            admins: AdminSet {
+                generation: 0,
+                keys: vec![],
+                threshold: 1,
+            },
+            authority: PublicKey::default(),
+            registry: registry.public(),
+            node_ca: ca.der().to_vec(),
+            replicas: vec![],
+            client_ca: ca.der().to_vec(),
+            min_nodes: 1,
+        };
+        let state = State {
+            epoch: 1,
+            height: 10,
+            roster: Roster::default(),
+            changes: vec![],
+            receipts_from: 0,
+            receipts: HashMap::new(),
+            registry,
+        };
+        let state = Arc::new(Mutex::new(state));
+        let mut cluster = Self {
+            root,
+            nodes: vec![],
+            state,
+            ca,
+        };
+        for region in regions {
+            cluster.add(region).await;
+        }
+        cluster
+    }
+
+    pub async fn add(&mut self, region: &str) -> Arc<Node> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (certificate, key) = self.issue();
+        let entry = RosterEntry {
+            node: NodeId([self.nodes.len() as u8; 16]),
+            incarnation: IncarnationId::of_tls_key(&key.subject_public_key_info()),
+            region: region.into(),
+            address: listener.local_addr().unwrap().to_string(),
+        };
+        let node = Node::start(self, entry.clone(), listener, &certificate, &key);
+        self.nodes.push(node.clone());
+        let mut state = self.state.lock();
+        state.roster.0.push(entry);
+        state.epoch += 1;
+        node
+    }
+
+    /// The node itself carries on as if nothing had happened.
+    pub fn revoke(&self, node: &Node) {
+        let mut state = self.state.lock();
+        state.roster.0.retain(|entry| *entry != node.entry);
+        state.epoch += 1;
+    }
+
+    pub fn node(&self, id: NodeId) -> &Node {
+        &self.nodes[usize::from(id.0[0])]
+    }
+
+    pub fn issue(&self) -> (Certificate, KeyPair) {
+        let key = new_key();
+        let params = CertificateParams::new(["localhost".into()]).unwrap();
+        (params.signed_by(&key, &self.ca).unwrap(), key)
+    }
+
+    pub fn pem(&self) -> String {
+        let (certificate, key) = self.issue();
+        certificate.pem() + &key.serialize_pem()
+    }
+
+    /// In region `a`, with the first node as its only seed, and time enough for a busy machine.
+    pub fn config(&self) -> Config {
+        let seeds = [self.nodes[0].entry.address.clone()];
+        let credential = Credential::from_pem(&self.pem()).unwrap();
+        Config {
+            region: Some("a".into()),
+            timeout: PATIENCE,
+            ..Config::new(seeds, Trust::new(&self.root).unwrap(), credential)
+        }
+    }
+
+    pub fn client(&self) -> Client {
+        Client::new(self.config())
+    }
+
+    pub fn connections(&self) -> usize {
+        self.nodes.iter().map(|node| node.connections()).sum()
+    }
+}
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds().await {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+fn new_key() -> KeyPair {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).unwrap()
+}

@@ -1,0 +1,265 @@
+//! One stand-in node.
+
+use std::{sync::Arc, time::Duration};
+
+use kedge_client::{Change, Code};
+use kedge_core::{
+    error::Error,
+    frames::{self, Reply, ReplyFrame, Request, RequestFrame, RosterUpdate},
+    ids::{ClusterId, Nonce},
+    lease::{Lease, LeaseTerms, MerklePath, Roster, RosterEntry, nonce_leaf},
+    write::Outcome,
+};
+use parking_lot::Mutex;
+use rcgen::{Certificate, KeyPair};
+use rustls::{RootCertStore, ServerConfig, pki_types::PrivateKeyDer, server::WebPkiClientVerifier};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    time::sleep,
+};
+use tokio_rustls::TlsAcceptor;
+
+use super::{Cluster, State};
+
+const TICK: Duration = Duration::from_millis(20);
+
+#[derive(Debug, Clone, Copy, PartialEq, Default)]
+pub enum Mood {
+    #[default]
+    Well,
+    Dead,
+    Paused,
+    /// Answers this much later.
+    Far(Duration),
+    Refusing(Code),
+    GoingAway,
+    /// Cannot get leases, but answers all else.
+    CutOff,
+    /// Applies a write, and hangs up without answering.
+    LosesOutcomes,
+    ReplaysLeases,
+    /// Pairs a real lease with a roster of itself alone.
+    ForgesRoster,
+    ShortKeys,
+}
+
+pub struct Node {
+    pub entry: RosterEntry,
+    pub seen: Mutex<Seen>,
+    mood: Mutex<Mood>,
+    holds_derives: Mutex<bool>,
+    cluster: ClusterId,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+pub struct Seen {
+    /// All but leases and pings.
+    pub requests: usize,
+    pub leases: usize,
+    /// The client's certificate on each open connection.
+    pub open: Vec<Vec<u8>>,
+}
+
+/// A watch's id, and the version through which it has been told.
+type Watches = Vec<(u64, u64)>;
+
+impl Node {
+    pub(super) fn start(
+        cluster: &Cluster,
+        entry: RosterEntry,
+        listener: TcpListener,
+        certificate: &Certificate,
+        key: &KeyPair,
+    ) -> Arc<Self> {
+        let mut roots = RootCertStore::empty();
+        roots.add(cluster.root.client_ca.clone().into()).unwrap();
+        let key = PrivateKeyDer::Pkcs8(key.serialize_der().into());
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let clients = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
+        let mut tls = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_client_cert_verifier(clients.build().unwrap())
+            .with_single_cert(vec![certificate.der().clone()], key)
+            .unwrap();
+        tls.alpn_protocols = vec![frames::ALPN.into()];
+        let tls = TlsAcceptor::from(Arc::new(tls));
+        let node = Arc::new(Self {
+            entry,
+            seen: Mutex::default(),
+            mood: Mutex::default(),
+            holds_derives: Mutex::default(),
+            cluster: cluster.root.cluster(),
+            state: cluster.state.clone(),
+        });
+        let serving = node.clone();
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                tokio::spawn(serving.clone().accept(tls.clone(), stream));
+            }
+        });
+        node
+    }
+
+    pub fn set(&self, mood: Mood) {
+        *self.mood.lock() = mood;
+    }
+
+    /// While set, it keeps its answers to derives back.
+    pub fn holds_derives(&self, holds: bool) {
+        *self.holds_derives.lock() = holds;
+    }
+
+    pub fn connections(&self) -> usize {
+        self.seen.lock().open.len()
+    }
+
+    async fn mood(&self) -> Option<Mood> {
+        loop {
+            let mood = *self.mood.lock();
+            match mood {
+                Mood::Dead => return None,
+                Mood::Paused => sleep(TICK).await,
+                mood => return Some(mood),
+            }
+        }
+    }
+
+    async fn accept(self: Arc<Self>, tls: TlsAcceptor, stream: TcpStream) -> Option<()> {
+        self.mood().await?;
+        stream.set_nodelay(true).ok()?;
+        let stream = tls.accept(stream).await.ok()?;
+        let client = stream.get_ref().1.peer_certificates()?[0].to_vec();
+        self.seen.lock().open.push(client.clone());
+        self.converse(stream).await;
+        let open = &mut self.seen.lock().open;
+        open.swap_remove(open.iter().position(|its| *its == client)?);
+        Some(())
+    }
+
+    async fn converse(&self, mut stream: impl AsyncReadExt + AsyncWriteExt + Unpin) -> Option<()> {
+        let (mut input, mut held, mut watches) = (Vec::new(), Vec::new(), Watches::new());
+        loop {
+            input.reserve(16 << 10);
+            if let Ok(read) = tokio::time::timeout(TICK, stream.read_buf(&mut input)).await {
+                read.ok().filter(|&count| count > 0)?;
+            }
+            let (mood, mut output, mut done) = (self.mood().await?, Vec::new(), 0);
+            while let Some((frame, length)) = frames::decode(&input[done..]).unwrap() {
+                let frame: RequestFrame = frame;
+                let is_derive = matches!(frame.request, Request::Derive(_));
+                self.answer(
+                    frame,
+                    mood,
+                    &mut watches,
+                    if is_derive { &mut held } else { &mut output },
+                )?;
+                done += length;
+            }
+            input.drain(..done);
+            if !*self.holds_derives.lock() {
+                output.append(&mut held);
+            }
+            for (id, told) in &mut watches {
+                let changes = self.state.lock().changes[*told as usize..].to_vec();
+                *told += changes.len() as u64;
+                let reply = Reply::Changes {
+                    changes,
+                    through: *told,
+                };
+                frames::encode(&ReplyFrame { id: *id, reply }, &mut output);
+            }
+            match mood {
+                Mood::Far(delay) if done > 0 => sleep(delay).await,
+                Mood::GoingAway => frames::encode(
+                    &ReplyFrame {
+                        id: 0,
+                        reply: Reply::GoingAway,
+                    },
+                    &mut output,
+                ),
+                _ => {}
+            }
+            stream.write_all(&output).await.ok()?;
+            stream.flush().await.ok()?;
+        }
+    }
+
+    fn answer(
+        &self,
+        frame: RequestFrame<'_>,
+        mood: Mood,
+        watches: &mut Watches,
+        output: &mut Vec<u8>,
+    ) -> Option<()> {
+        let (mut state, id) = (self.state.lock(), frame.id);
+        match frame.request {
+            Request::Ping => {}
+            Request::Lease { .. } => self.seen.lock().leases += 1,
+            _ => self.seen.lock().requests += 1,
+        }
+        let key;
+        let reply = match (frame.request, mood) {
+            (_, Mood::Refusing(code)) => Reply::Error(Error::new(code, "as told")),
+            (Request::Ping, _) => Reply::Pong,
+            (Request::Lease { .. }, Mood::CutOff) => return Some(()),
+            (Request::Lease { .. }, Mood::ReplaysLeases) => {
+                self.lease(&state, Nonce::default(), mood)
+            }
+            (Request::Lease { nonce, .. }, _) => self.lease(&state, nonce, mood),
+            (Request::Derive(_), Mood::ShortKeys) => Reply::Keys(b"short"),
+            (Request::Derive(derive), _) => {
+                key = format!("{:1$}", derive.context, derive.length);
+                Reply::Keys(key.as_bytes())
+            }
+            (Request::Write { id, .. }, _) if id.birth < state.receipts_from => {
+                Reply::Written(Outcome::IdTooOld)
+            }
+            (Request::Write { id, write }, _) => {
+                let next = state.changes.len() as u64 + 1;
+                let version = *state.receipts.entry(id.nonce).or_insert(next);
+                if version == next {
+                    state.changes.push(Change {
+                        name: write.name,
+                        version,
+                        deleted: false,
+                    });
+                }
+                (mood != Mood::LosesOutcomes)
+                    .then_some(Reply::Written(Outcome::Done { version }))?
+            }
+            (Request::Watch { after, .. }, _) => {
+                watches.push((id, after.unwrap_or(state.changes.len() as u64)));
+                return Some(());
+            }
+            (Request::Cancel, _) => {
+                watches.retain(|watch| watch.0 != id);
+                return Some(());
+            }
+            _ => Reply::Error(Error::new(Code::NotFound, "no secret has this name")),
+        };
+        frames::encode(&ReplyFrame { id, reply }, output);
+        Some(())
+    }
+
+    fn lease(&self, state: &State, nonce: Nonce, mood: Mood) -> Reply<'static> {
+        let terms = LeaseTerms {
+            nonces: nonce_leaf(&nonce),
+            era: 0,
+            epoch: state.epoch,
+            height: state.height,
+            roster: state.roster.hash(),
+        };
+        let lease = Lease {
+            terms: state.registry.sign(&self.cluster, terms),
+            path: MerklePath::default(),
+        };
+        let roster = RosterUpdate::Whole(match mood {
+            Mood::ForgesRoster => Roster(vec![self.entry.clone()]),
+            _ => state.roster.clone(),
+        });
+        Reply::Lease { lease, roster }
+    }
+}
