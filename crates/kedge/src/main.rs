@@ -5,6 +5,7 @@ mod exit;
 mod operator;
 mod report;
 mod serve;
+mod service;
 
 use std::{path::PathBuf, process::ExitCode};
 
@@ -35,6 +36,8 @@ enum Command {
     /// Run a whole cluster on this machine
     Dev(dev::Dev),
     #[command(flatten)]
+    Service(service::Command),
+    #[command(flatten)]
     Operator(operator::Command),
     /// Run one server
     Serve(serve::Serve),
@@ -57,6 +60,10 @@ fn run(cli: Cli) -> Result<ExitCode> {
     };
     match cli.command {
         Command::Dev(dev) => dev.run(cli.json)?,
+        Command::Service(command) => return command.run(&profile()?, cli.json),
+        Command::Operator(operator::Command::Status) if profile()?.admin.is_none() => {
+            service::node_status(&profile()?)?;
+        }
         Command::Operator(command) => return command.run(profile)?.print(cli.json),
         Command::Serve(serve) => serve.run()?,
         Command::Completions { shell } => {

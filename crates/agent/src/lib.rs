@@ -1,0 +1,95 @@
+//! The agent gives programs in any language the client library's leases, hedging and fail-over. It
+//! serves Kedge's HTTP interface and Vault's KV v2 on a local socket, as one app.
+
+mod backend;
+mod cache;
+mod listener;
+mod native;
+mod token;
+mod vault;
+
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+
+use hyper::{Method, Request, body::Incoming, service::service_fn};
+use hyper_util::rt::TokioIo;
+use kedge_client::Client;
+use kedge_front::api::{Response, listen, render};
+use tokio::sync::{Semaphore, watch};
+
+use crate::{backend::Backend, listener::Stream, token::Token};
+pub use crate::{backend::Caching, listener::Listener};
+
+/// Each can hold a request's body in memory. More wait in the kernel's backlog.
+const MAX_CONNECTIONS: usize = 4096;
+/// By then every request in flight has its answer.
+const DRAIN: Duration = Duration::from_secs(5);
+
+/// Serves until `stop` ends, and then answers the requests in flight.
+pub async fn serve(listener: Listener, client: Client, caching: Caching, stop: impl Future) {
+    let (stopping, stopped) = watch::channel(false);
+    let agent = Arc::new(Agent {
+        backend: Backend::new(client, caching),
+        token: listener.token(),
+        stopped,
+    });
+    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let accept = async {
+        while let Ok(place) = places.clone().acquire_owned().await {
+            let (stream, agent) = (listener.accept().await, agent.clone());
+            tokio::spawn(async move {
+                agent.converse(stream).await;
+                drop(place);
+            });
+        }
+    };
+    tokio::select! {
+        _ = accept => {}
+        _ = stop => {}
+    }
+    drop(listener);
+    stopping.send_replace(true);
+    let _ = tokio::time::timeout(DRAIN, places.acquire_many(MAX_CONNECTIONS as u32)).await;
+}
+
+struct Agent {
+    backend: Backend,
+    token: Option<Token>,
+    stopped: watch::Receiver<bool>,
+}
+
+impl Agent {
+    async fn converse(&self, mut stream: Stream) {
+        {
+            let service =
+                service_fn(|request| async { Ok::<_, Infallible>(self.answer(request).await) });
+            let http = listen::http1(Some(listen::IDLE_TIMEOUT));
+            let mut connection = pin!(http.serve_connection(TokioIo::new(&mut stream), service));
+            let mut stopped = self.stopped.clone();
+            tokio::select! {
+                biased;
+                _ = connection.as_mut() => {}
+                _ = stopped.changed() => {
+                    connection.as_mut().graceful_shutdown();
+                    let _ = connection.await;
+                    return;
+                }
+            }
+        }
+        listen::linger(stream).await;
+    }
+
+    async fn answer(&self, request: Request<Incoming>) -> Response {
+        let (head, body) = request.into_parts();
+        let admitted = (self.token.as_ref()).map_or(Ok(()), |token| token.admit(&head.headers));
+        let response = match (admitted, vault::is_meant(&head)) {
+            (Ok(()), false) => native::answer(&self.backend, &head, body, &self.stopped).await,
+            (Ok(()), true) => vault::answer(&self.backend, &head, body).await,
+            (Err(error), false) => render::error(&error),
+            (Err(error), true) => vault::Failure::from(error).into(),
+        };
+        match head.method {
+            Method::HEAD => render::without_body(response),
+            _ => response,
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Where the agent listens: a Unix socket for its own user, or loopback with a token.
+
+use std::{
+    fs::{self, DirBuilder, Permissions},
+    io::ErrorKind,
+    net::SocketAddr,
+    os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use kedge_front::api::listen;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, UnixListener, UnixStream},
+};
+
+use crate::token::Token;
+
+pub struct Listener(Kind);
+
+enum Kind {
+    Unix {
+        listener: UnixListener,
+        path: PathBuf,
+        owner: u32,
+    },
+    Tcp {
+        listener: TcpListener,
+        address: SocketAddr,
+        token: Token,
+    },
+}
+
+pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
+pub(crate) type Stream = Box<dyn Duplex>;
+
+impl Listener {
+    /// Replaces a socket that an agent left behind when it was killed.
+    pub async fn unix(path: &Path) -> Result<Self> {
+        let path = std::path::absolute(path).context("the socket's path is not valid")?;
+        if let Ok(existing) = path.symlink_metadata() {
+            ensure!(
+                existing.file_type().is_socket(),
+                "{path:?} exists and is not a socket; choose another --socket"
+            );
+            match UnixStream::connect(&path).await {
+                Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
+                    fs::remove_file(&path)?
+                }
+                _ => bail!("{path:?} is in use; stop that agent, or choose another --socket"),
+            }
+        }
+        let bind = || {
+            let folder = path.parent().unwrap_or(&path);
+            DirBuilder::new()
+                .recursive(true)
+                .mode(0o700)
+                .create(folder)?;
+            let listener = UnixListener::bind(&path)?;
+            fs::set_permissions(&path, Permissions::from_mode(0o600))?;
+            std::io::Result::Ok((listener, path.metadata()?.uid()))
+        };
+        let (listener, owner) = bind().with_context(|| format!("cannot listen on {path:?}"))?;
+        Ok(Self(Kind::Unix {
+            listener,
+            path,
+            owner,
+        }))
+    }
+
+    pub async fn tcp(address: SocketAddr, token_file: &Path) -> Result<Self> {
+        ensure!(
+            address.ip().is_loopback(),
+            "the agent speaks plain HTTP, so it listens only on loopback; use 127.0.0.1:PORT"
+        );
+        let token = Token::load(token_file)?;
+        let listener = TcpListener::bind(address).await;
+        let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+        Ok(Self(Kind::Tcp {
+            address: listener.local_addr()?,
+            listener,
+            token,
+        }))
+    }
+
+    /// In the form that `VAULT_ADDR` and `KEDGE_AGENT` take.
+    pub fn url(&self) -> String {
+        match &self.0 {
+            Kind::Unix { path, .. } => format!("unix://{}", path.display()),
+            Kind::Tcp { address, .. } => format!("http://{address}"),
+        }
+    }
+
+    pub(crate) fn token(&self) -> Option<Token> {
+        match self.0 {
+            Kind::Unix { .. } => None,
+            Kind::Tcp { token, .. } => Some(token),
+        }
+    }
+
+    pub(crate) async fn accept(&self) -> Stream {
+        let (listener, owner) = match &self.0 {
+            Kind::Tcp { listener, .. } => return Box::new(listen::accept(listener).await),
+            Kind::Unix {
+                listener, owner, ..
+            } => (listener, *owner),
+        };
+        loop {
+            match listener.accept().await {
+                // The file's mode is not enough: it is set only after the socket exists.
+                Ok((stream, _)) => match stream.peer_cred().map(|peer| peer.uid()) {
+                    Ok(user) if user == owner || user == 0 => return Box::new(stream),
+                    _ => tracing::warn!("refused a connection from another user"),
+                },
+                // Running out of files passes as connections close.
+                Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        }
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        if let Kind::Unix { path, .. } = &self.0 {
+            let _ = fs::remove_file(path);
+        }
+    }
+}

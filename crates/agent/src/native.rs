@@ -1,0 +1,104 @@
+//! Kedge's own HTTP interface, parsed and rendered by the same code as on a key node.
+
+use bytes::Bytes;
+use hyper::{body::Incoming, http::request::Parts};
+use kedge_client::Watch;
+use kedge_core::{error::Error, frames::Page};
+use kedge_front::api::{self, BodyReader, DeriveJson, Response, Route, render};
+use tokio::{
+    sync::{mpsc, watch},
+    time::Instant,
+};
+
+use crate::backend::Backend;
+
+pub(crate) async fn answer(
+    backend: &Backend,
+    head: &Parts,
+    body: Incoming,
+    stopped: &watch::Receiver<bool>,
+) -> Response {
+    match Route::parse(head) {
+        Ok(route) => (follow(route, backend, body, stopped).await)
+            .unwrap_or_else(|error| render::error(&error)),
+        Err(rejection) => render::rejection(&rejection),
+    }
+}
+
+pub(crate) async fn read_body(body: Incoming, limit: usize) -> Result<Bytes, Error> {
+    let reader = BodyReader::new(body, limit)?;
+    reader.finish(Instant::now() + api::DEADLINE).await
+}
+
+async fn follow(
+    route: Route,
+    backend: &Backend,
+    body: Incoming,
+    stopped: &watch::Receiver<bool>,
+) -> Result<Response, Error> {
+    let body = match route.body_limit() {
+        Some(limit) => read_body(body, limit).await?,
+        None => Bytes::new(),
+    };
+    let client = &backend.client;
+    Ok(match route {
+        Route::Derive => {
+            let derive = api::parse_derive(&body)?;
+            render::key(&derive, &backend.derive(&derive.request()).await?)
+        }
+        Route::Batch => {
+            let batch = api::parse_batch(&body)?;
+            let requests: Vec<_> = batch.iter().map(DeriveJson::request).collect();
+            render::keys(&batch, client.derive_batch(&requests).await?.end_to_end())
+        }
+        Route::Put(put) => render::stored(backend.write(put.with_value(body)).await?.version),
+        Route::Delete(delete) => render::deleted(backend.write(delete).await?.version),
+        Route::Get {
+            name,
+            which,
+            preconditions,
+        } => {
+            let secret = backend.get(&name, which).await?;
+            render::secret(secret.version, secret.value, &preconditions)?
+        }
+        Route::List {
+            prefix,
+            after,
+            limit,
+        } => {
+            let page = client.list_page(&prefix, after.as_deref(), limit as usize);
+            let page = page.await?;
+            render::json(&Page {
+                secrets: page.secrets,
+                next: page.next,
+                version: page.version,
+            })
+        }
+        Route::Watch { prefix, after } => {
+            let (chunks, stream) = mpsc::channel(1);
+            let (watch, mut stopped) = (client.watch(&prefix, after).await?, stopped.clone());
+            tokio::spawn(async move {
+                tokio::select! {
+                    _ = relay(watch, &chunks) => {}
+                    _ = chunks.closed() => {}
+                    _ = stopped.changed() => {}
+                }
+            });
+            render::event_stream(stream)
+        }
+        Route::Status => render::whole("application/json", client.status().await?.json),
+    })
+}
+
+/// An outage only silences the heartbeats: the stream goes on, without a gap, when it is over.
+async fn relay(mut watch: Watch, chunks: &mpsc::Sender<Bytes>) -> Option<()> {
+    loop {
+        match watch.next_through_outages().await {
+            Ok(next) => (chunks
+                .send(render::events(&next.changes, next.through))
+                .await)
+                .ok()?,
+            Err(error) => return chunks.send(render::error_event(&error.into())).await.ok(),
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Vault's secrets are JSON objects, and Kedge's are bytes. Fields stay as text, so no number is rounded.
+
+use std::collections::BTreeMap;
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use serde_json::value::{RawValue, to_raw_value};
+
+/// Far deeper than any secret, and keeps a patch from using up the stack.
+const MAX_DEPTH: usize = 64;
+
+pub(super) type Document = BTreeMap<String, Box<RawValue>>;
+
+/// A value that is not a JSON object appears as one field: `value`, or `value_base64` if not text.
+pub(super) fn from_value(value: &[u8]) -> Document {
+    serde_json::from_slice(value).unwrap_or_else(|_| {
+        let (field, text) = match str::from_utf8(value) {
+            Ok(text) => ("value", text.into()),
+            Err(_) => ("value_base64", BASE64_STANDARD.encode(value)),
+        };
+        Document::from([(field.into(), raw(&text))])
+    })
+}
+
+pub(super) fn to_value(document: &Document) -> Vec<u8> {
+    serde_json::to_vec(document).expect("a document has only text keys")
+}
+
+/// A JSON merge patch (RFC 7396). `None` if it is nested too deeply.
+pub(super) fn merge(target: Document, patch: &Document) -> Option<Document> {
+    merge_at(target, patch, 0)
+}
+
+fn merge_at(mut target: Document, patch: &Document, depth: usize) -> Option<Document> {
+    let object = |value: &RawValue| serde_json::from_str::<Document>(value.get()).ok();
+    for (field, change) in patch {
+        let old = target.remove(field);
+        if let Some(inner) = object(change) {
+            let old = old.as_deref().and_then(object).unwrap_or_default();
+            let depth = (depth < MAX_DEPTH).then_some(depth + 1)?;
+            target.insert(field.clone(), raw(&merge_at(old, &inner, depth)?));
+        } else if change.get() != "null" {
+            target.insert(field.clone(), change.clone());
+        }
+    }
+    Some(target)
+}
+
+fn raw(value: &impl serde::Serialize) -> Box<RawValue> {
+    to_raw_value(value).expect("text and documents are valid JSON")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn text(document: &Document) -> String {
+        String::from_utf8(to_value(document)).unwrap()
+    }
+
+    #[test]
+    fn any_value_has_a_document() {
+        assert_eq!(text(&from_value(b"hunter2\n")), r#"{"value":"hunter2\n"}"#);
+        assert_eq!(text(&from_value(b"[1]")), r#"{"value":"[1]"}"#);
+        assert_eq!(text(&from_value(b"\xff")), r#"{"value_base64":"/w=="}"#);
+    }
+
+    #[test]
+    fn a_patch_merges_objects_removes_nulls_and_keeps_long_numbers() {
+        let target = from_value(br#"{"a":{"b":1,"c":2},"d":3,"n":123456789012345678901234567890}"#);
+        let patch = from_value(br#"{"a":{"b":null,"e":[null]},"d":null,"f":{"g":null}}"#);
+        let expected = r#"{"a":{"c":2,"e":[null]},"f":{},"n":123456789012345678901234567890}"#;
+        assert_eq!(text(&merge(target, &patch).unwrap()), expected);
+    }
+
+    #[test]
+    fn a_bottomless_patch_is_refused() {
+        let patch = format!("{}1{}", r#"{"a":"#.repeat(1000), "}".repeat(1000));
+        assert!(merge(Document::new(), &from_value(patch.as_bytes())).is_none());
+    }
+}

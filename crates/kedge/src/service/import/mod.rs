@@ -1,0 +1,177 @@
+//! `import`. The whole source is read and checked before anything is written. It keeps no record of
+//! its progress: the cluster is that record, so running it again does only what is left.
+
+mod dotenv;
+mod json;
+mod load;
+mod vault;
+
+use std::{
+    fs::File,
+    io::{self, Read},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use clap::{Args, ValueEnum};
+use indicatif::{ProgressBar, ProgressStyle};
+use kedge_client::{Client, Code, Error, files::decode_text};
+use kedge_core::limits;
+
+use self::load::{Policy, Report};
+use super::{invalid, print_line};
+
+/// A million secrets of 1 KB. The file is held in memory.
+const MAX_FILE_BYTES: u64 = 1 << 30;
+/// How many names a message lists.
+const EXAMPLES: usize = 10;
+
+#[derive(Args)]
+pub struct Import {
+    /// A .env file, or a JSON object of names and values; - for standard input
+    #[arg(required_unless_present = "vault")]
+    file: Option<PathBuf>,
+    /// Read this KV mount or folder of the Vault that VAULT_ADDR and VAULT_TOKEN give
+    #[arg(long, value_name = "MOUNT[/FOLDER]", conflicts_with_all = ["file", "format"])]
+    vault: Option<String>,
+    /// The file's format [default: JSON if it starts with { or [, else .env]
+    #[arg(long)]
+    format: Option<Format>,
+    /// Put every name under this folder
+    #[arg(long, default_value = "", hide_default_value = true)]
+    prefix: String,
+    /// Replace secrets that exist with other values
+    #[arg(long)]
+    overwrite: bool,
+    /// Report what would happen, and write nothing
+    #[arg(long)]
+    dry_run: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Format {
+    Env,
+    Json,
+}
+
+struct Entry {
+    name: String,
+    value: Bytes,
+}
+
+impl Import {
+    pub async fn run(self, client: &Client, json: bool) -> Result<()> {
+        let entries = match (&self.vault, &self.file) {
+            (Some(path), _) => vault::read(path).await?,
+            (None, file) => {
+                let file = file.as_deref().unwrap_or(Path::new("-"));
+                read_file(file, self.format).with_context(|| format!("cannot import {file:?}"))?
+            }
+        };
+        let entries = check(entries, &self.prefix)?;
+        let policy = Policy {
+            overwrite: self.overwrite,
+            dry_run: self.dry_run,
+        };
+        let report = load::load(client, &entries, policy).await?;
+        match json {
+            true => print_line(serde_json::json!(report))?,
+            false => print_line(&report)?,
+        }
+        conflicts(&report)
+    }
+}
+
+fn read_file(path: &Path, format: Option<Format>) -> Result<Vec<Entry>> {
+    let too_large = || invalid("it is over 1 GiB; split it");
+    let input: Box<dyn Read> = match path.to_str() {
+        Some("-") => Box::new(io::stdin()),
+        _ if path.metadata()?.len() > MAX_FILE_BYTES => return Err(too_large()),
+        _ => Box::new(File::open(path)?),
+    };
+    let mut bytes = Vec::new();
+    if input.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_BYTES {
+        return Err(too_large());
+    }
+    let text =
+        decode_text(&bytes).ok_or_else(|| invalid("it is not UTF-8 text; save it as UTF-8"))?;
+    drop(bytes);
+    let is_json = text.trim_start().starts_with(['{', '[']);
+    let entries = match format.unwrap_or(if is_json { Format::Json } else { Format::Env }) {
+        Format::Env => dotenv::parse(&text),
+        Format::Json => json::parse(&text),
+    };
+    entries.map_err(invalid)
+}
+
+/// Gives the entries their full names, in order and once each.
+fn check(mut entries: Vec<Entry>, prefix: &str) -> Result<Vec<Entry>> {
+    if entries.is_empty() {
+        return Err(invalid(
+            "the source holds no secrets; check that it is the right one",
+        ));
+    }
+    let mut problems = Vec::new();
+    for entry in &mut entries {
+        if !prefix.is_empty() {
+            entry.name = format!("{}/{}", prefix.trim_end_matches('/'), entry.name);
+        }
+        let checked =
+            limits::check_name(&entry.name).and(limits::check_value_len(entry.value.len()));
+        if let Err(error) = checked {
+            let name: String = entry.name.chars().take(80).collect();
+            problems.push(format!("{name:?}: {error}"));
+        }
+    }
+    entries.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+    entries.dedup_by(|a, b| {
+        if a.name == b.name && a.value != b.value {
+            problems.push(format!(
+                "{:?}: it is given twice, with different values; keep one",
+                a.name
+            ));
+        }
+        a.name == b.name
+    });
+    match problems.is_empty() {
+        true => Ok(entries),
+        false => Err(invalid(format!(
+            "nothing was imported; mend these first:{}",
+            examples(&problems)
+        ))),
+    }
+}
+
+fn conflicts(report: &Report) -> Result<()> {
+    if report.conflicts.is_empty() {
+        return Ok(());
+    }
+    let names: Vec<_> = report
+        .conflicts
+        .iter()
+        .map(|name| format!("{name:?}"))
+        .collect();
+    let why = format!(
+        "these exist with other values, and stay; pass --overwrite to replace them:{}",
+        examples(&names)
+    );
+    Err(Error::new(Code::VersionMismatch, why).into())
+}
+
+fn examples(lines: &[String]) -> String {
+    let more = lines.len().saturating_sub(EXAMPLES);
+    let more = (more > 0).then(|| format!("and {more} more"));
+    let shown = lines.iter().take(EXAMPLES).chain(&more);
+    shown.flat_map(|line| ["\n  ", line]).collect()
+}
+
+/// Shown only on a terminal.
+fn progress_bar(doing: &'static str, total: usize) -> ProgressBar {
+    let style =
+        ProgressStyle::with_template("{msg} {wide_bar} {human_pos}/{human_len}, {eta} left");
+    let style = style.expect("the template is valid");
+    let bar = ProgressBar::new(total as u64).with_style(style);
+    bar.with_message(doing)
+        .with_finish(indicatif::ProgressFinish::AndClear)
+}

@@ -1,0 +1,80 @@
+//! The commands of services and their authors. All go through the client library.
+
+mod agent;
+mod exec;
+mod import;
+mod secrets;
+
+use std::{fmt::Display, process::ExitCode};
+
+use anyhow::Result;
+use clap::Subcommand;
+use kedge_client::{Client, Code, Error, Profile};
+
+use crate::report;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Print a derived key in base64; the same inputs always give the same key
+    Derive(secrets::Derive),
+    /// Store standard input, byte for byte, as a secret
+    Put(secrets::Put),
+    /// Print a secret, byte for byte
+    Get(secrets::Get),
+    /// Delete a secret, and its previous value
+    Delete(secrets::Delete),
+    /// Print the names of secrets
+    List(secrets::List),
+    /// Print each change to secrets as it happens
+    Watch(secrets::Watch),
+    /// Serve Kedge's HTTP interface and Vault's KV v2 to local programs
+    Agent(agent::Agent),
+    /// Run a command with secrets in its environment
+    Exec(exec::Exec),
+    /// Load secrets from a .env file, a JSON file or Vault
+    Import(import::Import),
+}
+
+impl Command {
+    pub fn run(self, profile: &Profile, json: bool) -> Result<ExitCode> {
+        with_client(profile, async |client| {
+            match self {
+                Self::Derive(derive) => derive.run(&client, json).await?,
+                Self::Put(put) => put.run(&client, json).await?,
+                Self::Get(get) => get.run(&client, json).await?,
+                Self::Delete(delete) => delete.run(&client, json).await?,
+                Self::List(list) => list.run(&client, json).await?,
+                Self::Watch(watch) => watch.run(&client, json).await?,
+                Self::Agent(agent) => agent.run(client, json).await?,
+                Self::Exec(exec) => return exec.run(&client, json).await,
+                Self::Import(import) => import.run(&client, json).await?,
+            }
+            Ok(ExitCode::SUCCESS)
+        })
+    }
+}
+
+/// `status` with an app's profile: that of the node which serves it.
+pub fn node_status(profile: &Profile) -> Result<()> {
+    let status = with_client(profile, async |client| Ok(client.status().await?))?;
+    print_line(status.json)
+}
+
+fn with_client<T>(profile: &Profile, work: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
+    // One thread starts soonest, and spares each request a hop.
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(async { work(Client::from_profile(profile)?).await });
+    // A name lookup that is still under way must not hold up the exit.
+    runtime.shutdown_background();
+    result
+}
+
+fn print_line(line: impl Display) -> Result<()> {
+    report::print(format!("{line}\n").as_bytes())
+}
+
+fn invalid(why: impl Into<String>) -> anyhow::Error {
+    Error::new(Code::Invalid, why).into()
+}

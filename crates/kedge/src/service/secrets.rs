@@ -1,0 +1,204 @@
+//! `derive`, `put`, `get`, `delete`, `list` and `watch`.
+
+use std::io::{ErrorKind, IsTerminal, Read, Write as _, stdin, stdout};
+
+use anyhow::{Context, Result};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use clap::Args;
+use kedge_client::{Action, Client, Condition, Which, Write};
+use kedge_core::limits;
+use serde_json::json;
+
+use super::{invalid, print_line};
+use crate::report;
+
+#[derive(Args)]
+pub struct Derive {
+    /// What the key is for, such as db/main
+    path: String,
+    /// Whose key it is, such as a tenant's id
+    #[arg(
+        long,
+        default_value = "",
+        hide_default_value = true,
+        allow_hyphen_values = true
+    )]
+    context: String,
+    /// In bytes, 16 to 1024
+    #[arg(long, default_value_t = limits::DEFAULT_KEY_LENGTH)]
+    length: usize,
+}
+
+#[derive(Args)]
+pub struct Put {
+    name: String,
+    /// Only if the secret is at this version
+    #[arg(long, value_name = "VERSION")]
+    if_version: Option<u64>,
+    /// Only if the secret does not exist
+    #[arg(long, conflicts_with = "if_version")]
+    create: bool,
+    /// Store an empty value, which otherwise is taken for a failed pipe
+    #[arg(long)]
+    allow_empty: bool,
+    /// Delete the secret after this long
+    #[arg(long, value_name = "SECONDS")]
+    ttl: Option<u32>,
+    /// Makes it safe to run the same command again, for 15 minutes
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
+}
+
+#[derive(Args)]
+pub struct Get {
+    name: String,
+    /// A version number, or `previous` for the value before the last overwrite
+    #[arg(long = "version", value_name = "VERSION", value_parser = parse_which)]
+    which: Option<Which>,
+}
+
+#[derive(Args)]
+pub struct Delete {
+    name: String,
+    /// Only if the secret is at this version
+    #[arg(long, value_name = "VERSION")]
+    if_version: Option<u64>,
+    /// Makes it safe to run the same command again, for 15 minutes
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
+}
+
+#[derive(Args)]
+pub struct List {
+    /// Only names that start with this
+    #[arg(default_value = "", hide_default_value = true)]
+    prefix: String,
+}
+
+#[derive(Args)]
+pub struct Watch {
+    /// Only names that start with this
+    #[arg(default_value = "", hide_default_value = true)]
+    prefix: String,
+    /// Start after this version, such as one from `list --json`, and not now
+    #[arg(long, value_name = "VERSION")]
+    after: Option<u64>,
+}
+
+impl Derive {
+    pub async fn run(self, client: &Client, json: bool) -> Result<()> {
+        let key = client
+            .derive(&self.path, &self.context, self.length)
+            .await?;
+        let key = BASE64_STANDARD.encode(&*key);
+        match json {
+            true => print_line(json!({"key": key, "generation": 0})),
+            false => print_line(key),
+        }
+    }
+}
+
+impl Put {
+    pub async fn run(self, client: &Client, json: bool) -> Result<()> {
+        limits::check_name(&self.name)?;
+        if stdin().is_terminal() {
+            eprintln!("Type the value, then Ctrl-D twice. A final Enter would be part of it.");
+        }
+        let mut value = Vec::new();
+        let mut input = stdin().take(limits::MAX_VALUE_BYTES as u64 + 1);
+        (input.read_to_end(&mut value)).context("cannot read the value from standard input")?;
+        if value.is_empty() && !self.allow_empty {
+            return Err(invalid(
+                "standard input is empty, so nothing was stored; pipe the value in, or pass --allow-empty",
+            ));
+        }
+        let action = Action::Put {
+            value: value.into(),
+            ttl_seconds: self.ttl,
+        };
+        let condition = match self.create {
+            true => Condition::Absent,
+            false => self
+                .if_version
+                .map_or(Condition::Always, Condition::Version),
+        };
+        let write = Write {
+            idempotency_key: self.idempotency_key,
+            ..Write::new(&self.name, action, condition)
+        };
+        print_version(client.write(write).await?.version, json)
+    }
+}
+
+impl Get {
+    pub async fn run(self, client: &Client, json: bool) -> Result<()> {
+        let which = self.which.unwrap_or(Which::Current);
+        let secret = client.get_version(&self.name, which).await?;
+        if !json {
+            return report::print(&secret.value);
+        }
+        let value = BASE64_STANDARD.encode(&secret.value);
+        print_line(json!({"name": self.name, "version": secret.version, "value": value}))
+    }
+}
+
+impl Delete {
+    pub async fn run(self, client: &Client, json: bool) -> Result<()> {
+        let condition = self
+            .if_version
+            .map_or(Condition::Always, Condition::Version);
+        let write = Write {
+            idempotency_key: self.idempotency_key,
+            ..Write::new(&self.name, Action::Delete, condition)
+        };
+        print_version(client.write(write).await?.version, json)
+    }
+}
+
+impl List {
+    pub async fn run(self, client: &Client, json: bool) -> Result<()> {
+        let listing = client.list(&self.prefix).await?;
+        if json {
+            return print_line(json!({"secrets": listing.secrets, "version": listing.version}));
+        }
+        let lines = listing
+            .secrets
+            .iter()
+            .flat_map(|secret| [&secret.name, "\n"]);
+        report::print(lines.collect::<String>().as_bytes())
+    }
+}
+
+impl Watch {
+    pub async fn run(self, client: &Client, json: bool) -> Result<()> {
+        let mut watch = client.watch(&self.prefix, self.after).await?;
+        eprintln!("Watching after version {}.", watch.version());
+        loop {
+            for change in watch.next_through_outages().await?.changes {
+                let kind = if change.deleted { "delete" } else { "put" };
+                let line = match json {
+                    true => json!(change).to_string(),
+                    false => format!("{}\t{kind}\t{}", change.version, change.name),
+                };
+                match writeln!(stdout(), "{line}") {
+                    Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
+                    written => written?,
+                }
+            }
+        }
+    }
+}
+
+fn print_version(version: u64, json: bool) -> Result<()> {
+    match json {
+        true => print_line(json!({"version": version})),
+        false => print_line(version),
+    }
+}
+
+fn parse_which(text: &str) -> Result<Which, &'static str> {
+    match text {
+        "previous" => Ok(Which::Previous),
+        number => (number.parse().map(Which::Version)).or(Err("give a number, or `previous`")),
+    }
+}
