@@ -48,8 +48,8 @@ pub(crate) struct Ledger {
     syncing: Option<Ack>,
     acked: Option<Ack>,
     failure: Option<(DiskError, Duration)>,
-    /// `None` while a maintenance job runs.
-    next_maintenance: Option<Duration>,
+    next_maintenance: Duration,
+    has_just_maintained: bool,
 }
 
 struct Pending {
@@ -82,7 +82,8 @@ impl Ledger {
             syncing: None,
             acked: None,
             failure: None,
-            next_maintenance: Some(Duration::ZERO),
+            next_maintenance: Duration::ZERO,
+            has_just_maintained: false,
         };
         ledger.rechain(|_| true);
         ledger
@@ -160,7 +161,7 @@ impl Ledger {
                 .is_some_and(|pending| pending.chained);
         let full =
             self.pending_bytes > MAX_PENDING_BYTES || self.pending.len() > MAX_PENDING_BLOCKS;
-        if self.failure.is_some() || (full && !chained) {
+        if self.failure.is_some() || !self.store.has_room() || (full && !chained) {
             return;
         }
         self.store.append(&block);
@@ -286,9 +287,9 @@ impl Ledger {
         self.news(claim.filter(|_| self.failure.is_none())?)
     }
 
-    pub fn on_maintained(&mut self, done: Maintained, now: Duration) {
+    pub fn on_maintained(&mut self, done: Maintained) {
         self.store.finish(done);
-        self.next_maintenance = Some(now);
+        self.has_just_maintained = true;
     }
 
     /// Starts the disk's jobs. Returns an ack if one is owed that needs no sync.
@@ -297,11 +298,12 @@ impl Ledger {
             self.store.add_key(key.clone());
             self.key_count += 1;
         }
-        if self.next_maintenance.is_some_and(|at| cx.due(at)) {
-            let job = self.store.maintain();
-            self.next_maintenance = job.is_none().then(|| cx.now + MAINTENANCE_PERIOD);
-            job.into_iter()
-                .for_each(|job| cx.start(Work::Maintain(job)));
+        if std::mem::take(&mut self.has_just_maintained)
+            || cx.every(&mut self.next_maintenance, MAINTENANCE_PERIOD)
+        {
+            if let Some(job) = self.store.maintain() {
+                cx.start(Work::Maintain(job));
+            }
             *cx.gate.store_stats.lock().expect("no holder panics") = self.store.stats();
         }
         cx.gate

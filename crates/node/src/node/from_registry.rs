@@ -70,17 +70,16 @@ impl Node {
             }
             ToNode::Fence { attempt } => {
                 self.enrolment.answered();
-                if self
-                    .fence
-                    .as_ref()
-                    .is_none_or(|fence| fence.attempt != attempt)
-                {
-                    self.fence = Some(Fence {
-                        attempt,
-                        slot,
-                        next_report: Duration::ZERO,
-                    });
-                    (self.sequencer, self.relay) = (None, Relay::default());
+                match self.fence.as_mut().filter(|fence| fence.attempt == attempt) {
+                    Some(fence) => fence.slot = slot,
+                    None => {
+                        self.fence = Some(Fence {
+                            attempt,
+                            slot,
+                            next_report: Duration::ZERO,
+                        });
+                        (self.sequencer, self.relay) = (None, Relay::default());
+                    }
                 }
             }
             ToNode::Unfence { attempt } => {

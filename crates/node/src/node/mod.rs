@@ -278,7 +278,7 @@ impl Node {
                     self.on_own_ack(ack);
                 }
             }
-            (Finished::Maintained(done), Some(ledger)) => ledger.on_maintained(done, now),
+            (Finished::Maintained(done), Some(ledger)) => ledger.on_maintained(done),
             (Finished::Piece { asker, id, result }, _) => {
                 self.source.on_piece(asker, id, result, &mut self.cx)
             }
