@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Code, Error};
+use crate::{
+    audit::AuditHead,
+    error::{Code, Error},
+};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
@@ -96,4 +99,6 @@ pub struct Report {
     pub clock_ms: u64,
     /// The term, if its sequencer leaves this node's forwarded writes unanswered.
     pub stalled_term: Option<u64>,
+    /// The end of this boot's audit chain.
+    pub audit: Option<AuditHead>,
 }

@@ -5,6 +5,7 @@
 use std::{fmt, sync::Arc};
 
 use kedge_core::{
+    audit::{AuditHead, AuditKey},
     crypto::{Signature, SigningKey, Statement},
     ids::{AppName, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::{ClientCa, Quota},
@@ -62,6 +63,8 @@ pub enum Call {
     /// The newest admin actions, oldest first.
     Actions,
     Order(Box<Endorsed<Order>>),
+    /// The audit trails of these nodes, and of all others that have reported one.
+    Audit(Vec<NodeId>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -82,6 +85,16 @@ pub enum Answer {
     Refused(String),
     /// What the order waits for. It may still be carried out.
     Pending(String),
+    Audit(Vec<Trail>),
+}
+
+/// What it takes to read one key node's audit trail, and to see that none of it is missing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Trail {
+    pub node: NodeId,
+    pub keys: Vec<AuditKey>,
+    /// One for each boot, oldest first.
+    pub heads: Vec<AuditHead>,
 }
 
 /// An action, made unique so that it is carried out at most once.

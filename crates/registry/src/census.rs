@@ -154,6 +154,7 @@ impl Seated {
         let says_so = |report: &Report| match report.refusal {
             Some(Refusal::Disk(_) | Refusal::Fenced | Refusal::RegistryRolledBack) => false,
             Some(Refusal::Copying | Refusal::CatchingUp) if !self.is_member() => true,
+            Some(Refusal::Stopping) => self.is_member(),
             _ => report.height.is_some(),
         };
         self.acked_at.is_some_and(|at| now < at + ACK_COUNTS_FOR)

@@ -1,18 +1,19 @@
 //! A replica's side of its talk with admins.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use kedge_consensus::Authorisation;
 use kedge_core::{
-    ids::{Hash, IncarnationId, Nonce},
+    audit::AuditKey,
+    ids::{Hash, IncarnationId, NodeId, Nonce},
     trust::Endorsed,
     wire,
 };
 
 use crate::{
     Clock, Output, Registry,
-    admin::{Action, Answer, Call, Recover, Reply, Request, Session, SessionLink},
-    candidate::Lineage,
+    admin::{Action, Answer, Call, Recover, Reply, Request, Session, SessionLink, Trail},
+    candidate::{Lineage, MAX_SLOTS},
     message::Errand,
     state::SignedOrder,
 };
@@ -30,6 +31,8 @@ const MAX_SUCCESSIONS: usize = 256;
 /// Group numbers count seconds from the start of 2026, and so last until 2094.
 const FIRST_GROUP_SECOND: u64 = 1_767_225_600;
 
+const NO_ADMIN: &str = "this key is not one of the cluster's admins: use another profile";
+
 pub(crate) struct Desk {
     pub challenge: Nonce,
     calls: Vec<OpenCall>,
@@ -41,6 +44,7 @@ pub(crate) struct Desk {
 struct OpenCall {
     from: IncarnationId,
     id: u64,
+    session: Session,
     round: u64,
     until: Duration,
     wish: Wish,
@@ -49,6 +53,7 @@ struct OpenCall {
 enum Wish {
     Status,
     Actions,
+    Audit(Vec<NodeId>),
     Order(Box<Pending>),
 }
 
@@ -89,8 +94,8 @@ impl Pending {
 impl Registry {
     pub fn receive_admin(&mut self, clock: Clock, from: IncarnationId, request: Request) {
         self.read(clock);
-        let id = request.id;
-        match self.take_call(from, request) {
+        let Request { id, session, call } = request;
+        match self.take_call(from, &session, call) {
             Ok(_) if self.desk.calls.len() >= MAX_CALLS => {
                 self.reply(from, id, Answer::Pending("other admins' calls".into()));
             }
@@ -99,6 +104,7 @@ impl Registry {
                 self.desk.calls.push(OpenCall {
                     from,
                     id,
+                    session,
                     round,
                     until,
                     wish,
@@ -108,13 +114,20 @@ impl Registry {
         }
     }
 
-    fn take_call(&mut self, from: IncarnationId, request: Request) -> Result<Wish, String> {
-        if !self.is_admin(from, &request.session) {
-            return Err("this key is not one of the cluster's admins: use another profile".into());
+    fn take_call(
+        &mut self,
+        from: IncarnationId,
+        session: &Session,
+        call: Call,
+    ) -> Result<Wish, String> {
+        if !self.is_admin(from, session) {
+            return Err(NO_ADMIN.into());
         }
-        let endorsed = match request.call {
+        let endorsed = match call {
             Call::Status => return Ok(Wish::Status),
             Call::Actions => return Ok(Wish::Actions),
+            Call::Audit(nodes) if nodes.len() <= MAX_SLOTS => return Ok(Wish::Audit(nodes)),
+            Call::Audit(_) => return Err("name at most 5,000 nodes at a time".into()),
             Call::Order(endorsed) => endorsed,
         };
         if wire::encode(&endorsed).len() > MAX_ORDER_BYTES {
@@ -211,11 +224,30 @@ impl Registry {
             Wish::Actions if is_confirmed => {
                 Some(Answer::Actions(self.state().actions.clone().into()))
             }
+            // Keys go only to one who is an admin in the confirmed state.
+            Wish::Audit(_) if is_confirmed && !self.is_admin(call.from, &call.session) => {
+                Some(Answer::Refused(NO_ADMIN.into()))
+            }
+            Wish::Audit(nodes) if is_confirmed => Some(Answer::Audit(self.trails(nodes))),
             Wish::Order(order) if is_confirmed => self
                 .pursue(order)
                 .or_else(|| is_late.then(|| Answer::Pending(self.obstacle()))),
             _ => is_late.then(|| Answer::Pending(self.obstacle())),
         }
+    }
+
+    fn trails(&self, nodes: &[NodeId]) -> Vec<Trail> {
+        let state = self.state();
+        let mut heads: BTreeMap<_, _> = nodes.iter().map(|&node| (node, Vec::new())).collect();
+        for &(node, head) in &state.audit_heads {
+            heads.entry(node).or_default().push(head);
+        }
+        let trail = |(node, heads)| Trail {
+            node,
+            keys: AuditKey::all(&self.root.node_keys(&node, state.view.key_generation)).collect(),
+            heads,
+        };
+        heads.into_iter().map(trail).collect()
     }
 
     fn pursue(&mut self, order: &mut Pending) -> Option<Answer> {

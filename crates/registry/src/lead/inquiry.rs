@@ -238,8 +238,8 @@ impl Inquiry {
         };
         // A node's own chain goes through its anchored head, and any higher-ranked chain does too.
         let holds = |disk: &DiskReport| {
-            let height = disk.tip.as_ref().map(|tip| tip.height);
-            disk.anchored == highest && height >= Some(highest.height)
+            let reaches = |tip: &Header| tip.height > highest.height || tip.head() == highest;
+            disk.anchored == highest && disk.tip.as_ref().is_some_and(reaches)
         };
         let is_held = tip.height >= highest.height && disks().any(holds);
         (!is_held && !anchored.iter().any(is_proven)).then_some(highest)

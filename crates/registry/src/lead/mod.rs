@@ -31,8 +31,12 @@ use crate::{
     state::{Command, SlotChanges, State},
 };
 
+/// Well within the moment that a stopping node waits for its last audit head.
+const AUDIT_EVERY: Duration = Duration::from_millis(250);
+
 pub(crate) struct Leader {
     since: Duration,
+    audit_at: Duration,
     terms: Terms,
     window: Window,
     genesis: Genesis,
@@ -50,6 +54,7 @@ enum Lane {
     Slots,
     Secret,
     Time,
+    Audit,
     Recovery,
 }
 
@@ -100,6 +105,7 @@ impl Leader {
     pub fn new(state: &State, census: &Census, now: Duration) -> Self {
         Self {
             since: now,
+            audit_at: now,
             terms: Terms::new(state, census, now),
             window: Window::new(now),
             genesis: Genesis::default(),
@@ -157,6 +163,7 @@ impl Leader {
         if self.inquiry.as_ref().map(|it| it.attempt) != cx.state().attempt() {
             self.inquiry = (cx.state().recovery.as_ref()).map(|it| Inquiry::new(it, cx.now));
         }
+        self.decide(cx, Lane::Audit, Self::audit_heads);
         self.decide(cx, Lane::Slots, Self::slot_changes);
         if cx.state().is_open() {
             self.decide(cx, Lane::Term, |it, cx| it.terms.review(cx, it.since));
@@ -179,6 +186,18 @@ impl Leader {
         {
             self.in_flight.insert(lane, id);
         }
+    }
+
+    fn audit_heads(&mut self, cx: &Context) -> Option<Command> {
+        if cx.now < self.audit_at {
+            return None;
+        }
+        self.audit_at = cx.now + AUDIT_EVERY;
+        let heads: Vec<_> = (cx.census.seated.values())
+            .filter_map(|it| Some((it.slot.node, it.live_report(cx.now)?.audit?)))
+            .filter(|(node, head)| cx.state().is_new_audit_head(*node, head))
+            .collect();
+        (!heads.is_empty()).then_some(Command::AuditHeads(heads))
     }
 
     fn slot_changes(&mut self, cx: &Context) -> Option<Command> {

@@ -5,6 +5,7 @@
 //! - The term rises whenever the sequencer changes, and the sequencer is a member's current process.
 //! - Within an era the head only moves along one chain, and an anchored secret never changes.
 
+mod audit;
 mod log;
 mod orders;
 mod recovery;
@@ -17,7 +18,8 @@ use std::{
 
 use kedge_consensus::{BadSnapshot, StateMachine};
 use kedge_core::{
-    ids::{Hash, IncarnationId},
+    audit::AuditHead,
+    ids::{Hash, IncarnationId, NodeId},
     log::{Head, Header},
     session::{Anchor, Stamp},
     status::Refusal,
@@ -50,6 +52,8 @@ pub(crate) struct State {
     /// Emptied at genesis.
     dropped_claims: BTreeSet<Hash>,
     pub actions: VecDeque<ActionRecord>,
+    /// In the order in which their chains began.
+    pub audit_heads: VecDeque<(NodeId, AuditHead)>,
     pub recovery: Option<Recovery>,
     /// Started from no log at all. It must not pass for a new cluster, which would mint a secret.
     pub blank: bool,
@@ -79,6 +83,7 @@ pub(crate) enum Command {
     Order(Box<SignedOrder>),
     Adopt(Adoption),
     Resume(Resumption),
+    AuditHeads(Vec<(NodeId, AuditHead)>),
 }
 
 /// Gathered, so that a storm of joins makes few epochs.
@@ -113,6 +118,7 @@ impl State {
             departed: VecDeque::new(),
             dropped_claims: BTreeSet::new(),
             actions: VecDeque::new(),
+            audit_heads: VecDeque::new(),
             recovery: None,
             blank: false,
             broken: false,
@@ -155,6 +161,7 @@ impl State {
             Command::Slots(changes) => self.change_slots(changes),
             Command::Adopt(adoption) => self.adopt(adoption),
             Command::Resume(resumption) => self.resume(resumption),
+            Command::AuditHeads(heads) => self.anchor_audit_heads(heads),
             _ if !self.is_open() => {}
             Command::Term { after, sequencer } => self.grant(after, sequencer),
             Command::Claim(from, hash) => self.claim(from, hash),
