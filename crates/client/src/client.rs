@@ -23,7 +23,7 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Config {
-    /// `HOST:PORT` of some key nodes, or of a TCP load balancer in front of them.
+    /// `HOST:PORT` of some key nodes, or of a TCP load balancer in front of them. Tried in order.
     pub seeds: Arc<[String]>,
     /// Clients that share one also share their lists of nodes.
     pub trust: Arc<Trust>,

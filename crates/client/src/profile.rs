@@ -7,6 +7,7 @@ use std::{
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use kedge_core::{trust::TrustRoot, wire};
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -100,9 +101,12 @@ impl Profile {
             return Err(invalid("it has no seeds; add `seeds = [\"HOST:PORT\"]`"));
         }
         let trust = Trust::new(&self.trust_root).map_err(|_| invalid(DAMAGED_ROOT))?;
+        // A whole fleet may share one list.
+        let mut seeds = self.seeds.clone();
+        seeds.shuffle(&mut rand::rng());
         Ok(Config {
             region: self.region.clone(),
-            ..Config::new(self.seeds.clone(), trust, credential)
+            ..Config::new(seeds, trust, credential)
         })
     }
 

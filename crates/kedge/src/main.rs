@@ -61,7 +61,7 @@ fn run(cli: Cli) -> Result<ExitCode> {
     match cli.command {
         Command::Dev(dev) => dev.run(cli.json)?,
         Command::Service(command) => return command.run(&profile()?, cli.json),
-        Command::Operator(operator::Command::Status) if profile()?.admin.is_none() => {
+        Command::Operator(operator::Command::Status(_)) if profile()?.admin.is_none() => {
             service::node_status(&profile()?)?;
         }
         Command::Operator(command) => return command.run(profile)?.print(cli.json),

@@ -78,7 +78,7 @@ impl Pool {
             tls: config.trust.tls(&config.credential),
             trust: config.trust,
             source: config.source,
-            next_seed: rand::random_range(0..config.seeds.len().max(1)),
+            next_seed: 0,
             seeds: config.seeds,
             last_id: 0,
             failures: 0,
@@ -375,8 +375,8 @@ impl Pool {
 
     /// A seed may be dialled twice, since it may be a load balancer.
     fn dial_seed(&mut self) -> bool {
-        self.next_seed = (self.next_seed + 1) % self.seeds.len().max(1);
         let seed = self.seeds.get(self.next_seed).cloned();
+        self.next_seed = (self.next_seed + 1) % self.seeds.len().max(1);
         seed.map(|seed| self.dial(seed, None)).is_some()
     }
 
