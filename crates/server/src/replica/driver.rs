@@ -157,11 +157,7 @@ impl Driver {
             (1, false) => tracing::warn!("reaches no quorum; `kedge status` says why"),
             _ => {}
         }
-        match (self.health.leading.set(leading.into()), leading) {
-            (0, true) => tracing::info!("leads the registry"),
-            (1, false) => tracing::info!("no longer leads"),
-            _ => {}
-        }
+        self.health.leading.set(leading.into());
     }
 }
 

@@ -1,0 +1,151 @@
+//! `kedge serve` on a machine that is less than tidy: shared folders, taken ports, bad disks and planned stops.
+
+mod common;
+
+use std::{
+    fs,
+    net::TcpListener,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use common::{Cluster, KEDGE, Run, Server, signal, wait_until};
+use kedge_server::config::{ConfigFile, NodeConfig};
+use rustix::process::Signal;
+
+#[test]
+fn a_server_that_cannot_start_says_why_and_harms_nothing() {
+    let cluster = Cluster::start();
+    let (node, replica) = (&cluster.manifest.nodes[0], &cluster.manifest.registry[0]);
+    let serve =
+        |role: &str, config: &Path| Command::new(KEDGE).args(["serve", role]).arg(config).run();
+    serve("node", &config_of(node)).fails(1, "another process is using the data directory");
+    serve("registry", &config_of(replica)).fails(1, "another process is using the data directory");
+
+    let refuses = |saying: &str, change: &dyn Fn(&mut NodeConfig)| {
+        let mut config = NodeConfig::load(&config_of(node)).unwrap();
+        config.data = cluster.path("other-data");
+        change(&mut config);
+        config.save(&cluster.path("other.toml")).unwrap();
+        serve("node", &cluster.path("other.toml")).fails(1, saying);
+    };
+    refuses("free it, or change `peer.listen`", &|_| {});
+    refuses("as the data directory", &|config| {
+        config.data = cluster.path("dev.log")
+    });
+    refuses("kedge release allow", &|config| {
+        config.releases = cluster.path("nowhere")
+    });
+    refuses("this cluster has 3 replicas", &|config| {
+        config.registry.truncate(2)
+    });
+    refuses("is a registry replica's", &|config| {
+        config.credential = replica.data.with_file_name("platform.key")
+    });
+    cluster.curl("demo", 0).put("still", "serving").ok();
+}
+
+#[test]
+fn servers_come_back_from_missing_damaged_and_emptied_disks() {
+    let mut cluster = Cluster::start();
+    cluster.curl("demo", 0).put("kept", "value").ok();
+    let harms: [fn(&Path); 3] = [
+        |data| fs::remove_dir_all(data).unwrap(),
+        |data| rewrite_files(data, |bytes| bytes.iter().map(|byte| !byte).collect()),
+        |data| rewrite_files(data, |_| Vec::new()),
+    ];
+    for (index, harm) in harms.into_iter().enumerate() {
+        for server in
+            [&cluster.manifest.registry, &cluster.manifest.nodes].map(|all| all[index].clone())
+        {
+            cluster.kill(&server);
+            harm(&server.data);
+            cluster.restart(&server);
+            await_ready(&server);
+        }
+        assert_eq!(cluster.curl("demo", index).get("kept").ok(), "value");
+    }
+}
+
+#[test]
+fn a_booting_node_passes_over_a_silent_authority_and_a_wrong_address() {
+    let mut cluster = Cluster::start();
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    reconfigure(&mut cluster, 0, |config| {
+        let wrong = [
+            silent.local_addr().unwrap().to_string(),
+            config.registry[0].clone(),
+        ];
+        config.authorities = [&wrong[..], &wrong, &wrong, &config.authorities].concat();
+        config.names = vec!["keys.example".into()];
+    });
+
+    let port = cluster.manifest.nodes[0].url.rsplit(':').next().unwrap();
+    let mut curl = Command::new("curl");
+    curl.args([
+        "-sSf",
+        "--noproxy",
+        "*",
+        "--resolve",
+        &format!("keys.example:{port}:127.0.0.1"),
+    ]);
+    curl.arg("--cacert")
+        .arg(&cluster.manifest.ca)
+        .arg("--cert")
+        .arg(&cluster.manifest.apps["demo"].pem);
+    curl.arg(format!("https://keys.example:{port}/v1/secrets"))
+        .run()
+        .ok();
+}
+
+#[test]
+fn a_planned_stop_gives_up_the_slot_only_with_leave_on_stop() {
+    let mut cluster = Cluster::with(&["--nodes", "5"]);
+    reconfigure(&mut cluster, 4, |config| config.leave_on_stop = true);
+    for node in &cluster.manifest.nodes[3..] {
+        signal(node.pid, Signal::TERM);
+        wait_until("a planned stop", || {
+            fs::read_to_string(&node.log)
+                .unwrap()
+                .contains("INFO stopped")
+        });
+    }
+    assert_eq!(cluster.status()["margin"]["slots"], 4);
+    cluster.curl("demo", 0).put("after", "the stops").ok();
+}
+
+fn config_of(server: &Server) -> PathBuf {
+    server.data.with_file_name("server.toml")
+}
+
+fn reconfigure(cluster: &mut Cluster, node: usize, change: impl FnOnce(&mut NodeConfig)) {
+    let node = cluster.manifest.nodes[node].clone();
+    let mut config = NodeConfig::load(&config_of(&node)).unwrap();
+    change(&mut config);
+    config.save(&config_of(&node)).unwrap();
+    cluster.kill(&node);
+    cluster.restart(&node);
+    await_ready(&node);
+}
+
+fn await_ready(server: &Server) {
+    let mut curl = Command::new("curl");
+    curl.args([
+        "-sf",
+        "--noproxy",
+        "*",
+        &format!("{}/readyz", server.metrics),
+    ]);
+    wait_until("a server to be ready", || curl.run().code == Some(0));
+}
+
+fn rewrite_files(folder: &Path, change: fn(&[u8]) -> Vec<u8>) {
+    for entry in fs::read_dir(folder).unwrap() {
+        let path = entry.unwrap().path();
+        if path.is_dir() {
+            rewrite_files(&path, change);
+        } else {
+            fs::write(&path, change(&fs::read(&path).unwrap())).unwrap();
+        }
+    }
+}
