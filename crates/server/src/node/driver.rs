@@ -1,8 +1,8 @@
 //! The loop that feeds a [`Node`] and carries out what it asks for.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use kedge_core::{ids::Nonce, status::Refusal, view::View, wire};
+use kedge_core::{ids::Nonce, view::View, wire};
 use kedge_front::Front;
 use kedge_net::{Inbox, Lane, Network, Peer, Role};
 use kedge_node::{Clock, Event, Gate, Job, Node, Output};
@@ -11,6 +11,7 @@ use tokio::{
     sync::{mpsc, watch},
 };
 
+use super::log::StandingLog;
 use crate::process::Timer;
 
 /// Events between two polls. Those in one batch share a confirm or a block.
@@ -33,7 +34,7 @@ pub(super) struct Driver {
     gate: Arc<Gate>,
     outlets: Outlets,
     known_epoch: Option<u64>,
-    logged: Option<Refusal>,
+    log: StandingLog,
 }
 
 impl Driver {
@@ -43,7 +44,7 @@ impl Driver {
             node,
             outlets,
             known_epoch: None,
-            logged: Some(Refusal::Registering),
+            log: StandingLog::default(),
         }
     }
 
@@ -69,7 +70,7 @@ impl Driver {
                 }
                 self.outlets.act(output);
             }
-            self.follow_standing();
+            self.follow_standing(since_boot);
             tokio::select! {
                 biased;
                 _ = links.recv_many(&mut from_links, BATCH) => {
@@ -81,17 +82,14 @@ impl Driver {
         }
     }
 
-    fn follow_standing(&mut self) {
+    fn follow_standing(&mut self, now: Duration) {
         let standing = self.gate.standing();
         if let Some(view) = &standing.view
             && self.known_epoch.replace(view.epoch) != Some(view.epoch)
         {
             self.outlets.know(view);
         }
-        if standing.refusal() != self.logged.as_ref() {
-            self.logged = standing.refusal().cloned();
-            log_standing(self.logged.as_ref());
-        }
+        self.log.note(standing.refusal(), now);
     }
 }
 
@@ -144,21 +142,6 @@ impl Outlets {
             .filter_map(|slot| slot.incarnation.as_ref());
         self.network
             .set_known(incarnations.map(|incarnation| incarnation.id).collect());
-    }
-}
-
-fn log_standing(refusal: Option<&Refusal>) {
-    use Refusal::*;
-    match refusal {
-        None => tracing::info!("serving"),
-        Some(Stopping) => {}
-        Some(
-            why @ (Registering | Waiting | AwaitingGenesis | AwaitingSecret | Opening | Copying
-            | CatchingUp),
-        ) => {
-            tracing::info!("not serving yet: {why}");
-        }
-        Some(why) => tracing::warn!("not serving, because {why}; {}", why.remedy()),
     }
 }
 

@@ -9,6 +9,7 @@
 //! | the front's | clients |
 
 mod driver;
+mod log;
 
 use std::{num::NonZeroUsize, path::Path, sync::Arc, time::Duration};
 
