@@ -163,10 +163,12 @@ pub enum Role {
 /// What a cold start is waiting for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Blocked {
-    #[error("registry slots {0:?} do not answer: start them, or have an admin answer for them")]
+    #[error(
+        "registry slots {0:?} do not answer: start them, or if they are gone for good, run `kedge recover` with `--dead SLOT` for each"
+    )]
     Silent(Vec<Slot>),
     #[error(
-        "registry slots {0:?} have no stored log: bring their disks back, or have an admin accept the loss"
+        "registry slots {0:?} have no stored log: bring their disks back, or run `kedge recover --accept-empty`"
     )]
     Empty(Vec<Slot>),
 }

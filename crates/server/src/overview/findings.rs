@@ -6,7 +6,10 @@ use kedge_core::{ids::NodeId, policy::ReleaseState};
 use kedge_registry::admin::{Removal, ReplicaStatus, Status};
 use serde::Serialize;
 
-use super::{count, nodes::Node};
+use super::{
+    count,
+    nodes::{Node, REJECTED},
+};
 
 /// An idle sequencer anchors several times a second.
 const STALLED_MS: u64 = 3_000;
@@ -182,7 +185,17 @@ fn of_nodes(status: &Status, nodes: &[Node]) -> Vec<Finding> {
         if let Some(least) = nodes.iter().filter_map(|node| node.copied_percent).min() {
             problem += &format!(" (at least {least}% done)");
         }
-        finding(Health::Degraded, problem, remedy)
+        // Anyone can be turned away, and the cluster is none the worse for it.
+        let harmless = nodes.iter().all(|node| node.state == REJECTED);
+        finding(
+            if harmless {
+                Health::Safe
+            } else {
+                Health::Degraded
+            },
+            problem,
+            remedy,
+        )
     };
     by_cause.into_iter().map(describe).collect()
 }

@@ -73,7 +73,7 @@ impl Overview {
                 }
                 Health::Degraded => "DEGRADED: the cluster serves, and needs attention.",
                 Health::Safe => {
-                    "SAFE: every node serves, and the cluster can lose any one machine."
+                    "SAFE: every member serves, and the cluster can lose any one machine."
                 }
             },
             findings,

@@ -5,8 +5,12 @@ use kedge_core::{
     status::Refusal,
     view::SlotState,
 };
-use kedge_registry::admin::Status;
+use kedge_registry::admin::{Outsider, Status};
 use serde::Serialize;
+
+pub const REJECTED: &str = "rejected";
+/// A node that waits for a slot asks several times a second.
+const WAITING_MS: u64 = 5_000;
 
 /// One key node, as the registry knows it.
 #[derive(Serialize)]
@@ -14,7 +18,7 @@ pub struct Node {
     pub id: NodeId,
     pub region: String,
     pub address: String,
-    /// `member`, `joining`, `leaving`, or `outside` if it has no slot.
+    /// `member`, `joining`, `leaving`, or without a slot, `waiting` or `rejected`.
     pub state: &'static str,
     pub live: bool,
     pub serving: bool,
@@ -69,13 +73,21 @@ pub fn all(status: &Status) -> Vec<Node> {
             remedy,
         }
     });
-    let outside = status.outsiders.iter().map(|outsider| {
+    // The registry remembers an outsider for a while, even once it has stopped or has a slot.
+    let is_outside = |it: &&Outsider| match it.refusal {
+        Refusal::Waiting => it.age_ms < WAITING_MS && status.view.seat_of_node(&it.node).is_none(),
+        _ => true,
+    };
+    let outside = status.outsiders.iter().filter(is_outside).map(|outsider| {
         let (reason, remedy) = explain(&outsider.refusal);
         Node {
             id: outsider.node,
             region: outsider.region.clone(),
             address: outsider.address.clone(),
-            state: "outside",
+            state: match outsider.refusal {
+                Refusal::Waiting => "waiting",
+                _ => REJECTED,
+            },
             live: true,
             serving: false,
             sequencer: false,
