@@ -1,0 +1,31 @@
+"""Keys and secrets from a Kedge cluster, through `kedge agent` or straight from its nodes."""
+
+from ._client import Change, Client, Derivation, Listing, Secret
+from ._errors import (
+    Conflict,
+    Forbidden,
+    Invalid,
+    KedgeError,
+    NotFound,
+    OutcomeUnknown,
+    QuotaExceeded,
+    TooOld,
+    Unavailable,
+)
+
+__all__ = [
+    "Change",
+    "Client",
+    "Conflict",
+    "Derivation",
+    "Forbidden",
+    "Invalid",
+    "KedgeError",
+    "Listing",
+    "NotFound",
+    "OutcomeUnknown",
+    "QuotaExceeded",
+    "Secret",
+    "TooOld",
+    "Unavailable",
+]

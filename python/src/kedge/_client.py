@@ -1,0 +1,242 @@
+"""Kedge's HTTP interface as methods."""
+
+import base64
+import json
+import os
+import ssl
+import uuid
+from collections.abc import Generator, Iterable, Sequence
+from dataclasses import asdict, dataclass, field
+from functools import partial
+from http.client import HTTPConnection, HTTPSConnection
+from pathlib import Path
+from typing import Any, Literal, Self
+from urllib.parse import quote, urlencode, urlsplit
+
+from ._errors import Invalid
+from ._transport import SOCKET_TIMEOUT, Dialer, Transport, UnixConnection
+
+_MAX_BATCH = 1000
+
+FilePath = str | os.PathLike[str]
+
+
+@dataclass(frozen=True)
+class Secret:
+    value: bytes = field(repr=False)
+    version: int
+
+    @property
+    def text(self) -> str:
+        return self.value.decode()
+
+
+@dataclass(frozen=True)
+class Derivation:
+    path: str
+    context: str = ""
+    length: int = 32
+
+
+@dataclass(frozen=True)
+class Listing:
+    """Each name's version, in name order. A watch after `version` misses no later change."""
+
+    secrets: dict[str, int]
+    version: int
+
+
+@dataclass(frozen=True)
+class Change:
+    name: str
+    version: int
+    deleted: bool
+
+
+class Client:
+    """Make one with `agent` or `direct`, and share it between threads.
+
+    A request is retried until `timeout` seconds have passed, and a write applies at most once.
+    """
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+
+    @classmethod
+    def agent(
+        cls,
+        url: str | None = None,
+        *,
+        token_file: FilePath | None = None,
+        timeout: float = 10,
+    ) -> Self:
+        """Through `kedge agent`, at `unix://PATH`, or at `http://127.0.0.1:PORT` with its token.
+
+        The defaults are `KEDGE_AGENT`, or else the agent's default socket, and `KEDGE_TOKEN_FILE`.
+        """
+        url = (
+            url
+            or os.environ.get("KEDGE_AGENT")
+            or f"unix://{Path.home()}/.kedge/agent.sock"
+        )
+        if url.startswith("unix://"):
+            return cls(
+                Transport(
+                    {url: partial(UnixConnection, url.removeprefix("unix://"))},
+                    {},
+                    timeout,
+                )
+            )
+        token_file = token_file or os.environ.get("KEDGE_TOKEN_FILE")
+        if not url.startswith("http://") or not token_file:
+            raise Invalid(
+                "give the agent's unix:// URL, or its http:// URL and its token_file"
+            )
+        token = Path(token_file).read_text("utf-8-sig").strip()
+        dialer = partial(HTTPConnection, urlsplit(url).netloc, timeout=SOCKET_TIMEOUT)
+        return cls(
+            Transport({url: dialer}, {"Authorization": f"Bearer {token}"}, timeout)
+        )
+
+    @classmethod
+    def direct(
+        cls,
+        urls: str | Sequence[str],
+        *,
+        ca: FilePath,
+        cert: FilePath,
+        timeout: float = 10,
+    ) -> Self:
+        """Straight to key nodes, with a certificate and its key in one PEM.
+
+        It holds no lease, so each derive waits for the registry, and it does not hedge.
+        """
+        urls = [urls] if isinstance(urls, str) else urls
+        if not urls or not all(url.startswith("https://") for url in urls):
+            raise Invalid("give one or more nodes' https:// URLs")
+        tls = ssl.create_default_context(cafile=ca)
+        tls.load_cert_chain(cert)
+        dialers: dict[str, Dialer] = {
+            url: partial(
+                HTTPSConnection,
+                urlsplit(url).netloc,
+                timeout=SOCKET_TIMEOUT,
+                context=tls,
+            )
+            for url in urls
+        }
+        return cls(Transport(dialers, {}, timeout))
+
+    def derive(self, path: str, context: str = "", length: int = 32) -> bytes:
+        """The same app, path, context and length always give the same key."""
+        request = {"path": path, "context": context, "length": length}
+        return base64.b64decode(self._json("POST", "/v1/derive", request)["key"])
+
+    def derive_many(self, derivations: Iterable[Derivation]) -> list[bytes]:
+        requests, keys = [asdict(derivation) for derivation in derivations], []
+        for start in range(0, len(requests), _MAX_BATCH):
+            batch = {"requests": requests[start : start + _MAX_BATCH]}
+            keys += self._json("POST", "/v1/derive/batch", batch)["keys"]
+        return [base64.b64decode(key["key"]) for key in keys]
+
+    def get(
+        self, name: str, version: int | Literal["previous"] | None = None
+    ) -> Secret:
+        response, value = self._transport.request(
+            "GET", _secret(name) + _query(version=version)
+        )
+        return Secret(value, int(response.headers["ETag"].strip('"')))
+
+    def put(
+        self,
+        name: str,
+        value: bytes | str,
+        *,
+        if_version: int | None = None,
+        create: bool = False,
+        ttl: int | None = None,
+    ) -> int:
+        """Returns the new version. With `create` the secret must not exist; `ttl` is in seconds."""
+        headers = _write_headers(if_version) | (
+            {"If-None-Match": "*"} if create else {}
+        )
+        body = value.encode() if isinstance(value, str) else bytes(memoryview(value))
+        _, answer = self._transport.request(
+            "PUT", _secret(name) + _query(ttl=ttl), body, headers
+        )
+        return int(json.loads(answer)["version"])
+
+    def delete(self, name: str, *, if_version: int | None = None) -> int:
+        _, answer = self._transport.request(
+            "DELETE", _secret(name), None, _write_headers(if_version)
+        )
+        return int(json.loads(answer)["version"])
+
+    def list(self, prefix: str = "") -> Listing:
+        page = self._json(
+            "GET", "/v1/secrets" + _query(prefix=prefix, limit=_MAX_BATCH)
+        )
+        listing = Listing({}, page["version"])
+        while True:
+            listing.secrets.update(
+                (secret["name"], secret["version"]) for secret in page["secrets"]
+            )
+            if page["next"] is None:
+                return listing
+            page = self._json(
+                "GET",
+                "/v1/secrets"
+                + _query(prefix=prefix, after=page["next"], limit=_MAX_BATCH),
+            )
+
+    def watch(
+        self, prefix: str = "", after: int | None = None
+    ) -> Generator[Change, None, None]:
+        """Every change after version `after`, or after this call, once and in order. It waits out outages."""
+        if after is None:
+            after = self._json("GET", "/v1/secrets" + _query(prefix=prefix, limit=1))[
+                "version"
+            ]
+        return self._changes(prefix, after)
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _changes(self, prefix: str, after: int) -> Generator[Change, None, None]:
+        def resume() -> str:
+            return "/v1/watch" + _query(prefix=prefix, after=after)
+
+        # An error event has no version. It ends the stream, and opening the next one raises it.
+        for line in self._transport.lines(resume):
+            event = (
+                json.loads(line.removeprefix(b"data:"))
+                if line.startswith(b"data:")
+                else {}
+            )
+            after = event.get("version", after)
+            if "name" in event:
+                yield Change(event["name"], event["version"], event["deleted"])
+
+    def _json(self, method: str, target: str, request: object = None) -> Any:
+        body = None if request is None else json.dumps(request).encode()
+        return json.loads(self._transport.request(method, target, body)[1])
+
+
+def _secret(name: str) -> str:
+    return "/v1/secrets/" + quote(name, safe="")
+
+
+def _query(**parameters: str | int | None) -> str:
+    given = {name: value for name, value in parameters.items() if value is not None}
+    return "?" + urlencode(given) if given else ""
+
+
+def _write_headers(if_version: int | None) -> dict[str, str]:
+    condition = {} if if_version is None else {"If-Match": f'"{if_version}"'}
+    return {"Idempotency-Key": str(uuid.uuid4()), **condition}

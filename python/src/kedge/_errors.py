@@ -1,0 +1,62 @@
+"""One exception for each thing that a caller can do about a failure."""
+
+import json
+
+
+class KedgeError(Exception):
+    """After any error but `OutcomeUnknown`, a write was not applied."""
+
+
+class Invalid(KedgeError):
+    """The request is malformed, or past a limit."""
+
+
+class Forbidden(KedgeError):
+    """The certificate or token does not allow this."""
+
+
+class NotFound(KedgeError):
+    """No secret has this name, or this version is no longer kept."""
+
+
+class Conflict(KedgeError):
+    """The write's condition did not hold."""
+
+
+class TooOld(KedgeError):
+    """The cluster no longer has the changes that a watch needs. List, and watch from there."""
+
+
+class QuotaExceeded(KedgeError):
+    """The app has used up its storage."""
+
+
+class Unavailable(KedgeError):
+    """Nothing happened. Try again later."""
+
+
+class OutcomeUnknown(KedgeError):
+    """The write may have been applied. Read the secret to see."""
+
+
+_BY_CODE: dict[str, type[KedgeError]] = {
+    "invalid": Invalid,
+    "too_large": Invalid,
+    "forbidden": Forbidden,
+    "not_found": NotFound,
+    "version_mismatch": Conflict,
+    "idempotency_key_reused": Conflict,
+    "too_old": TooOld,
+    "quota_exceeded": QuotaExceeded,
+    "overloaded": Unavailable,
+    "unavailable": Unavailable,
+}
+
+
+def parse_error(body: bytes) -> KedgeError:
+    """An answer that is not Kedge's, such as a proxy's, says nothing of the outcome."""
+    try:
+        error = json.loads(body)
+        return _BY_CODE.get(error["code"], OutcomeUnknown)(error["message"])
+    except (ValueError, KeyError, TypeError):
+        return OutcomeUnknown("the answer did not come from Kedge; check the address")
