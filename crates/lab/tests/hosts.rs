@@ -1,0 +1,70 @@
+//! Each kind of hostile host really reaches the server behind it. Otherwise fault tests would pass for nothing.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use kedge_client::Code;
+use kedge_lab::cluster::{Cluster, Id, Spec};
+use kedge_lab::host::network::{Harm, Rule};
+use kedge_lab::wait;
+
+#[test]
+fn regions_are_apart_and_a_cut_off_node_refuses_until_the_network_heals() -> Result<()> {
+    let mut cluster = Cluster::start(Spec::in_three_regions(3, 40.0))?;
+    let app = cluster.app("billing")?;
+    let (far, client) = (Id::Node(1), cluster.plain(&app, Id::Node(1))?);
+    wait::for_ok("a write succeeds", || Ok(client.put("name", "value")?))?;
+    let began = Instant::now();
+    wait::for_ok("a read succeeds", || Ok(client.get("name")?))?;
+    // To the node's region and back, and from there to a majority of the registry and back.
+    assert!(began.elapsed() > Duration::from_millis(75));
+
+    let partition = cluster.partition(&[far])?;
+    assert_eq!(client.get("name").unwrap_err().code, Code::Unavailable);
+    cluster.mend(partition)?;
+    cluster.wait_serving(&[far])?;
+
+    let flips = cluster.harm([Rule::new(
+        [cluster[far].ip],
+        cluster.client_ips(),
+        Harm::FlipBit(1.0),
+    )])?;
+    assert_eq!(client.get("name").unwrap_err().code, Code::Unavailable);
+    cluster.mend(flips)?;
+    assert_eq!(
+        wait::for_ok("a read succeeds", || Ok(client.get("name")?))?.value,
+        "value"
+    );
+    Ok(())
+}
+
+#[test]
+fn a_server_sees_its_hosts_clock_and_full_disk() -> Result<()> {
+    let mut cluster = Cluster::start(Spec::new(1))?;
+    let (node, app) = (Id::Node(0), cluster.app("billing")?);
+    let client = cluster.plain(&app, node)?;
+
+    cluster[node].shim().set_disk_full(true)?;
+    assert!(client.put("name", "value").is_err());
+    cluster[node].shim().set_disk_full(false)?;
+    wait::for_ok("writes resume", || Ok(client.put("name", "value")?))?;
+
+    // Back to 1980, which its log's timestamps then show.
+    let years = |count: f64| count * 365.25 * 86_400.0;
+    let now = kedge_lab::record::seconds(kedge_lab::record::now());
+    cluster[node].kill();
+    cluster[node].shim().skew_wall_clock(years(10.5) - now)?;
+    cluster[node].start()?;
+    wait::until("it logs a line in 1980", || {
+        cluster[node].log().contains("\n1980-")
+    })
+}
+
+#[test]
+fn a_clone_takes_the_slot_of_its_original() -> Result<()> {
+    let mut cluster = Cluster::start(Spec::new(3))?;
+    let clone = cluster.boot_clone(Id::Node(0))?;
+    cluster.wait_serving(&[clone])?;
+    assert!(cluster.serves(Id::Node(0)).is_err());
+    Ok(())
+}
