@@ -91,7 +91,8 @@ pub struct Fenced {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskReport {
-    /// The highest block that it knows was anchored, even if it lacks the data.
+    /// The highest block that it has applied. † `tip` extends it, which is how a recovery knows
+    /// that nothing is lost; a head that it has only heard of belongs in [`Fenced::stamp`].
     pub anchored: Head,
     /// The highest (term, height) block that it can build from a verified state, anchored or not.
     pub tip: Option<Header>,

@@ -186,7 +186,7 @@ impl Node {
         let stamp = self.knowledge.first_height.map(|_| self.knowledge.stamp);
         let disk = match &self.ledger {
             Some(ledger) => Some(DiskReport {
-                anchored: ledger.applied().max(self.knowledge.stamp.head),
+                anchored: ledger.applied(),
                 tip: ledger.store.is_whole().then(|| ledger.tip_header().clone()),
             }),
             None if self.secret.as_ref().is_some_and(|secret| !secret.is_held()) => {

@@ -1,0 +1,161 @@
+use kedge_core::{session::*, status::Refusal, view::*};
+use kedge_registry::admin::{Action, Revocation};
+
+use crate::world::{World, block};
+
+/// Stops the sequencer's own anchors, and returns it with a good next one from every node.
+fn next_anchor(world: &mut World) -> (usize, Anchor) {
+    let sequencer = world.sequencer().unwrap();
+    world.script([sequencer], |it| it.anchors = false);
+    world.run(200);
+    let (mut anchor, _) = world.nodes[sequencer].boot.chain.clone().unwrap();
+    anchor.head = block(anchor.term, world.stamp().head.height + 1).head();
+    anchor.storers = storers(world, 0..world.nodes.len());
+    (sequencer, anchor)
+}
+
+fn storers(world: &World, nodes: impl IntoIterator<Item = usize>) -> Storers {
+    let view = world.view();
+    let seat = |node: usize| view.seat_of_node(&world.nodes[node].id());
+    Storers {
+        epoch: view.epoch,
+        whole: nodes.into_iter().filter_map(seat).collect(),
+        ..Storers::default()
+    }
+}
+
+fn is_anchored(world: &mut World, from: usize, anchor: &Anchor) -> bool {
+    let (id, leader) = (world.nodes[from].boot.id, world.leader().unwrap());
+    world.send_as(id, leader, ToRegistry::Anchor(anchor.clone()));
+    world.run(100);
+    world.stamp().head == anchor.head
+}
+
+#[test]
+fn only_the_terms_sequencer_extends_the_terms_chain() {
+    let mut world = World::serving(5);
+    let (sequencer, good) = next_anchor(&mut world);
+    assert!(!is_anchored(&mut world, (sequencer + 1) % 5, &good));
+    let edits: [fn(&mut Anchor); 5] = [
+        |it| it.term -= 1,
+        |it| it.term += 1,
+        |it| it.base = block(99, it.base.height).head(),
+        |it| it.head = block(99, it.head.height - 1).head(),
+        |it| it.storers.epoch += 1,
+    ];
+    for edit in edits {
+        let mut bad = good.clone();
+        edit(&mut bad);
+        assert!(!is_anchored(&mut world, sequencer, &bad), "{bad:?}");
+    }
+    assert!(is_anchored(&mut world, sequencer, &good));
+    let heard = &world.nodes[sequencer].boot.heard;
+    assert!(
+        heard
+            .iter()
+            .any(|it| matches!(it, ToNode::Notice(stamp) if stamp.head == good.head))
+    );
+}
+
+#[test]
+fn an_anchor_that_follows_the_end_of_its_term_in_the_log_is_refused() {
+    let mut world = World::serving(5);
+    let (sequencer, anchor) = next_anchor(&mut world);
+    let (id, leader) = (world.nodes[sequencer].boot.id, world.leader().unwrap());
+    world.send_as(id, leader, ToRegistry::Resign { term: anchor.term });
+    world.run(30);
+    assert_eq!(world.stamp().term, anchor.term);
+    assert!(!is_anchored(&mut world, sequencer, &anchor));
+    assert_eq!(world.stamp().term, anchor.term + 1);
+}
+
+#[test]
+fn storers_must_be_a_majority_of_slots_and_of_members() {
+    let mut world = World::serving(6);
+    let joiner = world.add_node();
+    world.script([joiner], |it| it.copy_ms = 60_000);
+    world.until(3000, |it| it.slot(joiner).is_some());
+    let (sequencer, mut anchor) = next_anchor(&mut world);
+    anchor.storers = storers(&world, 0..3);
+    anchor.storers.tail = storers(&world, [joiner]).whole;
+    assert!(!is_anchored(&mut world, sequencer, &anchor));
+    // A member's ack must cover the state.
+    anchor.storers.tail = storers(&world, [3, joiner]).whole;
+    assert!(!is_anchored(&mut world, sequencer, &anchor));
+    anchor.storers.whole = storers(&world, 0..4).whole;
+    assert!(is_anchored(&mut world, sequencer, &anchor));
+    assert!(!world.is_member(joiner));
+
+    anchor.head = block(anchor.term, anchor.head.height + 1).head();
+    anchor.storers = storers(&world, 0..7);
+    assert!(is_anchored(&mut world, sequencer, &anchor));
+    assert!(world.is_member(joiner));
+}
+
+#[test]
+fn an_ack_from_a_replaced_process_does_not_count() {
+    let mut world = World::serving(5);
+    let sequencer = world.sequencer().unwrap();
+    let nodes = [0, 1, 2].map(|step| (sequencer + step) % 5);
+    let before = storers(&world, nodes);
+    world.reboot(nodes[1]);
+    world.run(1000);
+    let (_, mut anchor) = next_anchor(&mut world);
+    anchor.storers = before;
+    assert!(!is_anchored(&mut world, sequencer, &anchor));
+    anchor.storers = storers(&world, nodes);
+    assert!(is_anchored(&mut world, sequencer, &anchor));
+}
+
+#[test]
+fn remove_rescues_a_cluster_that_lost_most_machines() {
+    let mut world = World::serving(12);
+    world.stop_nodes(0..9);
+    world.run(3000);
+    assert_eq!(world.status().margin.spare, -4);
+    world.must(Action::Remove(
+        world.nodes[..9].iter().map(|it| it.id()).collect(),
+    ));
+    world.await_anchors(3000);
+    assert_eq!((world.members(), world.status().removal), (3, None));
+}
+
+#[test]
+fn remove_waits_for_a_majority_of_those_who_stay_and_names_the_missing() {
+    let mut world = World::serving(5);
+    world.stop_nodes(0..4);
+    let ids: Vec<_> = world.nodes.iter().map(|it| it.id()).collect();
+    world.must_refuse(Action::Remove(ids.clone()), "no member");
+    world.must(Action::Remove(ids[..3].to_vec()));
+    world.run(5000);
+    let removal = world.status().removal.unwrap();
+    assert_eq!(
+        (removal.needed, removal.missing, world.members()),
+        (2, vec![ids[3]], 5)
+    );
+    world.must(Action::CancelRemoval);
+    assert_eq!(world.status().removal, None);
+}
+
+#[test]
+fn nodes_remove_themselves_down_to_min_nodes() {
+    let mut world = World::serving(6);
+    for _ in 0..3 {
+        (0..6).for_each(|node| world.send(node, ToRegistry::Leave));
+        world.run(1000);
+    }
+    world.await_anchors(2000);
+    let removed = (0..6).filter(|&node| world.denial(node) == Some(Refusal::Removed));
+    assert_eq!((removed.count(), world.members()), (3, 3));
+}
+
+#[test]
+fn silence_removes_no_member_and_a_revoked_slot_counts_in_no_majority() {
+    let mut world = World::serving(4);
+    world.stop_nodes([2, 3]);
+    world.run(40_000);
+    assert_eq!(world.members(), 4);
+    assert!(world.status().anchor_age_ms > Some(39_000));
+    world.must(Action::Revoke(Revocation::Node(world.nodes[3].id())));
+    world.await_anchors(3000);
+}

@@ -1,0 +1,168 @@
+use kedge_core::{
+    audit::AuditHead,
+    ids::*,
+    lease::{Roster, nonce_leaf},
+    policy::Quota,
+    session::*,
+    status::Refusal,
+    view::ViewUpdate,
+};
+use kedge_registry::admin::{Action, Answer, Call, Revocation};
+
+use crate::world::World;
+
+const ID: u64 = u64::MAX;
+
+fn ask(world: &mut World, node: usize, epoch: u64, nonces: Option<Hash>) {
+    world.nodes[node].boot.heard.clear();
+    let confirm = Confirm {
+        id: ID,
+        epoch,
+        nonces,
+        report: None,
+    };
+    world.send(node, ToRegistry::Confirm(confirm));
+}
+
+fn answer(world: &World, node: usize) -> Option<Confirmed> {
+    world.nodes[node].boot.heard.iter().find_map(|it| match it {
+        ToNode::Confirmed(confirmed) if confirmed.id == ID => Some(*confirmed.clone()),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_confirm_takes_one_round_trip_and_is_never_behind_the_leader() {
+    let mut world = World::serving(6);
+    for (node, round_trip) in [64, 64, 80].into_iter().enumerate().cycle().take(30) {
+        let before = world.stamp();
+        ask(&mut world, node, before.epoch, None);
+        let took = world.until(1000, |it| answer(it, node).is_some());
+        let confirmed = answer(&world, node).unwrap();
+        assert!(took <= round_trip + 10, "{took} ms");
+        assert!(!confirmed.stamp.is_behind(&before));
+        assert!(confirmed.view.is_none() && confirmed.lease.is_none());
+    }
+}
+
+#[test]
+fn one_signature_leases_a_whole_round() {
+    let mut world = World::serving(6);
+    let nonce = |node: usize| Nonce([node as u8; 16]);
+    for node in 0..6 {
+        world.nodes[node].boot.home = 0;
+        world.nodes[node].region = 0;
+        ask(
+            &mut world,
+            node,
+            0,
+            (node > 0).then(|| nonce_leaf(&nonce(node))),
+        );
+    }
+    world.run(200);
+    let (trust, view) = (&world.keys.trust, world.view());
+    let lease = |node| answer(&world, node).unwrap().lease;
+    assert_eq!(lease(0), None);
+    for node in 1..6 {
+        let own = lease(node).unwrap();
+        let terms = own
+            .verify(&nonce(node), &trust.registry, &trust.cluster())
+            .unwrap();
+        assert_eq!(
+            (terms.epoch, terms.roster),
+            (view.epoch, Roster::of(&view).hash())
+        );
+        assert_eq!(own.terms, lease(1).unwrap().terms);
+        assert!(
+            own.verify(&nonce(0), &trust.registry, &trust.cluster())
+                .is_err()
+        );
+    }
+}
+
+#[test]
+fn views_travel_as_changes_unless_the_whole_is_asked_for() {
+    let mut world = World::serving(3);
+    let before = world.view().epoch;
+    world.must(Action::CreateApps(vec![(
+        "a".parse().unwrap(),
+        Quota::default(),
+    )]));
+    ask(&mut world, 1, before, None);
+    ask(&mut world, 2, 0, None);
+    world.run(200);
+    let update = |node| answer(&world, node).unwrap().view.unwrap();
+    assert!(matches!(update(1), ViewUpdate::Changes { batches, .. } if batches.len() == 1));
+    assert!(matches!(update(2), ViewUpdate::Whole(signed) if signed.view == world.view()));
+}
+
+#[test]
+fn a_replica_that_is_cut_off_confirms_nothing_and_gives_no_keys() {
+    let mut world = World::serving(5);
+    let leader = world.leader().unwrap();
+    let node = world
+        .nodes
+        .iter()
+        .position(|it| it.boot.home == leader)
+        .unwrap();
+    world.replicas[leader].is_cut_off = true;
+    world.replicas[leader].frozen_at = Some(world.now);
+    world.must(Action::Revoke(Revocation::Node(world.nodes[node].id())));
+    ask(&mut world, node, 0, Some(Hash::default()));
+    let attestation = world.nodes[node].boot.attestation.clone().unwrap();
+    world.send(node, world.nodes[node].registration(attestation));
+    world.run(3000);
+    world.replicas[leader].is_cut_off = false;
+    world.replicas[leader].frozen_at = None;
+    world.until(3000, |it| it.denial(node) == Some(Refusal::Revoked));
+    let is_grant = |it: &ToNode| matches!(it, ToNode::Confirmed(_) | ToNode::Admitted(_));
+    assert!(!world.nodes[node].boot.heard.iter().any(is_grant));
+}
+
+#[test]
+fn strangers_cannot_crowd_out_a_node() {
+    let mut world = World::serving(3);
+    let home = world.nodes[0].boot.home;
+    for _ in 0..50_000 {
+        world.send_as(IncarnationId([7; 32]), home, ToRegistry::Leave);
+    }
+    ask(&mut world, 0, 0, None);
+    world.until(100, |it| answer(it, 0).is_some());
+}
+
+#[test]
+fn wrong_clocks_on_a_minority_or_on_all_nodes_do_not_advance_the_time() {
+    let mut world = World::serving(5);
+    for wrong in [2, 5] {
+        world.script(0..wrong, |it| it.clock_ahead_ms = 1 << 40);
+        world.replicas[1].frozen_at = Some(0);
+        world.run(3000);
+        let behind = world.unix_ms() - world.stamp().time_ms;
+        assert!(behind < 1300, "{behind} ms");
+    }
+}
+
+#[test]
+fn audit_heads_only_grow_and_outlive_their_node() {
+    let mut world = World::serving(4);
+    let head = |chain, batches| AuditHead {
+        chain: Nonce([chain; 16]),
+        batches,
+        records: batches,
+        hash: Hash::default(),
+    };
+    for reported in [head(1, 1), head(1, 5), head(1, 3), head(2, 1)] {
+        world.script([1], |it| it.audit = Some(reported));
+        world.run(1000);
+    }
+    let node = world.nodes[1].id();
+    world.must(Action::Revoke(Revocation::Node(node)));
+    let Answer::Audit(trails) = world.call(Call::Audit(Vec::new())) else {
+        panic!()
+    };
+    let trails: Vec<_> = trails
+        .iter()
+        .map(|it| (it.node, &it.heads[..], it.keys.len()))
+        .collect();
+    assert_eq!(trails, [(node, &[head(1, 5), head(2, 1)][..], 1)]);
+}

@@ -1,0 +1,166 @@
+use kedge_core::{ids::Hash, session::ToRegistry, status::Refusal, view::SecretState};
+
+use crate::world::World;
+
+fn claim(world: &World) -> Option<Hash> {
+    world.view().secret.hash()
+}
+
+fn holders(world: &World) -> usize {
+    world
+        .view()
+        .slots
+        .values()
+        .filter(|it| it.holds_claim)
+        .count()
+}
+
+#[test]
+fn two_hundred_nodes_that_start_over_three_seconds_all_join_the_first_secret() {
+    let mut world = World::with_replicas(5);
+    let start = world.now;
+    let mut first = None;
+    for _ in 0..100 {
+        world.add_nodes(2);
+        world.run(30);
+        first = first.or(claim(&world));
+    }
+    world.until(60_000, |it| it.members() == 200);
+    world.await_anchors(3000);
+    println!("all serve after {} ms", world.now - start);
+    assert!(world.now - start < 15_000);
+    assert_eq!(claim(&world), first);
+}
+
+#[test]
+fn a_crowd_joins_quickly_and_never_costs_the_majority_even_without_a_region() {
+    let mut world = World::serving(60);
+    world.add_nodes(140);
+    world.script(60..200, |it| it.copy_ms = 15_000);
+    let stores = |world: &World, node: usize| {
+        matches!(
+            world.nodes[node].progress(world.now),
+            None | Some(Refusal::Copying)
+        )
+    };
+    let took = world.until(10_000, |it| {
+        let slots = it.view().slots.len();
+        for lost in 0..3 {
+            let rest = (0..200).filter(|&node| node % 3 != lost && stores(it, node));
+            let rest = rest.count();
+            assert!(2 * rest > slots, "{rest} of {slots}");
+        }
+        (0..200).all(|node| stores(it, node))
+    });
+    println!("all hold the secret after {took} ms");
+    world.until(20_000, |it| it.members() == 200);
+    println!("longest gap between anchors: {} ms", world.longest_gap);
+    assert!(world.longest_gap < 500);
+}
+
+#[test]
+fn nothing_is_claimed_below_min_nodes() {
+    let mut world = World::with_replicas(5);
+    world.add_nodes(2);
+    world.run(5000);
+    assert_eq!((world.view().slots.len(), claim(&world)), (2, None));
+    world.add_node();
+    world.until(3000, |it| it.members() == 3);
+}
+
+#[test]
+fn a_claim_without_holders_is_replaced_and_never_comes_back() {
+    let mut world = World::with_replicas(5);
+    world.add_nodes(3);
+    world.script(0..3, |it| it.holds = false);
+    world.until(2000, |it| claim(it).is_some());
+    let hash = claim(&world).unwrap();
+    world.script(0..3, |it| it.claims = false);
+    world.until(4000, |it| claim(it).is_none());
+    world.send(0, ToRegistry::Claim { hash });
+    world.run(500);
+    assert_eq!(claim(&world), None);
+
+    world.script(0..3, |it| it.claims = true);
+    world.until(2000, |it| claim(it).is_some());
+    (0..3).for_each(|node| world.send(node, ToRegistry::Holding { hash }));
+    world.run(500);
+    assert_eq!(holders(&world), 0);
+    world.script(0..3, |it| it.holds = true);
+    world.until(3000, |it| it.members() == 3);
+
+    let anchored = world.view().secret;
+    world.send(
+        0,
+        ToRegistry::Claim {
+            hash: Hash::default(),
+        },
+    );
+    world.run(15_000);
+    assert_eq!(world.view().secret, anchored);
+}
+
+#[test]
+fn genesis_needs_a_majority_of_current_processes_and_sends_the_rest_back() {
+    let mut world = World::with_replicas(5);
+    world.add_nodes(5);
+    world.script(2..5, |it| it.holds = false);
+    world.until(3000, |it| holders(it) == 2);
+    world.script([1], |it| it.holds = false);
+    world.reboot(1);
+    world.until(1000, |it| holders(it) == 1);
+    world.script([2], |it| it.holds = true);
+    world.run(2500);
+    assert!(matches!(world.view().secret, SecretState::Claimed(_)));
+
+    world.script([3], |it| it.holds = true);
+    world.until(3000, |it| it.view().secret.is_anchored());
+    assert_eq!(world.view().slots.len(), 3);
+    assert!([0, 2, 3].iter().all(|&node| world.is_member(node)));
+    world.until(10_000, |it| it.members() == 5);
+}
+
+#[test]
+fn nodes_that_die_before_genesis_do_not_block_it() {
+    let mut world = World::with_replicas(5);
+    world.add_nodes(9);
+    world.script(0..9, |it| it.holds = false);
+    world.run(1500);
+    world.stop_nodes(3..9);
+    world.script(0..3, |it| it.holds = true);
+    world.until(8000, |it| it.members() == 3);
+}
+
+#[test]
+fn a_joiner_that_holds_up_anchors_goes_back_to_waiting() {
+    // The first never starts. The second stores blocks, and then its host drops them.
+    for exchange_ms in [u64::MAX / 2, 200] {
+        let mut world = World::serving(3);
+        let joiner = world.add_node();
+        world.script([joiner], |it| {
+            (it.exchange_ms, it.copy_ms) = (exchange_ms, 600_000)
+        });
+        world.run(3000);
+        assert!(world.slot(joiner).is_some());
+        world.stop_nodes([(world.sequencer().unwrap() + 1) % 3]);
+        world.script([joiner], |it| it.acks = false);
+        world.until(5000, |it| it.denial(joiner) == Some(Refusal::Waiting));
+        world.await_anchors(2000);
+    }
+}
+
+#[test]
+fn a_slow_copier_stays_and_a_dead_joiner_frees_the_window() {
+    let mut world = World::serving(3);
+    let slow = world.add_node();
+    world.script([slow], |it| it.copy_ms = 45_000);
+    world.run(2000);
+    let since = world.slot(slow).unwrap();
+    let dead = world.add_node();
+    world.until(2000, |it| it.slot(dead).is_some());
+    world.stop_nodes([dead]);
+    let last = world.add_node();
+    world.until(8000, |it| it.is_member(last));
+    world.until(45_000, |it| it.is_member(slow));
+    assert_eq!(world.slot(slow).unwrap().incarnation, since.incarnation);
+}

@@ -1,0 +1,10 @@
+//! Each of the registry's rules, on real replicas in one process, with scripted key nodes.
+
+mod anchors;
+mod confirms;
+mod joining;
+mod orders;
+mod recovery;
+mod registration;
+mod terms;
+mod world;

@@ -1,0 +1,193 @@
+use kedge_core::{log::Header, status::Refusal, trust::Endorsed};
+use kedge_registry::admin::*;
+
+use crate::{
+    orders::{create, replace_admins},
+    world::{World, block},
+};
+
+fn disks(world: &World) -> Vec<Vec<u8>> {
+    world.replicas.iter().map(|it| it.disk.clone()).collect()
+}
+
+fn restart_from(world: &mut World, disks: Vec<Vec<u8>>) {
+    (0..5).for_each(|slot| world.kill_replica(slot));
+    for (slot, disk) in disks.into_iter().enumerate() {
+        world.replicas[slot].disk = disk;
+        world.start_replica(slot);
+    }
+    world.run(4000);
+}
+
+#[track_caller]
+fn await_done(world: &mut World, order: &Endorsed<Order>) {
+    let answer = world.submit(order, 40);
+    assert!(matches!(answer, Answer::Done { .. }), "{answer:?}");
+}
+
+#[track_caller]
+fn stays_pending(world: &mut World, order: &Endorsed<Order>, because: &str) {
+    let answer = world.submit(order, 40);
+    assert!(
+        matches!(&answer, Answer::Pending(why) if why.contains(because)),
+        "{answer:?}"
+    );
+}
+
+fn highest_tip(world: &World) -> Header {
+    let tips = world.nodes.iter().filter_map(|it| it.tip.clone());
+    tips.max_by_key(|it| (it.term, it.height)).unwrap()
+}
+
+#[test]
+fn a_revocation_outlasts_a_power_loss_with_a_minority_rolled_back() {
+    let mut world = World::serving(4);
+    let old = disks(&world);
+    world.must(Action::Revoke(Revocation::Node(world.nodes[3].id())));
+    world.run(500);
+    let mut disks = disks(&world);
+    (disks[0], disks[3]) = (old[0].clone(), Vec::new());
+    (0..4).for_each(|node| drop(world.reboot(node)));
+    restart_from(&mut world, disks);
+    world.await_anchors(3000);
+    assert_eq!(
+        (world.denial(3), world.view().era),
+        (Some(Refusal::Revoked), 0)
+    );
+}
+
+#[test]
+fn a_registry_that_was_rolled_back_whole_is_rebuilt_from_the_nodes() {
+    for nodes_reboot in [false, true] {
+        let mut world = World::serving(4);
+        let old = disks(&world);
+        world.add_nodes(2);
+        world.until(10_000, |it| it.members() == 6);
+        world.must(create(&["a"]));
+        world.must(Action::Revoke(Revocation::Node(world.nodes[1].id())));
+        world.run(2000);
+        let (seen, secret) = (world.stamp(), world.view().secret);
+        let stale = world.draft(Action::SetMinNodes(1));
+        world.script(0..6, |it| it.anchors = false);
+        restart_from(&mut world, old);
+        assert!(world.nodes[0].boot.is_rolled_back);
+        if nodes_reboot {
+            world.stop_nodes(0..6);
+        }
+        let order = world.recovery(|_| {});
+        if nodes_reboot {
+            stays_pending(&mut world, &order, "shown their view");
+            (0..6).for_each(|node| drop(world.reboot(node)));
+        }
+        await_done(&mut world, &order);
+
+        let (stamp, view) = (world.stamp(), world.view());
+        assert_eq!(
+            (stamp.era, stamp.head, view.secret),
+            (1, highest_tip(&world).head(), secret)
+        );
+        assert!(stamp.epoch > seen.epoch + 1000 && stamp.term > seen.term + 1000);
+        assert_eq!((world.members(), view.policy.apps.len()), (5, 1));
+        world.script(0..6, |it| it.anchors = true);
+        world.await_anchors(5000);
+        assert_eq!(world.denial(1), Some(Refusal::Revoked));
+        assert!(!nodes_reboot || world.nodes[1].boot.keys.is_empty());
+        assert!(matches!(
+            world.submit(&world.keys.endorse(stale), 3),
+            Answer::Refused(_)
+        ));
+    }
+}
+
+#[test]
+fn empty_disks_need_leave_and_never_pass_for_a_new_cluster() {
+    let mut world = World::serving(3);
+    replace_admins(&mut world);
+    world.run(1000);
+    let secret = world.view().secret;
+    world.stop_nodes(0..3);
+    restart_from(&mut world, vec![Vec::new(); 5]);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "no stored log");
+
+    world.add_nodes(3);
+    let order = world.recovery(|it| (it.accept_empty, it.accept_loss) = (true, true));
+    stays_pending(&mut world, &order, "no key node has shown a view");
+    assert!(world.view().slots.is_empty());
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    await_done(&mut world, &order);
+    world.until(10_000, |it| it.members() == 6);
+    assert_eq!(
+        (world.view().secret, world.view().policy.admins.generation),
+        (secret, 1)
+    );
+}
+
+#[test]
+fn replaced_admins_cannot_recover_a_registry_that_has_forgotten_their_heirs() {
+    let mut world = World::serving(3);
+    let (old, admins) = (disks(&world), world.keys.admins.clone());
+    replace_admins(&mut world);
+    world.run(1000);
+    (world.keys.admins, world.keys.successions) = (admins, Vec::new());
+    restart_from(&mut world, old);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "newer admins");
+}
+
+#[test]
+fn a_dead_slot_is_answered_for_only_when_named() {
+    let mut world = World::serving(3);
+    (0..5).for_each(|slot| world.kill_replica(slot));
+    (1..5).for_each(|slot| world.start_replica(slot));
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "[0] do not answer");
+    let order = world.recovery(|it| it.dead = vec![0]);
+    await_done(&mut world, &order);
+    world.await_anchors(3000);
+}
+
+#[test]
+fn a_loss_is_accepted_only_when_told_to() {
+    // The second is long, but from a term that ended before the head was anchored.
+    for tip in [block(1, 2), block(0, 1000)] {
+        let mut world = World::serving(3);
+        world.script(0..3, |it| it.anchors = false);
+        world.run(500);
+        for node in 0..3 {
+            world.nodes[node].tip = Some(tip.clone());
+        }
+        let order = world.recovery(|_| {});
+        world.submit(&order, 2);
+        (0..3).for_each(|node| drop(world.reboot(node)));
+        stays_pending(&mut world, &order, "accept the loss");
+        let order = world.recovery(|it| it.accept_loss = true);
+        await_done(&mut world, &order);
+        assert_eq!(world.stamp().head, tip.head());
+    }
+}
+
+#[test]
+fn a_wiped_disk_does_not_make_the_majority_that_rules_out_a_loss() {
+    let mut world = World::serving(3);
+    world.stop_nodes([0]);
+    world.script(0..3, |it| it.anchors = false);
+    world.nodes[1].tip = None;
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "1 of 3 members have shown their data");
+    world.must_refuse(create(&["a"]), "being recovered");
+    world.reboot(0);
+    await_done(&mut world, &order);
+}
+
+#[test]
+fn a_recovery_cannot_be_replayed() {
+    let mut world = World::serving(3);
+    let old = disks(&world);
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    await_done(&mut world, &order);
+    assert_eq!(world.view().era, 1);
+    restart_from(&mut world, old);
+    assert!(matches!(world.submit(&order, 3), Answer::Refused(why) if why.contains("stale")));
+}

@@ -1,0 +1,129 @@
+use kedge_core::session::ToRegistry;
+use kedge_registry::admin::{Action, Revocation};
+
+use crate::world::World;
+
+#[test]
+fn a_healthy_sequencer_stays_beside_the_leader() {
+    let mut world = World::serving(9);
+    let term = world.stamp().term;
+    world.run(30_000);
+    assert_eq!(world.stamp().term, term);
+    assert_eq!(
+        (world.sequencer().unwrap() % 3, world.leader().unwrap() % 3),
+        (0, 0)
+    );
+}
+
+#[test]
+fn a_lost_sequencer_is_replaced_once_and_sooner_if_its_link_breaks() {
+    for (link_breaks, limit) in [(false, 1300), (true, 800)] {
+        let mut world = World::serving(9);
+        let (old, term) = (world.sequencer().unwrap(), world.stamp().term);
+        world.stop_nodes([old]);
+        if link_breaks {
+            world.disconnect(world.nodes[old].boot.id);
+        }
+        world.run(5000);
+        println!("link breaks: {link_breaks}, gap: {} ms", world.longest_gap);
+        assert!((300..limit).contains(&world.longest_gap));
+        assert_eq!(
+            (world.stamp().term, world.sequencer().unwrap() % 3),
+            (term + 1, 0)
+        );
+    }
+}
+
+#[test]
+fn failed_sequencers_go_last_and_terms_slow_down_when_all_fail() {
+    let mut world = World::serving(5);
+    world.script(0..5, |it| it.anchors = false);
+    let (start, mut tried) = (world.now, Vec::new());
+    for _ in 0..5 {
+        let term = world.stamp().term;
+        tried.push(world.sequencer().unwrap());
+        world.until(7000, |it| it.stamp().term > term);
+    }
+    tried.sort_unstable();
+    assert_eq!(tried, [0, 1, 2, 3, 4]);
+    assert!(world.now - start > 15_000);
+}
+
+#[test]
+fn a_third_of_the_members_can_end_a_term_whose_anchors_go_on() {
+    let mut world = World::serving(9);
+    let term = world.stamp().term;
+    world.script([1, 2], |it| it.stalled_term = Some(term));
+    world.run(3000);
+    assert_eq!(world.stamp().term, term);
+    world.script([4], |it| it.stalled_term = Some(term));
+    world.run(5000);
+    assert_eq!(world.stamp().term, term + 1);
+}
+
+#[test]
+fn a_term_ends_at_once_when_its_sequencer_resigns_reboots_or_is_revoked() {
+    let mut world = World::serving(9);
+    for cause in 0..3 {
+        let (old, term) = (world.sequencer().unwrap(), world.stamp().term);
+        let id = world.nodes[old].boot.id;
+        match cause {
+            0 => world.send(old, ToRegistry::Resign { term }),
+            1 => drop(world.reboot(old)),
+            _ => world.must(Action::Revoke(Revocation::Node(world.nodes[old].id()))),
+        }
+        world.until(300, |it| it.stamp().sequencer.is_some_and(|it| it != id));
+        world.await_anchors(1000);
+    }
+}
+
+#[test]
+fn terms_rest_while_no_majority_is_up() {
+    let mut world = World::serving(6);
+    world.stop_nodes([0, 1, 2, 3]);
+    world.run(5000);
+    let term = world.stamp().term;
+    world.run(20_000);
+    assert_eq!(world.stamp().term, term);
+    world.reboot(1);
+    world.reboot(2);
+    world.await_anchors(2500);
+}
+
+#[test]
+fn a_frozen_clock_on_the_leaders_host_does_not_keep_a_dead_sequencer() {
+    for replicas in [1, 5] {
+        let mut world = World::with_replicas(replicas).with_members(6);
+        let leader = world.leader().unwrap();
+        world.replicas[leader].frozen_at = Some(world.now);
+        world.stop_nodes(world.sequencer());
+        world.await_anchors(3000);
+    }
+}
+
+#[test]
+fn a_lost_leader_or_region_pauses_anchors_briefly_and_the_sequencer_follows_the_leader() {
+    let mut world = World::serving(9);
+    let leader = world.leader().unwrap();
+    world.kill_replica(leader);
+    world.run(3000);
+    println!("leader lost, gap: {} ms", world.longest_gap);
+    assert!(world.longest_gap < 1500);
+    world.start_replica(leader);
+    world.run(5000);
+
+    [0, 3].into_iter().for_each(|slot| world.kill_replica(slot));
+    world.stop_nodes([0, 3, 6]);
+    world.await_anchors(4000);
+    println!("region lost, gap: {} ms", world.longest_gap);
+
+    [0, 3]
+        .into_iter()
+        .for_each(|slot| world.start_replica(slot));
+    [0, 3, 6]
+        .into_iter()
+        .for_each(|node| drop(world.reboot(node)));
+    world.until(25_000, |it| {
+        it.sequencer().is_some_and(|node| node % 3 == 0)
+    });
+}

@@ -1,0 +1,97 @@
+//! What the `kedge` commands would do.
+
+use kedge_core::{
+    crypto::SigningKey,
+    ids::{IncarnationId, Nonce},
+    trust::Endorsed,
+};
+use kedge_registry::admin::*;
+
+use super::World;
+
+const LINK: IncarnationId = IncarnationId([9; 32]);
+
+impl World {
+    pub fn session(&self, admin: &SigningKey) -> Session {
+        Session::new(
+            admin,
+            &self.keys.trust.cluster(),
+            LINK,
+            self.keys.successions.clone(),
+        )
+    }
+
+    /// Asks the last replica that runs, which seldom leads.
+    pub fn call_as(&mut self, session: Session, call: Call) -> Answer {
+        let (slot, id) = (self.admin_slot(), self.now);
+        let clock = self.clock(slot);
+        let request = Request { id, session, call };
+        self.replies.clear();
+        self.process(slot)
+            .unwrap()
+            .receive_admin(clock, LINK, request);
+        self.until(1500, |it| !it.replies.is_empty());
+        let reply = self.replies.remove(0);
+        assert_eq!(reply.id, id);
+        reply.answer
+    }
+
+    pub fn call(&mut self, call: Call) -> Answer {
+        self.call_as(self.session(&self.keys.admins[0]), call)
+    }
+
+    pub fn ask_status(&mut self) -> Status {
+        match self.call(Call::Status) {
+            Answer::Status(status) => *status,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn draft(&mut self, action: Action) -> Order {
+        let status = self.ask_status();
+        Order::new(action, &status, Nonce::random(&mut self.rng))
+    }
+
+    /// Repeats it for up to `tries` seconds.
+    pub fn submit(&mut self, order: &Endorsed<Order>, tries: u32) -> Answer {
+        match self.call(Call::Order(Box::new(order.clone()))) {
+            Answer::Pending(_) if tries > 1 => self.submit(order, tries - 1),
+            answer => answer,
+        }
+    }
+
+    pub fn order(&mut self, action: Action) -> Answer {
+        let order = self.draft(action);
+        self.submit(&self.keys.endorse(order), 5)
+    }
+
+    #[track_caller]
+    pub fn must(&mut self, action: Action) {
+        let answer = self.order(action);
+        assert!(matches!(answer, Answer::Done { .. }), "{answer:?}");
+    }
+
+    #[track_caller]
+    pub fn must_refuse(&mut self, action: Action, because: &str) {
+        let answer = self.order(action);
+        let is_refused = matches!(&answer, Answer::Refused(why) if why.contains(because));
+        assert!(is_refused, "{answer:?}");
+    }
+
+    pub fn recovery(&mut self, edit: impl FnOnce(&mut Recover)) -> Endorsed<Order> {
+        let mut recover = Recover {
+            challenge: self.ask_status().challenge,
+            clock_ms: self.unix_ms(),
+            dead: Vec::new(),
+            accept_empty: false,
+            accept_loss: false,
+        };
+        edit(&mut recover);
+        let order = self.draft(Action::Recover(recover));
+        self.keys.endorse(order)
+    }
+
+    fn admin_slot(&self) -> usize {
+        (self.replicas.iter().rposition(|it| it.process.is_some())).unwrap()
+    }
+}

@@ -1,0 +1,287 @@
+//! A key node without data: it talks to the registry, and takes fixed times for all else.
+
+use std::sync::Arc;
+
+use kedge_core::{
+    attest::{Attestation, PlatformCredential, Release},
+    audit::AuditHead,
+    crypto::SecretKey,
+    ids::*,
+    log::{Head, Header},
+    session::*,
+    status::{Refusal, Report},
+    trust::Endorsed,
+    view::*,
+};
+
+use super::keys::Keys;
+
+pub struct Node {
+    pub credential: PlatformCredential,
+    pub release: Endorsed<Release>,
+    pub region: usize,
+    pub boot: Boot,
+    pub is_up: bool,
+    /// Kept across boots, as on a disk.
+    pub view: Option<SignedView>,
+    pub tip: Option<Header>,
+    pub script: Script,
+}
+
+/// How a test makes a node misbehave.
+#[derive(Clone)]
+pub struct Script {
+    /// From its first confirm as a joiner until it stores new blocks, and from then to a whole state.
+    pub exchange_ms: u64,
+    pub copy_ms: u64,
+    pub claims: bool,
+    pub holds: bool,
+    pub acks: bool,
+    pub anchors: bool,
+    pub stalled_term: Option<u64>,
+    pub clock_ahead_ms: u64,
+    pub audit: Option<AuditHead>,
+}
+
+#[derive(Default)]
+pub struct Boot {
+    pub tls_key: Vec<u8>,
+    pub id: IncarnationId,
+    pub keys: Vec<SecretKey>,
+    pub denied: Option<Refusal>,
+    pub stamp: Option<Stamp>,
+    /// Since its last denial.
+    pub confirmed_since: Option<u64>,
+    pub fence: Option<Nonce>,
+    pub is_rolled_back: bool,
+    pub attestation: Option<Attestation>,
+    pub heard: Vec<ToNode>,
+    /// The next block that it would make as the sequencer, and when.
+    pub chain: Option<(Anchor, u64)>,
+    pub home: usize,
+    nonce: Option<Nonce>,
+    claim_seen: Option<(Hash, u64)>,
+    reported: Option<Option<Refusal>>,
+    talk_at: u64,
+}
+
+impl Default for Script {
+    fn default() -> Self {
+        Self {
+            exchange_ms: 200,
+            copy_ms: 500,
+            claims: true,
+            holds: true,
+            acks: true,
+            anchors: true,
+            stalled_term: None,
+            clock_ahead_ms: 0,
+            audit: None,
+        }
+    }
+}
+
+impl Boot {
+    pub fn new(number: u64) -> Self {
+        let tls_key = number.to_be_bytes().to_vec();
+        Self {
+            id: IncarnationId::of_tls_key(&tls_key),
+            tls_key,
+            ..Self::default()
+        }
+    }
+
+    pub fn move_to(&mut self, home: usize) {
+        (self.home, self.nonce, self.talk_at) = (home, None, 0);
+    }
+}
+
+impl Node {
+    pub fn id(&self) -> NodeId {
+        self.credential.node()
+    }
+
+    fn slot(&self) -> Option<&Slot> {
+        let view = &self.view.as_ref()?.view;
+        Some(&view.slots[&view.seat_of(&self.boot.id)?])
+    }
+
+    /// `None` once it is whole.
+    pub fn progress(&self, now: u64) -> Option<Refusal> {
+        let is_anchored = self
+            .view
+            .as_ref()
+            .is_some_and(|it| it.view.secret.is_anchored());
+        let since = self.boot.confirmed_since.filter(|_| is_anchored);
+        let (Some(slot), Some(since)) = (self.slot(), since) else {
+            return Some(Refusal::AwaitingGenesis);
+        };
+        let Script {
+            exchange_ms,
+            copy_ms,
+            ..
+        } = self.script;
+        match now - since {
+            _ if self.boot.fence.is_some() => Some(Refusal::Fenced),
+            _ if self.boot.is_rolled_back => Some(Refusal::RegistryRolledBack),
+            _ if slot.state == SlotState::Member => None,
+            age if age < exchange_ms => Some(Refusal::AwaitingSecret),
+            age if age < exchange_ms + copy_ms => Some(Refusal::Copying),
+            _ => None,
+        }
+    }
+
+    pub fn registration(&self, attestation: Attestation) -> ToRegistry {
+        ToRegistry::Register(Box::new(Registration {
+            attestation,
+            tls_key: self.boot.tls_key.clone(),
+            peer_address: "peer:1".into(),
+            client_address: "client:1".into(),
+            names: Vec::new(),
+        }))
+    }
+
+    pub fn hear(&mut self, now: u64, replica: usize, message: ToNode) {
+        let boot = &mut self.boot;
+        match &message {
+            ToNode::Pong { nonce, .. } if replica == boot.home => {
+                (boot.nonce, boot.talk_at) = (Some(*nonce), now);
+            }
+            ToNode::Admitted(admission) => {
+                (boot.keys, boot.denied, boot.talk_at) = (admission.node_keys.clone(), None, now);
+            }
+            ToNode::Denied(why) => (boot.denied, boot.confirmed_since) = (Some(why.clone()), None),
+            ToNode::Confirmed(confirmed) => self.confirmed(now, confirmed),
+            ToNode::Notice(stamp) => {
+                let known = boot.stamp.map(|it| (it.epoch, it.term));
+                if known < Some((stamp.epoch, stamp.term)) {
+                    boot.talk_at = boot.talk_at.min(now + 10);
+                }
+            }
+            ToNode::Fence { attempt } => boot.fence = Some(*attempt),
+            ToNode::Unfence { attempt } => drop(boot.fence.take_if(|it| it == attempt)),
+            ToNode::Pong { .. } => {}
+        }
+        self.boot.heard.push(message);
+    }
+
+    fn confirmed(&mut self, now: u64, confirmed: &Confirmed) {
+        let (boot, stamp) = (&mut self.boot, confirmed.stamp);
+        boot.is_rolled_back = boot.stamp.is_some_and(|seen| stamp.is_behind(&seen));
+        if boot.is_rolled_back {
+            return;
+        }
+        boot.stamp = Some(stamp);
+        boot.confirmed_since.get_or_insert(now);
+        let next = match confirmed.view.clone() {
+            None => return,
+            Some(ViewUpdate::Whole(signed)) => signed,
+            Some(ViewUpdate::Changes {
+                after,
+                batches,
+                seal,
+            }) => {
+                let mut view = View::clone(&self.view.as_ref().unwrap().view);
+                let known = (view.epoch - after) as usize;
+                batches
+                    .iter()
+                    .skip(known)
+                    .for_each(|batch| view.advance(batch));
+                assert!(known > batches.len() || view.seal() == *seal.unverified());
+                let view = Arc::new(view);
+                SignedView { view, seal }
+            }
+        };
+        if self
+            .view
+            .as_ref()
+            .is_none_or(|it| it.view.epoch < next.view.epoch)
+        {
+            self.view = Some(next);
+        }
+    }
+
+    /// What it says to its replica now.
+    pub fn talk(&mut self, now: u64, unix_ms: u64, keys: &Keys) -> Vec<ToRegistry> {
+        let progress = self.progress(now);
+        let mut messages = Vec::from_iter(self.genesis(now));
+        if now < self.boot.talk_at && self.boot.reported.as_ref() == Some(&progress) {
+            return messages;
+        }
+        (self.boot.talk_at, self.boot.reported) = (now + 400, Some(progress.clone()));
+        let Some(nonce) = self.boot.nonce else {
+            return vec![ToRegistry::Ping { id: 0 }];
+        };
+        let view = self.view.as_ref().map(|it| &it.view);
+        let has_keys = self.boot.keys.len() > view.map_or(0, |it| it.key_generation as usize);
+        if self.boot.denied.is_some() || !has_keys {
+            let fits = |it: &Attestation| it.verdict.unverified().0.nonce == nonce;
+            let attestation = self
+                .boot
+                .attestation
+                .take()
+                .filter(fits)
+                .unwrap_or_else(|| {
+                    keys.attest(
+                        &keys.enclave(&self.credential, &self.release),
+                        self.boot.id,
+                        nonce,
+                    )
+                });
+            self.boot.attestation = Some(attestation.clone());
+            messages.push(self.registration(attestation));
+        } else {
+            let height = self.boot.stamp.map(|it| it.head.height);
+            let report = Report {
+                height: height.filter(|_| progress.is_none()),
+                refusal: progress,
+                copied: None,
+                clock_ms: unix_ms + self.script.clock_ahead_ms,
+                stalled_term: self.script.stalled_term,
+                audit: self.script.audit,
+            };
+            messages.push(ToRegistry::Confirm(Confirm {
+                id: now,
+                epoch: view.map_or(0, |it| it.epoch),
+                nonces: None,
+                report: Some(report),
+            }));
+            if self.script.claims && view.is_some_and(|it| it.secret == SecretState::Unclaimed) {
+                let hash = Hash::of("secret", &(self.boot.id, now));
+                messages.push(ToRegistry::Claim { hash });
+            }
+        }
+        messages.extend(self.boot.fence.map(|attempt| self.fenced(attempt)));
+        messages
+    }
+
+    fn genesis(&mut self, now: u64) -> Option<ToRegistry> {
+        let SecretState::Claimed(hash) = self.view.as_ref()?.view.secret else {
+            return None;
+        };
+        let is_owed = self.script.holds && !self.slot()?.holds_claim;
+        self.boot.claim_seen.take_if(|(seen, _)| *seen != hash);
+        let (_, due) = (self.boot.claim_seen).get_or_insert((hash, now + self.script.exchange_ms));
+        (is_owed && now >= *due).then(|| {
+            *due = now + 400;
+            ToRegistry::Holding { hash }
+        })
+    }
+
+    fn fenced(&self, attempt: Nonce) -> ToRegistry {
+        let is_applied = |head: &Head| {
+            (self.tip.as_ref()).is_some_and(|tip| tip.term > 0 && tip.height >= head.height)
+        };
+        let anchored = self.boot.stamp.map(|it| it.head).filter(is_applied);
+        let disk = DiskReport {
+            anchored: anchored.unwrap_or(Header::genesis().head()),
+            tip: self.tip.clone(),
+        };
+        ToRegistry::Fenced(Box::new(Fenced {
+            attempt,
+            view: self.view.clone(),
+            stamp: self.boot.stamp,
+            disk: (!self.boot.keys.is_empty()).then_some(disk),
+        }))
+    }
+}
