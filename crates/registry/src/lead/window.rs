@@ -21,12 +21,17 @@ const MAX_DOUBLINGS: u32 = 3;
 /// A joiner that does no harm but fills the window goes after this long.
 const SILENT_FOR: Duration = Duration::from_secs(4);
 const IDLE_FOR: Duration = Duration::from_secs(30);
+/// A crowd that does not fit waits this long for the far regions. If the nearest took the whole
+/// window, its loss would be the worst, and the next window would be shut.
+const GATHER_FOR: Duration = Duration::from_millis(150);
 const FORGIVEN_AFTER: Duration = Duration::from_secs(300);
 
 pub(super) struct Window {
     since: Duration,
     /// When the members were last too few to anchor, with or without the joiners.
     members_down_at: Duration,
+    /// When nobody last waited.
+    empty_at: Duration,
     /// How often each node was sent back lately, and when last.
     sent_back: BTreeMap<NodeId, (u32, Duration)>,
 }
@@ -36,24 +41,30 @@ impl Window {
         Self {
             since: now,
             members_down_at: now,
+            empty_at: now,
             sent_back: BTreeMap::new(),
         }
     }
 
-    pub fn admit(&self, cx: &Context, mut newcomers: Vec<&Candidate>) -> Vec<Candidate> {
+    pub fn admit(&mut self, cx: &Context, mut newcomers: Vec<&Candidate>) -> Vec<Candidate> {
         if !cx.state().view.secret.is_anchored() || newcomers.is_empty() {
+            self.empty_at = cx.now;
             return newcomers.into_iter().cloned().collect();
         }
         newcomers.retain(|it| {
             let sent_back = self.sent_back.get(&it.node);
             sent_back.is_none_or(|&(_, at)| cx.since(at) >= self.patience(&it.node))
         });
+        let room = room(cx);
+        if newcomers.len() > room && cx.since(self.empty_at) < GATHER_FOR {
+            return Vec::new();
+        }
         let mut sizes = BTreeMap::<&str, usize>::new();
         for slot in cx.state().view.slots.values() {
             *sizes.entry(&slot.region).or_default() += 1;
         }
         let mut joins = Vec::new();
-        for _ in 0..room(cx) {
+        for _ in 0..room {
             // Even regions keep the next window wide.
             let rank = |it: &Candidate| {
                 let size = sizes.get(it.region.as_str()).copied();
