@@ -214,11 +214,15 @@ impl DataFile {
 
     /// False if the file under `name` is gone, is another, or has fewer than `size` bytes.
     pub fn is_on_disk(&self, disk: &dyn Disk, name: &str, size: u64) -> bool {
-        let mut marker = [0; 8];
-        let mut check = || {
-            let file = disk.open(name)?;
-            file.read_at(0, &mut marker)?;
-            Ok::<_, io::Error>(marker == self.marker && file.size()? >= size)
+        let Some(ours) = self.file.read().clone().filter(|_| size >= 8) else {
+            return true;
+        };
+        let check = || {
+            let (named, mut marker) = (disk.open(name)?, [0; 8]);
+            named.read_at(0, &mut marker)?;
+            Ok(named.identity()? == ours.identity()?
+                && marker == self.marker
+                && named.size()? >= size)
         };
         // Other errors, such as too many open files, say nothing about this one.
         let is_absence = |error: io::Error| {
@@ -227,7 +231,7 @@ impl DataFile {
                 io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof
             )
         };
-        size < 8 || check().unwrap_or_else(|error| !is_absence(error))
+        check().unwrap_or_else(|error| !is_absence(error))
     }
 
     /// The seal binds the value's hash, so these are the bytes that `value` stands for, or none.

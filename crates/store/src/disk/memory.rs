@@ -218,6 +218,10 @@ impl Disk for MemDisk {
 }
 
 impl File for MemFile {
+    fn identity(&self) -> io::Result<u64> {
+        Ok(std::ptr::from_ref(self).addr() as u64)
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(self.content.lock().bytes.len() as u64)
     }

@@ -26,6 +26,8 @@ pub trait Disk: Send + Sync {
 
 /// An open file. It stays usable after its name is removed. Writes are durable only after [`File::sync`].
 pub trait File: Send + Sync {
+    /// Equal for two open files of one folder only if they are the same file.
+    fn identity(&self) -> io::Result<u64>;
     fn size(&self) -> io::Result<u64>;
     /// Fills the whole buffer, or fails.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;

@@ -81,8 +81,9 @@ impl Leaf {
 
     pub fn find(&self, key: &[u8]) -> Position {
         let mut span = self.bytes.len()..self.bytes.len();
+        // Suffixes differ early, where comparing byte by byte beats a call to memcmp.
         if let Some(suffix) = key.strip_prefix(self.prefix())
-            && let Some(cell) = self.cells().find(|cell| cell.suffix >= suffix)
+            && let Some(cell) = self.cells().find(|cell| cell.suffix.iter().ge(suffix))
         {
             if cell.suffix == suffix {
                 return Position {
@@ -214,6 +215,6 @@ fn write_cell(suffix: &[u8], entry: &Entry, out: &mut Vec<u8>) {
     out.extend_from_slice(body);
 }
 
-fn shared_len(a: &[u8], b: &[u8]) -> usize {
+pub fn shared_len(a: &[u8], b: &[u8]) -> usize {
     a.iter().zip(b).take_while(|(a, b)| a == b).count()
 }

@@ -7,7 +7,7 @@ mod entry;
 mod leaf;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     ops::Bound::{Excluded, Included, Unbounded},
 };
 
@@ -25,12 +25,15 @@ use crate::{Usage, file::TAG_BYTES};
 /// values look like garbage, and compaction would move them for ever.
 const VALUE_OVERHEAD: usize = TAG_BYTES + 31;
 
+/// The lowest key that a leaf may hold. Most fit inline, which saves a cache miss at each comparison.
+type Bound = smallvec::SmallVec<[u8; 32]>;
+
 pub struct Index {
     digest_key: DigestKey,
-    /// By the lowest key that each may hold. The one under the empty key is always there.
-    leaves: BTreeMap<Box<[u8]>, Leaf>,
+    /// The one under the empty key is always there.
+    leaves: BTreeMap<Bound, Leaf>,
     /// The leaves that hold a record with a lifetime, by their earliest expiry.
-    expiring: BTreeSet<(u64, Box<[u8]>)>,
+    expiring: BTreeSet<(u64, Bound)>,
     totals: Totals,
 }
 
@@ -42,7 +45,7 @@ pub struct Totals {
     pub value_bytes: u64,
     pub leaf_bytes: u64,
     pub missing_values: u64,
-    pub by_app: BTreeMap<AppId, Usage>,
+    pub by_app: HashMap<AppId, Usage>,
     /// The bytes in use, for each segment that has any.
     pub by_segment: BTreeMap<u32, u64>,
 }
@@ -57,7 +60,7 @@ pub struct Summary {
 
 impl Index {
     pub fn new(digest_key: DigestKey) -> Self {
-        let leaves = BTreeMap::from([(Box::default(), Leaf::default())]);
+        let leaves = BTreeMap::from([(Bound::new(), Leaf::default())]);
         Self {
             digest_key,
             leaves,
@@ -245,7 +248,7 @@ impl Index {
     }
 
     /// Splits a leaf in two, or drops it if it is empty.
-    fn reshape(&mut self, bound: Box<[u8]>) {
+    fn reshape(&mut self, bound: Bound) {
         let leaf = self
             .leaves
             .remove(&bound)
@@ -256,18 +259,19 @@ impl Index {
         }
         let entries = leaf.entries();
         let (low, high) = entries.split_at(entries.len() / 2);
-        let Some((middle, _)) = high.first() else {
+        let (Some((below, _)), Some((above, _))) = (low.last(), high.first()) else {
             return;
         };
+        let middle = &above[..=leaf::shared_len(below, above)];
         let (mut low_digest, mut high_digest) = (leaf.digest, Digest::default());
         high.iter()
             .for_each(|(key, entry)| high_digest ^= self.digest_key.record(&entry.record(key)));
         low_digest ^= high_digest;
         self.insert_leaf(bound, Leaf::build(low, low_digest));
-        self.insert_leaf(middle.as_slice().into(), Leaf::build(high, high_digest));
+        self.insert_leaf(middle.into(), Leaf::build(high, high_digest));
     }
 
-    fn insert_leaf(&mut self, bound: Box<[u8]>, leaf: Leaf) {
+    fn insert_leaf(&mut self, bound: Bound, leaf: Leaf) {
         self.totals.leaf_bytes += leaf.size() as u64;
         self.expiring
             .extend(leaf.earliest_expiry.map(|at| (at, bound.clone())));

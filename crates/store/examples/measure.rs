@@ -1,0 +1,318 @@
+//! Measures a store with secrets of 1,000 bytes in 2,000 apps. Each stage is a process of its own,
+//! so that its peak memory is its own. Run them in order, and delete the folder afterwards:
+//!
+//! ```text
+//! cargo run --release -p kedge-store --example measure -- write|read|copy FOLDER SECRETS
+//! ```
+
+use std::{
+    error::Error,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc::{Receiver, Sender, channel},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use kedge_core::{
+    crypto::SecretKey,
+    ids::{AppId, Hash},
+    log::{Block, DigestKey, Effect, Key, Record, ValueRef},
+    wire,
+};
+use kedge_store::{CopyReply, CopyRequest, FsDisk, Maintained, Reader, Store, SyncDone, Which};
+use rand::{RngExt, seq::SliceRandom};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const BLOCK_WRITES: usize = 256;
+const TICK: Duration = Duration::from_millis(100);
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let usage = "usage: measure write|read|copy FOLDER SECRETS";
+    let [stage, folder, secrets] =
+        <[String; 3]>::try_from(std::env::args().skip(1).collect::<Vec<_>>()).map_err(|_| usage)?;
+    let (folder, secrets) = (Path::new(&folder), secrets.parse()?);
+    let node = Node::open(&folder.join("source"))?;
+    match stage.as_str() {
+        "write" => write(node, secrets),
+        "read" => read(&node, secrets),
+        "copy" => copy(node, Node::open(&folder.join("copy"))?, secrets),
+        _ => return Err(usage.into()),
+    }
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    status
+        .lines()
+        .filter(|line| line.starts_with("VmHWM") || line.starts_with("VmRSS"))
+        .for_each(|line| println!("{line}"));
+    Ok(())
+}
+
+/// Writes every key three times, each time in a random order, beside a reader.
+fn write(mut node: Node, secrets: u32) {
+    let (reader, stop) = (node.store.reader(), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let reading =
+            scope.spawn(|| read_until(&reader, secrets, &stop, Duration::from_micros(100)));
+        let mut order: Vec<u32> = (0..secrets).collect();
+        for round in 1..=3 {
+            order.shuffle(&mut rand::rng());
+            let start = Instant::now();
+            order.chunks(BLOCK_WRITES).for_each(|keys| node.put(keys));
+            let rates =
+                [start.elapsed(), node.busy].map(|time| f64::from(secrets) / time.as_secs_f64());
+            println!(
+                "round {round}: {:.0} puts/s, {:.0} a second inside the store",
+                rates[0], rates[1]
+            );
+            node.report();
+        }
+        let start = Instant::now();
+        node.settle();
+        println!("settled after {:.1?}", start.elapsed());
+        node.report();
+        stop.store(true, Relaxed);
+        println!(
+            "slowest read {:.1?}",
+            reading.join().expect("reads succeed").1
+        );
+    });
+}
+
+fn read(node: &Node, secrets: u32) {
+    for threads in [1, 8] {
+        let (reader, stop) = (node.store.reader(), AtomicBool::new(false));
+        let reads: u64 = thread::scope(|scope| {
+            let spawn = |_| scope.spawn(|| read_until(&reader, secrets, &stop, Duration::ZERO));
+            let readers: Vec<_> = (0..threads).map(spawn).collect();
+            thread::sleep(Duration::from_secs(2));
+            stop.store(true, Relaxed);
+            readers
+                .into_iter()
+                .map(|reading| reading.join().expect("reads succeed").0)
+                .sum()
+        });
+        println!("{threads} threads: {} reads/s", reads / 2);
+    }
+}
+
+/// Copies everything, then catches up after missing more and more writes.
+fn copy(mut source: Node, mut node: Node, secrets: u32) {
+    for missed in [0, 1, 100, 10_000] {
+        (0..missed).for_each(|_| source.put(&[rand::rng().random_range(0..secrets)]));
+        let (start, reader, mut sent) = (Instant::now(), source.store.reader(), 0);
+        node.store.begin_copy(source.store.applied());
+        while !(node.store.is_whole() && node.store.is_synced()) {
+            while let Some(request) = node.timed(Store::next_copy_request) {
+                let reader = reader.clone();
+                node.spawn(move || {
+                    let reply = reader.serve_copy(&request).expect("the source is whole");
+                    let bytes = wire::encode(&request).len() + wire::encode(&reply).len();
+                    Done::Reply(request, reply, bytes)
+                });
+            }
+            sent += node.poll(Duration::from_millis(1));
+        }
+        let what = if missed == 0 {
+            "everything".into()
+        } else {
+            format!("{missed} missed writes")
+        };
+        println!(
+            "copied {what}: {sent} bytes both ways in {:.2?}",
+            start.elapsed()
+        );
+        node.report();
+    }
+    source.settle();
+}
+
+/// Returns the number of reads, and the longest that one took.
+fn read_until(reader: &Reader, secrets: u32, stop: &AtomicBool, gap: Duration) -> (u64, Duration) {
+    let (mut count, mut slowest) = (0, Duration::ZERO);
+    while !stop.load(Relaxed) {
+        let (key, start) = (key(rand::rng().random_range(0..secrets)), Instant::now());
+        reader
+            .get(&key, Which::Current)
+            .expect("the store is whole");
+        (count, slowest) = (count + 1, slowest.max(start.elapsed()));
+        thread::sleep(gap);
+    }
+    (count, slowest)
+}
+
+fn key(n: u32) -> Key {
+    let app = AppId(Hash::of("app", &(n % 2000)).truncated());
+    Key::secret(
+        app,
+        &format!(
+            "merchants/{:016x}/api-key",
+            u64::from(n).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+        ),
+    )
+}
+
+fn digest_key() -> DigestKey {
+    DigestKey::new(&SecretKey::from_bytes([1; 32]))
+}
+
+/// Drives a store as a node does, with each job on a thread of its own.
+struct Node {
+    store: Store,
+    done: (Sender<Done>, Receiver<Done>),
+    next_tick: Instant,
+    busy: Duration,
+    longest_call: Duration,
+}
+
+enum Done {
+    Sync(SyncDone),
+    Maintenance(Maintained),
+    Reply(CopyRequest, CopyReply, usize),
+}
+
+impl Node {
+    fn open(folder: &Path) -> Result<Self, Box<dyn Error>> {
+        let (start, keys) = (Instant::now(), [SecretKey::from_bytes([2; 32])]);
+        let store = Store::open(
+            Arc::new(FsDisk::new(folder)?),
+            &keys,
+            digest_key(),
+            &SecretKey::random(&mut rand::rng()),
+        )?;
+        assert!(store.is_whole());
+        println!(
+            "opened {} secrets in {:.2?}",
+            store.stats().secrets,
+            start.elapsed()
+        );
+        Ok(Self {
+            store,
+            done: channel(),
+            next_tick: start,
+            busy: Duration::ZERO,
+            longest_call: Duration::ZERO,
+        })
+    }
+
+    fn put(&mut self, keys: &[u32]) {
+        let (digests, mut header) = (digest_key(), self.store.applied().clone());
+        (header.parent, header.height) = (header.head().hash, header.height + 1);
+        let value = Bytes::from(vec![header.height as u8; 1000]);
+        let hash = digests.value_hash(&value);
+        let put = |n: &u32| {
+            header.version += 1;
+            let (key, current) = (
+                key(*n),
+                ValueRef {
+                    version: header.version,
+                    len: 1000,
+                    hash,
+                },
+            );
+            let old = self.store.record(&key);
+            let record = Record {
+                key,
+                current,
+                previous: old.as_ref().map(|old| old.current),
+                expires_ms: None,
+            };
+            old.iter()
+                .chain([&record])
+                .for_each(|record| header.digest ^= digests.record(record));
+            Effect::Put {
+                record,
+                value: value.clone(),
+            }
+        };
+        let effects = keys.iter().map(put).collect();
+        let block = Block::new(header, effects, Vec::new());
+        self.timed(|store| {
+            store.append(&block);
+            store.apply(&block);
+        });
+        self.poll(Duration::ZERO);
+        // A sequencer keeps no more than this in flight.
+        while self.store.stats().unsynced_bytes > 32 << 20 {
+            self.poll(Duration::from_millis(1));
+        }
+    }
+
+    /// Hands back finished jobs and starts new ones. Returns the bytes that copying has sent.
+    fn poll(&mut self, wait: Duration) -> usize {
+        let mut sent = 0;
+        let finished: Vec<_> = self
+            .done
+            .1
+            .recv_timeout(wait)
+            .into_iter()
+            .chain(self.done.1.try_iter())
+            .collect();
+        for done in finished {
+            match done {
+                Done::Sync(done) => self
+                    .timed(|store| store.synced(done))
+                    .expect("the disk works"),
+                Done::Maintenance(done) => {
+                    self.timed(|store| store.finish(done));
+                    self.next_tick = Instant::now();
+                }
+                Done::Reply(request, reply, bytes) => {
+                    self.timed(|store| store.merge(request, reply));
+                    sent += bytes;
+                }
+            }
+        }
+        if Instant::now() >= self.next_tick {
+            self.next_tick = Instant::now() + TICK;
+            if let Some(job) = self.timed(Store::maintain) {
+                self.spawn(|| Done::Maintenance(job.run()));
+            }
+        }
+        if let Some(job) = self.timed(Store::sync) {
+            self.spawn(|| Done::Sync(job.run()));
+        }
+        sent
+    }
+
+    /// Until the disk's use has not changed for three seconds.
+    fn settle(&mut self) {
+        let (mut size, mut since) = (0, Instant::now());
+        while since.elapsed() < Duration::from_secs(3) {
+            self.poll(Duration::from_millis(1));
+            if std::mem::replace(&mut size, self.store.stats().disk_bytes) != size {
+                since = Instant::now();
+            }
+        }
+    }
+
+    fn spawn(&self, job: impl FnOnce() -> Done + Send + 'static) {
+        let done = self.done.0.clone();
+        thread::spawn(move || done.send(job()));
+    }
+
+    fn timed<T>(&mut self, call: impl FnOnce(&mut Store) -> T) -> T {
+        let start = Instant::now();
+        let outcome = call(&mut self.store);
+        self.busy += start.elapsed();
+        self.longest_call = self.longest_call.max(start.elapsed());
+        outcome
+    }
+
+    fn report(&mut self) {
+        let stats = self.store.stats();
+        println!(
+            "  {} MB of values, disk {:.2} times that, {} MB compacted; {:.1?} in the store, longest call {:.1?}",
+            stats.value_bytes / 1_000_000,
+            stats.disk_bytes as f64 / stats.value_bytes as f64,
+            stats.compacted_bytes / 1_000_000,
+            std::mem::take(&mut self.busy),
+            std::mem::take(&mut self.longest_call),
+        );
+    }
+}

@@ -1,0 +1,145 @@
+//! Hosts that alter the disk, before a start and under a running store.
+
+use kedge_store::Disk;
+
+use crate::support::*;
+
+#[test]
+fn one_damaged_byte_anywhere_gives_no_wrong_answer_and_a_small_repair() {
+    let mut truth = history(400, 2);
+    let mut node = Node::with(2, &truth);
+    truth.block(&puts(0..10));
+    truth.block(&[Write::Delete(11)]);
+    node.follow(&truth);
+    node.sync();
+    let (source, snapshot) = (Node::with(1, &truth), (*node.disk).clone());
+    let mut repairs = 0;
+    for (name, bytes) in snapshot.contents() {
+        for offset in [0, 9, 13, 20]
+            .into_iter()
+            .chain((100..bytes.len() as u64).step_by(1999))
+        {
+            node.disk.restore(&snapshot);
+            node.disk.corrupt(&name, offset);
+            node.reopen();
+            node.check(&truth);
+            node.follow(&truth);
+            repairs += usize::from(!node.store.is_whole());
+            node.copy_from(&source);
+            assert!(
+                node.store.stats().copied_bytes <= 12_000,
+                "{name} at {offset}: {:?}",
+                node.store.stats()
+            );
+            node.assert_holds(&truth);
+        }
+    }
+    assert!(repairs > 20);
+}
+
+#[test]
+fn a_rolled_back_disk_is_the_older_state_under_its_own_header() {
+    let mut truth = history(100, 1);
+    let mut node = Node::with(1, &truth);
+    let (old, snapshot) = (truth.clone(), (*node.disk).clone());
+    truth.block(&puts(0..100));
+    node.follow(&truth);
+    node.settle();
+    node.disk.restore(&snapshot);
+    node.reopen();
+    node.assert_holds(&old);
+}
+
+#[test]
+fn another_nodes_files_are_ignored_and_go_once_there_is_a_state() {
+    let truth = history(300, 1);
+    let (source, mut node) = (Node::with(1, &truth), Node::new(2));
+    node.disk.restore(&source.disk);
+    node.disk.plant("secret", vec![1]);
+    node.reopen();
+    node.settle();
+    node.assert_holds(&Truth::default());
+    assert_eq!(node.files("").len(), source.files("").len() + 1);
+    node.store.begin_copy(&truth.header);
+    node.copy_from(&source);
+    node.settle();
+    assert_eq!(node.disk.used_bytes(), node.store.stats().disk_bytes + 1);
+}
+
+#[test]
+fn a_read_of_a_damaged_value_fails_and_fetches_only_that_value() {
+    let truth = history(15, 1);
+    let (source, mut node) = (Node::with(1, &truth), Node::with(2, &truth));
+    node.disk.corrupt(&node.files("log")[0], 1500);
+    assert_eq!(node.check(&truth), 1);
+    assert!(!node.store.is_whole());
+    node.copy_from(&source);
+    assert_eq!(node.store.stats().copied_bytes, 100);
+    node.crash();
+    node.follow(&truth);
+    node.assert_holds(&truth);
+}
+
+#[test]
+fn two_damaged_nodes_repair_each_other() {
+    let truth = history(15, 1);
+    let [mut a, mut b] = [(1, 1200), (2, 1500)].map(|(id, offset)| {
+        let mut node = Node::with(id, &truth);
+        node.disk.corrupt(&node.files("log")[0], offset);
+        node.settle();
+        assert_eq!(node.store.stats().damaged_records, 1, "the scrub finds it");
+        node
+    });
+    a.copy_from(&b);
+    b.copy_from(&a);
+    [a, b].iter().for_each(|node| node.assert_holds(&truth));
+}
+
+#[test]
+fn the_scrub_replaces_a_rotten_checkpoint_without_any_peer() {
+    let truth = history(300, 2);
+    let mut node = Node::with(1, &truth);
+    node.disk.corrupt(&node.files("index")[0], 5000);
+    node.settle();
+    node.crash();
+    node.assert_holds(&truth);
+}
+
+#[test]
+fn files_removed_under_a_running_store_are_written_again_from_their_handles() {
+    let mut truth = history(300, 2);
+    let mut node = Node::with(1, &truth);
+    let stored = truth.fork(&puts([1]));
+    node.store.append(stored.last());
+    node.sync();
+    node.files("")
+        .iter()
+        .for_each(|name| node.disk.remove(name).unwrap());
+    node.settle();
+    node.crash();
+    node.assert_holds(&truth);
+    assert_eq!(node.store.stored_headers(), [stored.header]);
+    truth.block(&[]);
+    node.follow(&truth);
+    node.assert_holds(&truth);
+}
+
+#[test]
+fn a_sync_into_a_removed_or_truncated_file_is_not_reported_as_durable() {
+    let harms: [fn(&Node, &str); 3] = [
+        |node, name| node.disk.remove(name).unwrap(),
+        |node, name| node.disk.truncate(name, 50),
+        |node, name| node.disk.plant(name, vec![7; 100_000]),
+    ];
+    for harm in harms {
+        let mut truth = history(15, 1);
+        let mut node = Node::with(2, &truth);
+        harm(&node, &node.files("log")[0]);
+        truth.block(&puts([1]));
+        node.follow(&truth);
+        assert!(!node.sync() && !node.store.is_whole());
+        node.copy_from(&Node::with(1, &truth));
+        node.crash();
+        node.assert_holds(&truth);
+    }
+}

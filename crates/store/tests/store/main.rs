@@ -1,0 +1,7 @@
+//! The store against a model of the anchored log, on disks that misbehave.
+
+mod blocks;
+mod copies;
+mod damage;
+mod random;
+mod support;

@@ -1,0 +1,321 @@
+//! A model of the anchored log, and a store with the little of a node that it needs.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use kedge_core::{
+    crypto::SecretKey,
+    ids::AppId,
+    log::{Block, DigestKey, Effect, Header, Key, Record, ValueRef},
+    wire,
+};
+use kedge_store::{CopyReply, CopyRequest, Disk, MemDisk, Store, Tuning, Which};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+pub type Values = BTreeMap<Key, (Record, Bytes, Option<Bytes>)>;
+
+pub fn secret(byte: u8) -> SecretKey {
+    SecretKey::from_bytes([byte; 32])
+}
+
+pub fn digest_key() -> DigestKey {
+    DigestKey::new(&secret(0))
+}
+
+/// Three apps, with names of several lengths and prefixes.
+pub fn key(n: u32) -> Key {
+    let folder = ["db/", "tls/certificates/", "é", ""][n as usize / 3 % 4];
+    Key::secret(
+        AppId([(n % 3) as u8 * 127; 8]),
+        &format!("{folder}hidden-name-{n}"),
+    )
+}
+
+#[derive(Debug, Clone)]
+pub enum Write {
+    Put(u32, usize),
+    Expiring(u32, u64),
+    Delete(u32),
+}
+
+pub fn puts(keys: impl IntoIterator<Item = u32>) -> Vec<Write> {
+    keys.into_iter().map(|n| Write::Put(n, 100)).collect()
+}
+
+#[derive(Clone, Default)]
+pub struct Truth {
+    pub blocks: Vec<Block>,
+    pub header: Header,
+    pub state: Values,
+}
+
+impl Truth {
+    pub fn block(&mut self, writes: &[Write]) -> Block {
+        let parent = self.header.head();
+        (self.header.height, self.header.parent) = (parent.height + 1, parent.hash);
+        let effects = writes.iter().map(|write| self.decide(write)).collect();
+        let block = Block::new(self.header.clone(), effects, Vec::new());
+        self.header = block.header().clone();
+        self.blocks.push(block.clone());
+        block
+    }
+
+    /// A child of the head that is never anchored.
+    pub fn fork(&self, writes: &[Write]) -> Truth {
+        let mut fork = self.clone();
+        fork.block(&[writes, &[Write::Put(u32::MAX, 1)]].concat());
+        fork
+    }
+
+    pub fn last(&self) -> &Block {
+        self.blocks.last().unwrap()
+    }
+
+    pub fn state_at(&self, height: u64) -> Values {
+        let mut state = Values::new();
+        let effects = self.blocks[..height as usize]
+            .iter()
+            .flat_map(Block::effects);
+        effects.for_each(|effect| enact(&mut state, effect));
+        state
+    }
+
+    fn decide(&mut self, write: &Write) -> Effect {
+        self.header.version += 1;
+        let version = self.header.version;
+        let (n, len, expires_ms) = match *write {
+            Write::Put(n, len) => (n, Some(len), None),
+            Write::Expiring(n, at) => (n, Some(8), Some(at)),
+            Write::Delete(n) => (n, None, None),
+        };
+        let (key, digests) = (key(n), digest_key());
+        let old = self.state.get(&key).map(|(record, ..)| record.clone());
+        old.iter()
+            .for_each(|old| self.header.digest ^= digests.record(old));
+        let effect = match len {
+            None => Effect::Delete { key, version },
+            Some(len) => {
+                let value: Bytes = format!("{version} hidden-value ")
+                    .bytes()
+                    .cycle()
+                    .take(len)
+                    .collect();
+                let current = ValueRef {
+                    version,
+                    len: len as u32,
+                    hash: digests.value_hash(&value),
+                };
+                let record = Record {
+                    key,
+                    current,
+                    previous: old.map(|old| old.current),
+                    expires_ms,
+                };
+                self.header.digest ^= digests.record(&record);
+                Effect::Put { record, value }
+            }
+        };
+        enact(&mut self.state, &effect);
+        effect
+    }
+}
+
+fn enact(state: &mut Values, effect: &Effect) {
+    let previous = state.remove(effect.key()).map(|(_, value, _)| value);
+    if let Effect::Put { record, value } = effect {
+        state.insert(
+            record.key.clone(),
+            (record.clone(), value.clone(), previous),
+        );
+    }
+}
+
+pub struct Node {
+    pub disk: Arc<MemDisk>,
+    pub store: Store,
+    pub keys: Vec<SecretKey>,
+    tuning: Tuning,
+    rng: ChaCha20Rng,
+}
+
+impl Node {
+    pub fn new(id: u8) -> Self {
+        Self::tuned(id, Tuning::tiny())
+    }
+
+    pub fn tuned(id: u8, tuning: Tuning) -> Self {
+        let (disk, keys) = (MemDisk::new(), vec![secret(id)]);
+        let store = Store::open_tuned(
+            disk.clone(),
+            &keys,
+            digest_key(),
+            &secret(id),
+            tuning.clone(),
+        )
+        .unwrap();
+        Self {
+            disk,
+            store,
+            keys,
+            tuning,
+            rng: ChaCha20Rng::seed_from_u64(id.into()),
+        }
+    }
+
+    pub fn with(id: u8, truth: &Truth) -> Self {
+        let mut node = Self::new(id);
+        node.follow(truth);
+        node.settle();
+        node
+    }
+
+    pub fn reopen(&mut self) {
+        let (disk, seed): (Arc<dyn Disk>, _) =
+            (self.disk.clone(), SecretKey::random(&mut self.rng));
+        self.store =
+            Store::open_tuned(disk, &self.keys, digest_key(), &seed, self.tuning.clone()).unwrap();
+    }
+
+    pub fn crash(&mut self) {
+        self.disk.crash();
+        self.reopen();
+    }
+
+    pub fn height(&self) -> u64 {
+        self.store.applied().height
+    }
+
+    pub fn follow(&mut self, truth: &Truth) {
+        for block in &truth.blocks[self.height() as usize..] {
+            self.store.append(block);
+            self.store.apply(block);
+        }
+    }
+
+    /// Says whether all is durable.
+    pub fn sync(&mut self) -> bool {
+        self.store
+            .sync()
+            .is_none_or(|job| self.store.synced(job.run()).is_ok())
+    }
+
+    /// A tenth of a second.
+    pub fn tick(&mut self) {
+        while let Some(job) = self.store.maintain() {
+            self.store.finish(job.run());
+            self.sync();
+        }
+        self.sync();
+    }
+
+    /// Long enough for audits, a checkpoint, and a scrub of a small store.
+    pub fn settle(&mut self) {
+        (0..300).for_each(|_| self.tick());
+    }
+
+    /// By way of the wire format. Also returns the bytes sent both ways.
+    pub fn answer(&self, request: &CopyRequest) -> Option<(CopyReply, usize)> {
+        let request = wire::encode(request);
+        let reply = wire::encode(
+            &self
+                .store
+                .reader()
+                .serve_copy(&wire::decode(&request).unwrap())
+                .ok()?,
+        );
+        Some((wire::decode(&reply).unwrap(), request.len() + reply.len()))
+    }
+
+    /// Returns the bytes sent both ways.
+    pub fn copy_from(&mut self, source: &Node) -> usize {
+        let mut sent = 0;
+        for _ in 0..1000 {
+            while let Some(request) = self.store.next_copy_request() {
+                let (reply, bytes) = source.answer(&request).unwrap();
+                self.store.merge(request, reply);
+                sent += bytes;
+            }
+            self.tick();
+            if self.store.is_whole() {
+                return sent;
+            }
+        }
+        panic!("the copy did not finish: {:?}", self.store.stats());
+    }
+
+    /// Panics at any answer that differs from the applied block's state. Returns how many reads failed.
+    pub fn check(&self, truth: &Truth) -> usize {
+        let (height, reader) = (self.height(), self.store.reader());
+        if height > 0 {
+            assert_eq!(
+                self.store.applied(),
+                truth.blocks[height as usize - 1].header()
+            );
+        }
+        let (state, mut failed) = (truth.state_at(height), 0);
+        for (key, (record, current, previous)) in &state {
+            let previous = record
+                .previous
+                .map(|value| value.version)
+                .zip(previous.clone());
+            let current = Some((record.current.version, current.clone()));
+            for (which, expected) in [(Which::Current, current), (Which::Previous, previous)] {
+                match reader.get(key, which) {
+                    Ok(found) => assert_eq!(found, expected),
+                    Err(_) => failed += 1,
+                }
+            }
+        }
+        for app in (0..3).map(|n| key(n).app) {
+            let Ok(page) = reader.list(app, "", None, usize::MAX) else {
+                return failed + 1;
+            };
+            let records = || {
+                state
+                    .values()
+                    .map(|(record, ..)| record)
+                    .filter(|record| record.key.app == app)
+            };
+            let names: Vec<_> = records()
+                .map(|record| (record.key.name.to_string(), record.current.version))
+                .collect();
+            assert_eq!(page.secrets, names);
+            let usage = self.store.usage(app);
+            assert_eq!(usage.secrets, names.len() as u64);
+            assert_eq!(
+                usage.bytes,
+                records().map(|record| u64::from(record.current.len)).sum()
+            );
+        }
+        failed
+    }
+
+    #[track_caller]
+    pub fn assert_holds(&self, truth: &Truth) {
+        assert_eq!(self.height(), truth.header.height);
+        assert_eq!(self.check(truth), 0);
+        assert!(self.store.is_whole());
+    }
+
+    pub fn files(&self, prefix: &str) -> Vec<String> {
+        self.disk
+            .list()
+            .unwrap()
+            .into_iter()
+            .filter(|name| name.starts_with(prefix))
+            .collect()
+    }
+}
+
+/// `keys` secrets, each written `times` times, in blocks of 20, and a last empty block.
+pub fn history(keys: u32, times: u32) -> Truth {
+    let mut truth = Truth::default();
+    for writes in puts((0..keys * times).map(|n| n % keys))
+        .chunks(20)
+        .chain([&[][..]])
+    {
+        truth.block(writes);
+    }
+    truth
+}
