@@ -115,8 +115,9 @@ async fn respond(client: &Arc<Client>, request: Request<Incoming>) -> Result<Res
 
 async fn answer(client: &Arc<Client>, route: Route, body: Incoming) -> Result<Response, Error> {
     let deadline = Instant::now() + DEADLINE;
-    let body = BodyReader::new(body, route.body_limit().unwrap_or(0))?;
-    let held = client.hold(body.most_bytes())?;
+    let limit = route.body_limit();
+    let body = BodyReader::new(body, limit.unwrap_or(usize::MAX))?;
+    let held = client.hold(limit.map_or(0, |_| body.most_bytes()))?;
     match client.turn() {
         Turn::Now => {}
         // Refusing one derive would cost as much as answering it.

@@ -43,6 +43,8 @@ use crate::{
 const MEMORY_BYTES: usize = 64 << 20;
 /// Connections that wait for this lane. The rest wait in the kernel's backlog.
 const ARRIVALS: usize = 256;
+/// About 2 ms of work.
+const HANDSHAKES_A_TURN: u64 = 8;
 const SWEEP: Duration = Duration::from_secs(1);
 /// How many sweeps a client's derives are summed over in the audit trail.
 const DERIVE_SUM_SWEEPS: u64 = 10;
@@ -147,7 +149,7 @@ impl Lane {
     }
 
     async fn greet(self: Arc<Self>, mut arrived: mpsc::Receiver<(TcpStream, Counted)>) {
-        let mut id = 0;
+        let mut id = 0u64;
         while let Some((stream, counted)) = arrived.recv().await {
             id += 1;
             {
@@ -162,7 +164,9 @@ impl Lane {
                 handshakes.insert(id, task.abort_handle());
             }
             // Under a storm of connections, those that are open keep their turns.
-            task::yield_now().await;
+            if id.is_multiple_of(HANDSHAKES_A_TURN) {
+                task::yield_now().await;
+            }
         }
     }
 

@@ -87,6 +87,10 @@ impl Watch {
         } = self;
         let shared = &client.lane.shared;
         loop {
+            if client.has_order(Order::Leave) {
+                shared.gate.authorize(&client.caller)?;
+                return Err(Refusal::Stopping.into());
+            }
             if Instant::now() >= self.confirm_at {
                 self.confirm_at = Instant::now() + HEARTBEAT;
                 // † A heartbeat says that nothing was missed, which only a new confirm can show.
@@ -110,11 +114,7 @@ impl Watch {
                 continue;
             }
             tokio::select! {
-                biased;
-                () = client.ordered(Order::Leave) => {
-                    shared.gate.authorize(&client.caller)?;
-                    return Err(Refusal::Stopping.into());
-                }
+                () = client.ordered(Order::Leave) => {}
                 _ = changed.changed() => {}
                 () = sleep_until(self.confirm_at) => {}
             }

@@ -79,7 +79,12 @@ impl Connection<'_> {
             {
                 self.answers.finish(done);
             }
+            let wrote = self.answers.out.len();
             self.send().await?;
+            // Otherwise a client with a backlog would keep the thread for a hundred turns.
+            if wrote > TURN_BYTES / 8 {
+                task::yield_now().await;
+            }
         }
         Ok(())
     }
@@ -91,7 +96,8 @@ impl Connection<'_> {
                 // A long pause would also hold back this client's lease and its other answers.
                 Box::pin(sleep(wait / 4)).await;
             }
-            let used = self.answer_frames(matches!(turn, Turn::Excess(_)))?;
+            let refuse = matches!(turn, Turn::Excess(_));
+            let used = self.answer_frames(refuse)?;
             self.input.drain(..used);
             if self.answers.out.len() >= TURN_BYTES {
                 self.send().await?;
@@ -103,7 +109,7 @@ impl Connection<'_> {
             };
             let held = timeout(STALL_TIMEOUT, self.read_long_frame(length));
             if let Some(_held) = Box::pin(held).await?? {
-                self.answer_frames(false)?;
+                self.answer_frames(refuse)?;
             }
             self.input = Vec::new();
             return Ok(());
