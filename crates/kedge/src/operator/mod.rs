@@ -2,6 +2,7 @@
 
 mod admins;
 pub mod app;
+mod audit;
 mod ca;
 pub mod init;
 pub mod machine;
@@ -50,6 +51,9 @@ pub enum Command {
     /// Replace admin keys, and see what admins have done
     #[command(subcommand)]
     Admin(admins::Command),
+    /// Check or search the key nodes' audit trails
+    #[command(subcommand)]
+    Audit(audit::Command),
     /// Read or sign a change that needs several admins
     #[command(subcommand)]
     Proposal(proposal::Command),
@@ -70,6 +74,7 @@ impl Command {
             Self::Platform(command) => command.run(&mut operator()?),
             Self::Registry(command) => command.run(&mut operator()?),
             Self::Admin(command) => command.run(&mut operator()?),
+            Self::Audit(command) => command.run(&mut operator()?),
             Self::Proposal(command) => command.run(&mut operator()?),
             Self::Recover(recover) => recover.run(&mut operator()?),
         }

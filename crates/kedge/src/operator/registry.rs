@@ -9,10 +9,10 @@ use std::{
 use anyhow::{Result, bail};
 use kedge_core::{
     error::{Code, Error},
-    ids::Nonce,
+    ids::{NodeId, Nonce},
     trust::Endorsed,
 };
-use kedge_registry::admin::{Action, ActionRecord, Answer, Call, Order, Status};
+use kedge_registry::admin::{Action, ActionRecord, Answer, Call, Order, Status, Trail};
 use kedge_server::admin::Admin;
 use tokio::runtime::{self, Runtime};
 
@@ -77,6 +77,14 @@ impl Registry {
     pub fn actions(&self) -> Result<Vec<ActionRecord>> {
         match self.call(None, Call::Actions)? {
             Answer::Actions(records) => Ok(records),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// The keys and heads of these nodes' audit trails, and of every other that has a head.
+    pub fn audit(&self, nodes: Vec<NodeId>) -> Result<Vec<Trail>> {
+        match self.call(None, Call::Audit(nodes))? {
+            Answer::Audit(trails) => Ok(trails),
             other => Err(unexpected(other)),
         }
     }

@@ -78,7 +78,7 @@ impl Node {
                 .and_then(|ledger| ledger.store.copy_progress()),
             clock_ms: self.cx.wall_ms,
             stalled_term: self.forwards.stalled_term(),
-            audit: None,
+            audit: self.cx.gate.audit_head.load().as_deref().copied(),
         }
     }
 

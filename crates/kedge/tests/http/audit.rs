@@ -1,0 +1,151 @@
+//! The audit trail, through `kedge audit`.
+
+use std::{fs, path::PathBuf};
+
+use serde_json::{Value, json};
+
+use crate::{
+    access::issue,
+    common::{Cluster, Ran, wait_for, wait_until},
+    plain::{HTTP_1, Plain, metric},
+};
+
+fn audit(cluster: &Cluster, arguments: &[&str]) -> Ran {
+    let folders = cluster
+        .manifest
+        .nodes
+        .iter()
+        .map(|node| node.data.to_str().unwrap());
+    let all: Vec<_> = ["--json", "audit"]
+        .into_iter()
+        .chain(arguments.iter().copied())
+        .chain(folders)
+        .collect();
+    cluster.admin(&all)
+}
+
+fn problems(cluster: &Cluster) -> Value {
+    let ran = audit(cluster, &["verify"]);
+    let report = ran.json();
+    let problems = report["chains"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .flat_map(|chain| chain["problems"].as_array().unwrap());
+    let problems: Vec<_> = problems.collect();
+    assert_eq!(ran.code, Some(i32::from(!problems.is_empty())));
+    json!(problems)
+}
+
+fn await_anchored(cluster: &Cluster, records: u64) {
+    wait_until("the registry to have the head", || {
+        audit(cluster, &["verify"]).json()["anchored"] == records
+    });
+}
+
+fn only_file(cluster: &Cluster) -> PathBuf {
+    fs::read_dir(cluster.manifest.nodes[0].data.join("audit"))
+        .unwrap()
+        .next()
+        .unwrap()
+        .unwrap()
+        .path()
+}
+
+#[test]
+fn it_says_who_did_what_and_hides_that_from_the_host() {
+    let cluster = Cluster::start();
+    let pem = issue(&cluster, "auditee", &[]);
+    let version = Plain::new(&cluster, "demo", 0)
+        .put("db/password", "hunter2")
+        .version();
+    let mut reader = Plain::connect(&cluster, Some(&pem), 0, HTTP_1).unwrap();
+    reader.get("db/password").ok();
+    reader.get("absent").fails(404, "not_found");
+    reader.delete("db/password", &[]).fails(403, "forbidden");
+    (0..3).for_each(|_| drop(reader.derive("k").json()));
+    drop(reader);
+
+    let find = |filter: &[&str]| -> Vec<Value> {
+        let report = audit(&cluster, &[&["find"], filter].concat()).json();
+        let brief = |it: &Value| json!([it["event"], it["result"], it["detail"]]);
+        report["found"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(brief)
+            .collect()
+    };
+    let derived = |it: &Value| it[2].as_u64().filter(|_| it[0] == "derive");
+    wait_for("the derives' sum", || {
+        (find(&["--instance", "auditee"])
+            .iter()
+            .filter_map(derived)
+            .sum::<u64>()
+            == 3)
+            .then_some(())
+    });
+    let mut found = find(&["--name", "db/password", "--app", "demo"]);
+    found.sort_by_key(Value::to_string);
+    assert_eq!(
+        found,
+        [
+            json!(["delete", "forbidden", null]),
+            json!(["get", "ok", version]),
+            json!(["put", "ok", version])
+        ]
+    );
+    assert_eq!(
+        find(&["--name", "absent"]),
+        [json!(["get", "not_found", null])]
+    );
+
+    let file = String::from_utf8_lossy(&fs::read(only_file(&cluster)).unwrap()).into_owned();
+    assert!(
+        ["password", "hunter2", "auditee"]
+            .iter()
+            .all(|word| !file.contains(word))
+    );
+}
+
+#[test]
+fn a_cut_tail_a_deleted_boot_and_a_failing_sink_all_show() {
+    let mut cluster = Cluster::start();
+    let mut client = Plain::new(&cluster, "demo", 0);
+    client.put("a", "1").ok();
+    await_anchored(&cluster, 1);
+    let file = only_file(&cluster);
+    let early = fs::read(&file).unwrap();
+    client.get("a").ok();
+    await_anchored(&cluster, 2);
+    assert_eq!(problems(&cluster), json!([]));
+
+    // The heads outlive the node's process, and the registry's too.
+    drop(client);
+    cluster.run_again(crate::common::KEDGE);
+    fs::write(&file, early).unwrap();
+    assert_eq!(
+        problems(&cluster),
+        json!([{"cut": {"first": 2, "last": 2}}])
+    );
+    let folder = file.parent().unwrap();
+    fs::remove_dir_all(folder).unwrap();
+    assert_eq!(
+        problems(&cluster),
+        json!([{"cut": {"first": 1, "last": 2}}])
+    );
+
+    fs::write(folder, "not a folder").unwrap();
+    let mut client = Plain::new(&cluster, "demo", 0);
+    client.get("a").ok();
+    wait_until("the loss to be counted", || {
+        metric(&cluster, 0, "kedge_audit_records_lost_total") == 1.0
+    });
+    fs::remove_file(folder).unwrap();
+    client.get("a").ok();
+    await_anchored(&cluster, 4);
+    assert_eq!(
+        problems(&cluster)[1],
+        json!({"missing": {"first": 1, "last": 1}})
+    );
+}

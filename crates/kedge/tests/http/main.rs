@@ -1,0 +1,12 @@
+//! The client port of a real cluster, as plain HTTP clients see it. Every answer is also checked
+//! against `docs/openapi.yaml`.
+
+mod access;
+mod audit;
+#[path = "../common/mod.rs"]
+mod common;
+mod load;
+mod openapi;
+mod plain;
+mod requests;
+mod watch;
