@@ -25,8 +25,8 @@ pub fn metric(server: &Server, name: &str) -> Option<f64> {
 
 #[derive(Clone)]
 pub struct Curl {
-    ca: PathBuf,
-    pem: PathBuf,
+    /// Options that say how to connect.
+    route: Vec<(&'static str, PathBuf)>,
     url: String,
 }
 
@@ -39,8 +39,18 @@ pub struct Answer {
 
 impl Curl {
     pub fn new(ca: &Path, pem: &Path, url: &str) -> Self {
-        let (ca, pem, url) = (ca.into(), pem.into(), url.into());
-        Self { ca, pem, url }
+        Self {
+            route: vec![("--cacert", ca.into()), ("--cert", pem.into())],
+            url: url.into(),
+        }
+    }
+
+    /// To an agent.
+    pub fn through(socket: &Path) -> Self {
+        Self {
+            route: vec![("--unix-socket", socket.into())],
+            url: "http://localhost".into(),
+        }
     }
 
     pub fn request(&self, method: &str, path: &str, headers: &[&str], body: &[u8]) -> Answer {
@@ -57,10 +67,9 @@ impl Curl {
         ]);
         curl.args(["-w", "%{stderr}%{http_code}"])
             .arg(format!("{}{path}", self.url));
-        curl.arg("--cacert")
-            .arg(&self.ca)
-            .arg("--cert")
-            .arg(&self.pem);
+        for (option, path) in &self.route {
+            curl.arg(option).arg(path);
+        }
         curl.args(headers.iter().flat_map(|header| ["-H", header]));
         if matches!(method, "PUT" | "POST") {
             curl.args(["--data-binary", "@-"]);
