@@ -293,7 +293,7 @@ impl Node {
 
     fn spawn(&self, job: impl FnOnce() -> Done + Send + 'static) {
         let done = self.done.0.clone();
-        thread::spawn(move || done.send(job()));
+        thread::spawn(move || done.send(job()).is_ok());
     }
 
     fn timed<T>(&mut self, call: impl FnOnce(&mut Store) -> T) -> T {
