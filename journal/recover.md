@@ -1,0 +1,47 @@
+# Rebuilding the registry from the key nodes
+
+## Problem
+When most of the registry's disks go back in time, the truth is only on the key nodes: their signed views and their
+chains. `recover` had been argued on paper as one step: fence a majority, adopt the newest view and the highest chain.
+Writing it showed four gaps. The options below were weighed by argument and by scripted tests, not by measurement.
+
+## A restarted node can't read its own disk
+Its disk keys come from the registry, which may have forgotten that the node exists, or that it was revoked.
+
+| Option | Why not, or why |
+|---|---|
+| Give keys to every attested node during a recovery | A node whose revocation was rolled back would get them |
+| Count only nodes that are still running | A power loss, the likeliest cause of a rollback, would be unrecoverable |
+| Two steps: adopt the view, then give keys and ask for the chains | Chosen. The view is kept under the platform's key alone |
+
+Both steps are commits, and the rest is what nodes repeat, so a new leader picks a recovery up where it was.
+
+## An empty registry looks like a new cluster
+Between the cold start and the first commit of the recovery, nodes could register, and one could claim a new secret.
+So `init` writes a first log, and a replica without any log starts in a *blank* state, which registers nobody. It leaves
+that state only by adopting a node's view, even when told to accept a loss.
+
+## The highest epoch is not always the newest view
+A registry that was rolled back goes on counting epochs as nodes register again, and can pass the true one with a view that
+lacks members and bans. Its own view therefore competes only if no node has seen more than it has. Revocations are merged
+from every view shown, so picking the wrong one can't undo them.
+
+## Knowing that nothing is lost
+The chain with the highest term and height among a majority contains every acknowledged write, if their disks are honest.
+Two cases needed more.
+
+- **A wiped disk.** A write is on A and B; A is down, and B is wiped. B and C are a majority, and know nothing of it. So a
+  member without a verified state counts as an answer, but not towards the majority.
+- **A long chain from an old term.** Comparing heights says that block 1,000 of an ended term covers an anchored block 10
+  of a later one. My first rule took a node's word for it when the node knew the anchored head and had a higher tip. The
+  test `a_loss_is_accepted_only_when_told_to` then recovered onto the wrong chain without asking: a node can know of a head
+  that it never applied. Now a node reports the head that it has *applied*, which its tip must extend. Failing that, the
+  tip must be the head itself, or be as high and from a term no earlier than the head's.
+
+The last rule can ask for `--accept-loss` when nothing is lost, if terms went by without a block and no node applied the
+head. That is the right way to be wrong.
+
+## Replay
+Other orders name an era and a count of actions, and the registry remembers them. A rollback erases exactly that memory,
+so a recorded `recover --accept-loss` could be played again. It carries a challenge from one replica's memory instead.
+The new group's number comes from the admin's clock, since a lost disk may name a higher group than any replica knows.
