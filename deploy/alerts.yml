@@ -25,6 +25,13 @@ groups:
         annotations:
           summary: A Kedge server needs attention. Run `kedge status`.
 
+      - alert: KedgeNodeTurnedAway
+        expr: max(kedge_cluster_nodes - kedge_cluster_serving_nodes) > 0 and max(kedge_cluster_health) == 3
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: A key node can't join, as when its issuer is at its cap. Run `kedge node list`.
+
       - alert: KedgeRequestsFail
         expr: >
           sum(rate(kedge_requests_total{result=~"unavailable|outcome_unknown|overloaded"}[2m]))

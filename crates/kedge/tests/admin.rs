@@ -304,27 +304,3 @@ fn an_app_keeps_to_its_quota_and_its_name_is_never_reused() {
     assert_eq!(small.get("first").status, 403);
     admin(&cluster, "app create small").fails(1, "never reused");
 }
-
-#[test]
-fn recover_rebuilds_a_registry_that_lost_every_disk_only_when_told_to() {
-    let mut cluster = Cluster::start();
-    let node = cluster.curl("demo", 0);
-    node.put("kept", "value").ok();
-    let key = node.derive("db/main").ok();
-    let replicas = cluster.manifest.registry.clone();
-    for replica in &replicas {
-        cluster.kill(replica);
-        fs::remove_dir_all(&replica.data).unwrap();
-    }
-    replicas.iter().for_each(|replica| cluster.restart(replica));
-    wait_until("the advice", || {
-        admin(&cluster, "status").text().contains("--accept-empty")
-    });
-    admin(&cluster, "recover").fails(1, "--accept-empty");
-    assert_eq!(node.get("kept").status, 503);
-
-    admin(&cluster, "recover --accept-empty").ok();
-    wait_until("service", || node.get("kept").body == b"value");
-    assert_eq!(node.derive("db/main").ok(), key);
-    wait_until("a write", || node.put("later", "value").status == 200);
-}

@@ -89,7 +89,11 @@ fn nodes_refuse_without_a_majority_and_status_says_what_to_do() {
     wait_until("a risk", || cluster.status()["health"] == "at_risk");
     let advice = cluster.admin(&["status"]).ok();
     assert!(
-        advice.contains(&format!("node {}: it is silent", &nodes[2].id[..8])),
+        advice.contains(&format!(
+            "node {} at {}: it is silent",
+            &nodes[2].id[..8],
+            nodes[2].url.trim_start_matches("https://")
+        )),
         "{advice}"
     );
 

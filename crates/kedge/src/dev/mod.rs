@@ -30,7 +30,7 @@ use self::{
     setup::{APPS, Layout},
 };
 use crate::{
-    operator::{Operator, Registry, app, machine},
+    operator::{Operator, Registry, app, is_unavailable, machine},
     report::{self, count, quoted},
 };
 
@@ -101,6 +101,11 @@ fn claim(folder: &Path) -> Result<(PathBuf, File)> {
         "{folder:?} is not UTF-8; choose another --dir"
     );
     let lock = File::create(folder.join("dev.lock")).with_context(context)?;
+    // A run that was just killed keeps its lock for a moment.
+    let deadline = Instant::now() + Duration::from_secs(2);
+    while lock.try_lock().is_err() && Instant::now() < deadline {
+        thread::sleep(PAUSE);
+    }
     match lock.try_lock() {
         Err(fs::TryLockError::WouldBlock) => bail!(
             "another `kedge dev` is running in {}; stop it, or choose another --dir",
@@ -149,7 +154,8 @@ fn await_service(
                     .map(|it| format!("\n  {}; {}", it.problem, it.remedy));
                 lines.collect()
             }
-            Err(error) => format!("{error:#}"),
+            Err(error) if is_unavailable(&error) => format!("{error:#}"),
+            Err(error) => return Err(error),
         };
         if let Some(exit) = processes.newly_exited().pop() {
             bail!("{exit}");

@@ -157,6 +157,10 @@ pub fn copy_releases(from: &Path, to: &Path) -> Result<()> {
 pub fn create_folder(path: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Result<PathBuf> {
     check_unused(path)?;
     let path = std::path::absolute(path)?;
+    ensure!(
+        path.canonicalize().ok() != Some(std::env::current_dir()?),
+        "this would replace the current folder; name a new one inside it"
+    );
     let context = || format!("cannot create {}", path.display());
     let parent = files::folder_of(&path);
     fs::create_dir_all(parent).with_context(context)?;

@@ -20,7 +20,7 @@ use anyhow::Result;
 use clap::Subcommand;
 use kedge_client::Profile;
 pub use profile::Operator;
-pub use registry::Registry;
+pub use registry::{Registry, is_unavailable};
 
 use crate::report::Report;
 

@@ -2,9 +2,10 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use kedge_registry::admin::{self, Action};
+use kedge_server::overview::{Overview, findings::Health};
 
 use super::{
     Operator, Registry,
@@ -29,6 +30,10 @@ impl Recover {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
         let status = Registry::connect(operator)?.any_status()?;
         operator.learn(&status.view.policy.successions)?;
+        ensure!(
+            Overview::of(&status).health != Health::Safe,
+            "this cluster is safe, so there is nothing to recover; check the profile"
+        );
         let recover = admin::Recover {
             challenge: status.challenge,
             clock_ms: SystemTime::now()

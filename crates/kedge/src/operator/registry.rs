@@ -152,7 +152,7 @@ fn unavailable(why: &str) -> anyhow::Error {
     Error::new(Code::Unavailable, why).into()
 }
 
-fn is_unavailable(error: &anyhow::Error) -> bool {
+pub fn is_unavailable(error: &anyhow::Error) -> bool {
     let error = error.downcast_ref::<Error>();
     error.is_some_and(|error| error.code == Code::Unavailable)
 }

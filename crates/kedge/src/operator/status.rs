@@ -43,7 +43,10 @@ impl Status {
         } else {
             Health::AtRisk
         };
-        let mut report = Report::new(describe(&overview), serde_json::to_value(&overview)?);
+        let mut report = Report::new(
+            describe(&overview, &operator.settings.registry),
+            serde_json::to_value(&overview)?,
+        );
         if overview.health < least {
             report.exit = exit::UNAVAILABLE;
         }
@@ -51,16 +54,16 @@ impl Status {
     }
 }
 
-fn describe(overview: &Overview) -> String {
+fn describe(overview: &Overview, replicas: &[String]) -> String {
     let sections = match overview.confirmed {
         true => vec![
             advice(overview),
             summary(overview),
             region_table(&overview.regions),
-            replica_table(overview),
+            replica_table(overview, replicas),
             release_table(&overview.releases),
         ],
-        false => vec![advice(overview), replica_table(overview)],
+        false => vec![advice(overview), replica_table(overview, replicas)],
     };
     sections.join("\n")
 }
@@ -94,17 +97,24 @@ fn summary(overview: &Overview) -> String {
     )
 }
 
-fn replica_table(overview: &Overview) -> String {
+fn replica_table(overview: &Overview, addresses: &[String]) -> String {
     let rows = overview.registry.iter().map(|replica| {
         let process = replica.processes.first();
         [
             replica.slot.to_string(),
+            addresses
+                .get(usize::from(replica.slot))
+                .cloned()
+                .unwrap_or_default(),
             process.map_or("-".into(), |it| it.region.clone()),
             process.map_or("silent".into(), |it| it.role.clone()),
             process.map_or("-".into(), |it| it.applied.to_string()),
         ]
     });
-    table(["REGISTRY SLOT", "REGION", "ROLE", "APPLIED"], rows)
+    table(
+        ["REGISTRY SLOT", "ADDRESS", "REGION", "ROLE", "APPLIED"],
+        rows,
+    )
 }
 
 fn region_table(regions: &BTreeMap<String, Region>) -> String {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kedge_core::{ids::NodeId, policy::ReleaseState};
+use kedge_core::{ids::NodeId, policy::ReleaseState, status::Refusal};
 use kedge_registry::admin::{Removal, ReplicaStatus, Status};
 use serde::Serialize;
 
@@ -40,8 +40,9 @@ pub struct Finding {
 pub fn all(status: &Status, nodes: &[Node]) -> Vec<Finding> {
     let mut findings = of_registry(status);
     if status.confirmed {
-        findings.extend(of_majority(status, nodes));
+        findings.extend(of_lost_state(status, nodes).or_else(|| of_majority(status, nodes)));
         findings.extend(status.removal.iter().map(|it| removal(it, status)));
+        findings.extend(of_registry_regions(status));
         findings.extend(of_nodes(status, nodes));
         findings.extend(of_releases(status, nodes));
     }
@@ -117,6 +118,56 @@ fn of_registry(status: &Status) -> Vec<Finding> {
     findings
 }
 
+fn of_registry_regions(status: &Status) -> Option<Finding> {
+    let mut regions = BTreeMap::<_, usize>::new();
+    for replica in &status.replicas {
+        *regions
+            .entry(&replica.processes.first()?.region)
+            .or_default() += 1;
+    }
+    let (region, _) = regions
+        .iter()
+        .find(|(_, count)| **count > status.replicas.len() / 2)?;
+    (status.replicas.len() > 1).then(|| {
+        finding(
+            placement_health(regions.len()),
+            format!("losing region {region} would stop the registry"),
+            "spread its replicas over three regions, with `kedge registry replace`",
+        )
+    })
+}
+
+/// With fewer than three regions, no placement could do better.
+fn placement_health(regions: usize) -> Health {
+    if regions < 3 {
+        Health::Safe
+    } else {
+        Health::Degraded
+    }
+}
+
+/// These also cost the majority, but removing nodes would be the wrong cure.
+fn of_lost_state(status: &Status, nodes: &[Node]) -> Option<Finding> {
+    if nodes.iter().any(|node| node.serving) {
+        return None;
+    }
+    let live = || status.nodes.iter().filter(|node| node.live);
+    let reported = |refusal: &&Refusal| {
+        live().any(|node| {
+            node.report
+                .as_ref()
+                .is_some_and(|it| it.refusal.as_ref() == Some(refusal))
+        })
+    };
+    let refusal = [Refusal::RegistryRolledBack, Refusal::DataMissing];
+    let refusal = refusal.iter().find(reported)?;
+    let problem = match refusal {
+        Refusal::DataMissing => "no running key node has the anchored data",
+        _ => "the registry is behind what the key nodes have seen",
+    };
+    Some(finding(Health::Down, problem, refusal.remedy()))
+}
+
 fn of_majority(status: &Status, nodes: &[Node]) -> Option<Finding> {
     let margin = &status.margin;
     let min_nodes = count(status.view.policy.min_nodes.into(), "key node");
@@ -150,12 +201,7 @@ fn of_majority(status: &Status, nodes: &[Node]) -> Option<Finding> {
         let regions = BTreeSet::from_iter(nodes.iter().map(|node| &node.region));
         let critical = margin.critical_regions.join(" or ");
         finding(
-            // With fewer than three regions, no placement could do better.
-            if regions.len() < 3 {
-                Health::Safe
-            } else {
-                Health::Degraded
-            },
+            placement_health(regions.len()),
             format!("losing region {critical} would stop the cluster"),
             "run key nodes in three regions, with fewer than half in each",
         )
@@ -181,7 +227,12 @@ fn of_nodes(status: &Status, nodes: &[Node]) -> Vec<Finding> {
     }
     let describe = |((reason, remedy), nodes): ((&str, &str), Vec<&Node>)| {
         let ids: Vec<_> = nodes.iter().map(|node| node.id).collect();
-        let mut problem = format!("{}: {reason}", some_of(&ids));
+        let mut problem = match nodes[..] {
+            [node] if !node.address.is_empty() => {
+                format!("{} at {}: {reason}", some_of(&ids), node.address)
+            }
+            _ => format!("{}: {reason}", some_of(&ids)),
+        };
         if let Some(least) = nodes.iter().filter_map(|node| node.copied_percent).min() {
             problem += &format!(" (at least {least}% done)");
         }

@@ -1,0 +1,113 @@
+//! The runbook's worst days: `kedge status` names the remedy, and the remedy works.
+
+mod common;
+
+use std::{fs, process::Command};
+
+use common::{Cluster, Run, page, wait_until};
+use serde_json::Value;
+
+/// Waits until the worst finding's remedy has `words`.
+#[track_caller]
+fn await_advice(cluster: &Cluster, words: &str) {
+    wait_until(words, || {
+        let status = cluster.admin(&["status", "--json"]).stdout;
+        let status: Value = serde_json::from_slice(&status).unwrap_or_default();
+        status["findings"][0]["remedy"].to_string().contains(words)
+    });
+}
+
+#[test]
+fn recover_rebuilds_a_registry_that_lost_every_disk_only_when_told_to() {
+    let mut cluster = Cluster::start();
+    let node = cluster.curl("demo", 0);
+    node.put("kept", "value").ok();
+    let key = node.derive("db/main").ok();
+    cluster.await_safe();
+    cluster.admin(&["recover"]).fails(1, "nothing to recover");
+    let replicas = cluster.manifest.registry.clone();
+    for replica in &replicas {
+        cluster.kill(replica);
+        fs::remove_dir_all(&replica.data).unwrap();
+    }
+    replicas.iter().for_each(|replica| cluster.restart(replica));
+    await_advice(&cluster, "--accept-empty");
+    cluster.admin(&["recover"]).fails(6, "--accept-empty");
+    assert_eq!(node.get("kept").status, 503);
+
+    cluster.admin(&["recover", "--accept-empty"]).ok();
+    wait_until("service", || node.get("kept").body == b"value");
+    assert_eq!(node.derive("db/main").ok(), key);
+    wait_until("a write", || node.put("later", "value").status == 200);
+}
+
+#[test]
+fn recover_keeps_every_write_when_the_whole_registry_is_rolled_back() {
+    let mut cluster = Cluster::start();
+    let node = cluster.curl("demo", 0);
+    node.put("kept", "old").ok();
+    let replicas = cluster.manifest.registry.clone();
+    for replica in &replicas {
+        let backup = replica.data.with_extension("old");
+        Command::new("cp")
+            .arg("-r")
+            .arg(&replica.data)
+            .arg(backup)
+            .run()
+            .ok();
+    }
+    cluster.admin(&["app", "revoke", "other"]).ok();
+    node.put("kept", "new").ok();
+    for replica in &replicas {
+        cluster.kill(replica);
+        fs::remove_dir_all(&replica.data).unwrap();
+        fs::rename(replica.data.with_extension("old"), &replica.data).unwrap();
+    }
+    replicas.iter().for_each(|replica| cluster.restart(replica));
+    await_advice(&cluster, "run `kedge recover`");
+    assert_eq!(node.get("kept").status, 503);
+
+    cluster.admin(&["recover"]).ok();
+    wait_until("service", || node.get("kept").status == 200);
+    assert_eq!(node.get("kept").ok(), "new");
+    assert_eq!(cluster.curl("other", 0).derive("db/main").status, 403);
+}
+
+#[test]
+fn recover_answers_for_a_dead_slot() {
+    let mut cluster = Cluster::start();
+    let node = cluster.curl("demo", 0);
+    node.put("kept", "value").ok();
+    let replicas = cluster.manifest.registry.clone();
+    replicas.iter().for_each(|replica| cluster.kill(replica));
+    replicas[1..]
+        .iter()
+        .for_each(|replica| cluster.restart(replica));
+    await_advice(&cluster, "--dead");
+
+    cluster.admin(&["recover", "--dead", "0"]).ok();
+    wait_until("service", || node.get("kept").body == b"value");
+    await_advice(&cluster, "kedge registry replace 0");
+}
+
+#[test]
+fn the_metrics_port_has_the_map_and_all_that_the_alerts_need_but_no_app() {
+    let cluster = Cluster::start();
+    cluster.admin(&["app", "create", "telling-app"]).ok();
+    let (replica, node) = (&cluster.manifest.registry[0], &cluster.manifest.nodes[0]);
+    wait_until("a safe cluster", || {
+        common::metric(replica, "kedge_cluster_health") == Some(3.0)
+    });
+    assert!(page(replica, "/").contains("map.js"));
+    assert!(page(replica, "/map.js").contains("status.json"));
+    let overview = page(replica, "/status.json");
+    assert!(overview.contains(&node.id) && !overview.contains("telling-app"));
+
+    let metrics = page(replica, "/metrics") + &page(node, "/metrics");
+    let alerts = include_str!("../../../deploy/alerts.yml");
+    let words = alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    for name in words.filter(|word| word.starts_with("kedge_")) {
+        let has = |line: &str| line.split([' ', '{']).next() == Some(name);
+        assert!(metrics.lines().any(has), "no server reports {name}");
+    }
+}
