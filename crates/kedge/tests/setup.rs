@@ -71,7 +71,7 @@ fn a_cluster_that_could_not_work_is_refused_and_leaves_nothing() {
     let folder = TempDir::new().unwrap();
     for (more, code, saying) in [
         ("--threshold 2", 1, "add admins"),
-        ("--registry west=w.test:7010", 1, "1, 3, 5 or 7"),
+        ("--registry west=w.test:7010", 1, "1, 3 or 5"),
         ("--authority r.test:7011", 1, "share a port"),
         ("--registry w.test:7010", 2, "REGION=HOST:PORT"),
         ("--seed 0.0.0.0:7020", 2, "nobody can dial"),

@@ -47,7 +47,7 @@ pub struct Dev {
     /// How many key nodes [default: 5]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1000))]
     nodes: Option<u16>,
-    /// How many registry replicas: 1, 3, 5 or 7 [default: 3]
+    /// How many registry replicas: 1, 3 or 5 [default: 3]
     #[arg(long, value_name = "N")]
     registries: Option<u16>,
     /// The regions over which the servers are spread [default: a,b,c]

@@ -106,8 +106,8 @@ impl Plan {
             first_port: 0,
         };
         ensure!(
-            [1, 3, 5, 7].contains(&plan.registries),
-            "--registries must be 1, 3, 5 or 7"
+            [1, 3, 5].contains(&plan.registries),
+            "--registries must be 1, 3 or 5"
         );
         for _ in 0..100 {
             let last_start = PORT_RANGE.end - plan.port_count() as u16;

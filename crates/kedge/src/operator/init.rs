@@ -81,8 +81,8 @@ impl Init {
             self.admins
         );
         ensure!(
-            [1, 3, 5, 7].contains(&self.replicas.len()),
-            "the registry needs 1, 3, 5 or 7 replicas, not {}; one more than an odd number survives no more failures",
+            [1, 3, 5].contains(&self.replicas.len()),
+            "the registry needs 1, 3 or 5 replicas, not {}; give that many --registry",
             self.replicas.len()
         );
         let mut seen = BTreeSet::new();
