@@ -21,6 +21,8 @@ use crate::{
 /// A call is answered within this time, with what is known by then.
 const PATIENCE: Duration = Duration::from_secs(1);
 const RESEND_AFTER: Duration = Duration::from_millis(300);
+/// So that it is among the new group's first commits.
+const RESEND_RECOVERY_AFTER: Duration = Duration::from_millis(10);
 /// As long as the group's own leave for a cold start lasts.
 const RECOVERY_LAPSES_AFTER: Duration = Duration::from_secs(60);
 /// Only admins get this far, and none waits for longer than `PATIENCE`.
@@ -202,7 +204,7 @@ impl Registry {
             && self.now() < recovering.until
         {
             if self.group.group() > recovering.leave.group_above {
-                self.submit(&mut recovering.order);
+                self.submit(&mut recovering.order, RESEND_RECOVERY_AFTER);
             }
             self.desk.recovering = Some(recovering);
         }
@@ -268,14 +270,14 @@ impl Registry {
             return Some(Answer::Refused(why));
         }
         if !is_recovery {
-            self.submit(order);
+            self.submit(order, RESEND_AFTER);
         }
         None
     }
 
-    fn submit(&mut self, order: &mut Pending) {
+    fn submit(&mut self, order: &mut Pending, resend_after: Duration) {
         if self.now() >= order.send_at {
-            order.send_at = self.now() + RESEND_AFTER;
+            order.send_at = self.now() + resend_after;
             self.tell_leader(Errand::Order(Box::new(order.signed.clone())));
         }
     }

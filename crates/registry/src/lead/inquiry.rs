@@ -207,7 +207,7 @@ impl Inquiry {
 
     fn accept_loss(&self, cx: &Context, recovery: &Recovery, risk: String) -> Result<(), String> {
         if !recovery.accept_loss {
-            Err(format!("{risk}, or recover again and accept the loss"))
+            Err(format!("{risk}, or run `kedge recover --accept-loss`"))
         } else if cx.since(self.news_at) < SETTLE_FOR_LOSS {
             Err(format!("{risk} now; the loss will be accepted in a moment"))
         } else {

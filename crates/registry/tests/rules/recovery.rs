@@ -160,7 +160,7 @@ fn a_loss_is_accepted_only_when_told_to() {
         let order = world.recovery(|_| {});
         world.submit(&order, 2);
         (0..3).for_each(|node| drop(world.reboot(node)));
-        stays_pending(&mut world, &order, "accept the loss");
+        stays_pending(&mut world, &order, "--accept-loss");
         let order = world.recovery(|it| it.accept_loss = true);
         await_done(&mut world, &order);
         assert_eq!(world.stamp().head, tip.head());

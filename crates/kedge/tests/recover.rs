@@ -1,0 +1,135 @@
+//! `kedge recover` on real processes whose disks went wrong.
+
+mod common;
+
+use std::{fs, path::Path, process::Command};
+
+use common::{Cluster, Run, Server, wait_until};
+
+fn servers(cluster: &Cluster) -> Vec<Server> {
+    [&cluster.manifest.registry[..], &cluster.manifest.nodes].concat()
+}
+
+fn copy(from: &Path, to: &Path) {
+    Command::new("cp").arg("-a").args([from, to]).run().ok();
+}
+
+fn kill(cluster: &mut Cluster, servers: &[Server]) {
+    servers.iter().for_each(|server| cluster.kill(server));
+}
+
+fn restart(cluster: &mut Cluster, servers: &[Server]) {
+    servers.iter().for_each(|server| cluster.restart(server));
+}
+
+fn keep_disks(servers: &[Server]) {
+    for server in servers {
+        copy(&server.data, &server.data.with_extension("old"));
+    }
+}
+
+fn roll_back(servers: &[Server]) {
+    for server in servers {
+        fs::remove_dir_all(&server.data).unwrap();
+        copy(&server.data.with_extension("old"), &server.data);
+    }
+}
+
+#[track_caller]
+fn put(cluster: &Cluster, name: &str, value: &str) -> u64 {
+    common::wait_for("a write", || {
+        let answer = cluster.curl("demo", 0).put(name, value);
+        (answer.status == 200).then(|| answer.json()["version"].as_u64().unwrap())
+    })
+}
+
+/// The node may refuse for a while, but its first answer must be right.
+#[track_caller]
+fn expect(cluster: &Cluster, node: usize, name: &str, value: &str) {
+    let answer = common::wait_for("an answer", || {
+        let answer = cluster.curl("demo", node).get(name);
+        Some(answer).filter(|it| ![0, 503].contains(&it.status))
+    });
+    assert_eq!(answer.ok(), value);
+}
+
+fn await_advice(cluster: &Cluster, advice: &str) {
+    wait_until(advice, || {
+        cluster.admin(&["status"]).text().contains(advice)
+    });
+}
+
+fn survives_a_rollback_of_the_whole_registry(nodes_restart: bool) {
+    let mut cluster = Cluster::with(&["--nodes", "5"]);
+    put(&cluster, "name", "old");
+    let key = cluster.curl("demo", 0).derive("db/main").ok();
+    keep_disks(&cluster.manifest.registry);
+    cluster.admin(&["app", "revoke", "other"]).ok();
+    cluster
+        .admin(&["node", "revoke", &cluster.manifest.nodes[4].id])
+        .ok();
+    let version = put(&cluster, "name", "new");
+
+    let mut lost = servers(&cluster);
+    lost.truncate(if nodes_restart { 7 } else { 3 });
+    kill(&mut cluster, &lost);
+    roll_back(&cluster.manifest.registry);
+    restart(&mut cluster, &lost);
+    await_advice(&cluster, "kedge recover");
+    assert_eq!(cluster.curl("demo", 0).get("name").status, 503);
+
+    cluster.admin(&["recover"]).ok();
+    (0..4).for_each(|node| expect(&cluster, node, "name", "new"));
+    assert_eq!(cluster.curl("demo", 0).derive("db/main").ok(), key);
+    assert_eq!(cluster.curl("other", 0).derive("db/main").status, 403);
+    assert_eq!(cluster.status()["nodes"].as_array().unwrap().len(), 4);
+    assert!(put(&cluster, "name", "newer") > version);
+}
+
+#[test]
+fn running_nodes_rebuild_a_registry_that_was_rolled_back() {
+    survives_a_rollback_of_the_whole_registry(false);
+}
+
+#[test]
+fn restarted_nodes_rebuild_a_registry_that_was_rolled_back() {
+    survives_a_rollback_of_the_whole_registry(true);
+}
+
+#[test]
+fn a_dead_slot_is_answered_for_only_when_named() {
+    let mut cluster = Cluster::with(&["--nodes", "5"]);
+    put(&cluster, "name", "value");
+    let all = servers(&cluster);
+    kill(&mut cluster, &all);
+    restart(&mut cluster, &all[1..]);
+    await_advice(&cluster, "--dead");
+    assert_ne!(cluster.curl("demo", 0).get("name").status, 200);
+
+    cluster.admin(&["recover", "--dead", "0"]).ok();
+    (0..5).for_each(|node| expect(&cluster, node, "name", "value"));
+    put(&cluster, "name", "later");
+}
+
+#[test]
+fn a_real_loss_is_accepted_only_when_told_to() {
+    let mut cluster = Cluster::with(&["--nodes", "5"]);
+    put(&cluster, "name", "old");
+    let nodes = cluster.manifest.nodes.clone();
+    (0..5).for_each(|node| expect(&cluster, node, "name", "old"));
+    kill(&mut cluster, &nodes);
+    keep_disks(&nodes);
+    restart(&mut cluster, &nodes);
+    let version = put(&cluster, "name", "lost");
+
+    let nodes = cluster.manifest.nodes.clone();
+    kill(&mut cluster, &nodes);
+    roll_back(&nodes);
+    restart(&mut cluster, &nodes);
+    cluster.admin(&["recover"]).fails(6, "accept-loss");
+    assert_eq!(cluster.curl("demo", 0).get("name").status, 503);
+
+    cluster.admin(&["recover", "--accept-loss"]).ok();
+    (0..5).for_each(|node| expect(&cluster, node, "name", "old"));
+    assert!(put(&cluster, "name", "later") > version);
+}
