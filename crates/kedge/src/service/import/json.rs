@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 
 use super::Entry;
 
-const SHAPE: &str = r#"it must be one JSON object, such as {"db/password": "hunter2"}"#;
+const SHAPE: &str = r#"it must be one JSON object, such as {"NAME": "VALUE"}"#;
 
 pub(super) fn parse(text: &str) -> Result<Vec<Entry>, String> {
     let mut parser = serde_json::Deserializer::from_str(text);

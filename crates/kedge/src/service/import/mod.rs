@@ -35,7 +35,7 @@ pub struct Import {
     /// Read this KV mount or folder of the Vault that VAULT_ADDR and VAULT_TOKEN give
     #[arg(long, value_name = "MOUNT[/FOLDER]", conflicts_with_all = ["file", "format"])]
     vault: Option<String>,
-    /// The file's format [default: JSON if it starts with { or [, else .env]
+    /// The file's format [default: JSON if it is named .json or starts with { or [, else .env]
     #[arg(long)]
     format: Option<Format>,
     /// Put every name under this folder
@@ -97,7 +97,10 @@ fn read_file(path: &Path, format: Option<Format>) -> Result<Vec<Entry>> {
     let text =
         decode_text(&bytes).ok_or_else(|| invalid("it is not UTF-8 text; save it as UTF-8"))?;
     drop(bytes);
-    let is_json = text.trim_start().starts_with(['{', '[']);
+    let named_json = path
+        .extension()
+        .is_some_and(|extension| extension.eq_ignore_ascii_case("json"));
+    let is_json = named_json || text.trim_start().starts_with(['{', '[']);
     let entries = match format.unwrap_or(if is_json { Format::Json } else { Format::Env }) {
         Format::Env => dotenv::parse(&text),
         Format::Json => json::parse(&text),
