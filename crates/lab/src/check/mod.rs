@@ -134,7 +134,7 @@ impl Checker {
                 "no majority",
                 &waits.total(|second, _| !counted(second)),
             ),
-            worst_send_lag_ms: waits.worst_lag as f64 / 1000.0,
+            worst_send_lag_ms: waits.total(|_, _| true).worst_lag as f64 / 1000.0,
             events: timeline
                 .events
                 .iter()

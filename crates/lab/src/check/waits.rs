@@ -28,6 +28,8 @@ pub enum Class {
 pub struct Tally {
     pub requests: u64,
     pub on_time: u64,
+    /// The most by which the load itself sent one late.
+    pub worst_lag: Micros,
     /// The waits of answered requests, to three digits.
     waits: Histogram<u32>,
 }
@@ -40,7 +42,6 @@ pub struct Waits {
     writes: Vec<(Micros, Option<Micros>)>,
     /// When each node last answered anything.
     pub last_answer: HashMap<u32, Micros>,
-    pub worst_lag: Micros,
 }
 
 impl Class {
@@ -78,11 +79,12 @@ impl Waits {
         } else {
             DEADLINE
         };
-        self.by_second
+        let tally = self
+            .by_second
             .entry((record.due / SECOND, class))
-            .or_default()
-            .add(wait, deadline);
-        self.worst_lag = self.worst_lag.max(record.lag.into());
+            .or_default();
+        tally.add(wait, deadline);
+        tally.worst_lag = tally.worst_lag.max(record.lag.into());
         if record.request.is_write() {
             self.writes
                 .push((record.due, wait.map(|wait| record.due + wait)));
@@ -98,7 +100,6 @@ impl Waits {
             *last = at.max(*last);
         }
         self.writes.append(&mut other.writes);
-        self.worst_lag = self.worst_lag.max(other.worst_lag);
         self
     }
 
@@ -165,7 +166,9 @@ impl Waits {
 
     pub fn csv(&self) -> String {
         let first = self.first_second().unwrap_or(0) / SECOND;
-        let mut csv = String::from("second,class,requests,answered,on_time,p50_ms,p99_ms,max_ms\n");
+        let mut csv = String::from(
+            "second,class,requests,answered,on_time,p50_ms,p99_ms,max_ms,send_lag_ms\n",
+        );
         for ((second, class), tally) in &self.by_second {
             let [p50, p99, max] = [0.5, 0.99, 1.0].map(|q| {
                 tally
@@ -175,9 +178,10 @@ impl Waits {
             let counts = format!("{},{},{}", tally.requests, tally.answered(), tally.on_time);
             _ = writeln!(
                 csv,
-                "{},{},{counts},{p50},{p99},{max}",
+                "{},{},{counts},{p50},{p99},{max},{}",
                 second - first,
-                class.name()
+                class.name(),
+                tally.worst_lag as f64 / 1000.0
             );
         }
         csv
@@ -197,6 +201,7 @@ impl Tally {
     pub fn merge(&mut self, other: &Self) {
         self.requests += other.requests;
         self.on_time += other.on_time;
+        self.worst_lag = self.worst_lag.max(other.worst_lag);
         self.waits
             .add(&other.waits)
             .expect("the histogram grows to fit");
@@ -228,6 +233,7 @@ impl Default for Tally {
         Self {
             requests: 0,
             on_time: 0,
+            worst_lag: 0,
             waits: Histogram::new(3).expect("three digits are supported"),
         }
     }
