@@ -1,17 +1,22 @@
 //! Plain clients, over HTTP/1.1 and HTTP/2. Every answer waits for a confirm.
 
-use std::{convert::Infallible, pin::pin, sync::Arc};
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use http_body_util::BodyExt as _;
 use hyper::{
     Method, Request, Version,
-    body::Incoming,
+    body::{Body as _, Incoming},
     header::{CONNECTION, HeaderValue},
     server::conn::http2,
     service::service_fn,
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use kedge_core::{error::Error, write::Write};
+use kedge_core::{
+    error::{Code, Error},
+    write::Write,
+};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, timeout},
@@ -19,7 +24,8 @@ use tokio::{
 
 use crate::{
     api::{
-        self, Body, BodyReader, DEADLINE, DeriveJson, Rejection, Response, Route, listen, render,
+        self, Body, BodyReader, DEADLINE, DeriveJson, MAX_DERIVE_BODY_BYTES, Rejection, Response,
+        Route, listen, render,
     },
     client::{Client, Order, STALL_TIMEOUT, overloaded},
     metrics::Op,
@@ -37,12 +43,16 @@ const MAX_STREAMS: u32 = 256;
 const WINDOW_BYTES: u32 = 256 << 10;
 /// A longer answer is counted in its app's memory until it has been sent.
 const SMALL_ANSWER_BYTES: usize = 4 << 10;
+/// What is left of the published 5 s after the deadline.
+const DISCARD_PATIENCE: Duration = Duration::from_millis(400);
 /// About what it costs to read a request and send its answer.
 const REQUEST_MICROS: u64 = 12;
 
 pub async fn serve_1(stream: Box<Stream>, client: Arc<Client>) {
-    let service = service_fn(|request| Box::pin(respond(&client, request)));
-    let mut connection = listen::http1(None).serve_connection(TokioIo::new(stream), service);
+    let service = service_fn(|request| respond(client.clone(), request));
+    let mut connection = listen::http1(None)
+        .half_close(true)
+        .serve_connection(TokioIo::new(stream), service);
     // Closing an idle connection could cross a request, so until the end a drain only marks answers.
     tokio::select! {
         biased;
@@ -56,10 +66,7 @@ pub async fn serve_1(stream: Box<Stream>, client: Arc<Client>) {
 }
 
 pub async fn serve_2(stream: Box<Stream>, client: Arc<Client>) {
-    let service = service_fn(|request| {
-        let client = client.clone();
-        async move { respond(&client, request).await }
-    });
+    let service = service_fn(|request| respond(client.clone(), request));
     let connection = http2::Builder::new(TokioExecutor::new())
         .max_concurrent_streams(MAX_STREAMS)
         .max_header_list_size(listen::MAX_HEAD_BYTES as u32)
@@ -75,115 +82,152 @@ pub async fn serve_2(stream: Box<Stream>, client: Arc<Client>) {
     let _ = connection.await;
 }
 
-async fn respond(client: &Arc<Client>, request: Request<Incoming>) -> Result<Response, Infallible> {
+/// Parses the head at once, which frees hyper's read buffer. A derive gets a small future of its
+/// own, since thousands wait for each round and must still be in the cache when it comes.
+fn respond(
+    client: Arc<Client>,
+    request: Request<Incoming>,
+) -> BoxFuture<'static, Result<Response, Infallible>> {
     client.touch();
     client.charge(REQUEST_MICROS);
     let (head, body) = request.into_parts();
-    let (is_head, version) = (head.method == Method::HEAD, head.version);
-    let route = Route::parse(&head);
-    // Frees hyper's read buffer for the next request.
-    drop(head);
-    let mut response = match route {
-        Ok(route) => {
+    let mut exchange = Exchange {
+        client,
+        body,
+        deadline: Instant::now() + DEADLINE,
+        is_head: head.method == Method::HEAD,
+        version: head.version,
+    };
+    match Route::parse(&head) {
+        Ok(Route::Derive) => Box::pin(async move {
+            let answer = exchange.derive().await;
+            let response = exchange.count(Op::Derive, answer);
+            exchange.end(response).await
+        }),
+        Ok(route) => Box::pin(async move {
             let op = op_of(&route);
-            let answer = answer(client, route, body)
-                .await
-                .and_then(|response| held(client, response));
-            client.answered(op, answer.as_ref().err());
-            answer.unwrap_or_else(|error| render::error(&error))
-        }
-        Err(rejection) => {
+            let answer = exchange.answer(route).await;
+            let answer = answer.and_then(|response| held(&exchange.client, response));
+            let response = exchange.count(op, answer);
+            exchange.end(response).await
+        }),
+        Err(rejection) => Box::pin(async move {
             let code = match &rejection {
                 Rejection::Error(error) => error.code,
-                Rejection::Method(_) => kedge_core::error::Code::Invalid,
+                Rejection::Method(_) => Code::Invalid,
             };
-            client.lane.counts.count(Op::Other, Some(code));
-            render::rejection(&rejection)
-        }
-    };
-    if version < Version::HTTP_2 && client.lane.shared.is_draining() {
-        response
-            .headers_mut()
-            .insert(CONNECTION, HeaderValue::from_static("close"));
+            exchange.client.lane.counts.count(Op::Other, Some(code));
+            exchange.end(render::rejection(&rejection)).await
+        }),
     }
-    Ok(if is_head {
-        render::without_body(response)
-    } else {
-        response
-    })
 }
 
-async fn answer(client: &Arc<Client>, route: Route, body: Incoming) -> Result<Response, Error> {
-    let deadline = Instant::now() + DEADLINE;
-    let limit = route.body_limit();
-    let body = BodyReader::new(body, limit.unwrap_or(usize::MAX))?;
-    let held = client.hold(limit.map_or(0, |_| body.most_bytes()))?;
-    match client.turn() {
-        Turn::Now => {}
+struct Exchange {
+    client: Arc<Client>,
+    body: Incoming,
+    deadline: Instant,
+    is_head: bool,
+    version: Version,
+}
+
+impl Exchange {
+    async fn derive(&mut self) -> Result<Response, Error> {
+        let client = &self.client;
+        let body = BodyReader::new(&mut self.body, MAX_DERIVE_BODY_BYTES)?;
+        let _held = client.hold(body.most_bytes())?;
         // Refusing one derive would cost as much as answering it.
-        Turn::Excess(_) if route != Route::Derive => return Err(overloaded()),
-        Turn::After(wait) | Turn::Excess(wait) => Box::pin(sleep(wait)).await,
+        if let Turn::After(wait) | Turn::Excess(wait) = client.turn() {
+            Box::pin(sleep(wait)).await;
+        }
+        let body = body.finish(self.deadline).await?;
+        let request = api::parse_derive(&body)?;
+        let round = client.lane.rounds.confirm(Need::View);
+        let permit = round.permit_by(self.deadline).await?;
+        let (keys, mut key) = (permit.keys(&client.caller, 1)?, Vec::new());
+        client.derive(&keys, [request.request()].into_iter(), &mut key)?;
+        Ok(render::key(&request, &key))
     }
-    match route {
-        Route::Derive => {
-            let body = body.finish(deadline).await?;
-            let round = client.lane.rounds.confirm(Need::View);
-            let request = api::parse_derive(&body)?;
-            let permit = round.permit_by(deadline).await?;
-            let mut key = Vec::new();
-            client.derive(
-                &permit.keys(&client.caller, 1)?,
-                [request.request()].into_iter(),
-                &mut key,
-            )?;
-            Ok(render::key(&request, &key))
+
+    fn count(&self, op: Op, answer: Result<Response, Error>) -> Response {
+        self.client.answered(op, answer.as_ref().err());
+        answer.unwrap_or_else(|error| render::error(&error))
+    }
+
+    async fn end(&mut self, mut response: Response) -> Result<Response, Infallible> {
+        if self.version == Version::HTTP_2 && !self.body.is_end_stream() {
+            // An answer before the body's end resets the stream, and curl then drops the answer.
+            let discard = async { while let Some(Ok(_)) = self.body.frame().await {} };
+            let _ = Box::pin(timeout(DISCARD_PATIENCE, discard)).await;
+        } else if self.version < Version::HTTP_2 && self.client.lane.shared.is_draining() {
+            response
+                .headers_mut()
+                .insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        Route::Batch => {
-            let body = body.finish(deadline).await?;
-            let round = client.lane.rounds.confirm(Need::View);
-            let permit = round.permit_by(deadline).await?;
-            let requests = api::parse_batch(&body)?;
-            let (keys, mut out) = (permit.keys(&client.caller, requests.len())?, Vec::new());
-            client.derive(&keys, requests.iter().map(DeriveJson::request), &mut out)?;
-            client.charge(requests.len() as u64 / 2);
-            Ok(render::keys(&requests, &out))
+        Ok(if self.is_head {
+            render::without_body(response)
+        } else {
+            response
+        })
+    }
+
+    async fn answer(&mut self, route: Route) -> Result<Response, Error> {
+        let (client, deadline, limit) = (&self.client, self.deadline, route.body_limit());
+        let body = BodyReader::new(&mut self.body, limit.unwrap_or(usize::MAX))?;
+        let held = client.hold(limit.map_or(0, |_| body.most_bytes()))?;
+        match client.turn() {
+            Turn::Now => {}
+            Turn::After(wait) => Box::pin(sleep(wait)).await,
+            Turn::Excess(_) => return Err(overloaded()),
         }
-        Route::Get {
-            name,
-            which,
-            preconditions,
-        } => {
-            let (version, value) = client.get(&name, which).await?;
-            render::secret(version, value, &preconditions)
+        match route {
+            Route::Derive => self.derive().await,
+            Route::Batch => {
+                let body = body.finish(deadline).await?;
+                let round = client.lane.rounds.confirm(Need::View);
+                let permit = round.permit_by(deadline).await?;
+                let requests = api::parse_batch(&body)?;
+                let (keys, mut out) = (permit.keys(&client.caller, requests.len())?, Vec::new());
+                client.derive(&keys, requests.iter().map(DeriveJson::request), &mut out)?;
+                client.charge(requests.len() as u64 / 2);
+                Ok(render::keys(&requests, &out))
+            }
+            Route::Get {
+                name,
+                which,
+                preconditions,
+            } => {
+                let (version, value) = client.get(&name, which).await?;
+                render::secret(version, value, &preconditions)
+            }
+            Route::List {
+                prefix,
+                after,
+                limit,
+            } => Ok(render::json(
+                &client.list(&prefix, after.as_deref(), limit).await?,
+            )),
+            Route::Put(pending) => {
+                // † Confirmed before the value is read, so that it never enters a revoked node.
+                let floor = client.may_write(&pending.name, false, None).await?;
+                let write = pending.with_value(body.finish(deadline).await?);
+                Box::pin(self::write(client, write, floor, held, deadline))
+                    .await
+                    .map(render::stored)
+            }
+            Route::Delete(write) => {
+                let floor = client.may_write(&write.name, true, None).await?;
+                Box::pin(self::write(client, write, floor, held, deadline))
+                    .await
+                    .map(render::deleted)
+            }
+            Route::Watch { prefix, after } => {
+                let watch = Box::pin(Watch::start(client.clone(), prefix, after)).await?;
+                let (chunks, stream) = mpsc::channel(1);
+                tokio::spawn(send_events(watch, chunks));
+                Ok(render::event_stream(stream))
+            }
+            Route::Status => Ok(render::json(&client.status()?)),
         }
-        Route::List {
-            prefix,
-            after,
-            limit,
-        } => Ok(render::json(
-            &client.list(&prefix, after.as_deref(), limit).await?,
-        )),
-        Route::Put(pending) => {
-            // † Confirmed before the value is read, so that it never enters a revoked node.
-            let floor = client.may_write(&pending.name, false, None).await?;
-            let write = pending.with_value(body.finish(deadline).await?);
-            Box::pin(self::write(client, write, floor, held, deadline))
-                .await
-                .map(render::stored)
-        }
-        Route::Delete(write) => {
-            let floor = client.may_write(&write.name, true, None).await?;
-            Box::pin(self::write(client, write, floor, held, deadline))
-                .await
-                .map(render::deleted)
-        }
-        Route::Watch { prefix, after } => {
-            let watch = Box::pin(Watch::start(client.clone(), prefix, after)).await?;
-            let (chunks, stream) = mpsc::channel(1);
-            tokio::spawn(send_events(watch, chunks));
-            Ok(render::event_stream(stream))
-        }
-        Route::Status => Ok(render::json(&client.status()?)),
     }
 }
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use hyper::body::{Body as _, Frame, Incoming, SizeHint};
+use hyper::body::{Frame, Incoming, SizeHint};
 use kedge_core::error::{Code, Error};
 use tokio::{sync::mpsc, time::Instant};
 
@@ -49,16 +49,16 @@ impl hyper::body::Body for Body {
     }
 }
 
-pub struct BodyReader {
-    body: Incoming,
+pub struct BodyReader<B = Incoming> {
+    body: B,
     limit: usize,
     read: Vec<u8>,
     ended: bool,
 }
 
-impl BodyReader {
+impl<B: hyper::body::Body<Data = Bytes> + Unpin> BodyReader<B> {
     /// Refuses a declared length over the limit, before any of the body is read.
-    pub fn new(body: Incoming, limit: usize) -> Result<Self, Error> {
+    pub fn new(body: B, limit: usize) -> Result<Self, Error> {
         if body.size_hint().lower() > limit as u64 {
             return Err(too_large(limit));
         }
@@ -87,7 +87,8 @@ impl BodyReader {
             let late =
                 |_| invalid("the body did not arrive in time; nothing changed, so resend it");
             let end = tokio::time::timeout_at(deadline, poll_fn(|cx| self.poll_end(cx)));
-            end.await.map_err(late)??;
+            // Boxed, so that a request whose body came with its head carries no timer.
+            Box::pin(end).await.map_err(late)??;
         }
         Ok(self.read.into())
     }

@@ -19,7 +19,7 @@ pub use body::{Body, BodyReader, Response};
 pub use conditions::{Preconditions, Verdict};
 pub use derives::{DeriveJson, parse_batch, parse_derive};
 use kedge_core::error::{Code, Error};
-pub use route::{PendingWrite, Rejection, Route};
+pub use route::{MAX_DERIVE_BODY_BYTES, PendingWrite, Rejection, Route};
 pub use target::{decode_path, decode_query};
 
 /// How long a request may wait, in all. It leaves room to send the error within the published 5 s.

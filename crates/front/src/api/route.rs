@@ -15,7 +15,7 @@ use super::{
 };
 
 /// Holds the longest path and context with every byte escaped as `\u00XX`.
-const MAX_DERIVE_BODY_BYTES: usize = 16 << 10;
+pub const MAX_DERIVE_BODY_BYTES: usize = 16 << 10;
 /// Holds the largest batch with all of its non-ASCII text escaped.
 const MAX_BATCH_BODY_BYTES: usize = 8 << 20;
 

@@ -177,6 +177,16 @@ fn a_body_that_is_late_cut_or_endless_stores_nothing() {
 }
 
 #[test]
+fn curl_gets_the_error_for_a_body_that_is_not_read() {
+    let cluster = Cluster::start();
+    let (curl, value) = (cluster.curl("demo", 0), "x".repeat(300_000));
+    for _ in 0..20 {
+        assert_eq!(curl.put("a", &value).status, 413);
+        assert_eq!(curl.put("a//b", &value[..65_536]).status, 400);
+    }
+}
+
+#[test]
 fn odd_names_and_values_come_back_as_they_were_sent() {
     let cluster = Cluster::start();
     let (mut writer, mut reader) = (
