@@ -17,6 +17,11 @@ const RETRY: Duration = Duration::from_millis(400);
 /// After this long without an answer, another replica is tried.
 const PATIENCE: Duration = Duration::from_secs(1);
 
+/// Takes both the platform and the registry's word.
+pub fn disk_key(sealing_key: &SecretKey, node_key: &SecretKey) -> SecretKey {
+    sealing_key.subkey("kedge disk key", node_key.expose())
+}
+
 pub(crate) struct Enrolment {
     /// `None` while this process has a slot.
     refusal: Option<Refusal>,
@@ -24,7 +29,7 @@ pub(crate) struct Enrolment {
     /// The replica in use, and since when it has owed an answer.
     replica: Option<(u8, Option<Duration>)>,
     next_try: Duration,
-    /// One for each generation. Each needs both the platform and the registry's word.
+    /// One for each generation.
     disk_keys: Vec<SecretKey>,
 }
 
@@ -65,7 +70,7 @@ impl Enrolment {
         self.refusal = None;
         let new_keys = admission.node_keys.iter().skip(self.disk_keys.len());
         self.disk_keys
-            .extend(new_keys.map(|key| setup.sealing_key.subkey("kedge disk key", key.expose())));
+            .extend(new_keys.map(|key| disk_key(&setup.sealing_key, key)));
         let audit_key = AuditKey::all(&admission.node_keys).last();
         cx.gate.audit_key.store(audit_key.map(Arc::new));
         cx.outputs

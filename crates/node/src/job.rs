@@ -9,7 +9,7 @@ use kedge_core::{
 };
 use kedge_store::{
     CopyReply, CopyRequest, Disk, DiskError, Maintained, MaintenanceJob, ReadError, Reader, Store,
-    SyncDone, SyncJob, read_sealed, write_sealed,
+    SyncDone, SyncJob, Tuning, read_sealed, write_sealed,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -33,6 +33,7 @@ pub(crate) enum Work {
         keys: Vec<SecretKey>,
         digest_key: DigestKey,
         seed: SecretKey,
+        tuning: Tuning,
     },
     Sync(SyncJob),
     Maintain(MaintenanceJob),
@@ -100,18 +101,21 @@ impl Job {
                 keys,
                 digest_key,
                 seed,
-            } => Finished::Opened(Store::open(disk, &keys, digest_key, &seed).map(|store| {
-                let headers = store.stored_headers();
-                let blocks = headers
-                    .iter()
-                    .filter_map(|header| store.block(&header.head().hash))
-                    .collect();
-                Opened {
-                    store: Box::new(store),
-                    key_count: keys.len(),
-                    blocks,
-                }
-            })),
+                tuning,
+            } => Finished::Opened(
+                Store::open_tuned(disk, &keys, digest_key, &seed, tuning).map(|store| {
+                    let headers = store.stored_headers();
+                    let blocks = headers
+                        .iter()
+                        .filter_map(|header| store.block(&header.head().hash))
+                        .collect();
+                    Opened {
+                        store: Box::new(store),
+                        key_count: keys.len(),
+                        blocks,
+                    }
+                }),
+            ),
             Work::Sync(job) => Finished::Synced(job.run()),
             Work::Maintain(job) => Finished::Maintained(job.run()),
             Work::Piece {

@@ -26,11 +26,10 @@ pub(crate) struct KeptFile<T> {
 
 impl<T: Serialize + DeserializeOwned> KeptFile<T> {
     pub fn open(name: &'static str, disk: &Arc<dyn Disk>, keys: &[SecretKey]) -> Self {
-        let bytes = read_sealed(&**disk, name, keys).map(Zeroizing::new);
         Self {
             name,
             disk: disk.clone(),
-            value: bytes.and_then(|bytes| wire::decode(&bytes).ok()).flatten(),
+            value: read(&**disk, name, keys),
             changed: false,
             running: false,
             durable: false,
@@ -82,4 +81,13 @@ impl<T: Serialize + DeserializeOwned> KeptFile<T> {
             seed,
         });
     }
+}
+
+pub(crate) fn read<T: DeserializeOwned>(
+    disk: &dyn Disk,
+    name: &str,
+    keys: &[SecretKey],
+) -> Option<T> {
+    let bytes = read_sealed(disk, name, keys).map(Zeroizing::new)?;
+    wire::decode(&bytes).ok()?
 }

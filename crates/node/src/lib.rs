@@ -33,7 +33,9 @@ mod sequencer;
 mod source;
 
 pub use api::*;
+pub use enrolment::disk_key;
 pub use gate::*;
 pub use job::{Done, Job};
 pub use message::*;
 pub use node::Node;
+pub use secret::{exchange_binding, stored_secret};

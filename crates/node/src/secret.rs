@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use kedge_core::{
     crypto::{Sealed, SecretKey, UnsealKey},
     derive::{Deriver, MasterSecret},
-    ids::{IncarnationId, Nonce},
+    ids::{ClusterId, IncarnationId, Nonce},
     log::DigestKey,
     session::ToRegistry,
     status::Refusal,
@@ -17,7 +17,11 @@ use kedge_core::{
 use kedge_store::{Disk, DiskError};
 use serde::{Deserialize, Serialize};
 
-use crate::{context::Context, kept_file::KeptFile, replicas::Replicas};
+use crate::{
+    context::Context,
+    kept_file::{self, KeptFile},
+    replicas::Replicas,
+};
 
 pub(crate) const FILE: &str = "secret";
 const RETRY: Duration = Duration::from_millis(300);
@@ -95,7 +99,7 @@ impl Secret {
             .file
             .get()
             .filter(|held| Some(held.secret().hash()) == cx.view.secret.hash())?;
-        let binding = binding(cx, &cx.me, &joiner.id, nonce);
+        let binding = exchange_binding(&cx.cluster, &cx.me, &joiner.id, nonce);
         cx.count(|counters| &counters.secrets_sealed, 1);
         Sealed::new(&held.key, &joiner.seal_key, &binding, &mut cx.rng).ok()
     }
@@ -110,7 +114,10 @@ impl Secret {
         cx: &Context,
     ) -> bool {
         let secret = key
-            .open(sealed, &binding(cx, holder, &cx.me, nonce))
+            .open(
+                sealed,
+                &exchange_binding(&cx.cluster, holder, &cx.me, nonce),
+            )
             .map(MasterSecret::from_key);
         let Some(secret) = secret
             .ok()
@@ -186,7 +193,17 @@ impl Secret {
     }
 }
 
+/// The secret on a node's disk, for whoever has that disk's keys.
+pub fn stored_secret(disk: &dyn Disk, keys: &[SecretKey]) -> Option<MasterSecret> {
+    kept_file::read(disk, FILE, keys).as_ref().map(Held::secret)
+}
+
 /// Ties a sealed secret to one exchange, so that it can't be replayed or passed to someone else.
-fn binding(cx: &Context, holder: &IncarnationId, joiner: &IncarnationId, nonce: Nonce) -> Vec<u8> {
-    wire::encode(&("kedge sealed exchange", cx.cluster, holder, joiner, nonce))
+pub fn exchange_binding(
+    cluster: &ClusterId,
+    holder: &IncarnationId,
+    joiner: &IncarnationId,
+    nonce: Nonce,
+) -> Vec<u8> {
+    wire::encode(&("kedge sealed exchange", cluster, holder, joiner, nonce))
 }

@@ -8,7 +8,7 @@ mod standing;
 use std::{sync::Arc, time::Duration};
 
 use kedge_core::{error::Error, ids::IncarnationId, log::Head, status::Refusal};
-use kedge_store::DiskError;
+use kedge_store::{DiskError, Tuning};
 
 use self::{from_registry::Fence, sequencing::Stop, standing::Published};
 use crate::{
@@ -37,6 +37,7 @@ const OPEN_RETRY: Duration = Duration::from_secs(1);
 
 pub struct Node {
     setup: Setup,
+    tuning: Tuning,
     cx: Context,
     /// Whether anything has happened since the parts last moved.
     stirred: bool,
@@ -79,6 +80,10 @@ enum Opening {
 
 impl Node {
     pub fn new(setup: Setup) -> Self {
+        Self::with_tuning(setup, Tuning::default())
+    }
+
+    pub fn with_tuning(setup: Setup, tuning: Tuning) -> Self {
         let mut cx = Context::new(&setup);
         Self {
             stirred: true,
@@ -105,6 +110,7 @@ impl Node {
             forwards: Forwards::new(&mut cx),
             published: Published::default(),
             setup,
+            tuning,
             cx,
         }
     }
@@ -306,6 +312,7 @@ impl Node {
                 keys: keys.to_vec(),
                 digest_key,
                 seed,
+                tuning: self.tuning.clone(),
             });
         }
     }

@@ -59,6 +59,17 @@ impl MemDisk {
         self.lose_power(|_| {}, false);
     }
 
+    /// A copy of what would survive [`Self::crash`].
+    pub fn after_power_loss(&self) -> Self {
+        let survivor = |(name, file): (&String, &Arc<MemFile>)| {
+            let content = file.content.lock();
+            (name.clone(), content.bytes[..content.durable].to_vec())
+        };
+        let copy = Self::default();
+        copy.replace_all(self.folder.lock().durable.iter().map(survivor).collect());
+        copy
+    }
+
     /// Loses power while some of the unsynced writes, in any order, have reached the disk.
     pub fn crash_torn(&self, seed: u64) {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);

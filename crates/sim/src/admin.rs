@@ -1,0 +1,128 @@
+//! An admin, who repeats each order until the registry has decided it.
+
+use std::time::Duration;
+
+use kedge_core::{
+    ids::{IncarnationId, Nonce},
+    trust::Endorsed,
+    wire,
+};
+use kedge_registry::admin::{Action, Answer, Call, Order, Reply, Request, Revocation, Session};
+use rand::RngExt;
+
+use crate::{
+    oracle::Checked,
+    world::{Event, Input, World, clock::true_wall_ms, keys::Keys},
+};
+
+const RETRY: Duration = Duration::from_millis(250);
+
+pub(crate) struct Admin {
+    pub link: IncarnationId,
+    session: Session,
+    /// By request id; `None` once decided.
+    errands: Vec<Option<Errand>>,
+}
+
+struct Errand {
+    action: Action,
+    /// With the replica whose status it was made from.
+    order: Option<(u8, Endorsed<Order>)>,
+}
+
+impl Admin {
+    pub fn new(keys: &Keys) -> Self {
+        let link = IncarnationId::of_tls_key(b"admin");
+        Self {
+            link,
+            session: Session::new(&keys.admin, &keys.cluster, link, Vec::new()),
+            errands: Vec::new(),
+        }
+    }
+
+    pub fn pending(&self) -> Option<&Action> {
+        self.errands.iter().flatten().map(|it| &it.action).next()
+    }
+}
+
+impl World {
+    pub fn order(&mut self, action: Action) {
+        tracing::info!("the admin orders: {action}");
+        if self.admin.pending().is_none() {
+            self.after(Duration::ZERO, Event::AdminTick);
+        }
+        let order = None;
+        self.admin.errands.push(Some(Errand { action, order }));
+    }
+
+    pub(crate) fn admin_tick(&mut self) -> Checked {
+        for id in 0..self.admin.errands.len() {
+            self.call(id);
+        }
+        if self.admin.pending().is_some() {
+            self.after(RETRY, Event::AdminTick);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_admin_reply(&mut self, bytes: &[u8]) -> Checked {
+        let Reply { id, answer } = wire::decode(bytes).expect("a replica encoded it");
+        let place = &mut self.admin.errands[id as usize];
+        let Some(errand) = place else { return Ok(()) };
+        match (answer, &mut errand.action) {
+            (Answer::Status(status), action) if errand.order.is_none() => {
+                if let Action::Recover(recover) = action {
+                    recover.challenge = status.challenge;
+                    recover.clock_ms = true_wall_ms(self.now);
+                } else if !status.confirmed {
+                    return Ok(());
+                }
+                let order = Order::new(action.clone(), &status, Nonce::random(&mut self.rng));
+                errand.order = Some((status.replica, self.keys.endorse(order)));
+                self.call(id as usize);
+            }
+            (Answer::Done { epoch }, action) => {
+                tracing::info!("done at epoch {epoch}: {action}");
+                if let Action::Revoke(revocation) = action {
+                    self.oracle.revoked.push((revocation.clone(), self.now));
+                }
+                *place = None;
+            }
+            (Answer::Refused(why), action) => {
+                tracing::info!("refused: {action}: {why}");
+                let spared = match action {
+                    Action::Remove(nodes) => nodes.clone(),
+                    Action::Revoke(Revocation::Node(node)) => vec![*node],
+                    _ => Vec::new(),
+                };
+                for machine in &mut self.machines {
+                    machine.retired &= !spared.contains(&machine.node);
+                }
+                *place = None;
+            }
+            (Answer::Pending(why), action) => tracing::debug!("{action} waits: {why}"),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn call(&mut self, id: usize) {
+        let Some(errand) = &self.admin.errands[id] else {
+            return;
+        };
+        let slot = match (&errand.action, &errand.order) {
+            (Action::Recover(_), Some((slot, _))) => (*slot).into(),
+            _ => self.rng.random_range(0..self.layout.replicas),
+        };
+        let order = errand.order.as_ref();
+        let request = Request {
+            id: id as u64,
+            session: self.admin.session.clone(),
+            call: order.map_or(Call::Status, |(_, it)| Call::Order(Box::new(it.clone()))),
+        };
+        if let Some(pid) = self.replica_at(slot, id) {
+            let input = Input::FromAdmin(wire::encode(&request));
+            self.after(Duration::from_millis(5), Event::Input(pid, input));
+        }
+    }
+}

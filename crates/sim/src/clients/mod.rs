@@ -1,0 +1,332 @@
+//! Simulated clients. A plain one has every request confirmed. A library one holds a lease, talks
+//! only to the nodes that it names, and retries a write under one id.
+
+mod port;
+mod workload;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use kedge_core::{
+    error::{Code, Error},
+    ids::{AppName, Hash, Nonce},
+    lease::{LEASE_LIFETIME, LEASE_RENEWAL, Lease, LeaseTerms, Roster},
+    policy::Caller,
+    write::{Outcome, Write, WriteId},
+};
+use kedge_store::Page;
+use rand::seq::IndexedRandom;
+pub(crate) use workload::Load;
+
+use crate::{
+    oracle::Checked,
+    world::{Event, Input, Pid, World, keys::Keys, network::one_way},
+};
+
+pub(crate) const APPS: [&str; 2] = ["ledger", "checkout"];
+const CLIENTS: usize = 6;
+/// After this long another node is tried. The first attempt may still succeed.
+const PATIENCE: Duration = Duration::from_millis(900);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const MAX_ATTEMPTS: usize = 4;
+
+pub(crate) struct Clients {
+    pub all: Vec<Client>,
+    pub operations: Vec<Operation>,
+    pub attempts: Vec<Attempt>,
+    pub load: Option<Load>,
+    /// Whether an event for the load's next request is queued.
+    is_ticking: bool,
+}
+
+pub(crate) struct Client {
+    pub caller: Arc<Caller>,
+    pub uses_library: bool,
+    region: usize,
+    lease: Option<Held>,
+    renew_at: Duration,
+}
+
+#[derive(Clone)]
+struct Held {
+    terms: LeaseTerms,
+    roster: Arc<Roster>,
+    nonce_made_at: Duration,
+}
+
+pub(crate) struct Operation {
+    pub client: usize,
+    pub kind: Kind,
+    pub started_at: Duration,
+    /// The newest version that any client had seen by then.
+    pub floor: u64,
+    /// The earliest of its attempts' `vouched_after`.
+    pub vouched_after: Duration,
+    pub answer: Option<Served>,
+    pub answered_at: Duration,
+    id: Option<WriteId>,
+    attempts: usize,
+    /// Attempts that the nodes said had certainly not applied.
+    refused: usize,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) enum Kind {
+    Lease(Nonce),
+    Derive(String),
+    Get(String),
+    List(&'static str),
+    Write(Write),
+}
+
+pub(crate) struct Attempt {
+    pub operation: usize,
+    pub node: Pid,
+    /// The epoch of its lease.
+    pub epoch: Option<u64>,
+    /// When the client sent it, or for a leased derive or write, made the lease's nonce. It must
+    /// respect whatever was revoked before then.
+    pub vouched_after: Duration,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) enum Served {
+    Lease(Box<(Lease, Arc<Roster>)>),
+    Key(Vec<u8>),
+    Value(Option<(u64, Bytes)>),
+    Page(Page),
+    Written(Outcome),
+}
+
+pub(crate) enum ClientEvent {
+    Tick,
+    /// Try again, unless there has been another attempt since this many.
+    Retry(usize, usize),
+    Answer(usize, Box<Result<Served, Error>>),
+}
+
+impl Clients {
+    pub fn new(keys: &Keys, regions: usize) -> Self {
+        let client = |index: usize| Client {
+            caller: Arc::new(Caller {
+                app: app(usize::from(index >= CLIENTS - 2)),
+                instance: format!("instance-{index}"),
+                may_write: true,
+                ca: Hash::of_bytes(&keys.trust.client_ca),
+                expires_ms: u64::MAX,
+            }),
+            uses_library: index % 2 == 1,
+            region: index % regions,
+            lease: None,
+            renew_at: Duration::ZERO,
+        };
+        Self {
+            all: (0..CLIENTS).map(client).collect(),
+            operations: Vec::new(),
+            attempts: Vec::new(),
+            load: None,
+            is_ticking: false,
+        }
+    }
+}
+
+pub(crate) fn app(index: usize) -> AppName {
+    APPS[index].parse().expect("the name is valid")
+}
+
+impl Client {
+    fn valid_lease(&self, now: Duration) -> Option<&Held> {
+        (self.lease.as_ref()).filter(|held| now < held.nonce_made_at + LEASE_LIFETIME)
+    }
+}
+
+impl World {
+    /// Sends the first attempt to `node`, or to any, and returns the operation's number.
+    pub fn begin(&mut self, client: usize, kind: Kind, node: Option<Pid>) -> usize {
+        let operation = self.clients.operations.len();
+        tracing::debug!(
+            "operation {operation} of client {client}: {}",
+            kind.describe()
+        );
+        self.clients.operations.push(Operation {
+            client,
+            kind,
+            started_at: self.now,
+            floor: self.oracle.history.floor,
+            vouched_after: self.now,
+            answer: None,
+            answered_at: Duration::ZERO,
+            id: None,
+            attempts: 0,
+            refused: 0,
+        });
+        self.attempt(operation, node);
+        operation
+    }
+
+    pub(crate) fn on_client_event(&mut self, event: ClientEvent) -> Checked {
+        match event {
+            ClientEvent::Tick => self.tick_load(),
+            ClientEvent::Retry(number, attempts) => {
+                let operation = &self.clients.operations[number];
+                let may_repeat = match &operation.kind {
+                    Kind::Write(write) => {
+                        operation.id.is_some()
+                            || write.idempotency_key.is_some()
+                            || operation.refused == attempts
+                    }
+                    Kind::Lease(_) => true,
+                    _ => false,
+                };
+                if may_repeat && operation.attempts == attempts && operation.answer.is_none() {
+                    self.attempt(number, None);
+                }
+            }
+            ClientEvent::Answer(attempt, answer) => return self.on_answer(attempt, *answer),
+        }
+        Ok(())
+    }
+
+    fn renew_lease(&mut self, client: usize) {
+        let state = &mut self.clients.all[client];
+        if state.uses_library && self.now >= state.renew_at {
+            state.renew_at = self.now + LEASE_RENEWAL;
+            let nonce = Nonce::random(&mut self.rng);
+            self.begin(client, Kind::Lease(nonce), None);
+        }
+    }
+
+    fn attempt(&mut self, number: usize, node: Option<Pid>) {
+        let operation = &self.clients.operations[number];
+        let client = &self.clients.all[operation.client];
+        let lease = match operation.kind {
+            Kind::Lease(_) => None,
+            _ if !client.uses_library => None,
+            _ => match client.valid_lease(self.now) {
+                Some(held) => Some(held.clone()),
+                None => return,
+            },
+        };
+        let candidates: Vec<_> = match &lease {
+            Some(held) => (held.roster.0.iter())
+                .filter_map(|entry| self.pid(&entry.incarnation))
+                .collect(),
+            None => self.running_nodes().collect(),
+        };
+        let node = node.or_else(|| candidates.choose(&mut self.rng).copied());
+        let operation = &mut self.clients.operations[number];
+        let Some(node) = node.filter(|_| operation.attempts < MAX_ATTEMPTS) else {
+            return;
+        };
+        let mut vouched_after = self.now;
+        if let (Some(held), Kind::Write(_) | Kind::Derive(_)) = (&lease, &operation.kind) {
+            vouched_after = held.nonce_made_at;
+            operation.id.get_or_insert_with(|| WriteId {
+                birth: held.terms.height,
+                nonce: Nonce::random(&mut self.rng),
+            });
+        }
+        operation.attempts += 1;
+        operation.vouched_after = operation.vouched_after.min(vouched_after);
+        let (retry, attempt) = (
+            ClientEvent::Retry(number, operation.attempts),
+            self.clients.attempts.len(),
+        );
+        self.clients.attempts.push(Attempt {
+            operation: number,
+            node,
+            epoch: lease.map(|held| held.terms.epoch),
+            vouched_after,
+        });
+        let delay = self.client_delay(attempt);
+        self.after(delay, Event::Input(node, Input::Attempt(attempt)));
+        self.after(PATIENCE, Event::Client(retry));
+    }
+
+    /// Clients reach every node, which is the hardest case for the promises.
+    fn client_delay(&mut self, attempt: usize) -> Duration {
+        let Attempt {
+            operation, node, ..
+        } = self.clients.attempts[attempt];
+        let client = &self.clients.all[self.clients.operations[operation].client];
+        let host = &self.machines[self.processes[node].machine];
+        let delay = one_way(client.region, host.region);
+        let weather = &self.network.weather;
+        match self.now < weather.until {
+            true => delay + self.up_to(weather.longest_delay) / 4,
+            false => delay,
+        }
+    }
+
+    fn on_answer(&mut self, attempt: usize, answer: Result<Served, Error>) -> Checked {
+        let Attempt {
+            operation: number,
+            node,
+            ..
+        } = self.clients.attempts[attempt];
+        let name = self.processes[node].name;
+        let operation = &mut self.clients.operations[number];
+        let served = match answer {
+            Ok(Served::Written(Outcome::IdTooOld)) => return Ok(()),
+            Ok(served) => served,
+            Err(error) => {
+                tracing::debug!("operation {number} at {name}: {error}");
+                operation.refused += usize::from(error.code != Code::OutcomeUnknown);
+                let retry = ClientEvent::Retry(number, operation.attempts);
+                self.after(RETRY_PAUSE, Event::Client(retry));
+                return Ok(());
+            }
+        };
+        tracing::debug!("operation {number} at {name}: {}", served.describe());
+        if let (Kind::Lease(nonce), Served::Lease(leased)) = (&operation.kind, &served) {
+            let (lease, roster) = &**leased;
+            let terms = lease.verify(nonce, &self.keys.trust.registry, &self.keys.cluster);
+            let terms = terms.expect("a node passes on only the lease for its client's nonce");
+            assert_eq!(terms.roster, roster.hash(), "the roster is the lease's");
+            let held = &mut self.clients.all[operation.client].lease;
+            if held.as_ref().is_none_or(|old| {
+                old.terms.epoch <= terms.epoch && old.nonce_made_at < operation.started_at
+            }) {
+                *held = Some(Held {
+                    terms: terms.clone(),
+                    roster: roster.clone(),
+                    nonce_made_at: operation.started_at,
+                });
+            }
+        }
+        self.see_answer(number, &served)?;
+        let operation = &mut self.clients.operations[number];
+        (operation.answer, operation.answered_at) = (Some(served), self.now);
+        Ok(())
+    }
+}
+
+impl Operation {
+    /// Whether each attempt so far was told that it had not applied.
+    pub fn is_refused(&self) -> bool {
+        self.refused == self.attempts
+    }
+}
+
+impl Kind {
+    fn describe(&self) -> String {
+        match self {
+            Self::Write(write) => match write.action {
+                kedge_core::write::Action::Put { .. } => format!("put {} {write:?}", write.name),
+                kedge_core::write::Action::Delete => format!("delete {} {write:?}", write.name),
+            },
+            other => format!("{other:?}"),
+        }
+    }
+}
+
+impl Served {
+    fn describe(&self) -> String {
+        match self {
+            Self::Lease(leased) => format!("lease at epoch {}", leased.0.terms.unverified().epoch),
+            Self::Key(_) => "a key".to_owned(),
+            Self::Value(value) => format!("version {:?}", value.as_ref().map(|it| it.0)),
+            other => format!("{other:?}"),
+        }
+    }
+}

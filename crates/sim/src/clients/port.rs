@@ -1,0 +1,123 @@
+//! What a node's client port does with a request: all of it goes through the gate.
+
+use std::time::Duration;
+
+use kedge_core::{
+    derive::DeriveRequest,
+    error::{Code, Error},
+    lease::nonce_leaf,
+    limits::{DEFAULT_KEY_LENGTH, MAX_PAGE},
+};
+use kedge_node::{Keys, Permit, Reply, Request};
+use kedge_store::Which;
+
+use super::{Attempt, ClientEvent, Kind, Served};
+use crate::{
+    oracle::Checked,
+    world::{Event, Input, Pid, World},
+};
+
+impl World {
+    /// An attempt has reached its node. Returns what to ask the protocol, if anything.
+    pub(crate) fn admit(&mut self, pid: Pid, attempt: usize) -> Checked<Option<Request>> {
+        let Attempt {
+            operation, epoch, ..
+        } = self.clients.attempts[attempt];
+        let operation = &self.clients.operations[operation];
+        let caller = self.clients.all[operation.client].caller.clone();
+        let gate = self.processes[pid].gate().expect("it runs").clone();
+        match (&operation.kind, epoch) {
+            (Kind::Write(_), Some(epoch)) => return self.write(pid, attempt, epoch).map(Some),
+            (Kind::Derive(path), Some(epoch)) => {
+                if let Some(keys) = gate.leased(&caller, epoch, 1).transpose() {
+                    let answer = derive(keys, path);
+                    return self.respond(attempt, answer).map(|()| None);
+                }
+            }
+            _ => {}
+        }
+        Ok(Some(Request::Confirm {
+            token: attempt as u64,
+            read: matches!(operation.kind, Kind::Get(_) | Kind::List(_)),
+            nonces: match &operation.kind {
+                Kind::Lease(nonce) => Some(nonce_leaf(nonce)),
+                _ => None,
+            },
+        }))
+    }
+
+    pub(crate) fn on_reply(&mut self, pid: Pid, reply: Reply) -> Checked {
+        match reply {
+            Reply::Written { token, result } => {
+                self.respond(token as usize, result.map(Served::Written))
+            }
+            Reply::Confirmed { token, result } => match result {
+                Ok(permit) => self.serve(pid, token as usize, permit),
+                Err(refusal) => self.respond(token as usize, Err(refusal.into())),
+            },
+        }
+    }
+
+    fn serve(&mut self, pid: Pid, attempt: usize, mut permit: Permit) -> Checked {
+        let operation = &self.clients.operations[self.clients.attempts[attempt].operation];
+        let caller = &self.clients.all[operation.client].caller;
+        let answer = match &operation.kind {
+            Kind::Lease(_) => {
+                let lease = permit.lease.take().expect("nonces get a lease");
+                (permit.keys(caller, 0)).map(|_| Served::Lease(Box::new(lease)))
+            }
+            Kind::Derive(path) => derive(permit.keys(caller, 1), path),
+            Kind::Get(name) => match permit.get(caller, name, Which::Current) {
+                Err(error) if error.code == Code::NotFound => Ok(Served::Value(None)),
+                found => found.map(|found| Served::Value(Some(found))),
+            },
+            Kind::List(prefix) => (permit.list(caller, prefix, None, MAX_PAGE)).map(Served::Page),
+            Kind::Write(_) => {
+                let request = Input::Request(Box::new(self.write(pid, attempt, permit.epoch)?));
+                self.after(Duration::ZERO, Event::Input(pid, request));
+                return Ok(());
+            }
+        };
+        self.respond(attempt, answer)
+    }
+
+    /// The node reads the body.
+    fn write(&mut self, pid: Pid, attempt: usize, floor: u64) -> Checked<Request> {
+        self.p3_no_revoked_party(pid, attempt)?;
+        let operation = &self.clients.operations[self.clients.attempts[attempt].operation];
+        let Kind::Write(write) = &operation.kind else {
+            unreachable!("only writes have a body");
+        };
+        Ok(Request::Write {
+            token: attempt as u64,
+            caller: self.clients.all[operation.client].caller.clone(),
+            floor,
+            id: operation.id,
+            write: write.clone(),
+        })
+    }
+
+    fn respond(&mut self, attempt: usize, answer: Result<Served, Error>) -> Checked {
+        if let Ok(served) = &answer {
+            self.see_serving(attempt, served)?;
+        }
+        let delay = self.client_delay(attempt);
+        self.after(
+            delay,
+            Event::Client(ClientEvent::Answer(attempt, Box::new(answer))),
+        );
+        Ok(())
+    }
+}
+
+fn derive(keys: Result<Keys<'_>, Error>, path: &str) -> Result<Served, Error> {
+    let request = DeriveRequest {
+        path,
+        context: "",
+        length: DEFAULT_KEY_LENGTH,
+        generation: 0,
+    };
+    let mut key = Vec::new();
+    keys?.derive(&request, &mut key)?;
+    Ok(Served::Key(key))
+}

@@ -1,0 +1,19 @@
+//! A seeded simulator that drives the production key node, registry and store on one thread.
+//!
+//! A `world` is machines, a network and a queue of events. `clients` and `admin` use it, `faults`
+//! attack it, and the `oracle` checks each [`Promise`] as it goes. `scenario` makes one run of a
+//! seed from those, and [`scale`] measures large clusters. See `docs/simulator.md`.
+
+mod admin;
+mod clients;
+mod faults;
+mod oracle;
+mod progress;
+pub mod scale;
+mod scenario;
+mod trace;
+mod world;
+
+pub use oracle::{Promise, Violation};
+pub use scenario::{Report, run, run_many};
+pub use trace::with_trace;

@@ -1,0 +1,115 @@
+//! Runs seeds, replays one with its trace, or measures a large cluster.
+
+use std::{collections::BTreeMap, fmt::Display, io, process::ExitCode, time::Duration};
+
+use clap::{Parser, Subcommand};
+use kedge_sim::{Violation, run, run_many, scale, with_trace};
+use tracing::Level;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A seeded simulator that attacks Kedge's protocol code
+#[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// How much of the trace to print: error, info, debug (requests too) or trace (every message)
+    #[arg(long, global = true)]
+    trace: Option<Level>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a range of seeds, and name those that break a promise
+    Seeds {
+        count: u64,
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
+        threads: u16,
+    },
+    /// Run one seed, and print its trace
+    Replay { seed: u64 },
+    /// Measure the traffic of a cluster, idle and under writes of 1 KB
+    Scale {
+        #[arg(value_parser = clap::value_parser!(u16).range(3..))]
+        nodes: u16,
+        #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(10..))]
+        writes_a_second: u32,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
+    /// Measure many nodes joining at once
+    Join {
+        #[arg(value_parser = clap::value_parser!(u16).range(3..))]
+        members: u16,
+        #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+        joiners: u16,
+        #[arg(long, default_value_t = 5000, value_parser = clap::value_parser!(u32).range(1..))]
+        secrets: u32,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, trace } = Arguments::parse();
+    let usual = match command {
+        Command::Replay { .. } => Level::INFO,
+        _ => Level::ERROR,
+    };
+    with_trace(trace.unwrap_or(usual), io::stdout, || match command {
+        Command::Seeds {
+            count,
+            from,
+            threads,
+        } => seeds(from..from.saturating_add(count), threads.into()),
+        Command::Replay { seed } => show(run(seed).violation.map_or(Ok("no violation"), Err)),
+        Command::Scale {
+            nodes,
+            writes_a_second,
+            seed,
+        } => show(scale::steady(nodes.into(), writes_a_second, seed)),
+        Command::Join {
+            members,
+            joiners,
+            secrets,
+            seed,
+        } => show(scale::join_storm(
+            members.into(),
+            joiners.into(),
+            secrets,
+            seed,
+        )),
+    })
+}
+
+fn seeds(seeds: std::ops::Range<u64>, threads: usize) -> ExitCode {
+    let (mut counts, mut simulated) = (BTreeMap::<String, u64>::new(), Duration::ZERO);
+    let mut failed = 0;
+    run_many(seeds.clone(), threads, |report| {
+        simulated += report.simulated;
+        for (name, count) in report.counts {
+            *counts.entry(name).or_default() += count;
+        }
+        if let Some(violation) = report.violation {
+            failed += 1;
+            println!("seed {}: {violation}", report.seed);
+        }
+    });
+    counts
+        .iter()
+        .for_each(|(name, count)| println!("{count:12} {name}"));
+    let hours = simulated.as_secs_f64() / 3600.0;
+    println!("seeds {seeds:?}: {failed} failed, in {hours:.1} simulated hours");
+    ExitCode::from(u8::from(failed > 0))
+}
+
+fn show(outcome: Result<impl Display, Violation>) -> ExitCode {
+    match &outcome {
+        Ok(result) => println!("{result}"),
+        Err(violation) => println!("{violation}"),
+    }
+    ExitCode::from(u8::from(outcome.is_err()))
+}

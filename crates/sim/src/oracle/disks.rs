@@ -1,0 +1,129 @@
+//! The promises about what is on disk, checked by opening what a power loss would leave.
+
+use std::sync::Arc;
+
+use kedge_core::{
+    crypto::SecretKey,
+    derive::MasterSecret,
+    log::{Block, Head},
+    view::{SlotState, View},
+};
+use kedge_store::{MemDisk, Store};
+
+use super::{Checked, require};
+use crate::world::{MachineId, Pid, World};
+
+/// Opening disks is slow, so one block with writes in this many is checked.
+const SAMPLE: u64 = 24;
+
+impl World {
+    /// At the moment at which the first node may acknowledge its writes.
+    pub(super) fn p2_on_a_majority_of_disks(&self, block: &Block) -> Checked {
+        let is_sampled = u64::from(block.head().hash.0[0]) % SAMPLE == 0;
+        if !is_sampled || self.nodes().len() > 20 {
+            return Ok(());
+        }
+        // The anchor was judged by one of the views since the block was made.
+        let floor = block.header().floor;
+        let since = self.oracle.views.range(..=floor).next_back();
+        let views = self
+            .oracle
+            .views
+            .range(since.map_or(0, |(epoch, _)| *epoch)..);
+        let staying = |view: &View| view.slots.values().filter(|slot| !slot.leaving).count();
+        let slots = views.map(|(_, view)| staying(view)).min().unwrap_or(0);
+        // A host may destroy what was stored, which is why it takes a majority.
+        let holders = self.nodes().filter(|&machine| {
+            let host = &self.machines[machine];
+            host.tampered_at.is_some() || self.has_block(machine, &host.disk, block.head())
+        });
+        let holders = holders.take(slots / 2 + 1).count();
+        require!(
+            P2Saved,
+            2 * holders > slots,
+            "{block:?} is applied, and is on {holders} disks of {slots}"
+        );
+        Ok(())
+    }
+
+    /// Whoever is registered keeps the anchored secret and no other.
+    pub(crate) fn p5_losers_have_wiped(&self, pid: Pid) -> Checked {
+        let process = &self.processes[pid];
+        let held = self.secret_on(process.machine, &process.mount.disk.after_power_loss());
+        let (held, host) = (held.map(|it| it.hash()), &self.machines[process.machine]);
+        let is_forged = held.is_some_and(|hash| self.oracle.forged.contains(&hash));
+        require!(
+            P6SafeJoins,
+            !is_forged,
+            "{} keeps a forged secret",
+            process.name
+        );
+        require!(
+            P5OneGenesis,
+            held == self.oracle.secret || (held.is_none() && host.tampered_at.is_some()),
+            "{} serves, and its disk has the secret {held:?}",
+            process.name
+        );
+        Ok(())
+    }
+
+    /// A slot becomes a member only with the true secret safe on its disk.
+    pub(super) fn p6_members_hold_the_secret(&self, old: &View, new: &View) -> Checked {
+        let is_member = |view: &View, machine: MachineId| {
+            let seat = view.seat_of_node(&self.machines[machine].node);
+            seat.is_some_and(|seat| view.slots[&seat].state == SlotState::Member)
+        };
+        for machine in self.nodes() {
+            let host = &self.machines[machine];
+            if is_member(new, machine) && !is_member(old, machine) && host.tampered_at.is_none() {
+                let held = self.secret_on(machine, &host.disk.after_power_loss());
+                require!(
+                    P6SafeJoins,
+                    held.map(|secret| secret.hash()) == self.oracle.secret,
+                    "machine {machine} became a member without the secret on its disk"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn holds_secret(&self, pid: Pid) -> bool {
+        let process = &self.processes[pid];
+        self.secret_on(process.machine, &process.mount.disk)
+            .is_some()
+    }
+
+    /// Whether the disk has a whole state, and the blocks from there to `head`.
+    pub(crate) fn can_rebuild(&self, machine: MachineId, disk: &MemDisk, head: Head) -> bool {
+        self.open(machine, disk).is_some_and(|store| {
+            let (stored, applied) = (store.stored_headers(), store.applied().head());
+            let find = |hash| stored.iter().find(|header| header.head().hash == hash);
+            let mut chain = std::iter::successors(find(head.hash), |it| find(it.parent));
+            store.is_whole() && (applied == head || chain.any(|it| it.parent == applied.hash))
+        })
+    }
+
+    fn has_block(&self, machine: MachineId, disk: &MemDisk, head: Head) -> bool {
+        self.open(machine, disk)
+            .is_some_and(|store| store.block(&head.hash).is_some())
+    }
+
+    fn open(&self, machine: MachineId, disk: &MemDisk) -> Option<Store> {
+        let disk = disk.after_power_loss();
+        let digest_key = self.secret_on(machine, &disk)?.digest_key();
+        let (keys, tuning) = (self.disk_keys(machine)?, self.layout.tuning.clone());
+        let seed = SecretKey::from_bytes([0; 32]);
+        Store::open_tuned(Arc::new(disk), &keys, digest_key, &seed, tuning).ok()
+    }
+
+    fn secret_on(&self, machine: MachineId, disk: &MemDisk) -> Option<MasterSecret> {
+        kedge_node::stored_secret(disk, &self.disk_keys(machine)?)
+    }
+
+    fn disk_keys(&self, machine: MachineId) -> Option<Vec<SecretKey>> {
+        let process = self.processes.iter().find(|it| it.machine == machine)?;
+        let node_keys = (self.keys.root).node_keys(&self.machines[machine].node, self.release);
+        let disk_key = |key| kedge_node::disk_key(&process.sealing_key, key);
+        Some(node_keys.iter().map(disk_key).collect())
+    }
+}

@@ -1,0 +1,267 @@
+//! P2, as clients see it. The log proposes an order of the writes, and every answer must fit it at
+//! some point after all that had been seen when its request began. That is linearizability.
+
+use std::collections::{BTreeMap, HashMap};
+
+use bytes::Bytes;
+use kedge_core::{
+    ids::AppId,
+    log::{Block, Effect, Head, Header, Space},
+    write::{Action, Outcome, Write},
+};
+use kedge_store::Page;
+
+use super::{Checked, require};
+use crate::clients::{Kind, Operation, Served};
+
+const MARK: &[u8] = b"\xf5written by\xf5";
+
+/// A value that names the operation that writes it.
+pub(crate) fn marked_value(operation: usize, len: usize) -> Bytes {
+    let mut value = [MARK, &(operation as u32).to_be_bytes()].concat();
+    value.resize(len.max(value.len()), operation as u8);
+    value.into()
+}
+
+/// The operations whose values are in these bytes.
+pub(super) fn marks_in(bytes: &[u8]) -> impl Iterator<Item = usize> {
+    let numbers = (bytes.windows(MARK.len() + 4)).filter_map(|it| it.strip_prefix(MARK));
+    numbers.filter_map(|number| Some(u32::from_be_bytes(number.try_into().ok()?) as usize))
+}
+
+pub(crate) struct History {
+    /// The newest version that a client has seen.
+    pub floor: u64,
+    pub head: Head,
+    chain: Vec<Head>,
+    /// Each name's values by version, with `None` for a delete. All start deleted at version 0.
+    names: BTreeMap<(AppId, String), Vec<(u64, Option<Bytes>)>>,
+    /// The version that each put made.
+    puts: BTreeMap<usize, u64>,
+    /// The operation that was told that it made each version.
+    owners: HashMap<u64, usize>,
+    /// By write id.
+    made: HashMap<[u8; 16], u64>,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        let head = Header::genesis().head();
+        Self {
+            floor: 0,
+            head,
+            chain: vec![head],
+            names: BTreeMap::new(),
+            puts: BTreeMap::new(),
+            owners: HashMap::new(),
+            made: HashMap::new(),
+        }
+    }
+}
+
+impl History {
+    pub fn newest_version(&self, app: AppId, name: &str) -> u64 {
+        let versions = self.versions(app, name);
+        versions[versions.len() - 1].0
+    }
+
+    /// No two nodes ever apply different blocks at a height. Returns whether the block is new.
+    pub fn p2_one_chain(&mut self, block: &Block) -> Checked<bool> {
+        let head = block.head();
+        if let Some(known) = self.chain.get(head.height as usize) {
+            require!(
+                P2Saved,
+                *known == head,
+                "{head:?} is applied, and so was {known:?}"
+            );
+            return Ok(false);
+        }
+        let follows = block.header().parent == self.head.hash;
+        require!(P2Saved, follows, "{head:?} does not follow {:?}", self.head);
+        tracing::debug!(
+            "anchored {block:?}, up to version {}",
+            block.header().version
+        );
+        self.head = head;
+        self.chain.push(head);
+        for effect in block.effects() {
+            let (key, version) = (effect.key(), effect.version());
+            let value = match effect {
+                _ if key.space != Space::Secret => continue,
+                Effect::Put { value, .. } => Some(value.clone()),
+                Effect::Delete { .. } => None,
+            };
+            let name = self.names.entry((key.app, key.name.to_string()));
+            let versions = name.or_insert_with(|| vec![(0, None)]);
+            let rises = versions[versions.len() - 1].0 < version;
+            require!(
+                P2Saved,
+                rises,
+                "version {version} of {} is not its highest",
+                key.name
+            );
+            versions.push((version, value));
+        }
+        self.p2_at_most_once(block)?;
+        Ok(true)
+    }
+
+    fn p2_at_most_once(&mut self, block: &Block) -> Checked {
+        for effect in block.effects() {
+            if let Effect::Put { value, .. } = effect
+                && let Some(number) = marks_in(value).next()
+            {
+                let is_first = self.puts.insert(number, effect.version()).is_none();
+                require!(P2Saved, is_first, "operation {number} was applied twice");
+            }
+        }
+        for receipt in block.receipts() {
+            if let Outcome::Done { version } = receipt.outcome {
+                let first = *self.made.entry(receipt.write).or_insert(version);
+                require!(
+                    P2Saved,
+                    first == version,
+                    "one id made versions {first} and {version}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// No put is in the log that its client was told had failed.
+    pub fn p2_failed_writes_change_nothing(&self, operations: &[Operation]) -> Checked {
+        for (&number, version) in &self.puts {
+            let operation = &operations[number];
+            let has_failed = match operation.answer {
+                Some(Served::Written(Outcome::Done { .. } | Outcome::Forbidden)) => false,
+                Some(_) => true,
+                None => operation.is_refused(),
+            };
+            require!(
+                P2Saved,
+                !has_failed,
+                "operation {number} failed, yet made version {version}"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn p2_linearizable(
+        &mut self,
+        number: usize,
+        operation: &Operation,
+        app: AppId,
+        served: &Served,
+    ) -> Checked {
+        let floor = operation.floor;
+        let seen = match (&operation.kind, served) {
+            (Kind::Get(name), Served::Value(found)) => {
+                let version = found.as_ref().map(|(version, _)| *version);
+                self.p2_deleted_stays_deleted(app, name, floor, version)?;
+                self.first_fit(app, name, floor, |version, value| {
+                    found.as_ref().map(|it| (it.0, &it.1)) == value.map(|value| (version, value))
+                })
+            }
+            (Kind::List(prefix), Served::Page(page)) => Some(page.version)
+                .filter(|&version| version >= floor && self.is_listing(app, prefix, page)),
+            (Kind::Write(write), Served::Written(outcome)) => {
+                self.fit_write(number, app, write, floor, *outcome)
+            }
+            _ => return Ok(()),
+        };
+        require!(
+            P2Saved,
+            seen.is_some(),
+            "the answer to operation {number} fits no state at or after version {floor}"
+        );
+        self.floor = self.floor.max(seen.unwrap_or(0));
+        Ok(())
+    }
+
+    fn p2_deleted_stays_deleted(
+        &self,
+        app: AppId,
+        name: &str,
+        floor: u64,
+        found: Option<u64>,
+    ) -> Checked {
+        let Some(found) = found else { return Ok(()) };
+        let undoes = |(version, value): &(u64, Option<Bytes>)| {
+            value.is_none() && found < *version && *version <= floor
+        };
+        let is_deleted = self.versions(app, name).iter().any(undoes);
+        require!(
+            P2Saved,
+            !is_deleted,
+            "version {found} of {name} came back from the dead"
+        );
+        Ok(())
+    }
+
+    fn fit_write(
+        &mut self,
+        number: usize,
+        app: AppId,
+        write: &Write,
+        floor: u64,
+        outcome: Outcome,
+    ) -> Option<u64> {
+        let (name, condition) = (&write.name, write.condition);
+        match outcome {
+            Outcome::Done { version } => {
+                let pair = (self.versions(app, name).windows(2)).find(|it| it[1].0 == version)?;
+                let ((before, old), (_, new)) = (&pair[0], &pair[1]);
+                let is_own = match &write.action {
+                    Action::Put { value, .. } => new.as_ref() == Some(value),
+                    Action::Delete => new.is_none() && old.is_some(),
+                };
+                let fits = is_own && condition.holds(old.as_ref().map(|_| *before));
+                let owner = *self.owners.entry(version).or_insert(number);
+                (fits && version > floor && owner == number).then_some(version)
+            }
+            Outcome::VersionMismatch { current } => self
+                .first_fit(app, name, floor, |version, it| {
+                    it.map(|_| version) == current
+                })
+                .filter(|_| !condition.holds(current)),
+            Outcome::NotFound => self.first_fit(app, name, floor, |_, value| value.is_none()),
+            Outcome::Forbidden => Some(0),
+            _ => None,
+        }
+    }
+
+    /// The lowest version of the name that `fits`, and was not yet replaced at `floor`.
+    fn first_fit(
+        &self,
+        app: AppId,
+        name: &str,
+        floor: u64,
+        fits: impl Fn(u64, Option<&Bytes>) -> bool,
+    ) -> Option<u64> {
+        let mut later = at_and_after(self.versions(app, name), floor).iter();
+        Some(
+            later
+                .find(|(version, value)| fits(*version, value.as_ref()))?
+                .0,
+        )
+    }
+
+    fn is_listing(&self, app: AppId, prefix: &str, page: &Page) -> bool {
+        let names = self.names.range((app, prefix.to_owned())..);
+        let names = names.take_while(|((of, name), _)| *of == app && name.starts_with(prefix));
+        let expected = names.filter_map(|((_, name), versions)| {
+            let (version, value) = &at_and_after(versions, page.version)[0];
+            value.as_ref().map(|_| (name, version))
+        });
+        expected.eq(page.secrets.iter().map(|(name, version)| (name, version)))
+    }
+
+    fn versions(&self, app: AppId, name: &str) -> &[(u64, Option<Bytes>)] {
+        static NEVER_WRITTEN: [(u64, Option<Bytes>); 1] = [(0, None)];
+        (self.names.get(&(app, name.to_owned()))).map_or(&NEVER_WRITTEN, Vec::as_slice)
+    }
+}
+
+fn at_and_after<T>(versions: &[(u64, T)], position: u64) -> &[(u64, T)] {
+    &versions[versions.partition_point(|(version, _)| *version <= position) - 1..]
+}

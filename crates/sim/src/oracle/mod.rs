@@ -1,0 +1,242 @@
+//! The invariants. Each function named `pN_` checks part of promise PN, from what the processes
+//! send, answer and keep on disk.
+
+mod disks;
+pub(crate) mod history;
+mod secrecy;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    fmt,
+    sync::Arc,
+    time::Duration,
+};
+
+use history::History;
+use kedge_core::{
+    ids::{AppName, Hash},
+    log::Block,
+    session::ToNode,
+    view::{SlotState, View},
+};
+use kedge_node::{Envelope, Message};
+use kedge_registry::admin::Revocation;
+
+use crate::{
+    clients::{Kind, Served},
+    world::{Pid, World},
+};
+
+/// As long as a node may serve without news.
+const SILENCE: Duration = Duration::from_secs(8);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    P1SameKey,
+    P2Saved,
+    P3Sealed,
+    P4Refuse,
+    P5OneGenesis,
+    P6SafeJoins,
+    P7FlatSync,
+    /// Once the faults stop, every node serves again.
+    Progress,
+    NoPanic,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Violation {
+    pub promise: Promise,
+    pub what: String,
+}
+
+pub(crate) type Checked<T = ()> = Result<T, Violation>;
+
+/// Returns a violation of the promise unless the condition holds.
+macro_rules! require {
+    ($promise:ident, $holds:expr, $($what:tt)*) => {
+        if !$holds {
+            return Err($crate::Violation {
+                promise: $crate::Promise::$promise,
+                what: format!($($what)*),
+            });
+        }
+    };
+}
+pub(crate) use require;
+
+#[derive(Default)]
+pub(crate) struct Oracle {
+    pub history: History,
+    /// Each view that some node was the first to reach, by epoch.
+    pub views: BTreeMap<u64, Arc<View>>,
+    /// With the time at which the admin was told that it was done.
+    pub revoked: Vec<(Revocation, Duration)>,
+    /// The hashes of the secrets that broken holders have offered.
+    pub forged: BTreeSet<Hash>,
+    /// Questions between key nodes so far.
+    pub questions: u64,
+    /// When the last block with a write was first applied, and the longest wait for one.
+    pub last_write_at: Duration,
+    pub longest_write_gap: Duration,
+    secret: Option<Hash>,
+    keys: HashMap<(AppName, String), Vec<u8>>,
+    news: HashMap<Pid, News>,
+    /// Questions that came from a process after its revocation: the holder, the asker and the id.
+    barred: BTreeSet<(Pid, Pid, u64)>,
+}
+
+/// The most that a process can have heard.
+#[derive(Default)]
+struct News {
+    confirmed_at: Option<Duration>,
+    /// The era and height.
+    head: (u32, u64),
+    head_moved_at: Option<Duration>,
+}
+
+impl News {
+    fn hear(&mut self, head: (u32, u64), now: Duration) {
+        if head > self.head {
+            (self.head, self.head_moved_at) = (head, Some(now));
+        }
+    }
+}
+
+impl Oracle {
+    pub fn view(&self) -> Option<&Arc<View>> {
+        self.views.values().next_back()
+    }
+}
+
+impl World {
+    pub(crate) fn see_view(&mut self, view: &Arc<View>) -> Checked {
+        let old = self.oracle.view().cloned();
+        if old.as_ref().is_some_and(|old| old.epoch >= view.epoch) {
+            return Ok(());
+        }
+        tracing::info!("epoch {}: {}", view.epoch, self.describe(view));
+        self.oracle.views.insert(view.epoch, view.clone());
+        self.p5_one_secret(view)?;
+        old.map_or(Ok(()), |old| self.p6_members_hold_the_secret(&old, view))
+    }
+
+    pub(crate) fn see_news(&mut self, pid: Pid, message: &ToNode) {
+        if let ToNode::Confirmed(confirmed) = message {
+            let (news, stamp) = (self.oracle.news.entry(pid).or_default(), confirmed.stamp);
+            news.confirmed_at = Some(self.now);
+            news.hear((stamp.era, stamp.head.height), self.now);
+        }
+    }
+
+    pub(crate) fn see_letter(&mut self, from: Pid, to: Pid, envelope: &Envelope) {
+        if let Message::Ask { id, .. } = envelope.message {
+            self.oracle.questions += 1;
+            if self.revoked_at(from).is_some() {
+                self.oracle.barred.insert((to, from, id));
+            }
+        }
+    }
+
+    pub(crate) fn see_applied(&mut self, pid: Pid, block: &Block) -> Checked {
+        self.oracle.news.entry(pid).or_default().head_moved_at = Some(self.now);
+        if !self.oracle.history.p2_one_chain(block)? || block.effects().is_empty() {
+            return Ok(());
+        }
+        let oracle = &mut self.oracle;
+        oracle.longest_write_gap = oracle
+            .longest_write_gap
+            .max(self.now - oracle.last_write_at);
+        oracle.last_write_at = self.now;
+        self.p2_on_a_majority_of_disks(block)
+    }
+
+    /// A node is about to send an answer.
+    pub(crate) fn see_serving(&mut self, attempt: usize, served: &Served) -> Checked {
+        if matches!(served, Served::Written(_)) {
+            return Ok(());
+        }
+        let pid = self.clients.attempts[attempt].node;
+        self.p3_no_revoked_party(pid, attempt)?;
+        self.p4_serves_only_with_news(pid)
+    }
+
+    /// A client has got an answer.
+    pub(crate) fn see_answer(&mut self, number: usize, served: &Served) -> Checked {
+        let operation = &self.clients.operations[number];
+        let app = &self.clients.all[operation.client].caller.app;
+        if let (Kind::Derive(path), Served::Key(key)) = (&operation.kind, served) {
+            return self.oracle.p1_same_key(app, path, key);
+        }
+        (self.oracle.history).p2_linearizable(number, operation, app.id(), served)
+    }
+
+    fn p4_serves_only_with_news(&mut self, pid: Pid) -> Checked {
+        let process = &self.processes[pid];
+        let (name, news) = (process.name, self.oracle.news.entry(pid).or_default());
+        let standing = process.gate().expect("it runs").standing();
+        let slot = standing.view.as_ref().and_then(|view| {
+            let seat = view
+                .seat_of(&process.id)
+                .filter(|_| view.secret.is_anchored())?;
+            view.slots.get(&seat)
+        });
+        let is_member = slot.is_some_and(|slot| slot.state == SlotState::Member);
+        require!(P4Refuse, is_member, "{name} serves, and is no member");
+        let clock = &self.machines[process.machine].clock;
+        let is_recent = |at: Option<Duration>| {
+            at.is_some_and(|at| self.now <= at + SILENCE || !clock.is_true_since(at))
+        };
+        require!(
+            P4Refuse,
+            is_recent(news.confirmed_at) && is_recent(news.head_moved_at),
+            "{name} serves, with a confirm from {:?} and an anchor from {:?}",
+            news.confirmed_at,
+            news.head_moved_at
+        );
+        Ok(())
+    }
+
+    fn p5_one_secret(&mut self, view: &View) -> Checked {
+        let anchored = view.secret.hash().filter(|_| view.secret.is_anchored());
+        let first = self.oracle.secret.or(anchored);
+        require!(
+            P5OneGenesis,
+            anchored == first,
+            "{first:?} was anchored, and the secret is now {:?}",
+            view.secret
+        );
+        self.oracle.secret = first;
+        Ok(())
+    }
+
+    fn describe(&self, view: &View) -> String {
+        let slots = view.slots.values().map(|slot| {
+            let process = slot.incarnation.as_ref().and_then(|it| self.pid(&it.id));
+            let name = process.map_or("evicted".to_owned(), |it| {
+                self.processes[it].name.to_string()
+            });
+            match (slot.state, slot.leaving) {
+                (SlotState::Joining, _) => format!("({name})"),
+                (SlotState::Member, true) => format!("{name}-leaving"),
+                (SlotState::Member, false) => name,
+            }
+        });
+        format!("{:?} {}", view.secret, slots.collect::<Vec<_>>().join(" "))
+    }
+}
+
+impl Oracle {
+    fn p1_same_key(&mut self, app: &AppName, path: &str, key: &[u8]) -> Checked {
+        let known = self.keys.entry((app.clone(), path.to_owned()));
+        let first = known.or_insert_with(|| key.to_vec());
+        require!(P1SameKey, first == key, "{app} got two keys for {path}");
+        Ok(())
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.promise, self.what)
+    }
+}

@@ -1,0 +1,93 @@
+//! P3: what was revoked gets nothing that came later, and serves nothing.
+
+use std::time::Duration;
+
+use kedge_node::{Answer, Envelope, Message};
+use kedge_registry::admin::Revocation;
+
+use super::{Checked, history::marks_in, require};
+use crate::world::{Pid, World, keys::measurement};
+
+impl World {
+    pub(crate) fn revoked_at(&self, pid: Pid) -> Option<Duration> {
+        let process = &self.processes[pid];
+        self.first_revocation(|revocation| match revocation {
+            Revocation::Node(node) => *node == self.machines[process.machine].node,
+            Revocation::Release(hash) => *hash == measurement(process.release),
+            _ => false,
+        })
+    }
+
+    /// A node answers an attempt, or reads its body.
+    pub(crate) fn p3_no_revoked_party(&self, pid: Pid, attempt: usize) -> Checked {
+        let (attempt, name) = (&self.clients.attempts[attempt], self.processes[pid].name);
+        let number = attempt.operation;
+        let caller = &self.clients.all[self.clients.operations[number].client].caller;
+        let caller_revoked_at = self.first_revocation(|revocation| {
+            matches!(revocation, Revocation::Instance(_, instance) if *instance == caller.instance)
+        });
+        let is_allowed = |at: Option<Duration>| at.is_none_or(|at| attempt.vouched_after <= at);
+        require!(
+            P3Sealed,
+            is_allowed(self.revoked_at(pid)),
+            "{name} is revoked, and took operation {number}"
+        );
+        let is_write = matches!(
+            self.clients.operations[number].kind,
+            crate::clients::Kind::Write(_)
+        );
+        require!(
+            P3Sealed,
+            is_write || is_allowed(caller_revoked_at),
+            "{name} answered operation {number} of a revoked client"
+        );
+        Ok(())
+    }
+
+    /// No value that was written after the revocation is anywhere in a message's bytes.
+    pub(crate) fn see_delivery(&self, pid: Pid, bytes: &[u8]) -> Checked {
+        let Some(revoked_at) = self.revoked_at(pid) else {
+            return Ok(());
+        };
+        for number in marks_in(bytes) {
+            require!(
+                P3Sealed,
+                self.clients.operations[number].vouched_after <= revoked_at,
+                "{} is revoked, and was sent the value of operation {number}",
+                self.processes[pid].name
+            );
+        }
+        Ok(())
+    }
+
+    /// Peers send only to processes that were registered, and answer no revoked one's question.
+    pub(crate) fn see_sending(&self, from: Pid, to: Pid, envelope: &Envelope) -> Checked {
+        let Message::Answer { id, answer } = &envelope.message else {
+            return Ok(());
+        };
+        let (holder, asker) = (self.processes[from].name, &self.processes[to]);
+        let has_data = !matches!(answer, Answer::Busy { .. } | Answer::Lacking);
+        require!(
+            P3Sealed,
+            !has_data || !self.oracle.barred.contains(&(from, to, *id)),
+            "{holder} gave the revoked {} {answer:?}",
+            asker.name
+        );
+        let mut views = self.oracle.views.values().rev();
+        require!(
+            P3Sealed,
+            views.any(|view| view.seat_of(&asker.id).is_some()),
+            "{holder} answered {}, which was never registered",
+            asker.name
+        );
+        Ok(())
+    }
+
+    fn first_revocation(&self, covers: impl Fn(&Revocation) -> bool) -> Option<Duration> {
+        let revoked = self.oracle.revoked.iter();
+        revoked
+            .filter(|(it, _)| covers(it))
+            .map(|(_, at)| *at)
+            .next()
+    }
+}

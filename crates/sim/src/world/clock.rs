@@ -1,0 +1,78 @@
+//! A host's clocks, which it may skew, jump, slow or freeze.
+
+use std::time::Duration;
+
+const START_MS: i64 = 1_800_000_000_000;
+pub(crate) const TRUE_RATE: u32 = 100;
+
+pub(crate) struct HostClock {
+    /// The true time and the reading at the last change.
+    changed: (Duration, Duration),
+    /// In percent of the true rate.
+    rate: u32,
+    pub skew_ms: i64,
+}
+
+impl HostClock {
+    pub fn new() -> Self {
+        Self {
+            changed: (Duration::ZERO, Duration::from_secs(3600)),
+            rate: TRUE_RATE,
+            skew_ms: -3_600_000,
+        }
+    }
+
+    pub fn monotonic(&self, now: Duration) -> Duration {
+        let (at, reading) = self.changed;
+        match self.rate {
+            TRUE_RATE => reading + (now - at),
+            rate => reading + (now - at) * rate / TRUE_RATE,
+        }
+    }
+
+    pub fn wall_ms(&self, now: Duration) -> u64 {
+        (START_MS + self.monotonic(now).as_millis() as i64 + self.skew_ms) as u64
+    }
+
+    /// How long it truly takes this clock to move by `span`.
+    pub fn true_span(&self, span: Duration) -> Option<Duration> {
+        (span * TRUE_RATE).checked_div(self.rate)
+    }
+
+    /// Whether the monotonic clock has run true since `then`.
+    pub fn is_true_since(&self, then: Duration) -> bool {
+        self.rate == TRUE_RATE && self.changed.0 <= then
+    }
+
+    pub fn set_rate(&mut self, now: Duration, rate: u32) {
+        self.jump(now, 0);
+        self.rate = rate;
+    }
+
+    /// Moves the monotonic clock alone.
+    pub fn jump(&mut self, now: Duration, by_ms: i64) {
+        let (reading, by) = (
+            self.monotonic(now),
+            Duration::from_millis(by_ms.unsigned_abs()),
+        );
+        self.changed = (
+            now,
+            if by_ms < 0 {
+                reading - by
+            } else {
+                reading + by
+            },
+        );
+        self.skew_ms -= by_ms;
+    }
+
+    /// Sets the wall clock right.
+    pub fn correct(&mut self, now: Duration) {
+        self.skew_ms = now.as_millis() as i64 - self.monotonic(now).as_millis() as i64;
+    }
+}
+
+/// What an honest wall clock reads.
+pub(crate) fn true_wall_ms(now: Duration) -> u64 {
+    START_MS as u64 + now.as_millis() as u64
+}

@@ -1,0 +1,224 @@
+//! Drives a key node, as its server does.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use kedge_core::{
+    attest::{BootKeys, StandIn},
+    crypto::{SecretKey, UnsealKey},
+    derive::MasterSecret,
+    status::Refusal,
+};
+use kedge_node::{
+    Answer, Ask, Clock, Envelope, Event as NodeEvent, Gate, Job, Message, Node, Output, Setup,
+};
+
+use super::{
+    Ending, Event, Input, Pid, Process, World, network::REGIONS, process::Program, replica::decode,
+};
+use crate::oracle::Checked;
+
+const AUTHORITY_ROUND_TRIP: Duration = Duration::from_millis(5);
+
+pub(super) struct KeyNode {
+    node: Node,
+    gate: Arc<Gate>,
+    enclave: StandIn,
+    boot: BootKeys,
+    jobs: BTreeMap<u64, Job>,
+    /// As last traced.
+    refusal: Option<Refusal>,
+}
+
+impl KeyNode {
+    /// The jobs under way get as far as the disk lets them.
+    pub fn interrupt(self) {
+        self.jobs.into_values().for_each(|job| drop(job.run()));
+    }
+}
+
+impl Process {
+    /// Of a running key node.
+    pub fn gate(&self) -> Option<&Arc<Gate>> {
+        match &self.program {
+            Program::Node(node) => Some(&node.gate),
+            _ => None,
+        }
+    }
+
+    pub fn refusal(&self) -> Option<Refusal> {
+        self.gate()?.standing().refusal().cloned()
+    }
+
+    fn node(&mut self) -> &mut KeyNode {
+        match &mut self.program {
+            Program::Node(node) => node,
+            _ => panic!("{} is no running key node", self.name),
+        }
+    }
+}
+
+impl World {
+    pub(super) fn start_node(
+        &mut self,
+        pid: Pid,
+        enclave: StandIn,
+        boot: BootKeys,
+        tls_key: Vec<u8>,
+        unseal_key: UnsealKey,
+    ) -> Box<KeyNode> {
+        let process = &self.processes[pid];
+        let host = &self.machines[process.machine];
+        let setup = Setup {
+            root: self.keys.trust.clone(),
+            node: host.node,
+            region: REGIONS[host.region].to_owned(),
+            tls_key,
+            unseal_key,
+            sealing_key: process.sealing_key.clone(),
+            peer_address: format!("node-{}.example:7002", process.machine),
+            client_address: format!("node-{}.example:7000", process.machine),
+            names: Vec::new(),
+            disk: process.mount.clone(),
+            seed: SecretKey::random(&mut self.rng),
+        };
+        let node = Node::with_tuning(setup, self.layout.tuning.clone());
+        Box::new(KeyNode {
+            gate: node.gate(),
+            node,
+            enclave,
+            boot,
+            jobs: BTreeMap::new(),
+            refusal: Some(Refusal::Registering),
+        })
+    }
+
+    pub(super) fn run_job(&mut self, pid: Pid, job: u64) -> Checked {
+        if let Program::Node(node) = &mut self.processes[pid].program {
+            let done = node.jobs.remove(&job).expect("a job runs once").run();
+            let delay = self.disk_delay(pid) / 8;
+            self.after(delay, Event::Input(pid, Input::Done(Box::new(done))));
+        }
+        Ok(())
+    }
+
+    pub(super) fn step_node(&mut self, pid: Pid, input: Input) -> Checked {
+        let mut event = self.node_event(pid, input)?;
+        let (since_boot, wall_ms) = self.read_clocks(pid);
+        let clock = Clock {
+            since_boot,
+            wall_ms,
+        };
+        let KeyNode {
+            node,
+            gate,
+            refusal,
+            ..
+        } = self.processes[pid].node();
+        if let Some(event) = event.take() {
+            node.handle(clock, event);
+        }
+        let outputs: Vec<_> = std::iter::from_fn(|| node.poll(clock)).collect();
+        let (span, standing) = (node.next_wake().saturating_sub(since_boot), gate.standing());
+        if standing.refusal() != refusal.as_ref() {
+            *refusal = standing.refusal().cloned();
+            tracing::info!("refusal: {refusal:?}");
+        }
+        if let Some(view) = &standing.view {
+            self.see_view(view)?;
+        }
+        self.sleep(pid, span);
+        for output in outputs {
+            if self.processes[pid].gate().is_some() {
+                self.act_for_node(pid, output)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn node_event(&mut self, pid: Pid, input: Input) -> Checked<Option<NodeEvent>> {
+        Ok(Some(match input {
+            Input::Message { from, bytes } => {
+                self.see_delivery(pid, &bytes)?;
+                let (machine, id) = (self.processes[from].machine, self.processes[from].id);
+                if self.replicas().contains(&machine) {
+                    let (slot, message) = (machine as u8, decode(&bytes));
+                    self.see_news(pid, &message);
+                    NodeEvent::Registry { slot, message }
+                } else {
+                    let envelope = decode(&bytes);
+                    self.see_letter(from, pid, &envelope);
+                    self.forge(from, pid, &envelope);
+                    NodeEvent::Peer { from: id, envelope }
+                }
+            }
+            Input::Attempt(attempt) => {
+                return Ok(self.admit(pid, attempt)?.map(NodeEvent::Request));
+            }
+            Input::Request(request) => NodeEvent::Request(*request),
+            Input::Attested(attestation) => NodeEvent::Attested(attestation),
+            Input::Done(done) => NodeEvent::Done(*done),
+            Input::Stop { leave } => NodeEvent::Stop { leave },
+            _ => return Ok(None),
+        }))
+    }
+
+    fn act_for_node(&mut self, pid: Pid, output: Output) -> Checked {
+        match output {
+            Output::Peer { to, envelope, .. } => {
+                self.see_sending(pid, self.pids[&to], &envelope)?;
+                self.send(pid, self.pids[&to], &envelope);
+            }
+            Output::Registry { slot, message } => {
+                if let Some(to) = self.replica_at(slot.into(), pid) {
+                    self.send(pid, to, &message);
+                }
+            }
+            Output::Attest(nonce) => {
+                let node = self.processes[pid].node();
+                let attestation = Box::new(self.keys.attest(&node.enclave, node.boot, nonce));
+                let attested = Event::Input(pid, Input::Attested(attestation));
+                self.after(AUTHORITY_ROUND_TRIP, attested);
+            }
+            Output::Job(job) => {
+                let (id, delay) = (self.queue.pushed, self.disk_delay(pid));
+                self.processes[pid].node().jobs.insert(id, job);
+                self.after(delay, Event::RunJob(pid, id));
+            }
+            Output::Reply(reply) => self.on_reply(pid, reply)?,
+            Output::Applied(block) => self.see_applied(pid, &block)?,
+            Output::Stopped => self.end(pid, Ending::Kill),
+            // A host can hold back what is already queued, so closing a link may not matter.
+            Output::Disconnect(_) | Output::Certificate(_) => {}
+        }
+        Ok(())
+    }
+
+    /// A broken holder is quickest to answer, with a well-sealed secret of its own.
+    fn forge(&mut self, joiner: Pid, holder: Pid, envelope: &Envelope) {
+        let Message::Ask {
+            id,
+            ask: Ask::Secret { nonce },
+        } = envelope.message
+        else {
+            return;
+        };
+        let (true, Program::Node(victim)) = (
+            self.machines[self.processes[holder].machine].forges,
+            &self.processes[joiner].program,
+        ) else {
+            return;
+        };
+        let (boot, secret) = (victim.boot, MasterSecret::mint(&mut self.rng));
+        let (cluster, holder_id) = (&self.keys.cluster, &self.processes[holder].id);
+        let binding = kedge_node::exchange_binding(cluster, holder_id, &boot.incarnation, nonce);
+        let sealed =
+            kedge_core::crypto::Sealed::new(secret.key(), &boot.seal_key, &binding, &mut self.rng);
+        let answer = Answer::Secret(sealed.expect("the joiner's key is valid"));
+        self.oracle.forged.insert(secret.hash());
+        let forgery = Envelope {
+            message: Message::Answer { id, answer },
+            ..envelope.clone()
+        };
+        self.send(holder, joiner, &forgery);
+    }
+}

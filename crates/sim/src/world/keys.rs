@@ -1,0 +1,89 @@
+//! What `kedge init`, `platform issue`, `release allow` and the authority do, from a seed.
+
+use kedge_core::{
+    attest::{
+        Attestation, BootKeys, Enclave, Platform, PlatformCertificate, PlatformCredential, Release,
+        Role, StandIn,
+    },
+    crypto::{SecretKey, SigningKey, Statement},
+    ids::{ClusterId, Hash, NodeId, Nonce},
+    trust::{AdminSet, Endorsed, RegistryRoot, TrustRoot},
+};
+use rand_chacha::ChaCha8Rng;
+
+pub(crate) struct Keys {
+    pub trust: TrustRoot,
+    pub cluster: ClusterId,
+    pub root: RegistryRoot,
+    pub admin: SigningKey,
+    authority: SigningKey,
+    platforms: SecretKey,
+}
+
+impl Keys {
+    pub fn new(replicas: usize, min_nodes: u16, rng: &mut ChaCha8Rng) -> Self {
+        let admin = SigningKey::from_seed(&SecretKey::random(rng));
+        let authority = SigningKey::from_seed(&SecretKey::random(rng));
+        let (root, platforms) = (RegistryRoot::random(rng), SecretKey::random(rng));
+        let platform =
+            |machine| SigningKey::from_seed(&platform_seed(&platforms, machine)).public();
+        let trust = TrustRoot {
+            admins: AdminSet {
+                generation: 0,
+                keys: vec![admin.public()],
+                threshold: 1,
+            },
+            authority: authority.public(),
+            registry: root.signing_key().public(),
+            node_ca: Vec::new(),
+            replicas: (0..replicas)
+                .map(|slot| NodeId::of_platform(&platform(slot)))
+                .collect(),
+            client_ca: b"client CA".to_vec(),
+            min_nodes,
+        };
+        Self {
+            cluster: trust.cluster(),
+            trust,
+            root,
+            admin,
+            authority,
+            platforms,
+        }
+    }
+
+    pub fn credential(&self, machine: usize, region: &str, role: Role) -> PlatformCredential {
+        let seed = platform_seed(&self.platforms, machine);
+        let platform = Platform {
+            key: SigningKey::from_seed(&seed).public(),
+            region: region.to_owned(),
+            role,
+        };
+        let certificate = PlatformCertificate::ByAdmins(self.endorse(platform));
+        PlatformCredential { seed, certificate }
+    }
+
+    pub fn launch(&self, credential: &PlatformCredential, release: u32) -> StandIn {
+        let measurement = measurement(release);
+        let release = self.endorse(Release { measurement });
+        StandIn::launch(credential.clone(), measurement, release, &self.trust)
+            .expect("the admin signed both")
+    }
+
+    pub fn attest(&self, enclave: &StandIn, boot: BootKeys, nonce: Nonce) -> Attestation {
+        let evidence = enclave.evidence(boot, nonce);
+        (evidence.attest(&self.trust, &self.authority)).expect("the evidence is genuine")
+    }
+
+    pub fn endorse<T: Statement>(&self, statement: T) -> Endorsed<T> {
+        Endorsed::unsigned(statement, Vec::new()).signed_by(&self.admin, &self.cluster)
+    }
+}
+
+pub(crate) fn measurement(release: u32) -> Hash {
+    Hash::of("release", &release)
+}
+
+fn platform_seed(platforms: &SecretKey, machine: usize) -> SecretKey {
+    platforms.subkey("platform", &(machine as u64).to_be_bytes())
+}

@@ -1,0 +1,95 @@
+//! When a message between two machines arrives, if it does.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+
+use super::MachineId;
+
+pub(crate) const REGIONS: [&str; 3] = ["east", "west", "europe"];
+/// Harborline's round trips.
+const ROUND_TRIP_US: [[u64; 3]; 3] = [
+    [500, 65_000, 80_000],
+    [65_000, 500, 140_000],
+    [80_000, 140_000, 500],
+];
+/// What framing, TLS, TCP and IP add to a message that travels alone.
+pub(crate) const OVERHEAD_BYTES: usize = 80;
+/// 1 Gbit/s from each machine.
+const NANOS_PER_BYTE: u64 = 8;
+
+#[derive(Default)]
+pub(crate) struct Network {
+    pub cuts: Vec<Cut>,
+    pub weather: Weather,
+    /// Each machine's region, and until when its interface is busy.
+    ports: Vec<(usize, Duration)>,
+}
+
+/// Stops what `from` sends to `to`.
+#[derive(Debug, Clone)]
+pub(crate) struct Cut {
+    pub from: Vec<MachineId>,
+    pub to: Vec<MachineId>,
+    pub until: Duration,
+    /// Deliver it all at the end, as a connection that survives would.
+    pub holds: bool,
+}
+
+/// The percentages of all messages that are lost, repeated, or overtaken by others.
+#[derive(Debug, Default)]
+pub(crate) struct Weather {
+    pub loss: u32,
+    pub repeats: u32,
+    pub stragglers: u32,
+    pub longest_delay: Duration,
+    pub until: Duration,
+}
+
+pub(crate) fn one_way(from_region: usize, to_region: usize) -> Duration {
+    Duration::from_micros(ROUND_TRIP_US[from_region][to_region] / 2)
+}
+
+impl Network {
+    pub fn attach(&mut self, region: usize) {
+        self.ports.push((region, Duration::ZERO));
+    }
+
+    /// When the message arrives, and when its duplicate does.
+    pub fn arrivals(
+        &mut self,
+        (from, to): (MachineId, MachineId),
+        bytes: usize,
+        now: Duration,
+        rng: &mut ChaCha8Rng,
+    ) -> [Option<Duration>; 2] {
+        let (region, busy) = &mut self.ports[from];
+        *busy = now.max(*busy) + Duration::from_nanos(NANOS_PER_BYTE * bytes as u64);
+        let (region, mut sent) = (*region, *busy);
+        self.cuts.retain(|cut| now < cut.until);
+        for cut in &self.cuts {
+            if cut.from.contains(&from) && cut.to.contains(&to) {
+                if !cut.holds {
+                    return [None; 2];
+                }
+                sent = sent.max(cut.until);
+            }
+        }
+        let (due, weather) = (sent + one_way(region, self.ports[to].0), &self.weather);
+        if now >= weather.until {
+            return [Some(due), None];
+        }
+        let late = due + rng.random_range(Duration::ZERO..=weather.longest_delay);
+        let mut happens = |percent| rng.random_ratio(percent, 100);
+        let first = if happens(weather.stragglers) {
+            late
+        } else {
+            due
+        };
+        [
+            (!happens(weather.loss)).then_some(first),
+            happens(weather.repeats).then_some(late),
+        ]
+    }
+}

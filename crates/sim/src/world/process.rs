@@ -1,0 +1,234 @@
+//! A process's life: boot, steps, pauses and death.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use kedge_core::{
+    attest::{Attestation, BootKeys, Enclave},
+    crypto::{SecretKey, UnsealKey},
+    ids::{IncarnationId, Nonce},
+};
+use kedge_node::Done;
+use kedge_store::MemDisk;
+use rand::RngExt;
+
+use super::{
+    Event, MachineId, Pid, World, disk::Mount, key_node::KeyNode, network::OVERHEAD_BYTES,
+    replica::Replica,
+};
+use crate::{oracle::Checked, trace};
+
+pub(crate) struct Process {
+    pub name: Name,
+    pub machine: MachineId,
+    pub id: IncarnationId,
+    pub release: u32,
+    pub mount: Arc<Mount>,
+    pub sealing_key: SecretKey,
+    pub sent: Traffic,
+    pub received: Traffic,
+    /// While it is paused.
+    pub backlog: Option<Vec<Input>>,
+    pub(super) program: Program,
+    /// The host's monotonic clock at the boot.
+    boot_reading: Duration,
+    wake_at: Option<Duration>,
+}
+
+pub(super) enum Program {
+    Node(Box<KeyNode>),
+    Replica(Box<Replica>),
+    Dead,
+}
+
+/// `n7.2` is the second boot of machine 7, a key node, and `r0.1` the first of a replica.
+#[derive(Clone, Copy)]
+pub(crate) struct Name(char, MachineId, usize);
+
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Traffic {
+    pub messages: u64,
+    pub bytes: u64,
+}
+
+pub(crate) enum Input {
+    Timer,
+    Message {
+        from: Pid,
+        bytes: Vec<u8>,
+    },
+    /// A planned stop.
+    Stop {
+        leave: bool,
+    },
+
+    Attested(Box<Attestation>),
+    Done(Box<Done>),
+    /// A client's request.
+    Attempt(usize),
+    /// The write that follows its confirm.
+    Request(Box<kedge_node::Request>),
+
+    FromAdmin(Vec<u8>),
+    Linked(IncarnationId),
+    Unlinked(IncarnationId),
+    Stored,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ending {
+    /// Its links close, and what it wrote stays.
+    Kill,
+    PowerLoss,
+}
+
+impl World {
+    pub fn boot(&mut self, machine: MachineId) -> Pid {
+        self.boot_from(machine, self.machines[machine].disk.clone())
+    }
+
+    pub fn boot_from(&mut self, machine: MachineId, disk: Arc<MemDisk>) -> Pid {
+        let (pid, is_replica) = (self.processes.len(), self.replicas().contains(&machine));
+        let release = if is_replica { 0 } else { self.release };
+        let tls_key = Nonce::random(&mut self.rng).0.to_vec();
+        let unseal_key = UnsealKey::from_seed(&SecretKey::random(&mut self.rng));
+        let boot = BootKeys {
+            incarnation: IncarnationId::of_tls_key(&tls_key),
+            seal_key: unseal_key.public(),
+        };
+        let host = &mut self.machines[machine];
+        host.boots += 1;
+        host.running.push(pid);
+        let enclave = self.keys.launch(&host.credential, release);
+        let name = Name(if is_replica { 'r' } else { 'n' }, machine, host.boots);
+        tracing::info!("{name} boots as {:?} of {:?}", boot.incarnation, host.node);
+        self.pids.insert(boot.incarnation, pid);
+        self.processes.push(Process {
+            name,
+            machine,
+            id: boot.incarnation,
+            release,
+            mount: Mount::new(disk),
+            sealing_key: enclave.sealing_key(),
+            sent: Traffic::default(),
+            received: Traffic::default(),
+            backlog: None,
+            program: Program::Dead,
+            boot_reading: host.clock.monotonic(self.now),
+            wake_at: None,
+        });
+        self.processes[pid].program = match is_replica {
+            true => Program::Replica(self.start_replica(pid, &enclave, boot)),
+            false => Program::Node(self.start_node(pid, enclave, boot, tls_key, unseal_key)),
+        };
+        self.after(Duration::ZERO, Event::Input(pid, Input::Timer));
+        pid
+    }
+
+    pub fn end(&mut self, pid: Pid, ending: Ending) {
+        let process = &mut self.processes[pid];
+        let (mount, id) = (process.mount.clone(), process.id);
+        process.backlog = None;
+        tracing::info!("{} ends: {ending:?}", process.name);
+        (self.machines[process.machine].running).retain(|running| *running != pid);
+        mount.cut_after(self.rng.random_range(0..8));
+        match std::mem::replace(&mut process.program, Program::Dead) {
+            Program::Node(node) => node.interrupt(),
+            Program::Replica(replica) => replica.interrupt(&mount.disk, &mut self.rng),
+            Program::Dead => return,
+        }
+        let noticed_within = match ending {
+            Ending::Kill => Duration::from_millis(70),
+            Ending::PowerLoss => {
+                mount.disk.crash_torn(self.rng.random());
+                Duration::from_secs(5)
+            }
+        };
+        for replica in self.running_replicas() {
+            let delay = self.up_to(noticed_within);
+            self.after(delay, Event::Input(replica, Input::Unlinked(id)));
+        }
+    }
+
+    pub fn end_all(&mut self, machine: MachineId, ending: Ending) {
+        for pid in self.machines[machine].running.clone() {
+            self.end(pid, ending);
+        }
+    }
+
+    pub fn resume(&mut self, pid: Pid) {
+        let backlog = self.processes[pid].backlog.take().unwrap_or_default();
+        for input in backlog.into_iter().chain([Input::Timer]) {
+            self.after(Duration::ZERO, Event::Input(pid, input));
+        }
+    }
+
+    /// Makes a machine's processes look at a clock that has changed.
+    pub fn nudge(&mut self, machine: MachineId) {
+        for pid in self.machines[machine].running.clone() {
+            self.after(Duration::ZERO, Event::Input(pid, Input::Timer));
+        }
+    }
+
+    pub(super) fn wake(&mut self, pid: Pid) -> Checked {
+        match self.processes[pid].wake_at.take_if(|at| *at == self.now) {
+            Some(_) => self.step(pid, Input::Timer),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn step(&mut self, pid: Pid, input: Input) -> Checked {
+        let process = &mut self.processes[pid];
+        if let Some(backlog) = &mut process.backlog {
+            backlog.push(input);
+            return Ok(());
+        }
+        if let Input::Message { bytes, .. } = &input {
+            process.received.count(bytes.len() + OVERHEAD_BYTES);
+        }
+        trace::at(self.now, Some(process.name));
+        match process.program {
+            Program::Node(_) => self.step_node(pid, input),
+            Program::Replica(_) => self.step_replica(pid, input),
+            Program::Dead => Ok(()),
+        }
+    }
+
+    /// The time since its boot, and the wall clock, as its host shows them.
+    pub(super) fn read_clocks(&self, pid: Pid) -> (Duration, u64) {
+        let process = &self.processes[pid];
+        let clock = &self.machines[process.machine].clock;
+        let since_boot = clock
+            .monotonic(self.now)
+            .saturating_sub(process.boot_reading);
+        (since_boot, clock.wall_ms(self.now))
+    }
+
+    pub(super) fn sleep(&mut self, pid: Pid, span: Duration) {
+        let process = &mut self.processes[pid];
+        let Some(span) = self.machines[process.machine].clock.true_span(span) else {
+            return;
+        };
+        let at = self.now + span.max(Duration::from_micros(10));
+        if process.wake_at.is_none_or(|planned| at < planned) {
+            process.wake_at = Some(at);
+            self.queue.push(at, Event::Wake(pid));
+        }
+    }
+
+    pub(super) fn disk_delay(&mut self, pid: Pid) -> Duration {
+        self.up_to(self.machines[self.processes[pid].machine].disk_delay)
+    }
+}
+
+impl Traffic {
+    pub fn count(&mut self, bytes: usize) {
+        self.messages += 1;
+        self.bytes += bytes as u64;
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}{}.{}", self.0, self.1, self.2)
+    }
+}
