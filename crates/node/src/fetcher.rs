@@ -113,16 +113,18 @@ impl Fetcher {
             (Ask::Piece { request, .. }, Answer::Piece(reply), Some(ledger)) => {
                 cx.count(|counters| &counters.pieces_fetched, 1);
                 ledger.learn(reply.head());
+                let is_empty = reply.is_empty();
                 self.early_pieces.push((request, reply));
+                // A source that is itself copying must not pass for one that works.
+                if is_empty {
+                    self.note_lack(cx.now);
+                    return false;
+                }
             }
             (ask, answer, ledger) => {
                 let pause = match answer {
                     Answer::Busy { retry_ms } => Duration::from_millis(retry_ms.into()),
-                    _ => {
-                        self.lacking_since.get_or_insert(cx.now);
-                        self.failures += 1;
-                        PAUSE * self.failures
-                    }
+                    _ => self.note_lack(cx.now),
                 };
                 self.give_up(ask, pause.min(MAX_PAUSE), ledger, cx);
                 return false;
@@ -205,6 +207,13 @@ impl Fetcher {
                 self.give_up(ask, MAX_PAUSE, Some(ledger), cx);
             }
         }
+    }
+
+    /// Returns how long to pause.
+    fn note_lack(&mut self, now: Duration) -> Duration {
+        self.lacking_since.get_or_insert(now);
+        self.failures = self.failures.saturating_add(1);
+        PAUSE * self.failures
     }
 
     fn give_up(&mut self, ask: Ask, pause: Duration, ledger: Option<&mut Ledger>, cx: &Context) {

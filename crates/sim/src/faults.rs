@@ -301,8 +301,9 @@ impl Nemesis {
             }
             _ => {
                 self.spend(world, machine)?;
-                world.machines[machine].retired = true;
                 if world.one_in(2) {
+                    world.machines[machine].retired = true;
+
                     world.end_all(machine, Ending::Kill);
                 }
                 world.order(Action::Remove(vec![node]));
@@ -367,7 +368,11 @@ impl Undo {
     fn run(self, world: &mut World) {
         match self {
             Self::Boot(machine) => {
-                if world.machines[machine].running.is_empty() {
+                // A revoked machine may try again. One that was removed as dead stays so.
+                let host = &world.machines[machine];
+                let is_revoked = |(it, _): &(Revocation, _)| *it == Revocation::Node(host.node);
+                let may_try = !host.retired || world.oracle.revoked.iter().any(is_revoked);
+                if host.running.is_empty() && may_try {
                     world.boot(machine);
                 }
             }

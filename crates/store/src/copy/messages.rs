@@ -62,6 +62,11 @@ impl CopyReply {
         self.head
     }
 
+    /// Whether the source had none of the values that were asked for.
+    pub fn is_empty(&self) -> bool {
+        matches!(&self.given, Given::Values(values) if values.iter().all(Option::is_none))
+    }
+
     /// The floor epoch of the newest data in the reply.
     pub fn floor(&self) -> u64 {
         self.floor
