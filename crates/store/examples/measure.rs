@@ -108,7 +108,7 @@ fn copy(mut source: Node, mut node: Node, secrets: u32) {
         let (start, reader, mut sent) = (Instant::now(), source.store.reader(), 0);
         node.store.begin_copy(source.store.applied());
         while !(node.store.is_whole() && node.store.is_synced()) {
-            while let Some(request) = node.timed(Store::next_copy_request) {
+            while let Some(request) = node.timed("request", Store::next_copy_request) {
                 let reader = reader.clone();
                 node.spawn(move || {
                     let reply = reader.serve_copy(&request).expect("the source is whole");
@@ -167,7 +167,7 @@ struct Node {
     done: (Sender<Done>, Receiver<Done>),
     next_tick: Instant,
     busy: Duration,
-    longest_call: Duration,
+    longest_call: (Duration, &'static str),
 }
 
 enum Done {
@@ -196,7 +196,7 @@ impl Node {
             done: channel(),
             next_tick: start,
             busy: Duration::ZERO,
-            longest_call: Duration::ZERO,
+            longest_call: Default::default(),
         })
     }
 
@@ -232,7 +232,7 @@ impl Node {
         };
         let effects = keys.iter().map(put).collect();
         let block = Block::new(header, effects, Vec::new());
-        self.timed(|store| {
+        self.timed("apply", |store| {
             store.append(&block);
             store.apply(&block);
         });
@@ -256,25 +256,25 @@ impl Node {
         for done in finished {
             match done {
                 Done::Sync(done) => self
-                    .timed(|store| store.synced(done))
+                    .timed("synced", |store| store.synced(done))
                     .expect("the disk works"),
                 Done::Maintenance(done) => {
-                    self.timed(|store| store.finish(done));
+                    self.timed("finish", |store| store.finish(done));
                     self.next_tick = Instant::now();
                 }
                 Done::Reply(request, reply, bytes) => {
-                    self.timed(|store| store.merge(request, reply));
+                    self.timed("merge", |store| store.merge(request, reply));
                     sent += bytes;
                 }
             }
         }
         if Instant::now() >= self.next_tick {
             self.next_tick = Instant::now() + TICK;
-            if let Some(job) = self.timed(Store::maintain) {
+            if let Some(job) = self.timed("maintain", Store::maintain) {
                 self.spawn(|| Done::Maintenance(job.run()));
             }
         }
-        if let Some(job) = self.timed(Store::sync) {
+        if let Some(job) = self.timed("sync", Store::sync) {
             self.spawn(|| Done::Sync(job.run()));
         }
         sent
@@ -296,11 +296,11 @@ impl Node {
         thread::spawn(move || done.send(job()).is_ok());
     }
 
-    fn timed<T>(&mut self, call: impl FnOnce(&mut Store) -> T) -> T {
+    fn timed<T>(&mut self, name: &'static str, call: impl FnOnce(&mut Store) -> T) -> T {
         let start = Instant::now();
         let outcome = call(&mut self.store);
         self.busy += start.elapsed();
-        self.longest_call = self.longest_call.max(start.elapsed());
+        self.longest_call = self.longest_call.max((start.elapsed(), name));
         outcome
     }
 

@@ -157,10 +157,12 @@ fn altered_messages_cause_no_panic_and_no_wrong_answer() {
     let truth = history(200, 1);
     let (source, mut node) = (Node::with(1, &truth), Node::new(2));
     node.store.begin_copy(&truth.header);
+    let mut finished = 0;
     for round in 0..3000 {
         node.tick();
         if node.store.is_whole() {
             node.assert_holds(&truth);
+            finished += 1;
             node = Node::new(2);
             node.store.begin_copy(&truth.header);
         }
@@ -169,7 +171,7 @@ fn altered_messages_cause_no_panic_and_no_wrong_answer() {
         };
         let alter = |mut bytes: Vec<u8>| {
             let at = round * 7919 % bytes.len();
-            bytes[at] ^= 1 << (round % 8);
+            bytes[at] ^= u8::from(round % 5 == 0) << (round % 8);
             bytes
         };
         if let Ok(altered) = wire::decode(&alter(wire::encode(&request))) {
@@ -180,6 +182,20 @@ fn altered_messages_cause_no_panic_and_no_wrong_answer() {
             Err(_) => node.store.copy_failed(request),
         }
     }
-    node.copy_from(&source);
+    assert!(finished > 20);
+}
+
+#[test]
+fn a_copy_that_a_block_completes_needs_a_sync_too() {
+    let mut truth = history(10, 1);
+    let mut node = Node::new(2);
+    node.store.begin_copy(&truth.header);
+    let block = truth.block(&(0..10).map(Write::Delete).collect::<Vec<_>>());
+    node.store.append(&block);
+    node.sync();
+    node.store.apply(&block);
+    assert!(node.store.is_whole() && !node.store.is_synced());
+    node.sync();
+    node.crash();
     node.assert_holds(&truth);
 }
