@@ -28,7 +28,10 @@ pub(crate) fn run(server: impl Future<Output = Result<()>> + Send + 'static) -> 
     start_logging()?;
     abort_on_panic();
     raise_open_files_limit();
-    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let runtime = Builder::new_current_thread()
+        .thread_name("urgent")
+        .enable_all()
+        .build()?;
     // Waking a task costs no system call, which waking the future in `block_on` does.
     let outcome = runtime.block_on(runtime.spawn(server));
     runtime.shutdown_background();

@@ -3,6 +3,7 @@
 //! Each step's result appears whole or not at all, so a run that was cut short is simply resumed.
 
 use std::{
+    num::NonZeroUsize,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -69,7 +70,7 @@ impl Layout {
         }
         for index in 0..plan.nodes {
             let server = layout.add("node", &cluster, &format!("node-{index}"), plan.node(index));
-            server.node = Some(issue_platform(&mut operator, server)?);
+            server.node = Some(issue_platform(&mut operator, server, plan.nodes)?);
         }
         layout.allow_this_build(&mut operator)?;
         layout.issue_certificates(&operator)?;
@@ -152,12 +153,15 @@ fn init(folder: &Path, plan: &Plan) -> Result<()> {
     init.run().map(drop)
 }
 
-fn issue_platform(operator: &mut Operator, server: &Server) -> Result<NodeId> {
+fn issue_platform(operator: &mut Operator, server: &Server, nodes: u16) -> Result<NodeId> {
     if !server.folder.exists() {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let options = NodeOptions {
             address: server.address.clone(),
             names: vec!["localhost".into()],
             leave_on_stop: false,
+            // Twice its share of the machine, since the nodes are seldom all busy.
+            threads: NonZeroUsize::new(cores.min((2 * cores).div_ceil(nodes.into()))),
         };
         platform::issue(operator, &server.region, options, &server.folder)?;
     }

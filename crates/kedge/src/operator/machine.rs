@@ -118,7 +118,7 @@ pub fn write_node(
         registry: operator.settings.registry.clone(),
         names: options.names.clone(),
         metrics: Some(options.address.listen(METRICS_OFFSET)),
-        threads: None,
+        threads: options.threads,
         leave_on_stop: options.leave_on_stop,
         peer: options.address.port(PEER_OFFSET),
         client: options.address.port(0),

@@ -1,6 +1,9 @@
 //! `kedge platform`: credentials for key nodes, from the admins or from an autoscaler's issuer.
 
-use std::path::{Path, PathBuf};
+use std::{
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Result;
 use clap::{Args, Subcommand, value_parser};
@@ -64,6 +67,9 @@ pub struct NodeOptions {
     /// Make the node remove itself from the cluster on SIGTERM
     #[arg(long)]
     pub leave_on_stop: bool,
+    /// How many threads serve clients [default: as the machine's cores allow]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
 }
 
 impl Command {
