@@ -92,7 +92,13 @@ impl Call {
                 open: true,
             });
             self.starved = false;
-            now + (patience * (1 + 2 * open as u32)).min(MAX_PATIENCE)
+            // The first two attempts must leave time for another region.
+            let most = if open < 2 {
+                pace.patience().1
+            } else {
+                MAX_PATIENCE
+            };
+            now + (patience * (1 + 2 * open as u32)).min(most)
         } else if open > 0 && now < self.started + DIAL_AFTER {
             self.started + DIAL_AFTER
         } else {

@@ -36,7 +36,7 @@ impl Pace {
     pub fn patience(self) -> (Duration, Duration) {
         let (least, most) = match self {
             Self::Instant => (4, 170),
-            Self::Read => (25, 600),
+            Self::Read => (25, 400),
             Self::Write => (250, 1000),
             Self::Lease => (300, 600),
         };
@@ -123,6 +123,10 @@ impl Link {
 
     pub fn is_current_to(&self, node: IncarnationId) -> bool {
         self.connection.incarnation == node && !self.outdated
+    }
+
+    pub fn is_home(&self) -> bool {
+        self.member.is_some_and(|member| member.rank.0.is_zero())
     }
 
     pub fn retire(&mut self) {

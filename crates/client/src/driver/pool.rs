@@ -38,6 +38,7 @@ const DIAL_PATIENCE: Duration = Duration::from_millis(400);
 const FIRST_DIAL_PATIENCE: Duration = Duration::from_millis(80);
 const UPKEEP_BUSY: Duration = Duration::from_millis(250);
 const UPKEEP_IDLE: Duration = Duration::from_secs(2);
+const WARM_UP_SPREAD: Duration = Duration::from_secs(2);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) struct Pool {
@@ -58,6 +59,7 @@ pub(super) struct Pool {
     unpolled: bool,
     reach_at: Instant,
     upkeep_at: Instant,
+    warm_up_at: Option<Instant>,
     survey_at: Instant,
 }
 
@@ -85,6 +87,7 @@ impl Pool {
             unpolled: false,
             reach_at: now,
             upkeep_at: now + UPKEEP_BUSY,
+            warm_up_at: Some(now),
             survey_at: now,
         }
     }
@@ -169,7 +172,7 @@ impl Pool {
         self.tls = self.trust.tls(credential);
         self.dials.clear();
         self.links.iter_mut().for_each(|link| link.outdated = true);
-        self.reach_at = now;
+        (self.reach_at, self.warm_up_at) = (now, Some(now));
         self.upkeep_by(now);
     }
 
@@ -254,25 +257,30 @@ impl Pool {
 
     pub fn upkeep(&mut self, now: Instant, epoch: u64, is_awaited: impl Fn(LinkId) -> bool) {
         let wanted = self.wanted(now);
-        for &node in &wanted {
-            if self.links.len() + self.dials.len() < MAX_LINKS + 2 * WARM_LINKS {
-                self.dial_node(node);
-            }
-        }
+        self.warm_up(&wanted, now);
         self.survey(now);
         let is_wanted =
             |link: &Link| !link.outdated && wanted.contains(&link.connection.incarnation);
         let sound = |link: &Link| link.health == Health::Sound;
-        let can_spare = self.links.iter().any(|link| is_wanted(link) && sound(link));
+        let warm = self
+            .links
+            .iter()
+            .filter(|link| is_wanted(link) && sound(link))
+            .count();
         for link in &mut self.links {
             let quiet = now - link.heard.max(link.pinged);
-            let done = link.outdated || link.health == Health::Leaving || now - link.used > LINGER;
+            let done = match link.outdated || link.health == Health::Leaving {
+                true => warm > 0,
+                false => warm >= wanted.len().clamp(1, WARM_LINKS) && now - link.used > LINGER,
+            };
+            // A young link is pinged again, since a distance measured in a rush of dials is too long.
+            let unsure = !sound(link) || (!link.is_home() && now - link.opened < LINGER);
             if link.awaits_pong && quiet > SILENCE {
                 let why = format!("{:?}: it has stopped answering", link.address);
                 link.broken = Some(Error::new(Code::Unavailable, why));
-            } else if can_spare && !is_wanted(link) && done && !is_awaited(link.id) {
+            } else if !is_wanted(link) && done && !is_awaited(link.id) {
                 link.retire();
-            } else if now - link.pinged.max(link.since) > PROBATION && !sound(link)
+            } else if now - link.pinged.max(link.since) > PROBATION && unsure
                 || now - link.pinged > KEEPALIVE / 2
             {
                 link.ping(epoch, now);
@@ -285,6 +293,25 @@ impl Pool {
             false => UPKEEP_BUSY * (1 << self.failures.saturating_sub(2).min(3)),
         };
         self.upkeep_at = now + jittered(pause);
+        if let Some(at) = self.warm_up_at.filter(|&at| at > now) {
+            self.upkeep_by(at);
+        }
+    }
+
+    /// No request waits for these dials, so each comes at a random time: a fleet that has all seen
+    /// the same change does not shake hands at once.
+    fn warm_up(&mut self, wanted: &[IncarnationId], now: Instant) {
+        let missing = wanted.iter().find(|&&node| !self.has(node));
+        let room = self.links.len() + self.dials.len() < MAX_LINKS + 2 * WARM_LINKS;
+        let Some(&node) = missing.filter(|_| room) else {
+            self.warm_up_at.take_if(|_| !wanted.is_empty());
+            return;
+        };
+        let later = || now + WARM_UP_SPREAD.mul_f32(rand::random());
+        if *self.warm_up_at.get_or_insert_with(later) <= now {
+            self.warm_up_at = None;
+            self.dial_node(node);
+        }
     }
 
     /// The nodes to keep warm: the best two, and a stand-in if one of them stays unwell.
@@ -341,8 +368,11 @@ impl Pool {
 
     /// Makes room to try another node, slowly enough that an outage brings no storm of handshakes.
     fn give_up_on_one(&mut self, now: Instant) {
-        let newest = self.links.iter_mut().max_by_key(|link| link.id);
-        if let Some(link) = newest.filter(|link| now - link.opened > SILENCE) {
+        let worst = self
+            .links
+            .iter_mut()
+            .max_by_key(|link| (link.health, link.id));
+        if let Some(link) = worst.filter(|link| now - link.opened > SILENCE) {
             self.atlas.shun(link.connection.incarnation, now);
             link.retire();
         }
