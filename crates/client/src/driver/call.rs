@@ -18,7 +18,6 @@ pub(super) type Caller = oneshot::Sender<Result<Answer, Error>>;
 
 /// The node in use, the spare, and two other regions.
 const MAX_OPEN_ATTEMPTS: usize = 4;
-const MAX_PATIENCE: Duration = Duration::from_millis(1200);
 /// A hiccup shorter than this is not worth a handshake.
 const DIAL_AFTER: Duration = Duration::from_millis(30);
 /// The pause after every node has refused. It doubles each time, up to 16 times this.
@@ -84,6 +83,9 @@ impl Call {
         } else if open >= MAX_OPEN_ATTEMPTS {
             self.starved = false;
             self.deadline
+        } else if let Some(until) = self.queued_until(pool).filter(|&until| until > now) {
+            self.starved = false;
+            until
         } else if let Some((link, patience)) = pool.choose(pace, now, untried) {
             let epoch = lease.epoch();
             link.ask(id, epoch, self.operation.request(link.id, lease), pace, now);
@@ -92,13 +94,7 @@ impl Call {
                 open: true,
             });
             self.starved = false;
-            // The first two attempts must leave time for another region.
-            let most = if open < 2 {
-                pace.patience().1
-            } else {
-                MAX_PATIENCE
-            };
-            now + (patience * (1 + 2 * open as u32)).min(most)
+            now + pace.wait_after(open, patience)
         } else if open > 0 && now < self.started + DIAL_AFTER {
             self.started + DIAL_AFTER
         } else {
@@ -183,6 +179,13 @@ impl Call {
         };
         let why = format!("no node answered in time{cause}; check the network and `kedge status`");
         Error::new(Code::Unavailable, why)
+    }
+
+    /// While a node goes on finishing writes, this one is only in a queue that a copy would lengthen.
+    fn queued_until(&self, pool: &Pool) -> Option<Instant> {
+        let links = self.open().filter(|_| self.operation.pace() == Pace::Write);
+        let wrote = links.filter_map(|link| pool.links[pool.index_of(link)?].wrote);
+        Some(wrote.max()? + Pace::Write.patience().0)
     }
 
     fn close(&mut self, link: LinkId) {

@@ -43,6 +43,16 @@ impl Pace {
         (Duration::from_millis(least), Duration::from_millis(most))
     }
 
+    /// How long an attempt is given when `earlier` ones are still open. The first two must leave
+    /// time for another region.
+    pub fn wait_after(self, earlier: usize, patience: Duration) -> Duration {
+        match (earlier, self) {
+            (0, _) | (1, Self::Write) => patience,
+            (1, _) => (2 * patience).min(self.patience().1),
+            _ => (5 * patience).min(Duration::from_millis(1200)),
+        }
+    }
+
     /// Reads and leases both wait for one confirm.
     fn meter(self) -> usize {
         match self {
@@ -86,6 +96,8 @@ pub(super) struct Link {
     pub opened: Instant,
     pub used: Instant,
     pub heard: Instant,
+    /// When it last gave the outcome of a write.
+    pub wrote: Option<Instant>,
     pub pinged: Instant,
     pub awaits_pong: bool,
     /// The shortest wait for a pong.
@@ -113,6 +125,7 @@ impl Link {
             quickest: Duration::MAX,
             retired: false,
             heard: now,
+            wrote: None,
             pinged: now,
             awaits_pong: false,
             broken: None,

@@ -84,6 +84,9 @@ impl Driver {
         let link = &mut self.pool.links[index];
         let refused = matches!(&reply, Reply::Error(error) if is_refusal(error.code));
         link.replied(id, !refused, now);
+        if matches!(reply, Reply::Written(_)) {
+            link.wrote = Some(now);
+        }
         // Only a node in a roster that is leased now may answer.
         let member = link.member.filter(|_| self.lease.is_good());
         let link = link.id;
