@@ -172,6 +172,23 @@ impl Policy {
         Ok(app)
     }
 
+    /// Whether all that `older` revoked for good is revoked here too.
+    pub fn keeps_revocations_of(&self, older: &Self) -> bool {
+        let keeps_release = |(release, state): (&Hash, &ReleaseState)| {
+            *state != ReleaseState::Revoked || self.releases.get(release) == Some(state)
+        };
+        let keeps_app = |(name, old): (&AppName, &App)| {
+            self.apps.get(name).is_some_and(|app| {
+                app.revoked >= old.revoked
+                    && app.revoked_instances.is_superset(&old.revoked_instances)
+            })
+        };
+        self.banned_platforms.is_superset(&older.banned_platforms)
+            && self.revoked_issuers.is_superset(&older.revoked_issuers)
+            && older.releases.iter().all(keeps_release)
+            && older.apps.iter().all(keeps_app)
+    }
+
     /// The registry checks a change before it makes it; this only carries it out.
     pub fn apply(&mut self, change: PolicyChange) {
         match change {

@@ -166,7 +166,8 @@ impl Fetcher {
 
     fn fetch_blocks(&mut self, ledger: &Ledger, cx: &mut Context) {
         let (applied, tip) = (ledger.applied(), ledger.tip());
-        if !ledger.has_gap() {
+        // An unchecked disk may be ahead of the registry, and a copy would give that up.
+        if !ledger.has_gap() || !ledger.is_checked {
             self.stuck = None;
             return;
         }

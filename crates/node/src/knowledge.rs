@@ -7,7 +7,7 @@ use kedge_core::{
     ids::PublicKey,
     log::{Head, Header},
     session::Stamp,
-    view::{SignedView, ViewUpdate},
+    view::{SignedView, View, ViewUpdate},
 };
 use kedge_store::DiskError;
 
@@ -24,6 +24,8 @@ pub(crate) struct Knowledge {
     pub stamp: Stamp,
     /// The newest signed view, of this boot or an earlier one, for `recover`.
     file: KeptFile<SignedView>,
+    /// A newer one, which waits for this boot's first anchor.
+    unkept: Option<SignedView>,
     file_key: SecretKey,
     registry: PublicKey,
     /// The era in which the registry was caught behind. Nothing it says in that era counts again.
@@ -35,8 +37,6 @@ pub(crate) struct Knowledge {
     /// When the head was last seen to move.
     anchored_at: Option<Duration>,
     time_moved_at: Option<Duration>,
-    /// A change did not lead to the sealed view, so the next confirm asks for all of it.
-    pub wants_whole_view: bool,
 }
 
 impl Knowledge {
@@ -45,6 +45,7 @@ impl Knowledge {
         Self {
             stamp: blank(0, 0),
             file: KeptFile::open(FILE, &setup.disk, std::slice::from_ref(&file_key)),
+            unkept: None,
             file_key,
             registry: setup.root.registry,
             rolled_back: None,
@@ -52,7 +53,6 @@ impl Knowledge {
             confirmed_at: None,
             anchored_at: None,
             time_moved_at: None,
-            wants_whole_view: false,
         }
     }
 
@@ -89,11 +89,7 @@ impl Knowledge {
     }
 
     /// Returns the view that `update` leads to, if that is newer than this node's and truly sealed.
-    pub fn next_view(
-        &mut self,
-        update: ViewUpdate,
-        cx: &Context,
-    ) -> Option<Arc<kedge_core::view::View>> {
+    pub fn next_view(&mut self, update: ViewUpdate, cx: &Context) -> Option<Arc<View>> {
         let signed = match update {
             ViewUpdate::Whole(signed) => signed,
             ViewUpdate::Changes {
@@ -116,14 +112,35 @@ impl Knowledge {
         if signed.view.epoch <= cx.view.epoch {
             return None;
         }
-        self.wants_whole_view =
-            signed.seal.verify(&self.registry, &cx.cluster) != Ok(&signed.view.seal());
-        if self.wants_whole_view {
+        let seal = signed.seal.verify(&self.registry, &cx.cluster).ok()?;
+        // † Changes that lead from this node's view to another than the sealed one are from a fork.
+        if *seal != signed.view.seal() || self.is_retold(&signed.view, cx) {
+            tracing::error!(epoch = seal.epoch, "the registry has been rolled back");
+            self.rolled_back = self.rolled_back.max(Some(signed.view.era));
             return None;
         }
         let view = signed.view.clone();
-        self.file.set(Some(signed));
+        self.unkept = Some(signed);
         Some(view)
+    }
+
+    /// Whether a view cannot follow from the last one seen, although its epoch is higher: it has
+    /// lost a revocation, or it seats this boot in an epoch that an earlier boot had already seen.
+    fn is_retold(&self, view: &View, cx: &Context) -> bool {
+        let is_first = cx.view.epoch == 0;
+        let seen = match self.signed_view() {
+            Some(kept) if is_first => &kept.view,
+            _ => &cx.view,
+        };
+        let is_seated_early = || {
+            view.seat_of(&cx.me)
+                .is_some_and(|seat| view.seated_since(seat, seen.epoch))
+        };
+        let is_forgetful = || {
+            !Arc::ptr_eq(&view.policy, &seen.policy)
+                && !view.policy.keeps_revocations_of(&seen.policy)
+        };
+        view.era == seen.era && (is_forgetful() || (is_first && is_seated_early()))
     }
 
     /// Takes the newer parts of a committed stamp of the view's era.
@@ -166,6 +183,18 @@ impl Knowledge {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
+        // † Reboots raise a rolled-back registry's epoch too. Only a new anchor shows that a majority
+        // still follows it, so until then its view must not replace the one that `recover` needs.
+        let has_history = self.stamp.head.height > 0
+            || self
+                .signed_view()
+                .is_some_and(|kept| kept.view.secret.is_anchored());
+        if let Some(signed) = self
+            .unkept
+            .take_if(|_| self.anchored_at.is_some() || !has_history)
+        {
+            self.file.set(Some(signed));
+        }
         self.file.advance(&self.file_key, cx);
     }
 }

@@ -30,11 +30,7 @@ impl Node {
         {
             return;
         }
-        let epoch = if self.knowledge.wants_whole_view {
-            0
-        } else {
-            self.cx.view.epoch
-        };
+        let epoch = self.cx.view.epoch;
         let nonces = self.permits.nonces_for(self.rounds.next());
         let report = self
             .rounds
@@ -64,7 +60,12 @@ impl Node {
                 if stamp.epoch > self.cx.view.epoch {
                     self.rounds.want();
                 }
-                if self.knowledge.first_height.is_some() && !self.knowledge.is_rolled_back() {
+                // † It has had no round, so it may be from a registry that was rolled back.
+                let is_behind = stamp.head.height < self.knowledge.stamp.head.height;
+                if is_behind && stamp.term > self.knowledge.stamp.term {
+                    self.rounds.want();
+                } else if self.knowledge.first_height.is_some() && !self.knowledge.is_rolled_back()
+                {
                     self.on_stamp(&stamp);
                 }
             }
@@ -165,9 +166,9 @@ impl Node {
             self.inbox.on_term(stamp.term);
             self.sequencer = None;
             self.old_sequencer = old.sequencer;
-            self.ledger
-                .iter_mut()
-                .for_each(|ledger| ledger.on_term(stamp));
+            if let Some(ledger) = self.ledger.as_mut().filter(|ledger| ledger.is_checked) {
+                ledger.on_term(stamp);
+            }
         }
     }
 

@@ -26,6 +26,10 @@ impl World {
         // The anchor was judged by one of the views since the block was made.
         let floor = block.header().floor;
         let since = self.oracle.views.range(..=floor).next_back();
+        // A recovery adopts blocks from one disk. Nobody serves until an anchor of its era covers them.
+        if since.map(|(_, view)| view.era) != self.oracle.view().map(|view| view.era) {
+            return Ok(());
+        }
         let views = self
             .oracle
             .views

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 use bytes::Bytes;
 use kedge_core::{
     ids::AppId,
+    limits::MAX_PAGE,
     log::{Block, Effect, Head, Header, Space},
     write::{Action, Outcome, Write},
 };
@@ -29,13 +30,16 @@ pub(super) fn marks_in(bytes: &[u8]) -> impl Iterator<Item = usize> {
     numbers.filter_map(|number| Some(u32::from_be_bytes(number.try_into().ok()?) as usize))
 }
 
+/// Its number, and its value or `None` for a delete.
+type Version = (u64, Option<Bytes>);
+
 pub(crate) struct History {
     /// The newest version that a client has seen.
     pub floor: u64,
     pub head: Head,
     chain: Vec<Head>,
-    /// Each name's values by version, with `None` for a delete. All start deleted at version 0.
-    names: BTreeMap<(AppId, String), Vec<(u64, Option<Bytes>)>>,
+    /// Every name starts deleted, at version 0.
+    names: BTreeMap<(AppId, String), Vec<Version>>,
     /// The version that each put made.
     puts: BTreeMap<usize, u64>,
     /// The operation that was told that it made each version.
@@ -186,9 +190,8 @@ impl History {
         found: Option<u64>,
     ) -> Checked {
         let Some(found) = found else { return Ok(()) };
-        let undoes = |(version, value): &(u64, Option<Bytes>)| {
-            value.is_none() && found < *version && *version <= floor
-        };
+        let undoes =
+            |(version, value): &Version| value.is_none() && found < *version && *version <= floor;
         let is_deleted = self.versions(app, name).iter().any(undoes);
         require!(
             P2Saved,
@@ -253,11 +256,13 @@ impl History {
             let (version, value) = &at_and_after(versions, page.version)[0];
             value.as_ref().map(|_| (name, version))
         });
-        expected.eq(page.secrets.iter().map(|(name, version)| (name, version)))
+        expected
+            .take(MAX_PAGE)
+            .eq(page.secrets.iter().map(|(name, version)| (name, version)))
     }
 
-    fn versions(&self, app: AppId, name: &str) -> &[(u64, Option<Bytes>)] {
-        static NEVER_WRITTEN: [(u64, Option<Bytes>); 1] = [(0, None)];
+    fn versions(&self, app: AppId, name: &str) -> &[Version] {
+        static NEVER_WRITTEN: [Version; 1] = [(0, None)];
         (self.names.get(&(app, name.to_owned()))).map_or(&NEVER_WRITTEN, Vec::as_slice)
     }
 }

@@ -122,14 +122,23 @@ impl World {
     }
 
     pub(crate) fn see_news(&mut self, pid: Pid, message: &ToNode) {
-        if let ToNode::Confirmed(confirmed) = message {
-            let (news, stamp) = (self.oracle.news.entry(pid).or_default(), confirmed.stamp);
-            news.confirmed_at = Some(self.now);
-            news.hear((stamp.era, stamp.head.height), self.now);
-        }
+        let news = self.oracle.news.entry(pid).or_default();
+        let stamp = match message {
+            ToNode::Confirmed(confirmed) => {
+                news.confirmed_at = Some(self.now);
+                &confirmed.stamp
+            }
+            ToNode::Notice(stamp) => stamp,
+            _ => return,
+        };
+        news.hear((stamp.era, stamp.head.height), self.now);
     }
 
     pub(crate) fn see_letter(&mut self, from: Pid, to: Pid, envelope: &Envelope) {
+        if let Message::Spread(spread) = &envelope.message {
+            let news = self.oracle.news.entry(to).or_default();
+            news.hear((envelope.era, spread.anchored.height), self.now);
+        }
         if let Message::Ask { id, .. } = envelope.message {
             self.oracle.questions += 1;
             if self.revoked_at(from).is_some() {

@@ -73,7 +73,10 @@ impl World {
             "{holder} gave the revoked {} {answer:?}",
             asker.name
         );
-        let mut views = self.oracle.views.values().rev();
+        let own = self.processes[from]
+            .gate()
+            .and_then(|gate| gate.standing().view.clone());
+        let mut views = own.iter().chain(self.oracle.views.values().rev());
         require!(
             P3Sealed,
             views.any(|view| view.seat_of(&asker.id).is_some()),
