@@ -1,8 +1,10 @@
 //! The shape and the ports of a development cluster, chosen once and kept in its folder.
 
 use std::{
+    env, fs, io,
     net::{Ipv4Addr, TcpListener},
     ops::Range,
+    os::unix::fs::symlink,
     path::Path,
     thread,
     time::{Duration, Instant},
@@ -18,7 +20,9 @@ use crate::operator::machine::{Address, PORTS};
 const FILE: &str = "dev.toml";
 const FORMAT: u32 = 1;
 /// Below the ports that systems give to outgoing connections, so none is taken between two runs.
-const PORT_RANGE: Range<u16> = 10_000..32_000;
+const PORT_RANGE: Range<u16> = 10_240..32_000;
+/// Ports are reserved this many at a time.
+const BLOCK: u16 = 32;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -35,7 +39,7 @@ impl Plan {
     pub fn load_or_make(folder: &Path, asked: &Dev) -> Result<Self> {
         let path = folder.join(FILE);
         if !path.exists() {
-            let plan = Self::make(asked)?;
+            let plan = Self::make(folder, asked)?;
             files::write_private(&path, toml::to_string(&plan)?.as_bytes())?;
             return Ok(plan);
         }
@@ -94,7 +98,7 @@ impl Plan {
         Ok(())
     }
 
-    fn make(asked: &Dev) -> Result<Self> {
+    fn make(folder: &Path, asked: &Dev) -> Result<Self> {
         let mut plan = Self {
             format: FORMAT,
             nodes: asked.nodes.unwrap_or(5),
@@ -111,8 +115,9 @@ impl Plan {
         );
         for _ in 0..100 {
             let last_start = PORT_RANGE.end - plan.port_count() as u16;
-            plan.first_port = rand::random_range(PORT_RANGE.start..last_start);
-            if plan.taken_port().is_none() {
+            plan.first_port = rand::random_range(PORT_RANGE.start..last_start) / BLOCK * BLOCK;
+            let mut blocks = plan.ports().step_by(BLOCK.into());
+            if blocks.all(|block| reserve(block, folder)) && plan.taken_port().is_none() {
                 return Ok(plan);
             }
         }
@@ -123,8 +128,12 @@ impl Plan {
     }
 
     fn taken_port(&self) -> Option<u16> {
-        let mut ports = (self.first_port..).take(self.port_count() as usize);
-        ports.find(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_err())
+        self.ports()
+            .find(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_err())
+    }
+
+    fn ports(&self) -> Range<u16> {
+        self.first_port..self.first_port + self.port_count() as u16
     }
 
     fn port_count(&self) -> u64 {
@@ -138,4 +147,34 @@ impl Plan {
     fn region(&self, index: u16) -> String {
         self.regions[usize::from(index) % self.regions.len()].clone()
     }
+}
+
+/// A port that is free now may belong to a cluster that is starting or stopped. So each cluster
+/// leaves a link to its folder for each block of its ports, which counts while that folder exists.
+fn reserve(block: u16, folder: &Path) -> bool {
+    let user = rustix::process::getuid().as_raw();
+    let links = env::temp_dir().join(format!("kedge-dev-ports-{user}"));
+    let link = links.join(block.to_string());
+    if link.is_symlink() && !link.exists() {
+        let _ = fs::remove_file(&link);
+    }
+    let _ = fs::create_dir_all(&links);
+    let made = symlink(folder, &link);
+    !made.is_err_and(|error| error.kind() == io::ErrorKind::AlreadyExists)
+}
+
+#[test]
+fn clusters_that_are_not_running_get_different_ports() {
+    let asked = Dev {
+        dir: "".into(),
+        nodes: None,
+        registries: None,
+        regions: None,
+    };
+    let folders = [(); 100].map(|()| tempfile::tempdir().unwrap());
+    let mut ports = folders
+        .iter()
+        .flat_map(|it| Plan::make(it.path(), &asked).unwrap().ports());
+    let mut seen = std::collections::BTreeSet::new();
+    assert!(ports.all(|port| seen.insert(port)));
 }
