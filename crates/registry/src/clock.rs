@@ -10,11 +10,18 @@ const MAX_STEP: Duration = Duration::from_millis(100);
 /// The most that one message can move a stopped clock: a little over the gap between reports.
 const MAX_BORROWED_STEP: Duration = Duration::from_millis(500);
 
+/// A driver reads its clock once for a batch of inputs, which may be seconds of backlog. So the clock
+/// counts as stopped only after this many batches with one reading.
+const STOPPED_AFTER_BATCHES: u32 = 4;
+
 /// Never falls. While the host's clock stands still, it follows those of nodes and other replicas.
 #[derive(Default)]
 pub(crate) struct Timer {
     now: Duration,
     reading: Duration,
+    /// With a witness in them, since the reading last changed.
+    batches: u32,
+    batch_is_counted: bool,
     /// For each sender since the reading last changed: its clock, and our time by that clock.
     witnesses: BTreeMap<IncarnationId, (u64, Duration)>,
 }
@@ -32,12 +39,21 @@ impl Timer {
         if reading != self.reading {
             self.now += reading.saturating_sub(self.reading).min(MAX_STEP);
             self.reading = reading;
+            self.batches = 0;
             self.witnesses.clear();
         }
     }
 
+    pub fn end_batch(&mut self) {
+        self.batch_is_counted = false;
+    }
+
     /// `sender` must hold a slot, which bounds the witnesses.
     pub fn witness(&mut self, sender: IncarnationId, clock_ms: u64) {
+        if self.batches < STOPPED_AFTER_BATCHES {
+            self.batches += u32::from(!std::mem::replace(&mut self.batch_is_counted, true));
+            return;
+        }
         let (last_ms, ours) = self.witnesses.entry(sender).or_insert((clock_ms, self.now));
         *ours += Duration::from_millis(clock_ms.saturating_sub(*last_ms)).min(MAX_BORROWED_STEP);
         *last_ms = clock_ms;

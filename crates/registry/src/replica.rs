@@ -169,6 +169,7 @@ impl Registry {
     pub fn poll(&mut self, clock: Clock) -> Option<Output> {
         if self.outputs.is_empty() {
             self.read(clock);
+            self.timer.end_batch();
             self.advance();
         }
         self.outputs.pop_front()

@@ -15,9 +15,14 @@ const MAX_LINGER: Duration = Duration::from_secs(6);
 /// A claim is dropped after this long without a live holder, or without any progress.
 const ORPHANED_AFTER: Duration = Duration::from_secs(3);
 const STUCK_AFTER: Duration = Duration::from_secs(10);
+const MAX_DOUBLINGS: u32 = 2;
 
 #[derive(Default)]
-pub(super) struct Genesis(Option<Claim>);
+pub(super) struct Genesis {
+    claim: Option<Claim>,
+    /// Each dropped claim doubles the patience, in case the nodes were only slow.
+    doublings: u32,
+}
 
 struct Claim {
     hash: Hash,
@@ -30,12 +35,12 @@ struct Claim {
 impl Genesis {
     pub fn review(&mut self, cx: &Context) -> Option<Command> {
         let state = cx.state();
-        self.0
+        self.claim
             .take_if(|claim| state.view.secret != SecretState::Claimed(claim.hash));
         let SecretState::Claimed(hash) = state.view.secret else {
             return None;
         };
-        let claim = self.0.get_or_insert(Claim {
+        let claim = self.claim.get_or_insert(Claim {
             hash,
             holders: 0,
             grew_at: cx.now,
@@ -65,7 +70,8 @@ impl Genesis {
         } else {
             ORPHANED_AFTER
         };
-        (cx.since(claim.grew_at) >= patience).then(|| {
+        (cx.since(claim.grew_at) >= patience * (1 << self.doublings)).then(|| {
+            self.doublings = MAX_DOUBLINGS.min(self.doublings + 1);
             tracing::warn!(holders, live, "dropping a claim that makes no progress");
             Command::DropClaim(hash)
         })

@@ -1,10 +1,6 @@
 //! When to end a term, and who gets the next.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use kedge_core::{
     ids::{IncarnationId, NodeId},
@@ -23,10 +19,10 @@ use crate::{
 const UNLINKED_FOR: Duration = Duration::from_millis(300);
 const SILENT_FOR: Duration = Duration::from_millis(700);
 const SLOW_FOR: Duration = Duration::from_millis(1400);
-/// Each term that ended while its sequencer lived doubles the wait for this long. If the next
+/// Each term that fails doubles the waits, until anchors have been steady for this long. If the next
 /// sequencer is no better, the cause is load, and takeovers add to it.
-const TROUBLE_COUNTS_FOR: Duration = Duration::from_secs(20);
-const MAX_DOUBLINGS: usize = 2;
+const STEADY_AFTER: Duration = Duration::from_secs(5);
+const MAX_DOUBLINGS: u32 = 4;
 /// For the sequencer to find a new leader.
 const NEW_LEADER_GRACE: Duration = Duration::from_millis(300);
 /// A working sequencer moves to the leader's region once both have been in place this long.
@@ -42,7 +38,9 @@ pub(super) struct Terms {
     unlinked_at: Option<Duration>,
     resigned: Option<u64>,
     failed_at: BTreeMap<NodeId, Duration>,
-    troubles: VecDeque<Duration>,
+    /// Terms that failed since anchors were last steady.
+    failures: u32,
+    troubled_at: Duration,
 }
 
 #[derive(Debug, PartialEq)]
@@ -65,7 +63,8 @@ impl Terms {
             unlinked_at: None,
             resigned: None,
             failed_at: BTreeMap::new(),
-            troubles: VecDeque::new(),
+            failures: 0,
+            troubled_at: now,
         }
     }
 
@@ -87,8 +86,6 @@ impl Terms {
         }
         self.failed_at
             .retain(|_, at| cx.since(*at) < FAILURE_COUNTS_FOR);
-        self.troubles
-            .retain(|at| cx.since(*at) < TROUBLE_COUNTS_FOR);
 
         let current = state.sequencer.and_then(|id| cx.census.seated.get(&id));
         let reason = match current {
@@ -109,7 +106,9 @@ impl Terms {
             Reason::Vacant | Reason::Silent | Reason::Slow | Reason::Stalls if next.is_none() => {
                 return None;
             }
-            Reason::Slow | Reason::Stalls => self.troubles.push_back(cx.now),
+            Reason::Silent | Reason::Slow | Reason::Stalls => {
+                (self.failures, self.troubled_at) = (MAX_DOUBLINGS.min(self.failures + 1), cx.now);
+            }
             _ => {}
         }
         let node = next.map(|(_, next)| next.slot.node);
@@ -131,29 +130,41 @@ impl Terms {
             }
             return None;
         }
-        let slow_for = SLOW_FOR * (1 << self.troubles.len().min(MAX_DOUBLINGS));
         let members = state.count(|slot| slot.state == SlotState::Member);
         let reports = census
             .members()
             .filter_map(|(_, it)| it.live_report(cx.now));
         let stalls = reports.filter(|it| it.stalled_term == Some(self.term));
-        let age = cx.since(self.began_at);
+        let is_stalled = 3 * stalls.count() >= members;
+        if is_stalled || quiet >= SILENT_FOR {
+            self.troubled_at = cx.now;
+        } else if cx.since(self.troubled_at) >= STEADY_AFTER {
+            self.failures = 0;
+        }
+        let slow_for = SLOW_FOR * (1 << self.failures);
+        // Two machines often die together, so the first failure does not slow this.
         let is_unlinked = self.unlinked_at.is_some_and(|at| cx.since(at) < SILENT_FOR);
-        if quiet.min(silence)
-            >= if is_unlinked {
-                UNLINKED_FOR
-            } else {
-                SILENT_FOR
-            }
-        {
+        let silent_for = if is_unlinked {
+            UNLINKED_FOR
+        } else {
+            SILENT_FOR
+        };
+        let silent_for = silent_for * (1 << self.failures.saturating_sub(1));
+        // If most members seem silent too, it is more likely this replica that hears late.
+        let heard = census
+            .members()
+            .filter(|(_, it)| it.silence(cx.now) < SILENT_FOR);
+        let age = cx.since(self.began_at);
+        if quiet.min(silence) >= silent_for && 2 * heard.count() > members {
             Some(Reason::Silent)
         } else if quiet >= slow_for {
             Some(Reason::Slow)
-        } else if 3 * stalls.count() >= members && age >= slow_for {
+        } else if is_stalled && age >= slow_for {
             Some(Reason::Stalls)
         } else {
             let is_far = current.slot.region != cx.me.region;
-            (is_far && age >= MOVE_AFTER && quiet < SILENT_FOR).then_some(Reason::FarFromLeader)
+            let is_calm = age.min(cx.since(self.troubled_at)) >= MOVE_AFTER;
+            (is_far && is_calm).then_some(Reason::FarFromLeader)
         }
     }
 

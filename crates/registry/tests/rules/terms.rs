@@ -1,4 +1,4 @@
-use kedge_core::session::ToRegistry;
+use kedge_core::session::{Confirm, ToRegistry};
 use kedge_registry::admin::{Action, Revocation};
 
 use crate::world::World;
@@ -42,7 +42,7 @@ fn failed_sequencers_go_last_and_terms_slow_down_when_all_fail() {
     for _ in 0..5 {
         let term = world.stamp().term;
         tried.push(world.sequencer().unwrap());
-        world.until(7000, |it| it.stamp().term > term);
+        world.until(25_000, |it| it.stamp().term > term);
     }
     tried.sort_unstable();
     assert_eq!(tried, [0, 1, 2, 3, 4]);
@@ -126,4 +126,46 @@ fn a_lost_leader_or_region_pauses_anchors_briefly_and_the_sequencer_follows_the_
     world.until(25_000, |it| {
         it.sequencer().is_some_and(|node| node % 3 == 0)
     });
+}
+
+#[test]
+fn a_backlog_of_reports_does_not_hurry_the_leaders_timers() {
+    let mut world = World::serving(9);
+    let (leader, term) = (world.leader().unwrap(), world.stamp().term);
+    let report = world.status().nodes[0].report.clone().unwrap();
+    for step in 0..5 {
+        for node in 0..9 {
+            let mut report = report.clone();
+            report.clock_ms += 400 * step;
+            let confirm = Confirm {
+                id: 0,
+                epoch: u64::MAX,
+                nonces: None,
+                report: Some(report),
+            };
+            world.send_as(
+                world.nodes[node].boot.id,
+                leader,
+                ToRegistry::Confirm(confirm),
+            );
+        }
+    }
+    world.run(5);
+    assert!(world.status().anchor_age_ms < Some(250));
+    world.run(2000);
+    assert_eq!(world.stamp().term, term);
+}
+
+#[test]
+fn patience_grows_while_takeovers_do_not_help_and_returns_with_steady_anchors() {
+    let mut world = World::serving(12);
+    let lose_sequencer = |world: &mut World| {
+        let term = world.stamp().term;
+        world.stop_nodes(world.sequencer());
+        world.until(10_000, |it| it.stamp().term > term)
+    };
+    let waits = [(); 4].map(|()| lose_sequencer(&mut world));
+    assert!(waits[3] > 2500, "{waits:?}");
+    world.run(7000);
+    assert!(lose_sequencer(&mut world) < 1000);
 }
