@@ -475,7 +475,7 @@ fn an_outage_misses_expectations_unless_the_majority_was_down() {
         (Some(5.05), Some(0.25))
     );
     assert!(
-        plain.waits_csv.contains("\n10,put,10,0,0,,,\n"),
+        plain.waits_csv.contains("\n10,put,10,0,0,,,,0\n"),
         "{}",
         plain.waits_csv
     );
