@@ -95,18 +95,21 @@ impl Front {
         });
 
         let mut lanes = Vec::new();
-        let runtime = runtime::Builder::new_multi_thread()
-            .worker_threads(threads)
-            .thread_name("front")
-            .enable_all()
-            .build()?;
-        let runtimes = [runtime.handle().clone()];
+        let mut runtimes = Vec::new();
         for index in 0..threads {
+            let runtime = runtime::Builder::new_current_thread()
+                .enable_all()
+                .build()?;
             let _entered = runtime.enter();
-            let handshakes = handshakes.div_ceil(threads);
-            lanes.push(Lane::start(index, shared.clone(), handshakes));
+            lanes.push(Lane::start(
+                index,
+                shared.clone(),
+                handshakes.div_ceil(threads),
+            ));
+            runtimes.push(runtime.handle().clone());
+            let thread = thread::Builder::new().name(format!("front-{index}"));
+            thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;
         }
-        thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
         let lanes: Arc<[_]> = lanes.into();
         metrics::register(metrics, shared.clone(), lanes.clone());
 
