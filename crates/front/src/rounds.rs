@@ -36,9 +36,6 @@ pub const MAX_LANES: usize = 256;
 /// While a round is out, the next waits this long at most. Nearby, rounds then follow one another
 /// and grow with the load; over a long round trip they overlap.
 const OVERLAP: Duration = Duration::from_millis(2);
-/// After a round that several requests shared, the next waits this long even if that one is back,
-/// since a round costs the cluster as much as twenty requests. A lone client never waits.
-const SPACING: Duration = Duration::from_millis(1);
 /// The node answers sooner, unless its thread is stuck.
 const PATIENCE: Duration = Duration::from_millis(3500);
 /// Clients renew every 2 s, so few hold an older one.
@@ -118,7 +115,6 @@ impl Rounds {
             open: Arc::clone(&open),
             token: lane as u64,
             sent: VecDeque::new(),
-            spaced_until: [None; 2],
             writes: HashMap::new(),
         };
         tokio::spawn(courier.run(messages));
@@ -224,7 +220,6 @@ struct Courier {
     token: u64,
     /// Oldest first.
     sent: VecDeque<(u64, Sent)>,
-    spaced_until: [Option<Instant>; 2],
     writes: HashMap<u64, Forwarded>,
 }
 
@@ -296,16 +291,13 @@ impl Courier {
 
     fn held_until(&self, need: Need) -> Option<Instant> {
         let newest = self.sent.iter().rev().find(|(_, sent)| sent.need == need);
-        let overlap = newest.map(|(_, sent)| sent.at + OVERLAP);
-        overlap.or(self.spaced_until[need as usize])
+        newest.map(|(_, sent)| sent.at + OVERLAP)
     }
 
     fn send(&mut self, need: Need) {
         let Some(Open { ticket, nonces }) = self.open.lock()[need as usize].take() else {
             return;
         };
-        let waiting = Arc::strong_count(&ticket.0) - 1;
-        self.spaced_until[need as usize] = (waiting > 1).then(|| Instant::now() + SPACING);
         let (token, nonces) = (self.next_token(), MerkleTree::new(nonces));
         let (read, root) = (need == Need::Head, nonces.as_ref().map(MerkleTree::root));
         self.sent.push_back((
