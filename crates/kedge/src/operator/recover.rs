@@ -28,12 +28,8 @@ pub struct Recover {
 
 impl Recover {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
-        let status = Registry::connect(operator)?.any_status()?;
+        let status = unsafe_status(operator)?;
         operator.learn(&status.view.policy.successions)?;
-        ensure!(
-            Overview::of(&status).health != Health::Safe,
-            "this cluster is safe, so there is nothing to recover; check the profile"
-        );
         let recover = admin::Recover {
             challenge: status.challenge,
             clock_ms: SystemTime::now()
@@ -49,4 +45,20 @@ impl Recover {
         order.successions = operator.successions()?;
         proposal::propose(operator, Change::Order(order), None)
     }
+}
+
+/// A verdict of "safe" can rest on reports from just before a failure, so only new anchors bear it out.
+fn unsafe_status(operator: &Operator) -> Result<admin::Status> {
+    let registry = Registry::connect(operator)?;
+    let mut status = registry.any_status()?;
+    let proof = status.stamp.head.height + 3;
+    while Overview::of(&status).health == Health::Safe {
+        ensure!(
+            status.stamp.head.height < proof,
+            "this cluster is safe, so there is nothing to recover; check the profile"
+        );
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        status = registry.any_status()?;
+    }
+    Ok(status)
 }
