@@ -26,7 +26,6 @@ use crate::{
     audit::Event,
     lane::{App, Lane},
     metrics::Op,
-    pace::Turn,
     rounds::{Forward, Need},
     shares::Held,
 };
@@ -79,7 +78,7 @@ impl Client {
             keys.derive(&request, out)?;
         }
         self.derived.fetch_add(count, Relaxed);
-        self.charge((out.len() - start) as u64 / 128);
+        self.charge((out.len() - start) as u64 / 256);
         Ok(())
     }
 
@@ -91,7 +90,9 @@ impl Client {
             Which::Version(version) => kedge_store::Which::Version(version),
         };
         let round = self.lane.rounds.confirm(Need::Head);
-        let found = round.permit().await?.get(&self.caller, name, which);
+        let permit = round.permit().await?;
+        self.turn(4).await?;
+        let found = permit.get(&self.caller, name, which);
         let version = found
             .as_ref()
             .map(|(version, _)| *version)
@@ -109,14 +110,12 @@ impl Client {
             return Err(Error::new(Code::Invalid, "a page holds 1 to 1,000 names"));
         }
         let round = self.lane.rounds.confirm(Need::Head);
-        let page = round
-            .permit()
-            .await?
-            .list(&self.caller, prefix, after, limit as usize)?;
+        let permit = round.permit().await?;
+        self.turn(4 + u64::from(limit) / 4).await?;
+        let page = permit.list(&self.caller, prefix, after, limit as usize)?;
         self.lane
             .audit
             .record(Some(&self.caller), Event::List { prefix });
-        self.charge(page.secrets.len() as u64 / 2);
         let secrets = page
             .secrets
             .into_iter()
@@ -169,7 +168,7 @@ impl Client {
         deadline: Instant,
     ) -> Result<Outcome, Error> {
         write.check()?;
-        self.charge(write.weight() as u64 / 256);
+        self.turn(4 + write.weight() as u64 / 256).await?;
         let forward = Forward {
             caller: self.caller.clone(),
             floor,
@@ -233,13 +232,16 @@ impl Client {
             .ok_or_else(overloaded)
     }
 
-    /// Adds about this many microseconds to the app's recent work.
+    /// Takes about this many microseconds of finished work out of the app's next turns.
     pub fn charge(&self, micros: u64) {
-        self.app.work.fetch_add(micros, Relaxed);
+        self.app.line.charge(micros);
     }
 
-    pub fn turn(&self) -> Turn {
-        self.lane.pace.turn(&self.app.work)
+    /// Waits until the app may do about this many microseconds of work. Take it just before the
+    /// work, not before a confirm, or a round would still release a whole storm at once.
+    pub async fn turn(&self, micros: u64) -> Result<(), Error> {
+        let taken = self.lane.turns.take(&self.app.line, micros).await;
+        taken.then_some(()).ok_or_else(overloaded)
     }
 
     pub fn touch(&self) {
@@ -281,7 +283,7 @@ impl Drop for Client {
 /// How long a client may leave its answers unread, or a frame half sent.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub fn overloaded() -> Error {
+fn overloaded() -> Error {
     let why = "this app is using more than its share of this node; slow down, or try another node";
     Error::new(Code::Overloaded, why)
 }

@@ -19,7 +19,7 @@ use kedge_core::{
 };
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep, timeout},
+    time::{Instant, timeout},
 };
 
 use crate::{
@@ -27,9 +27,8 @@ use crate::{
         self, Body, BodyReader, DEADLINE, DeriveJson, MAX_DERIVE_BODY_BYTES, Rejection, Response,
         Route, listen, render,
     },
-    client::{Client, Order, STALL_TIMEOUT, overloaded},
+    client::{Client, Order, STALL_TIMEOUT},
     metrics::Op,
-    pace::Turn,
     rounds::Need,
     shares::Held,
     tls::Stream,
@@ -89,7 +88,6 @@ fn respond(
     request: Request<Incoming>,
 ) -> BoxFuture<'static, Result<Response, Infallible>> {
     client.touch();
-    client.charge(REQUEST_MICROS);
     let (head, body) = request.into_parts();
     let mut exchange = Exchange {
         client,
@@ -135,14 +133,11 @@ impl Exchange {
         let client = &self.client;
         let body = BodyReader::new(&mut self.body, MAX_DERIVE_BODY_BYTES)?;
         let _held = client.hold(body.most_bytes())?;
-        // Refusing one derive would cost as much as answering it.
-        if let Turn::After(wait) | Turn::Excess(wait) = client.turn() {
-            Box::pin(sleep(wait)).await;
-        }
         let body = body.finish(self.deadline).await?;
         let request = api::parse_derive(&body)?;
         let round = client.lane.rounds.confirm(Need::View);
         let permit = round.permit_by(self.deadline).await?;
+        client.turn(REQUEST_MICROS).await?;
         let (keys, mut key) = (permit.keys(&client.caller, 1)?, Vec::new());
         client.derive(&keys, [request.request()].into_iter(), &mut key)?;
         Ok(render::key(&request, &key))
@@ -174,21 +169,17 @@ impl Exchange {
         let (client, deadline, limit) = (&self.client, self.deadline, route.body_limit());
         let body = BodyReader::new(&mut self.body, limit.unwrap_or(usize::MAX))?;
         let held = client.hold(limit.map_or(0, |_| body.most_bytes()))?;
-        match client.turn() {
-            Turn::Now => {}
-            Turn::After(wait) => Box::pin(sleep(wait)).await,
-            Turn::Excess(_) => return Err(overloaded()),
-        }
+        client.charge(REQUEST_MICROS);
         match route {
             Route::Derive => self.derive().await,
             Route::Batch => {
                 let body = body.finish(deadline).await?;
                 let round = client.lane.rounds.confirm(Need::View);
                 let permit = round.permit_by(deadline).await?;
+                client.turn(body.len() as u64 / 64).await?;
                 let requests = api::parse_batch(&body)?;
                 let (keys, mut out) = (permit.keys(&client.caller, requests.len())?, Vec::new());
                 client.derive(&keys, requests.iter().map(DeriveJson::request), &mut out)?;
-                client.charge(requests.len() as u64 / 2);
                 Ok(render::keys(&requests, &out))
             }
             Route::Get {

@@ -31,11 +31,11 @@ use crate::{
     client::{Client, Order},
     framed, http,
     metrics::Counts,
-    pace::Pace,
     port::Shared,
     rounds::Rounds,
     shares::{Pool, Share},
     tls::Accepted,
+    turns::{Line, Turns},
 };
 
 /// For requests in progress and answers not yet sent. Holds 25,000 small requests, which is more
@@ -54,7 +54,7 @@ const PARTING_SWEEPS: u64 = 2;
 pub struct Lane {
     pub shared: Arc<Shared>,
     pub rounds: Rounds,
-    pub pace: Pace,
+    pub turns: Turns,
     pub counts: Counts,
     pub audit: Arc<Log>,
     pub memory: Pool,
@@ -71,7 +71,7 @@ pub struct Lane {
 /// One app's use of one lane.
 pub struct App {
     pub memory: Share,
-    pub work: Arc<AtomicU64>,
+    pub line: Arc<Line>,
 }
 
 struct Entry {
@@ -96,7 +96,7 @@ impl Lane {
         let lane = Arc::new(Self {
             rounds: Rounds::start(index, shared.clone(), audit.clone()),
             shared,
-            pace: Pace::default(),
+            turns: Turns::default(),
             counts: Counts::default(),
             audit,
             memory: Pool::new(MEMORY_BYTES),
@@ -110,7 +110,7 @@ impl Lane {
         });
         tokio::spawn(lane.clone().greet(arrived));
         let keeper = lane.clone();
-        tokio::spawn(async move { tokio::join!(keeper.pace.run(), keeper.keep()) });
+        tokio::spawn(async move { tokio::join!(keeper.turns.run(), keeper.keep()) });
         lane
     }
 
@@ -141,8 +141,8 @@ impl Lane {
         let mut apps = self.apps.lock();
         let known = apps.entry(name.id()).or_default();
         known.upgrade().unwrap_or_else(|| {
-            let (memory, work) = (self.memory.share(name), self.pace.meter());
-            let app = Arc::new(App { memory, work });
+            let (memory, line) = (self.memory.share(name), Arc::default());
+            let app = Arc::new(App { memory, line });
             *known = Arc::downgrade(&app);
             app
         })

@@ -13,11 +13,11 @@ mod identity;
 mod lane;
 mod metrics;
 pub mod monitor;
-mod pace;
 mod port;
 mod rounds;
 mod shares;
 mod tls;
+mod turns;
 mod watch;
 
 pub use port::{Front, Setup};

@@ -221,9 +221,7 @@ impl Collector for Node {
             .view
             .as_ref()
             .map_or(0, |view| view.epoch);
-        let pressure = lanes()
-            .map(|lane| lane.pace.pressure().as_millis() as u64)
-            .max();
+
         let gauges = [
             (
                 "serving",
@@ -248,9 +246,9 @@ impl Collector for Node {
                 lanes().map(|lane| lane.memory.used() as u64).sum(),
             ),
             (
-                "overload_wait_milliseconds",
-                "How long heavy apps are made to wait; past 100 they are also refused.",
-                pressure.unwrap_or(0),
+                "requests_in_line",
+                "Requests that wait for their app's turn on a busy thread.",
+                lanes().map(|lane| lane.turns.waiting() as u64).sum(),
             ),
         ];
         for (name, help, value) in gauges {

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use crate::{
     api::DEADLINE,
-    client::{Client, check_lease, overloaded},
+    client::{Client, check_lease},
     metrics::Op,
     rounds::Need,
     shares::Held,
@@ -73,12 +73,12 @@ impl<'a> Answers<'a> {
         }
     }
 
-    /// `bytes` is the frame as it came. With `refuse`, only what keeps the client alive is answered.
+    /// `bytes` is the frame as it came. Without a turn, only what keeps the client alive is answered.
     pub fn answer(
         &mut self,
         frame: RequestFrame<'_>,
         bytes: &[u8],
-        refuse: bool,
+        turn: &Result<(), Error>,
         arrived: Instant,
         grant: &mut Option<Grant<'a>>,
     ) {
@@ -98,7 +98,7 @@ impl<'a> Answers<'a> {
                 .map(|status| self.reply(id, Reply::Status(&status.to_string())))
                 .map(Some),
             Request::Lease { .. } => Ok(None),
-            _ if refuse => Err(overloaded()),
+            _ if turn.is_err() => turn.clone().map(Some),
             Request::Derive(request) => self.derive_leased(id, epoch, &[*request], grant),
             Request::Batch(requests) => self.derive_leased(id, epoch, requests, grant),
             Request::Watch { .. } if self.watches.contains_key(&id) => {
@@ -184,7 +184,6 @@ impl<'a> Answers<'a> {
                 else {
                     return Ok(None);
                 };
-                client.charge(size as u64 / 4);
                 grant.insert(Grant {
                     keys,
                     epoch,
@@ -214,7 +213,7 @@ impl<'a> Answers<'a> {
     fn defer(&mut self, frame: RequestFrame<'_>, bytes: &[u8], held: Held, arrived: Instant) {
         let RequestFrame { id, epoch, request } = frame;
         let (client, op) = (self.client, op_of(&request));
-        client.charge(3);
+        client.charge(1);
         let boxed = |reply| Later::Reply(Box::new(reply));
         match request {
             Request::Get { name, which } => {
@@ -320,6 +319,7 @@ impl<'a> Answers<'a> {
 async fn derive_confirmed(client: &Client, bytes: &[u8]) -> Result<Vec<u8>, Error> {
     let round = client.lane.rounds.confirm(Need::View);
     let permit = round.permit().await?;
+    client.turn(1 + bytes.len() as u64 / 64).await?;
     let frame = frames::decode::<RequestFrame>(bytes).ok().flatten();
     let (epoch, requests) = match frame.map(|(frame, _)| (frame.epoch, frame.request)) {
         Some((epoch, Request::Derive(request))) => (epoch, vec![request]),

@@ -7,13 +7,13 @@ use std::{io, pin::pin, sync::Arc};
 
 use futures_util::{FutureExt as _, StreamExt as _};
 use kedge_core::{
+    error::Error,
     frames::{self, Reply, RequestFrame},
     wire,
 };
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
-    task,
-    time::{Instant, sleep, timeout},
+    time::{Instant, timeout},
 };
 
 use self::answers::Answers;
@@ -21,7 +21,6 @@ use crate::{
     api::listen,
     client::{Client, Order, STALL_TIMEOUT},
     metrics::Op,
-    pace::Turn,
     shares::Held,
     tls::Stream,
 };
@@ -79,29 +78,19 @@ impl Connection<'_> {
             {
                 self.answers.finish(done);
             }
-            let wrote = self.answers.out.len();
             self.send().await?;
-            // Otherwise a client with a backlog would keep the thread for a hundred turns.
-            if wrote > TURN_BYTES / 8 {
-                task::yield_now().await;
-            }
         }
         Ok(())
     }
 
     async fn answer_input(&mut self) -> io::Result<()> {
         loop {
-            let turn = self.client.turn();
-            if let Turn::After(wait) = turn {
-                // A long pause would also hold back this client's lease and its other answers.
-                Box::pin(sleep(wait / 4)).await;
-            }
-            let refuse = matches!(turn, Turn::Excess(_));
-            let used = self.answer_frames(refuse)?;
+            let arrived = Instant::now();
+            let turn = self.client.turn(self.input.len() as u64 / 64).await;
+            let used = self.answer_frames(&turn, arrived)?;
             self.input.drain(..used);
             if self.answers.out.len() >= TURN_BYTES {
                 self.send().await?;
-                task::yield_now().await;
                 continue;
             }
             let Some(length) = self.long_frame() else {
@@ -109,7 +98,9 @@ impl Connection<'_> {
             };
             let held = timeout(STALL_TIMEOUT, self.read_long_frame(length));
             if let Some(_held) = Box::pin(held).await?? {
-                self.answer_frames(refuse)?;
+                let arrived = Instant::now();
+                let turn = self.client.turn(length as u64 / 256).await;
+                self.answer_frames(&turn, arrived)?;
             }
             self.input = Vec::new();
             return Ok(());
@@ -117,9 +108,8 @@ impl Connection<'_> {
     }
 
     /// Stops when it is time to write. Returns how many bytes it used.
-    fn answer_frames(&mut self, refuse: bool) -> io::Result<usize> {
+    fn answer_frames(&mut self, turn: &Result<(), Error>, arrived: Instant) -> io::Result<usize> {
         let (mut used, mut grant) = (0, None);
-        let arrived = Instant::now();
         while self.answers.out.len() < TURN_BYTES
             && let Some((frame, length)) =
                 frames::decode::<RequestFrame>(&self.input[used..]).map_err(io::Error::other)?
@@ -127,7 +117,7 @@ impl Connection<'_> {
             self.answers.answer(
                 frame,
                 &self.input[used..][..length],
-                refuse,
+                turn,
                 arrived,
                 &mut grant,
             );

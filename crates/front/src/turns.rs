@@ -1,0 +1,143 @@
+//! Sharing a saturated thread between apps, by deficit round robin.
+//!
+//! A thread's run queue is first come, first served, so one app's storm would delay all. Instead
+//! each app may start a millisecond of work in each pass over the run queue, and the rest waits in
+//! its own line. The thread never idles meanwhile, so waiting costs no throughput.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, oneshot},
+    task,
+    time::Instant,
+};
+
+/// In microseconds of work, like all costs here.
+const QUANTUM: i64 = 1000;
+/// Work that is never followed by a turn, such as a watch's, must not add up for ever.
+const MAX_DEBT: i64 = 32 * QUANTUM;
+/// Longer than a line of small requests can get within the app's memory. They are better kept
+/// waiting, since refusing one costs as much as answering it.
+const MAX_WAIT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Turns {
+    /// The lines in which something waits.
+    busy: Mutex<Vec<Arc<Line>>>,
+    became_busy: Notify,
+    waiting: AtomicUsize,
+}
+
+/// One app's. Bounded by the memory that each request holds, and by the connections.
+#[derive(Default)]
+pub struct Line {
+    credit: AtomicI64,
+    waiters: Mutex<VecDeque<Waiter>>,
+}
+
+struct Waiter {
+    cost: u64,
+    since: Instant,
+    go: oneshot::Sender<()>,
+}
+
+impl Line {
+    /// For work whose cost is known only afterwards.
+    pub fn charge(&self, cost: u64) {
+        self.credit.fetch_sub(cost as i64, Relaxed);
+    }
+}
+
+impl Turns {
+    /// Waits until the app may start work of about this cost. False if that would take too long.
+    pub async fn take(&self, line: &Arc<Line>, cost: u64) -> bool {
+        let turn = {
+            let mut waiters = line.waiters.lock();
+            if waiters.is_empty() {
+                if line.credit.load(Relaxed) > 0 {
+                    line.charge(cost);
+                    return true;
+                }
+                self.busy.lock().push(line.clone());
+                self.became_busy.notify_one();
+            }
+            let ((go, turn), since) = (oneshot::channel(), Instant::now());
+            waiters.push_back(Waiter { cost, since, go });
+            self.waiting.fetch_add(1, Relaxed);
+            turn
+        };
+        turn.await.is_ok()
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waiting.load(Relaxed)
+    }
+
+    pub async fn run(&self) {
+        loop {
+            self.became_busy.notified().await;
+            while self.pass() {
+                // Returns after all that is ready has run, and new input has been polled.
+                task::yield_now().await;
+            }
+        }
+    }
+
+    /// Returns whether any line had waiters.
+    fn pass(&self) -> bool {
+        let (mut busy, now) = (self.busy.lock(), Instant::now());
+        let any = !busy.is_empty();
+        busy.retain(|line| {
+            let mut waiters = line.waiters.lock();
+            let before = waiters.len();
+            while waiters
+                .pop_front_if(|waiter| now - waiter.since > MAX_WAIT)
+                .is_some()
+            {}
+            let mut credit = line.credit.load(Relaxed).clamp(-MAX_DEBT, 0) + QUANTUM;
+            while let Some(waiter) = waiters.pop_front_if(|_| credit > 0) {
+                credit -= waiter.cost as i64;
+                let _ = waiter.go.send(());
+            }
+            line.credit.store(credit, Relaxed);
+            self.waiting.fetch_sub(before - waiters.len(), Relaxed);
+            !waiters.is_empty()
+        });
+        any
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_modest_app_overtakes_a_storm_which_keeps_its_order() {
+        let (turns, done) = (Turns::default(), Mutex::new(Vec::new()));
+        let (storm, modest) = (Arc::default(), Arc::default());
+        let work = async |line, number| {
+            assert!(turns.take(line, 500).await);
+            done.lock().push(number);
+        };
+        let all = (0..20)
+            .map(|number| work(&storm, number))
+            .chain([work(&modest, 99)]);
+        tokio::select! {
+            biased;
+            _ = join_all(all) => {}
+            () = turns.run() => {}
+        }
+        let expected: Vec<_> = [0, 1, 99].into_iter().chain(2..20).collect();
+        assert_eq!((&*done.lock(), turns.waiting()), (&expected, 0));
+    }
+}
