@@ -160,6 +160,13 @@ impl Knowledge {
         self.on_anchored(news.head, now);
     }
 
+    /// Cluster time falls when the registry corrects it. Only a confirm can tell that from old news.
+    pub fn correct_time(&mut self, confirmed: &Stamp, known: &Stamp) {
+        if confirmed.time_ms < known.time_ms {
+            self.stamp.time_ms = confirmed.time_ms;
+        }
+    }
+
     pub fn on_anchored(&mut self, head: Head, now: Duration) {
         if head.height > self.stamp.head.height {
             (self.stamp.head, self.anchored_at) = (head, Some(now));

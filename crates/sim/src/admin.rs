@@ -7,7 +7,7 @@ use kedge_core::{
     trust::Endorsed,
     wire,
 };
-use kedge_registry::admin::{Action, Answer, Call, Order, Reply, Request, Revocation, Session};
+use kedge_registry::admin::{Action, Answer, Call, Order, Reply, Request, Session};
 use rand::RngExt;
 
 use crate::{
@@ -90,13 +90,14 @@ impl World {
             }
             (Answer::Refused(why), action) => {
                 tracing::info!("refused: {action}: {why}");
-                let spared = match action {
-                    Action::Remove(nodes) => nodes.clone(),
-                    Action::Revoke(Revocation::Node(node)) => vec![*node],
-                    _ => Vec::new(),
-                };
-                for machine in &mut self.machines {
-                    machine.retired &= !spared.contains(&machine.node);
+                if let Action::Remove(nodes) = action {
+                    for machine in self
+                        .machines
+                        .iter_mut()
+                        .filter(|it| nodes.contains(&it.node))
+                    {
+                        machine.retired = machine.revoked;
+                    }
                 }
                 *place = None;
             }

@@ -29,7 +29,7 @@ use crate::{
     },
 };
 
-const MAX_NODES: usize = 9;
+pub(crate) const MAX_NODES: usize = 9;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
@@ -53,6 +53,8 @@ pub enum Fault {
     ClockRate,
     ClockJump,
     ClockSkew,
+    SkewAllClocks,
+    SlowAllDisks,
     Join,
     Forge,
     RevokeNode,
@@ -62,7 +64,7 @@ pub enum Fault {
     Leave,
 }
 
-pub(crate) const FAULTS: [Fault; 27] = {
+pub(crate) const FAULTS: [Fault; 29] = {
     use Fault::*;
     [
         Weather,
@@ -85,6 +87,8 @@ pub(crate) const FAULTS: [Fault; 27] = {
         ClockRate,
         ClockJump,
         ClockSkew,
+        SkewAllClocks,
+        SlowAllDisks,
         Join,
         Forge,
         RevokeNode,
@@ -244,6 +248,22 @@ impl Nemesis {
                 world.nudge(machine);
                 Undo::MendClock(machine)
             }
+            Fault::SkewAllClocks | Fault::SlowAllDisks => {
+                let (skew_ms, delay) = (
+                    world.rng.random_range(-120_000..120_000),
+                    world.up_to(Duration::from_secs(2)),
+                );
+                for (id, machine) in world.machines.iter_mut().enumerate() {
+                    if fault == Fault::SkewAllClocks {
+                        machine.clock.skew_ms += skew_ms;
+                        self.undos.push((until, Undo::MendClock(id)));
+                    } else {
+                        machine.disk_delay = delay;
+                        self.undos.push((until, Undo::MendDisk(id)));
+                    }
+                }
+                return Some(());
+            }
             _ => return self.administer(world, fault, machine, until),
         };
         self.undos.push((until, undo));
@@ -272,7 +292,10 @@ impl Nemesis {
             }
             Fault::RevokeNode => {
                 self.spend(world, machine)?;
-                world.machines[machine].retired = true;
+                (
+                    world.machines[machine].retired,
+                    world.machines[machine].revoked,
+                ) = (true, true);
                 keep_in_the_dark(world, machine, until);
                 self.undos.push((until, Undo::MendClock(machine)));
                 world.order(Action::Revoke(Revocation::Node(node)));
@@ -360,7 +383,11 @@ impl Nemesis {
             .nodes()
             .filter(is_member)
             .filter(|it| !spent.contains(it));
-        (unharmed.count() > spent.len()).then(|| self.spent = spent)
+        // Of three slots, two hold the secret by the time that it is anchored.
+        let may_spare_one =
+            !view.secret.is_anchored() && world.layout.min_nodes >= 3 && world.nodes().len() > 3;
+        (unharmed.count() > spent.len() || (may_spare_one && spent.len() == 1))
+            .then(|| self.spent = spent)
     }
 }
 
@@ -370,9 +397,7 @@ impl Undo {
             Self::Boot(machine) => {
                 // A revoked machine may try again. One that was removed as dead stays so.
                 let host = &world.machines[machine];
-                let is_revoked = |(it, _): &(Revocation, _)| *it == Revocation::Node(host.node);
-                let may_try = !host.retired || world.oracle.revoked.iter().any(is_revoked);
-                if host.running.is_empty() && may_try {
+                if host.running.is_empty() && (!host.retired || host.revoked) {
                     world.boot(machine);
                 }
             }

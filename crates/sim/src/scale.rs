@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     Violation,
-    clients::{Kind, Load, Served},
+    clients::Load,
     oracle::Checked,
     world::{Layout, Pid, World},
 };
@@ -30,7 +30,6 @@ pub struct Steady {
     pub loaded: Rates,
     /// What the node that sends most sends, for each write of 1 KB.
     pub busiest_bytes_per_write: f64,
-    pub median_write: Duration,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -71,19 +70,11 @@ pub fn steady(nodes: usize, writes_a_second: u32, seed: u64) -> Result<Steady, V
 
     world.set_load(Some(Load::Puts(Duration::from_secs(1) / writes_a_second)));
     world.run_for(Duration::from_secs(1))?;
-    let (first, version) = (world.clients.operations.len(), world.oracle.history.floor);
+    let version = world.oracle.history.floor;
     let loaded = world.measure()?;
     let writes = (world.oracle.history.floor - version) as f64;
     world.set_load(None);
     world.demand_progress(PATIENCE)?;
-    let done = world.clients.operations[first..].iter().filter(|it| {
-        matches!(
-            (&it.kind, &it.answer),
-            (Kind::Write(_), Some(Served::Written(_)))
-        )
-    });
-    let mut waits: Vec<_> = done.map(|it| it.answered_at - it.started_at).collect();
-    waits.sort_unstable();
     Ok(Steady {
         nodes,
         all_serving,
@@ -91,7 +82,6 @@ pub fn steady(nodes: usize, writes_a_second: u32, seed: u64) -> Result<Steady, V
         idle,
         loaded,
         busiest_bytes_per_write: loaded.busiest_node.bytes_out * MEASURE.as_secs_f64() / writes,
-        median_write: waits[waits.len() / 2],
     })
 }
 
@@ -196,8 +186,8 @@ impl fmt::Display for Steady {
         write!(f, "idle\n{}writing\n{}", self.idle, self.loaded)?;
         write!(
             f,
-            "the busiest node sends {:.0} bytes a write; the median write takes {:.0?}",
-            self.busiest_bytes_per_write, self.median_write
+            "the busiest node sends {:.0} bytes a write",
+            self.busiest_bytes_per_write
         )
     }
 }

@@ -119,6 +119,9 @@ impl Node {
         if let Some(ledger) = &mut self.ledger {
             ledger.is_checked |= round.known[1].is_some();
         }
+        if let Some(known) = &round.known[0] {
+            self.knowledge.correct_time(&stamp, known);
+        }
         self.on_stamp(&stamp);
         self.knowledge.confirmed_at = Some(round.started_at);
         self.rounds.vouch(&round);

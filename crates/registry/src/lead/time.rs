@@ -8,8 +8,9 @@ use super::Context;
 use crate::{clock::majority_range, state::Command};
 
 const STEP_MS: u64 = 500;
-/// Time goes back only if a majority is this far behind it, which means that it was wrong.
-const CORRECTION_MS: u64 = 60_000;
+/// Time goes back only if a majority is this far behind it, which means that it was wrong. Until
+/// then it stands still, and no write that needs a lifetime is decided.
+const CORRECTION_MS: u64 = 4_000;
 const VOTE_COUNTS_FOR: Duration = Duration::from_secs(2);
 
 pub(super) fn review(cx: &Context) -> Option<Command> {

@@ -63,7 +63,7 @@ pub(crate) struct Operation {
     /// The earliest of its attempts' `vouched_after`.
     pub vouched_after: Duration,
     pub answer: Option<Served>,
-    pub answered_at: Duration,
+
     id: Option<WriteId>,
     attempts: usize,
     /// Attempts that the nodes said had certainly not applied.
@@ -155,7 +155,7 @@ impl World {
             floor: self.oracle.history.floor,
             vouched_after: self.now,
             answer: None,
-            answered_at: Duration::ZERO,
+
             id: None,
             attempts: 0,
             refused: 0,
@@ -295,8 +295,7 @@ impl World {
             }
         }
         self.see_answer(number, &served)?;
-        let operation = &mut self.clients.operations[number];
-        (operation.answer, operation.answered_at) = (Some(served), self.now);
+        self.clients.operations[number].answer = Some(served);
         Ok(())
     }
 }

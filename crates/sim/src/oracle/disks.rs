@@ -11,7 +11,10 @@ use kedge_core::{
 use kedge_store::{MemDisk, Store};
 
 use super::{Checked, require};
-use crate::world::{MachineId, Pid, World};
+use crate::{
+    faults::MAX_NODES,
+    world::{MachineId, Pid, World},
+};
 
 /// Opening disks is slow, so one block with writes in this many is checked.
 const SAMPLE: u64 = 24;
@@ -20,7 +23,7 @@ impl World {
     /// At the moment at which the first node may acknowledge its writes.
     pub(super) fn p2_on_a_majority_of_disks(&self, block: &Block) -> Checked {
         let is_sampled = u64::from(block.head().hash.0[0]) % SAMPLE == 0;
-        if !is_sampled || self.nodes().len() > 20 {
+        if !is_sampled || self.nodes().len() > MAX_NODES {
             return Ok(());
         }
         // The anchor was judged by one of the views since the block was made.

@@ -82,8 +82,8 @@ pub(crate) struct Oracle {
     secret: Option<Hash>,
     keys: HashMap<(AppName, String), Vec<u8>>,
     news: HashMap<Pid, News>,
-    /// Questions that came from a process after its revocation: the holder, the asker and the id.
-    barred: BTreeSet<(Pid, Pid, u64)>,
+    /// By holder, asker and id: whether a question first came after the asker's revocation.
+    barred: HashMap<(Pid, Pid, u64), bool>,
 }
 
 /// The most that a process can have heard.
@@ -141,9 +141,11 @@ impl World {
         }
         if let Message::Ask { id, .. } = envelope.message {
             self.oracle.questions += 1;
-            if self.revoked_at(from).is_some() {
-                self.oracle.barred.insert((to, from, id));
-            }
+            let is_revoked = self.revoked_at(from).is_some();
+            self.oracle
+                .barred
+                .entry((to, from, id))
+                .or_insert(is_revoked);
         }
     }
 

@@ -69,7 +69,7 @@ impl World {
         let has_data = !matches!(answer, Answer::Busy { .. } | Answer::Lacking);
         require!(
             P3Sealed,
-            !has_data || !self.oracle.barred.contains(&(from, to, *id)),
+            !has_data || self.oracle.barred.get(&(from, to, *id)) == Some(&false),
             "{holder} gave the revoked {} {answer:?}",
             asker.name
         );

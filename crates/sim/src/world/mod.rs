@@ -85,6 +85,7 @@ pub(crate) struct Machine {
     pub forges: bool,
     /// Revoked or removed, so nobody starts it again.
     pub retired: bool,
+    pub revoked: bool,
     credential: PlatformCredential,
     boots: usize,
 }
@@ -205,6 +206,7 @@ impl World {
             tampered_at: None,
             forges: false,
             retired: false,
+            revoked: false,
             credential,
             boots: 0,
         });
