@@ -88,6 +88,11 @@ impl World {
                 }
                 *place = None;
             }
+            // The replica has restarted, and has a new challenge.
+            (Answer::Refused(why), Action::Recover(_)) => {
+                tracing::info!("the admin recovers again: {why}");
+                errand.order = None;
+            }
             (Answer::Refused(why), action) => {
                 tracing::info!("refused: {action}: {why}");
                 if let Action::Remove(nodes) = action {

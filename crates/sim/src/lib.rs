@@ -6,9 +6,12 @@
 
 mod admin;
 mod clients;
+mod disasters;
 mod faults;
 mod oracle;
 mod progress;
+#[cfg(test)]
+mod regressions;
 pub mod scale;
 mod scenario;
 mod trace;

@@ -13,6 +13,8 @@ use crate::{
     world::{Ending, Pid, World},
 };
 
+/// How long the cluster may take to serve again.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(40);
 const STEP: Duration = Duration::from_millis(100);
 /// A plain client that is never revoked.
 pub(crate) const PROBE_CLIENT: usize = 0;

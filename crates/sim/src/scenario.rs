@@ -12,25 +12,21 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{ids::Nonce, policy::Quota};
-use kedge_registry::admin::{Action, Recover, Revocation};
-use kedge_store::{MemDisk, Tuning};
-use rand::{
-    RngExt, SeedableRng,
-    seq::{IndexedRandom, IteratorRandom},
-};
+use kedge_core::policy::Quota;
+use kedge_registry::admin::Action;
+use kedge_store::Tuning;
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
     Promise, Violation,
     clients::{APPS, Load, app},
+    disasters::DISASTERS,
     faults::{FAULTS, Nemesis},
     oracle::Checked,
-    world::{Ending, Layout, MachineId, World},
+    progress::PATIENCE,
+    world::{Layout, World},
 };
-
-/// How long the cluster may take to serve again.
-const PATIENCE: Duration = Duration::from_secs(40);
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Report {
@@ -129,102 +125,12 @@ fn play(world: &mut World, nemesis: &mut Nemesis, counts: &mut BTreeMap<String, 
     nemesis.storm(world, &faults, gap, length)?;
     world.demand_progress(PATIENCE)?;
 
-    let disaster = match world.rng.random_range(0..10) {
-        0 => Some((
-            "disaster: every key node rolled back",
-            roll_back_nodes(world),
-        )),
-        1 => Some((
-            "disaster: every replica rolled back",
-            roll_back_registry(world),
-        )),
-        _ => None,
-    };
-    if let Some((name, outcome)) = disaster {
-        counts.insert(name.to_owned(), 1);
-        outcome?;
+    if let Some(disaster) = DISASTERS.get(world.rng.random_range(0..12)) {
+        counts.insert(format!("disaster {disaster:?}"), 1);
+        disaster.strike(world, nemesis)?;
         world.demand_progress(PATIENCE)?;
     }
     world.p7_goes_quiet()
-}
-
-/// Every key node restarts from an old disk. Later one gets its true disk back.
-fn roll_back_nodes(world: &mut World) -> Checked {
-    let old = copy_disks(world, world.nodes());
-    let age = world.up_to(Duration::from_secs(2));
-    world.run_for(age)?;
-    tracing::info!("every key node is rolled back by {age:?}");
-    let newest = copy_disks(world, world.nodes());
-    for (machine, disk) in old {
-        restart_from(world, machine, &disk);
-    }
-    let outage = Duration::from_secs(1) + world.up_to(Duration::from_secs(5));
-    world.run_for(outage)?;
-    let Some(head) = world.stamp().map(|stamp| stamp.head) else {
-        return Ok(());
-    };
-    let good = newest.iter().filter(|(machine, disk)| {
-        !world.machines[*machine].retired && world.can_rebuild(*machine, disk, head)
-    });
-    // With none, the old disks had the head, and the cluster has moved on.
-    if let Some((machine, disk)) = good.collect::<Vec<_>>().choose(&mut world.rng) {
-        tracing::info!("machine {machine} gets its disk back");
-        world.end_all(*machine, Ending::Kill);
-        world.machines[*machine].disk.restore(disk);
-        world.machines[*machine].forges = false;
-    }
-    Ok(())
-}
-
-/// Every replica restarts from before a revocation, or from nothing, and the admin recovers.
-fn roll_back_registry(world: &mut World) -> Checked {
-    let old = copy_disks(world, world.replicas());
-    let caller = world.clients.all[1].caller.clone();
-    let revocation = Revocation::Instance(caller.app.clone(), caller.instance.clone());
-    world.order(Action::Revoke(revocation));
-    world.demand_progress(PATIENCE)?;
-
-    let accept_empty = world.one_in(4);
-    tracing::info!("every replica is rolled back; to an empty disk: {accept_empty}");
-    for (machine, disk) in old {
-        let disk = if accept_empty {
-            MemDisk::default()
-        } else {
-            disk
-        };
-        restart_from(world, machine, &disk);
-    }
-    let count = world.rng.random_range(0..=world.nodes().len());
-    for machine in world.nodes().sample(&mut world.rng, count) {
-        if world.one_in(2) && !world.machines[machine].retired {
-            world.end_all(machine, Ending::PowerLoss);
-            world.boot(machine);
-        }
-    }
-    let unnoticed = world.up_to(Duration::from_secs(4));
-    world.run_for(unnoticed)?;
-    world.order(Action::Recover(Recover {
-        challenge: Nonce::default(),
-        clock_ms: 0,
-        dead: Vec::new(),
-        accept_empty,
-        accept_loss: false,
-    }));
-    Ok(())
-}
-
-fn copy_disks(world: &World, machines: Range<MachineId>) -> Vec<(MachineId, MemDisk)> {
-    let copy = |machine: MachineId| (machine, (*world.machines[machine].disk).clone());
-    machines.map(copy).collect()
-}
-
-fn restart_from(world: &mut World, machine: MachineId, disk: &MemDisk) {
-    world.end_all(machine, Ending::Kill);
-    world.machines[machine].disk.restore(disk);
-    world.machines[machine].tampered_at = Some(world.now);
-    if !world.machines[machine].retired {
-        world.boot(machine);
-    }
 }
 
 fn panicked(panic: &(dyn std::any::Any + Send)) -> Violation {

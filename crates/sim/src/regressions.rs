@@ -1,0 +1,95 @@
+//! The bugs that seeds have found, as scripts: a seed's run changes with every change to the code.
+
+use std::time::Duration;
+
+use kedge_core::status::Refusal;
+use kedge_store::{MemDisk, Tuning};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    clients::Load,
+    disasters::{copy_disks, order_recovery, restart_from, revoke_a_client},
+    oracle::Checked,
+    progress::PATIENCE,
+    world::{Ending, Layout, World},
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn cluster(nodes: usize, seed: u64) -> Checked<World> {
+    let layout = Layout {
+        replicas: 3,
+        regions: 3,
+        min_nodes: 3,
+        tuning: Tuning::tiny(),
+    };
+    let mut world = World::new(layout, ChaCha8Rng::seed_from_u64(seed));
+    world.start(nodes);
+    world.set_load(Some(Load::Mixed(Duration::from_millis(20))));
+    world.await_service(PATIENCE)?;
+    world.run_for(3 * SECOND)?;
+    Ok(world)
+}
+
+#[test]
+fn neighbours_that_both_copy_find_a_source_in_another_region() -> Checked {
+    let mut world = cluster(6, 0)?;
+    world.run_for(5 * SECOND)?;
+    world.set_load(None);
+    for machine in world.nodes() {
+        if world.machines[machine].region == 1 {
+            restart_from(&mut world, machine, &MemDisk::default());
+        }
+    }
+    world.demand_progress(PATIENCE)
+}
+
+#[test]
+fn writes_go_on_after_every_clock_is_set_back() -> Checked {
+    for ahead_ms in [50_000, 86_400_000] {
+        let mut world = cluster(3, 0)?;
+        world.set_load(None);
+        world
+            .machines
+            .iter_mut()
+            .for_each(|it| it.clock.skew_ms += ahead_ms);
+        world.run_for(2 * SECOND)?;
+        world
+            .machines
+            .iter_mut()
+            .for_each(|it| it.clock.skew_ms -= ahead_ms);
+        world.run_for(5 * SECOND)?;
+        world.demand_progress(2 * SECOND)?;
+    }
+    Ok(())
+}
+
+/// Reboots raise the old registry's epoch, and a sequencer that still runs raises its head.
+#[test]
+fn reboots_do_not_hide_a_rolled_back_registry() -> Checked {
+    for seed in 0..24 {
+        let mut world = cluster(5, seed)?;
+        let old = copy_disks(&world, world.replicas());
+        revoke_a_client(&mut world)?;
+        for (machine, disk) in old {
+            restart_from(&mut world, machine, &disk);
+        }
+        for machine in world.nodes().skip(seed as usize % 4) {
+            world.end_all(machine, Ending::PowerLoss);
+            world.boot(machine);
+            world.run_for(SECOND / 10 * (seed % 3) as u32)?;
+        }
+        world.run_for(3 * SECOND)?;
+        for pid in world.in_service() {
+            assert_eq!(
+                world.processes[pid].refusal(),
+                Some(Refusal::RegistryRolledBack)
+            );
+        }
+        order_recovery(&mut world, false);
+        world.demand_progress(PATIENCE)?;
+        world.run_for(SECOND)?;
+    }
+    Ok(())
+}

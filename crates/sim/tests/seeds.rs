@@ -1,0 +1,48 @@
+//! Runs a few hundred seeds, and checks that the simulator does what it claims.
+
+use std::{collections::BTreeMap, num::NonZeroUsize};
+
+use kedge_sim::{run_many, scale};
+
+#[test]
+fn no_seed_breaks_a_promise_and_every_fault_strikes() {
+    let threads = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let (mut failures, mut counts) = (Vec::new(), BTreeMap::<String, u64>::new());
+    run_many(0..300, threads.min(8), |report| {
+        let seed = report.seed;
+        failures.extend(report.violation.map(|it| format!("seed {seed}: {it}")));
+        for (name, count) in report.counts {
+            *counts.entry(name).or_default() += count;
+        }
+    });
+    assert!(
+        failures.is_empty(),
+        "see `kedge-sim replay SEED`:\n{}",
+        failures.join("\n")
+    );
+
+    let kinds = |prefix| counts.keys().filter(|it| it.starts_with(prefix)).count();
+    assert_eq!((kinds("fault"), kinds("disaster")), (29, 4), "{counts:#?}");
+    assert!(counts["answers"] > 30_000, "{counts:#?}");
+    assert!(counts["forged secrets"] > 0 && counts["revocations"] > 0);
+}
+
+#[test]
+fn p7_traffic_does_not_grow_with_the_cluster() {
+    let [small, large] = [20, 60].map(|nodes| scale::steady(nodes, 200, 0).unwrap());
+    assert!(large.busiest_bytes_per_write < 1.5 * small.busiest_bytes_per_write);
+    for cluster in [small, large] {
+        let median = cluster.idle.median_node;
+        assert!(median.bytes_out + median.bytes_in < 5000.0, "{cluster}");
+        assert!(cluster.rival_claims_wiped > 0, "{cluster}");
+    }
+}
+
+#[test]
+fn p6_a_storm_of_joins_swamps_nobody() {
+    let storm = scale::join_storm(60, 140, 100, 0).unwrap();
+    assert!(storm.largest_share <= 0.1, "{storm}");
+    assert!(storm.all_hold_secret.as_secs() < 10, "{storm}");
+    assert!(storm.all_serving.as_secs() < 30, "{storm}");
+    assert!(storm.longest_write_gap.as_secs() < 1, "{storm}");
+}
