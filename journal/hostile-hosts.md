@@ -68,3 +68,17 @@ for a remote cluster whose disks are out of reach.
 
 Tokio's timers round up to a millisecond. Waits run from the scheduled send, so that would add up to 1 ms to a derive
 whose target is 2 ms. The load sleeps on a `timerfd` instead.
+
+## A starved load looks like a slow cluster
+
+An early soak showed 17 s in which leased derives took over a second, with nothing in any server's log. I took it for a
+product fault. The records' send times showed that the load process itself had been 1 to 2 s late, on a machine shared
+with builds and other tests. So `waits.csv` now has the load's lag for each second, and `run` prints the cores that
+servers, proxies and clients used.
+
+## Checking an hour
+
+The hour of `soak.toml` is 9.5 million requests. With answers made up by a sequential model and waits of 65 to 300 ms, the
+checker peaked at 1.2 GB and judged them in 9 s. More than half of that memory is the histogram kept for each second and
+kind of request: with two digits instead of three the peak was 0.5 GB. I kept three, since bounds are compared with the
+percentiles.

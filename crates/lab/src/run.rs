@@ -8,8 +8,9 @@ use std::time::Instant;
 use anyhow::Result;
 
 use crate::check::Report;
-use crate::cluster::{Cluster, Spec};
+use crate::cluster::{Cluster, Server, Spec};
 use crate::faults::{self, Injector};
+use crate::load::Load;
 use crate::record::{self, SECOND};
 use crate::timeline::{Event, Span};
 use crate::workload::{Action, Workload};
@@ -79,9 +80,16 @@ fn drive(
     eprintln!("Running for {} s.", workload.seconds());
     // On a whole second, so that the seconds of the report are those of the workload.
     let start = (record::now() + SECOND / 4).next_multiple_of(SECOND);
+    let before = cpu_s(injector.cluster(), &load);
     load.start(start)?;
     injector.run(start, workload.seconds())?;
     load.wait()?;
+    let after = cpu_s(injector.cluster(), &load);
+    let [servers, proxies, clients] =
+        [0, 1, 2].map(|part| (after[part] - before[part]) / workload.seconds());
+    eprintln!(
+        "Cores in use: {servers:.1} by servers, {proxies:.1} by their proxies and {clients:.1} by clients."
+    );
     let mut timeline = injector.finish()?;
     if let Err(error) = step("Read everything back", || load.read_back()) {
         let at = record::now();
@@ -104,6 +112,22 @@ fn drive(
     })?;
     report.write(cluster.folder())?;
     Ok(report)
+}
+
+/// The CPU time so far of the servers, their proxies and the clients.
+fn cpu_s(cluster: &Cluster, load: &Load) -> [f64; 3] {
+    let total = |cpu_s: fn(&Server) -> f64| {
+        cluster
+            .servers()
+            .iter()
+            .map(|&id| cpu_s(&cluster[id]))
+            .sum()
+    };
+    [
+        total(|server| server.usage().cpu_s),
+        total(Server::proxy_cpu_s),
+        load.cpu_s(),
+    ]
 }
 
 /// Runs a step and says how long it took.

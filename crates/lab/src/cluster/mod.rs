@@ -40,7 +40,6 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 pub use self::app::{App, Blocking};
@@ -51,6 +50,7 @@ use crate::access::Access;
 use crate::host::disk;
 use crate::host::network::{Rule, Subnet};
 use crate::host::process::{Group, find_program, raise_file_limit};
+use crate::host::scratch::Scratch;
 use crate::layout::{CONFIG, KeyNode, Manifest, Operator, Site, Sites};
 use crate::reference::Reference;
 use crate::wait;
@@ -91,7 +91,7 @@ pub struct Cluster {
     revoked: Vec<observe::Revoked>,
     reference: OnceLock<Reference>,
     _subnet_claim: TcpListener,
-    temporary: Option<TempDir>,
+    temporary: Option<Scratch>,
 }
 
 const PROBE_APP: &str = "lab-probe";
@@ -154,7 +154,7 @@ impl Cluster {
         let (folder, temporary) = match &spec.folder {
             Some(folder) => (std::path::absolute(folder)?, None),
             None => {
-                let temporary = tempfile::Builder::new().prefix("kedge-lab-").tempdir()?;
+                let temporary = Scratch::new()?;
                 (temporary.path().join("cluster"), Some(temporary))
             }
         };
@@ -348,7 +348,7 @@ impl Cluster {
     /// Leaves the folder, with its logs and records, in place when the cluster ends.
     pub fn keep_folder(&mut self) {
         if let Some(temporary) = self.temporary.take() {
-            _ = temporary.keep();
+            temporary.keep();
             eprintln!(
                 "The cluster's logs and records are in {}.",
                 self.folder().display()

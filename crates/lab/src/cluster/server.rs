@@ -298,6 +298,13 @@ impl Server {
         }
     }
 
+    /// The CPU time of its host's proxy so far.
+    pub fn proxy_cpu_s(&self) -> f64 {
+        self.host
+            .as_ref()
+            .map_or(0.0, |(_, proxy)| proxy.process.usage().cpu_s)
+    }
+
     pub(super) fn log_tail(&self) -> String {
         let log = self.log();
         let lines: Vec<_> = log.lines().collect();

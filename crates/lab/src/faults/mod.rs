@@ -107,6 +107,10 @@ impl<'a> Injector<'a> {
         })
     }
 
+    pub fn cluster(&self) -> &Cluster {
+        self.cluster
+    }
+
     /// Strikes and undoes until `length_s` after `start`.
     pub fn run(&mut self, start: Micros, length_s: f64) -> Result<()> {
         self.start = start;

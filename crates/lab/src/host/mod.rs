@@ -4,4 +4,5 @@ pub mod disk;
 pub mod network;
 pub mod process;
 pub mod proxy;
+pub mod scratch;
 pub mod shim;

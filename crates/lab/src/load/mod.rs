@@ -151,6 +151,14 @@ impl Load {
         self.wait().context("cannot read the secrets back")
     }
 
+    /// The CPU time of its processes so far.
+    pub fn cpu_s(&self) -> f64 {
+        self.workers
+            .iter()
+            .map(|worker| worker.process.usage().cpu_s)
+            .sum()
+    }
+
     fn tell(&mut self, order: Order) -> Result<()> {
         self.workers
             .iter_mut()
