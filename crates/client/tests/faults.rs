@@ -189,9 +189,10 @@ async fn nothing_is_sent_or_accepted_once_the_lease_is_over() {
 }
 
 #[tokio::test]
-async fn a_replayed_lease_or_a_false_roster_is_refused() {
+async fn a_replayed_or_forged_lease_or_a_false_roster_is_refused() {
     for (mood, why) in [
         (Mood::ReplaysLeases, "did not sign"),
+        (Mood::SignsItsOwnLeases, "did not sign"),
         (Mood::ForgesRoster, "not the lease's"),
     ] {
         let cluster = Cluster::start(&["a", "a"]).await;

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_client::{Change, Code};
 use kedge_core::{
+    crypto::{SecretKey, SigningKey},
     error::Error,
     frames::{self, Reply, ReplyFrame, Request, RequestFrame, RosterUpdate},
     ids::{ClusterId, Nonce},
@@ -39,6 +40,7 @@ pub enum Mood {
     /// Applies a write, and hangs up without answering.
     LosesOutcomes,
     ReplaysLeases,
+    SignsItsOwnLeases,
     /// Pairs a real lease with a roster of itself alone.
     ForgesRoster,
     ShortKeys,
@@ -252,8 +254,14 @@ impl Node {
             height: state.height,
             roster: state.roster.hash(),
         };
+        let own = SigningKey::from_seed(&SecretKey::from_bytes([1; 32]));
+        let signer = if mood == Mood::SignsItsOwnLeases {
+            &own
+        } else {
+            &state.registry
+        };
         let lease = Lease {
-            terms: state.registry.sign(&self.cluster, terms),
+            terms: signer.sign(&self.cluster, terms),
             path: MerklePath::default(),
         };
         let roster = RosterUpdate::Whole(match mood {
