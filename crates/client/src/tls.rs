@@ -7,10 +7,9 @@ use std::{
 };
 
 use kedge_core::{
-    crypto::Signed,
     frames,
-    ids::{ClusterId, Hash, Nonce, PublicKey},
-    lease::{Lease, LeaseTerms, Roster},
+    ids::{ClusterId, Hash, PublicKey},
+    lease::Roster,
     trust::TrustRoot,
 };
 use parking_lot::Mutex;
@@ -29,8 +28,6 @@ use zeroize::Zeroizing;
 
 /// Clients renew within seconds of each other, so they ask for only the newest few.
 const SHARED_ROSTERS: usize = 8;
-/// A round's leases all arrive within a few more rounds of each replica.
-const SHARED_TERMS: usize = 64;
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> =
     LazyLock::new(|| Arc::new(aws_lc_rs::default_provider()));
@@ -38,10 +35,9 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> =
 /// A cluster's trust root, ready for use by any number of clients.
 #[derive(Debug)]
 pub struct Trust {
-    cluster: ClusterId,
-    registry: PublicKey,
+    pub(crate) cluster: ClusterId,
+    pub(crate) registry: PublicKey,
     nodes: Arc<NodeVerifier>,
-    verified: Mutex<VecDeque<Signed<LeaseTerms>>>,
     rosters: Mutex<VecDeque<(Hash, Arc<Roster>)>>,
 }
 
@@ -54,22 +50,8 @@ impl Trust {
             cluster: root.cluster(),
             registry: root.registry,
             nodes: Arc::new(NodeVerifier(ca)),
-            verified: Mutex::default(),
             rosters: Mutex::default(),
         }))
-    }
-
-    /// One signature covers many clients' nonces, so those that share this trust check it once.
-    pub(crate) fn verify(&self, lease: &Lease, nonce: &Nonce) -> Option<LeaseTerms> {
-        if !self.verified.lock().contains(&lease.terms) {
-            lease.terms.verify(&self.registry, &self.cluster).ok()?;
-            let mut verified = self.verified.lock();
-            verified.push_front(lease.terms.clone());
-            verified.truncate(SHARED_TERMS);
-        }
-        lease
-            .covers(nonce)
-            .then(|| lease.terms.unverified().clone())
     }
 
     /// The roster with this hash: the copy that other clients hold, or else `build`'s if it is right.

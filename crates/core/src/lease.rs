@@ -55,14 +55,12 @@ impl Lease {
         cluster: &ClusterId,
     ) -> Result<&LeaseTerms, BadSignature> {
         let terms = self.terms.verify(registry, cluster)?;
-        self.covers(nonce).then_some(terms).ok_or(BadSignature)
-    }
-
-    /// Whether its terms, genuine or not, came after `nonce`.
-    pub fn covers(&self, nonce: &Nonce) -> bool {
-        let siblings = self.path.0.iter();
-        let root = siblings.fold(nonce_leaf(nonce), |hash, sibling| join(&hash, sibling));
-        root == self.terms.unverified().nonces
+        let root = self
+            .path
+            .0
+            .iter()
+            .fold(nonce_leaf(nonce), |hash, sibling| join(&hash, sibling));
+        (root == terms.nonces).then_some(terms).ok_or(BadSignature)
     }
 }
 

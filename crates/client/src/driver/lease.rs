@@ -103,7 +103,8 @@ impl Leaseholder {
             || refuse("a node sent a lease that the registry did not sign for this client");
         let asked = self.asked.iter().find(|(asked, ..)| *asked == link);
         let &(_, nonce, made) = asked.ok_or_else(forged)?;
-        let terms = self.trust.verify(lease, &nonce).ok_or_else(forged)?;
+        let terms = lease.verify(&nonce, &self.trust.registry, &self.trust.cluster);
+        let terms = terms.map_err(|_| forged())?.clone();
         let held = self.held.as_ref();
         if held.is_some_and(|held| is_behind(&terms, &held.terms)) {
             return Err(refuse(
