@@ -7,12 +7,12 @@ use kedge_core::{
     trust::Endorsed,
     wire,
 };
-use kedge_registry::admin::{Action, Answer, Call, Order, Reply, Request, Session};
+use kedge_registry::admin::{Action, Answer, Call, Order, Reply, Request, Revocation, Session};
 use rand::RngExt;
 
 use crate::{
     oracle::Checked,
-    world::{Event, Input, World, clock::true_wall_ms, keys::Keys},
+    world::{Event, Input, MachineId, World, clock::true_wall_ms, keys::Keys},
 };
 
 const RETRY: Duration = Duration::from_millis(250);
@@ -53,6 +53,19 @@ impl World {
         }
         let order = None;
         self.admin.errands.push(Some(Errand { action, order }));
+    }
+
+    pub fn revoke_node(&mut self, machine: MachineId) {
+        let host = &mut self.machines[machine];
+        (host.retired, host.revoked) = (true, true);
+        let revocation = Revocation::Node(host.node);
+        self.order(Action::Revoke(revocation));
+    }
+
+    pub fn revoke_client(&mut self, client: usize) {
+        let caller = &self.clients.all[client].caller;
+        let revocation = Revocation::Instance(caller.app.clone(), caller.instance.clone());
+        self.order(Action::Revoke(revocation));
     }
 
     pub(crate) fn admin_tick(&mut self) -> Checked {

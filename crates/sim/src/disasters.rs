@@ -4,7 +4,7 @@
 use std::{ops::Range, time::Duration};
 
 use kedge_core::ids::Nonce;
-use kedge_registry::admin::{Action, Recover, Revocation};
+use kedge_registry::admin::{Action, Recover};
 use kedge_store::MemDisk;
 use rand::{
     RngExt,
@@ -15,7 +15,7 @@ use crate::{
     faults::{Fault, Nemesis},
     oracle::Checked,
     progress::PATIENCE,
-    world::{Ending, MachineId, World},
+    world::{Ending, MachineId, World, network::Cut},
 };
 
 #[derive(Debug, Clone, Copy)]
@@ -24,13 +24,15 @@ pub(crate) enum Disaster {
     RegistryRolledBack,
     MostNodesLost,
     NeedlessRecovery,
+    RevokedInTheDark,
 }
 
-pub(crate) const DISASTERS: [Disaster; 4] = [
+pub(crate) const DISASTERS: [Disaster; 5] = [
     Disaster::NodesRolledBack,
     Disaster::RegistryRolledBack,
     Disaster::MostNodesLost,
     Disaster::NeedlessRecovery,
+    Disaster::RevokedInTheDark,
 ];
 
 impl Disaster {
@@ -42,6 +44,7 @@ impl Disaster {
                 let are_empty = roll_back_registry(world)?;
                 recover(world, nemesis, are_empty)
             }
+            Self::RevokedInTheDark => revoke_in_the_dark(world, nemesis),
             Self::NeedlessRecovery => recover(world, nemesis, false),
         }
     }
@@ -58,9 +61,7 @@ pub(crate) fn order_recovery(world: &mut World, accept_empty: bool) {
 }
 
 pub(crate) fn revoke_a_client(world: &mut World) -> Checked {
-    let caller = world.clients.all[1].caller.clone();
-    let revocation = Revocation::Instance(caller.app.clone(), caller.instance.clone());
-    world.order(Action::Revoke(revocation));
+    world.revoke_client(1);
     world.demand_progress(PATIENCE)
 }
 
@@ -85,6 +86,43 @@ fn recover(world: &mut World, nemesis: &mut Nemesis, accept_empty: bool) -> Chec
     )
 }
 
+/// A node, often the sequencer, is revoked, and so is a client. The node's host and an accomplice's
+/// freeze their clocks and hear nothing from the registry. Its enclave is broken, and asks every peer
+/// for the secret and for blocks.
+fn revoke_in_the_dark(world: &mut World, nemesis: &mut Nemesis) -> Checked {
+    let pids: Vec<_> = world.in_service().collect();
+    let picked: Vec<_> = pids.sample(&mut world.rng, 2).copied().collect();
+    let victim = world
+        .sequencer()
+        .filter(|_| world.one_in(2))
+        .unwrap_or(picked[0]);
+    let machine = world.processes[victim].machine;
+    if nemesis.spend(world, machine).is_none() {
+        return Ok(());
+    }
+    let dark = vec![machine, world.processes[picked[1]].machine];
+    let seconds = [4, 4, 10][world.rng.random_range(0..3)];
+    tracing::info!("machines {dark:?} are in the dark for {seconds} s");
+    for &machine in &dark {
+        world.machines[machine].clock.set_rate(world.now, 0);
+    }
+    world.network.cuts.push(Cut {
+        from: world.replicas().collect(),
+        to: dark.clone(),
+        until: world.now + Duration::from_secs(seconds),
+        holds: world.rng.random(),
+    });
+    world.revoke_node(machine);
+    world.revoke_client(2);
+    for _ in 0..2 * seconds {
+        world.run_for(Duration::from_millis(500))?;
+        pids.iter().for_each(|&holder| world.pry(victim, holder));
+    }
+    dark.into_iter()
+        .for_each(|machine| world.mend_clock(machine));
+    Ok(())
+}
+
 /// All but `min_nodes` die. The admin removes them if the rest have the head, or else brings them back.
 fn lose_most_nodes(world: &mut World) -> Checked {
     let mut lost: Vec<_> = world
@@ -96,7 +134,8 @@ fn lose_most_nodes(world: &mut World) -> Checked {
     for &machine in &lost {
         world.end_all(machine, Ending::PowerLoss);
     }
-    world.run_for(Duration::from_secs(1))?;
+    let outage = if world.one_in(3) { 10 } else { 1 };
+    world.run_for(Duration::from_secs(outage))?;
     let has_head = world.stamp().is_some_and(|stamp| {
         left.iter()
             .any(|&it| world.can_rebuild(it, &world.machines[it].disk, stamp.head))
@@ -139,11 +178,14 @@ fn roll_back_nodes(world: &mut World) -> Checked {
     Ok(())
 }
 
-/// Every replica restarts from before a revocation, or from nothing. Returns whether from nothing.
+/// Every replica restarts from an old disk, or from nothing. Returns whether from nothing.
 fn roll_back_registry(world: &mut World) -> Checked<bool> {
     let old = copy_disks(world, world.replicas());
-    revoke_a_client(world)?;
-
+    if world.one_in(2) {
+        revoke_a_client(world)?;
+    } else {
+        world.run_for(Duration::from_secs(1))?;
+    }
     let accept_empty = world.one_in(4);
     tracing::info!("every replica is rolled back; to an empty disk: {accept_empty}");
     for (machine, disk) in old {

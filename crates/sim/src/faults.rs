@@ -23,7 +23,6 @@ use crate::{
     progress::PROBE_CLIENT,
     world::{
         DISK_DELAY, Ending, Event, Input, MachineId, Pid, World,
-        clock::TRUE_RATE,
         keys::measurement,
         network::{Cut, Weather},
     },
@@ -292,13 +291,10 @@ impl Nemesis {
             }
             Fault::RevokeNode => {
                 self.spend(world, machine)?;
-                (
-                    world.machines[machine].retired,
-                    world.machines[machine].revoked,
-                ) = (true, true);
+
                 keep_in_the_dark(world, machine, until);
                 self.undos.push((until, Undo::MendClock(machine)));
-                world.order(Action::Revoke(Revocation::Node(node)));
+                world.revoke_node(machine);
             }
             Fault::RevokeRelease => {
                 let revoked = measurement(world.release);
@@ -318,9 +314,7 @@ impl Nemesis {
                 let client = world
                     .rng
                     .random_range(PROBE_CLIENT + 1..world.clients.all.len());
-                let caller = world.clients.all[client].caller.clone();
-                let revocation = Revocation::Instance(caller.app.clone(), caller.instance.clone());
-                world.order(Action::Revoke(revocation));
+                world.revoke_client(client);
             }
             _ => {
                 self.spend(world, machine)?;
@@ -371,7 +365,7 @@ impl Nemesis {
     }
 
     /// Allows the loss of key nodes only while the unharmed members are a majority by themselves.
-    fn spend(&mut self, world: &World, machine: MachineId) -> Option<()> {
+    pub fn spend(&mut self, world: &World, machine: MachineId) -> Option<()> {
         (world.nodes().contains(&machine) && !world.machines[machine].retired).then_some(())?;
         let spent: BTreeSet<_> = self.spent.iter().copied().chain([machine]).collect();
         let view = world.oracle.view()?;
@@ -424,12 +418,7 @@ impl Undo {
                 world.machines[machine].disk.set_full(false);
                 world.machines[machine].disk_delay = DISK_DELAY;
             }
-            Self::MendClock(machine) => {
-                let clock = &mut world.machines[machine].clock;
-                clock.set_rate(world.now, TRUE_RATE);
-                clock.correct(world.now);
-                world.nudge(machine);
-            }
+            Self::MendClock(machine) => world.mend_clock(machine),
         }
     }
 }

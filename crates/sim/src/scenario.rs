@@ -125,7 +125,7 @@ fn play(world: &mut World, nemesis: &mut Nemesis, counts: &mut BTreeMap<String, 
     nemesis.storm(world, &faults, gap, length)?;
     world.demand_progress(PATIENCE)?;
 
-    if let Some(disaster) = DISASTERS.get(world.rng.random_range(0..12)) {
+    if let Some(disaster) = DISASTERS.get(world.rng.random_range(0..14)) {
         counts.insert(format!("disaster {disaster:?}"), 1);
         disaster.strike(world, nemesis)?;
         world.demand_progress(PATIENCE)?;

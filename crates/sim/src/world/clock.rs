@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 const START_MS: i64 = 1_800_000_000_000;
-pub(crate) const TRUE_RATE: u32 = 100;
+const TRUE_RATE: u32 = 100;
 
 pub(crate) struct HostClock {
     /// The true time and the reading at the last change.
     changed: (Duration, Duration),
     /// In percent of the true rate.
     rate: u32,
+    /// The highest reading before any change. After a jump back, a process waits for it.
+    highest: Duration,
     pub skew_ms: i64,
 }
 
@@ -18,6 +20,7 @@ impl HostClock {
         Self {
             changed: (Duration::ZERO, Duration::from_secs(3600)),
             rate: TRUE_RATE,
+            highest: Duration::ZERO,
             skew_ms: -3_600_000,
         }
     }
@@ -41,7 +44,7 @@ impl HostClock {
 
     /// Whether the monotonic clock has run true since `then`.
     pub fn is_true_since(&self, then: Duration) -> bool {
-        self.rate == TRUE_RATE && self.changed.0 <= then
+        self.rate == TRUE_RATE && self.changed.0 <= then && self.monotonic(then) >= self.highest
     }
 
     pub fn set_rate(&mut self, now: Duration, rate: u32) {
@@ -63,11 +66,13 @@ impl HostClock {
                 reading + by
             },
         );
+        self.highest = self.highest.max(reading);
         self.skew_ms -= by_ms;
     }
 
-    /// Sets the wall clock right.
-    pub fn correct(&mut self, now: Duration) {
+    /// Makes it run true, and sets the wall clock right.
+    pub fn mend(&mut self, now: Duration) {
+        self.set_rate(now, TRUE_RATE);
         self.skew_ms = now.as_millis() as i64 - self.monotonic(now).as_millis() as i64;
     }
 }

@@ -6,6 +6,8 @@ use kedge_core::{
     attest::{BootKeys, StandIn},
     crypto::{SecretKey, UnsealKey},
     derive::MasterSecret,
+    ids::Nonce,
+    log::Header,
     status::Refusal,
 };
 use kedge_node::{
@@ -191,6 +193,32 @@ impl World {
             Output::Disconnect(_) | Output::Certificate(_) => {}
         }
         Ok(())
+    }
+
+    /// A broken enclave asks a peer for the secret, or for blocks, and names a view that any peer has.
+    pub fn pry(&mut self, asker: Pid, holder: Pid) {
+        let (nonce, start) = (Nonce::random(&mut self.rng), Header::genesis().head());
+        let ask = match self.one_in(2) {
+            true => Ask::Secret { nonce },
+            false => Ask::Blocks {
+                applied: start,
+                tip: start,
+            },
+        };
+        let message = Message::Ask {
+            id: u64::MAX - self.queue.pushed,
+            ask,
+        };
+        let era = self.oracle.view().map_or(0, |view| view.era);
+        self.send(
+            asker,
+            holder,
+            &Envelope {
+                era,
+                epoch: 0,
+                message,
+            },
+        );
     }
 
     /// A broken holder is quickest to answer, with a well-sealed secret of its own.

@@ -162,6 +162,11 @@ impl World {
         }
     }
 
+    pub fn mend_clock(&mut self, machine: MachineId) {
+        self.machines[machine].clock.mend(self.now);
+        self.nudge(machine);
+    }
+
     /// Makes a machine's processes look at a clock that has changed.
     pub fn nudge(&mut self, machine: MachineId) {
         for pid in self.machines[machine].running.clone() {
