@@ -99,15 +99,28 @@ impl Access {
         nodes: Arc<[KeyNode]>,
         protocol: Protocol,
     ) -> Result<Plain> {
-        let pem = instance.pem.as_bytes();
-        let chain = vec![CertificateDer::from_pem_slice(pem)?];
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let mut tls = ClientConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(self.roots.clone())
-            .with_client_auth_cert(chain, PrivateKeyDer::from_pem_slice(pem)?)?;
-        tls.alpn_protocols = vec![protocol.alpn().into()];
-        tls.resumption = rustls::client::Resumption::disabled();
-        Ok(Plain::new(Arc::new(tls), protocol, nodes, instance))
+        let tls = self.tls(instance, protocol)?;
+        Ok(Plain::new(tls, protocol, nodes, instance))
     }
+
+    pub fn tls(&self, instance: &Instance, protocol: Protocol) -> Result<Arc<ClientConfig>> {
+        client_tls(self.roots.clone(), &instance.pem, protocol)
+    }
+}
+
+/// TLS 1.3 without resumption. `pem` holds a certificate and its key.
+pub fn client_tls(
+    roots: Arc<RootCertStore>,
+    pem: &str,
+    protocol: Protocol,
+) -> Result<Arc<ClientConfig>> {
+    let chain = vec![CertificateDer::from_pem_slice(pem.as_bytes())?];
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let mut tls = ClientConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_root_certificates(roots)
+        .with_client_auth_cert(chain, PrivateKeyDer::from_pem_slice(pem.as_bytes())?)?;
+    tls.alpn_protocols = vec![protocol.alpn().into()];
+    tls.resumption = rustls::client::Resumption::disabled();
+    Ok(Arc::new(tls))
 }

@@ -9,6 +9,7 @@ pub mod bench;
 pub mod caller;
 pub mod check;
 pub mod cluster;
+pub mod compare;
 pub mod faults;
 pub mod host;
 pub mod layout;

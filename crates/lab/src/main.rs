@@ -16,7 +16,7 @@ use kedge_lab::run::step;
 use kedge_lab::timeline::Timeline;
 use kedge_lab::traffic::Shard;
 use kedge_lab::workload::{Overrides, Workload};
-use kedge_lab::{bench, host, run};
+use kedge_lab::{bench, compare, host, run};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -39,6 +39,8 @@ enum Command {
     },
     /// Time each operation on a new, healthy cluster. Prints `OPERATION.FIGURE VALUE` lines.
     Bench(bench::Options),
+    /// Time Kedge beside Vault, etcd and a bare TLS server. `./compare` installs those, and runs this.
+    Compare(compare::Options),
     /// Make the files of a cluster on other machines: a folder for each server.
     Layout {
         /// One server a line: `authority|registry|node REGION HOST:PORT`.
@@ -72,6 +74,8 @@ enum Command {
     Proxy,
     #[command(hide = true)]
     LoadWorker,
+    #[command(hide = true)]
+    Bare,
 }
 
 #[derive(Args)]
@@ -178,6 +182,8 @@ impl Command {
                 step("Ran the phases", || load.wait())?;
                 step("Read everything back", || load.read_back())?;
             }
+            Self::Compare(options) => compare::run(&options)?,
+            Self::Bare => compare::bare::run()?,
             Self::Proxy => host::proxy::run()?,
             Self::LoadWorker => load::worker::run()?,
         }

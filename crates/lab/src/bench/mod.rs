@@ -3,23 +3,23 @@
 //! The loops are closed, and nothing stands between the processes. Builds are compared by this command's output, so
 //! its options, operations and lines must keep their meaning.
 
-mod operation;
+pub(crate) mod loops;
+pub(crate) mod operation;
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::ValueEnum;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kedge_client::{Client, Condition, Config};
-use tokio::task::JoinSet;
+use kedge_client::{Client, Condition};
 
+use self::loops::{Figures, Loops};
 pub use self::operation::Operation;
-use self::operation::{APP, Expected, Lane, SECRETS, VALUE_BYTES};
-use crate::caller::{Caller, Plain};
-use crate::check::{DEADLINE, Tally};
+use self::operation::{APP, Derives, Lane, SECRETS, Secrets, VALUE_BYTES};
+use crate::caller::Caller;
 use crate::cluster::{Cluster, Spec};
 use crate::value;
 
@@ -54,36 +54,37 @@ pub struct Options {
     pub kedge: Option<PathBuf>,
 }
 
-struct Bench<'a> {
-    cluster: Cluster,
-    options: &'a Options,
-    expected: Arc<Expected>,
+/// A cluster that is ready to be timed.
+pub(crate) struct Bench {
+    pub cluster: Cluster,
+    pub derives: Arc<Derives>,
+    secrets: Arc<Secrets>,
 }
 
-/// A client that is not yet tied to a thread.
-enum Unstarted {
-    Library(Config),
-    Plain(Plain),
+/// How much load there is.
+#[derive(Clone, Copy)]
+pub(crate) struct Shape {
+    pub clients: usize,
+    /// For each client.
+    pub in_flight: usize,
+    pub value_bytes: u32,
 }
 
-const WARM_UP: Duration = Duration::from_secs(1);
-const PLAIN_CLIENTS: usize = 256;
-const LIBRARY_CLIENTS: usize = 24;
+/// Fewer secrets are loaded for reading when they are large.
+const PRELOAD_BYTES: u32 = 16 << 20;
 
 /// Calls `print` with each figure's name, such as `derive.per_cpu_s`, and its value. A wrong answer is an error.
 pub fn run(options: &Options, mut print: impl FnMut(&str, f64)) -> Result<()> {
-    let cluster = Cluster::start(Spec {
+    let mut bench = Bench::start(Spec {
         replicas: options.registries.get(),
-        hostile: false,
         threads: Some(options.server_threads),
         kedge: options.kedge.clone(),
         ..Spec::new(options.nodes.get())
     })?;
-    let expected = Arc::new(Expected::new(&cluster.reference()?, preload(&cluster)?));
-    let bench = Bench {
-        cluster,
-        options,
-        expected,
+    let loops = Loops {
+        threads: options.client_threads,
+        length: Duration::from_secs(options.seconds),
+        cores: None,
     };
     let operations = if options.only.is_empty() {
         Operation::value_variants()
@@ -94,155 +95,125 @@ pub fn run(options: &Options, mut print: impl FnMut(&str, f64)) -> Result<()> {
         let name = operation
             .to_possible_value()
             .context("an operation has a name")?;
-        for (figure, value) in bench.measure(operation)? {
+        let usual = operation.shape();
+        let in_flight = options.in_flight.filter(|_| !operation.is_plain());
+        let shape = Shape {
+            clients: options.clients.map_or(usual.clients, NonZeroUsize::get),
+            in_flight: in_flight.map_or(usual.in_flight, NonZeroUsize::get),
+            ..usual
+        };
+        let figures = bench.measure(&loops, operation, shape)?;
+        for (figure, value) in [
+            ("per_s", figures.per_s.round()),
+            ("per_cpu_s", figures.per_cpu_s.round()),
+            (
+                "server_cores",
+                (figures.server_cores * 100.0).round() / 100.0,
+            ),
+            ("p50_ms", figures.p50_ms),
+            ("p99_ms", figures.p99_ms),
+            ("refused", figures.refused as f64),
+        ] {
             print(&format!("{}.{figure}", name.get_name()), value);
         }
     }
     Ok(())
 }
 
-fn preload(cluster: &Cluster) -> Result<Vec<(String, u64, Vec<u8>)>> {
-    let caller = &cluster.library(&cluster.app(APP)?)?.caller;
-    let put = async |key| {
-        let (name, value) = (value::secret_name(key), value::make(0, key, 0, VALUE_BYTES));
-        let written = caller
-            .put(&name, value.clone().into(), Condition::Always)
-            .await?;
-        anyhow::Ok((name, written.version, value))
-    };
-    cluster
-        .block_on(
-            stream::iter(0..SECRETS)
-                .map(put)
-                .buffered(256)
-                .try_collect(),
-        )
-        .context("cannot load the secrets")
+impl Shape {
+    pub const fn new(clients: usize, in_flight: usize) -> Self {
+        Self {
+            clients,
+            in_flight,
+            value_bytes: VALUE_BYTES,
+        }
+    }
+
+    /// What is there to be read: each secret's name and value.
+    pub fn secrets(self) -> impl Iterator<Item = (String, Vec<u8>)> {
+        let bytes = self.value_bytes;
+        let secret = move |key| (value::secret_name(key), value::make(0, key, 0, bytes));
+        (0..SECRETS.min(PRELOAD_BYTES / bytes)).map(secret)
+    }
+
+    /// The numbers of a client's lanes.
+    pub fn lanes(self, client: usize) -> impl Iterator<Item = u32> {
+        (client * self.in_flight..(client + 1) * self.in_flight).map(|lane| lane as u32)
+    }
 }
 
-impl Bench<'_> {
-    fn measure(&self, operation: Operation) -> Result<[(&'static str, f64); 6]> {
-        let mut threads: Vec<Vec<_>> = (0..self.options.client_threads.get())
-            .map(|_| Vec::new())
-            .collect();
-        for (number, client) in self.clients(operation)?.into_iter().enumerate() {
-            threads[number % self.options.client_threads].push((number, client));
-        }
-        let length = Duration::from_secs(self.options.seconds);
-        let from = Instant::now() + WARM_UP;
-        let cpu_at = |time: Instant| {
-            std::thread::sleep(time.saturating_duration_since(Instant::now()));
-            let servers = self.cluster.servers().into_iter();
-            servers
-                .map(|id| self.cluster[id].usage().cpu_s)
-                .sum::<f64>()
-        };
-        let in_flight = self.options.in_flight.filter(|_| !operation.is_plain());
-        let in_flight = in_flight.map_or(operation.in_flight(), NonZeroUsize::get);
-        let expected = &self.expected;
-        let (tally, cpu_s) = std::thread::scope(|scope| {
-            let spawn = |clients| {
-                scope.spawn(move || {
-                    drive(clients, operation, in_flight, expected, from..from + length)
-                })
-            };
-            let threads: Vec<_> = threads.into_iter().map(spawn).collect();
-            let cpu_before = cpu_at(from);
-            let cpu_s = cpu_at(from + length) - cpu_before;
-            let mut tally = Tally::default();
-            for thread in threads {
-                tally.merge(&thread.join().expect("a client thread does not panic")?);
-            }
-            anyhow::Ok((tally, cpu_s))
+impl Bench {
+    pub fn start(spec: Spec) -> Result<Self> {
+        let cluster = Cluster::start(Spec {
+            hostile: false,
+            ..spec
         })?;
-        ensure!(
-            tally.answered() > 0,
-            "no {operation:?} request was answered"
-        );
-        let done = tally.answered() as f64 * operation.units() as f64;
-        let wait = |quantile| tally.quantile_ms(quantile).unwrap_or(0.0);
-        Ok([
-            ("per_s", (done / length.as_secs_f64()).round()),
-            ("per_cpu_s", (done / cpu_s).round()),
-            (
-                "server_cores",
-                (cpu_s / length.as_secs_f64() * 100.0).round() / 100.0,
-            ),
-            ("p50_ms", wait(0.5)),
-            ("p99_ms", wait(0.99)),
-            ("refused", (tally.requests - tally.answered()) as f64),
-        ])
+        cluster.app(APP)?;
+        let reference = cluster.reference()?;
+        Ok(Self {
+            derives: Arc::new(Derives::new(|path, context| {
+                reference.derive(APP, path, context)
+            })),
+            secrets: Arc::default(),
+            cluster,
+        })
     }
 
     /// Plain clients take the nodes in turn.
-    fn clients(&self, operation: Operation) -> Result<Vec<Unstarted>> {
-        let usual = if operation.is_plain() {
-            PLAIN_CLIENTS
-        } else {
-            LIBRARY_CLIENTS
-        };
-        let client = |(number, node)| {
-            let instance = self.cluster.instance(APP, number, 0)?;
-            Ok(match operation.is_plain() {
-                true => Unstarted::Plain(self.cluster.pinned(&instance, node)?),
-                false => Unstarted::Library(self.cluster.access.library(&instance)?),
-            })
-        };
-        let placed = (0..).zip(self.cluster.nodes().into_iter().cycle());
-        placed
-            .take(self.options.clients.map_or(usual, NonZeroUsize::get))
-            .map(client)
-            .collect()
-    }
-}
-
-/// Runs one thread's clients, and counts the requests that end inside `timed`.
-fn drive(
-    clients: Vec<(usize, Unstarted)>,
-    operation: Operation,
-    in_flight: usize,
-    expected: &Arc<Expected>,
-    timed: std::ops::Range<Instant>,
-) -> Result<Tally> {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?;
-    let tally = Arc::new(parking_lot::Mutex::new(Tally::default()));
-    runtime.block_on(async {
-        let mut lanes = JoinSet::new();
-        for (number, client) in clients {
-            let caller = match client {
-                Unstarted::Library(config) => Caller::Library(Client::new(config)),
-                Unstarted::Plain(plain) => plain.into(),
-            };
-            for lane in number * in_flight..(number + 1) * in_flight {
-                let (tally, timed) = (tally.clone(), timed.clone());
-                let mut lane = Lane {
-                    caller: caller.clone(),
-                    expected: expected.clone(),
-                    rng: rand::SeedableRng::seed_from_u64(lane as u64),
-                    own_key: SECRETS + lane as u32,
-                    writes: rand::random::<u64>() >> 1,
-                    written: None,
-                };
-                lanes.spawn(async move {
-                    let mut began = Instant::now();
-                    while began < timed.end {
-                        let answered = lane.perform(operation).await?;
-                        let ended = Instant::now();
-                        if timed.contains(&ended) {
-                            tally.lock().add(
-                                answered.then(|| (ended - began).as_micros() as u64),
-                                DEADLINE,
-                            );
-                        }
-                        began = ended;
-                    }
-                    lane.read_back().await
-                });
-            }
+    pub fn measure(
+        &mut self,
+        loops: &Loops,
+        operation: Operation,
+        shape: Shape,
+    ) -> Result<Figures> {
+        let loaded = self.secrets.first().map(|(.., value)| value.len() as u32);
+        if operation.reads() && loaded != Some(shape.value_bytes) {
+            self.secrets = Arc::new(self.preload(shape)?);
         }
-        lanes.join_all().await.into_iter().collect::<Result<()>>()
-    })?;
-    Ok(std::mem::take(&mut tally.lock()))
+        let (cluster, nodes) = (&self.cluster, self.cluster.nodes());
+        let connect = async |client: usize| {
+            let instance = cluster.instance(APP, client as u32, 0)?;
+            let caller = match operation.is_plain() {
+                true => cluster
+                    .pinned(&instance, nodes[client % nodes.len()])?
+                    .into(),
+                false => Caller::Library(Client::new(cluster.access.library(&instance)?)),
+            };
+            let lane = |number: u32| Lane {
+                operation,
+                caller: caller.clone(),
+                derives: self.derives.clone(),
+                secrets: self.secrets.clone(),
+                rng: rand::SeedableRng::seed_from_u64(number.into()),
+                own_key: SECRETS + number,
+                value_bytes: shape.value_bytes,
+                writes: rand::random::<u64>() >> 1,
+                written: None,
+            };
+            Ok(shape.lanes(client).map(lane).collect())
+        };
+        let figures = loops.measure(shape.clients, connect, || self.cpu_s());
+        Ok(figures
+            .with_context(|| format!("cannot time {operation:?}"))?
+            .times(operation.units()))
+    }
+
+    /// Of every server, the registry and the authority too.
+    pub fn cpu_s(&self) -> f64 {
+        let servers = self.cluster.servers().into_iter();
+        servers.map(|id| self.cluster[id].usage().cpu_s).sum()
+    }
+
+    fn preload(&self, shape: Shape) -> Result<Secrets> {
+        let caller = &self.cluster.library(&self.cluster.app(APP)?)?.caller;
+        let put = async |(name, value): (String, Vec<u8>)| {
+            let written = caller.put(&name, value.clone().into(), Condition::Always);
+            let version = written.await?.version;
+            anyhow::Ok((name, version, value))
+        };
+        let at_once = ((1 << 20) / shape.value_bytes).min(256) as usize;
+        let puts = stream::iter(shape.secrets()).map(put).buffered(at_once);
+        let loaded = self.cluster.block_on(puts.try_collect());
+        loaded.context("cannot load the secrets")
+    }
 }

@@ -7,8 +7,8 @@ use kedge_client::{Code, Condition, Error, Which};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
+use super::{Shape, loops};
 use crate::caller::{Caller, KEY_BYTES};
-use crate::reference::Reference;
 use crate::value::{self, Content};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -32,21 +32,24 @@ pub enum Operation {
     Connect,
 }
 
-/// The right answers, worked out beforehand so that checking costs the clients little.
-pub struct Expected {
+/// Requests and their keys, worked out beforehand so that checking costs the clients little.
+pub struct Derives {
     requests: Vec<(String, String)>,
     keys: Vec<u8>,
-    /// The name, version and value of each secret that is only read.
-    pub secrets: Vec<(String, u64, Vec<u8>)>,
 }
 
-/// One closed loop: it has one request in flight.
+/// The name, version and value of each secret that is only read.
+pub type Secrets = Vec<(String, u64, Vec<u8>)>;
+
 pub struct Lane {
+    pub operation: Operation,
     pub caller: Caller,
-    pub expected: Arc<Expected>,
+    pub derives: Arc<Derives>,
+    pub secrets: Arc<Secrets>,
     pub rng: SmallRng,
     /// The secret that only this lane writes.
     pub own_key: u32,
+    pub value_bytes: u32,
     pub writes: u64,
     /// The last acknowledged write, and its version.
     pub written: Option<(u64, u64)>,
@@ -67,13 +70,16 @@ impl Operation {
         )
     }
 
-    /// Requests in flight on each connection.
-    pub fn in_flight(self) -> usize {
+    pub fn reads(self) -> bool {
+        matches!(self, Self::GetPlain | Self::Get | Self::List)
+    }
+
+    pub(crate) const fn shape(self) -> Shape {
         match self {
-            Self::Derive | Self::Get => 64,
-            Self::Put => 16,
-            Self::Batch | Self::List => 2,
-            _ => 1,
+            Self::Derive | Self::Get => Shape::new(24, 64),
+            Self::Put => Shape::new(24, 16),
+            Self::Batch | Self::List => Shape::new(24, 2),
+            _ => Shape::new(256, 1),
         }
     }
 
@@ -83,26 +89,27 @@ impl Operation {
     }
 }
 
-impl Expected {
-    pub fn new(reference: &Reference, secrets: Vec<(String, u64, Vec<u8>)>) -> Self {
+impl Derives {
+    pub fn new(derive: impl Fn(&str, &str) -> [u8; KEY_BYTES]) -> Self {
         let request =
             |number: usize| value::derive_request(number as u32 % 128, number as u64 + 1_000_000);
         let requests: Vec<_> = (0..REQUESTS).map(request).collect();
         let keys = requests
             .iter()
-            .flat_map(|(path, context)| reference.derive(APP, path, context))
+            .flat_map(|(path, context)| derive(path, context))
             .collect();
-        Self {
-            requests,
-            keys,
-            secrets,
-        }
+        Self { requests, keys }
+    }
+
+    /// Each path and context, and its key.
+    pub fn iter(&self) -> impl Iterator<Item = (&(String, String), &[u8])> {
+        self.requests.iter().zip(self.keys.chunks(KEY_BYTES))
     }
 }
 
-impl Lane {
-    /// True if it was answered, and false if it was refused. A wrong answer is an error.
-    pub async fn perform(&mut self, operation: Operation) -> Result<bool> {
+impl loops::Lane for Lane {
+    async fn perform(&mut self) -> Result<bool> {
+        let operation = self.operation;
         match self.request(operation).await {
             Ok(true) => Ok(true),
             Ok(false) => bail!("{operation:?} got a wrong answer"),
@@ -115,7 +122,7 @@ impl Lane {
     }
 
     /// Fails unless the last acknowledged write, or a later one of unknown outcome, reads back.
-    pub async fn read_back(&self) -> Result<()> {
+    async fn finish(&mut self) -> Result<()> {
         let Some((write, version)) = self.written else {
             return Ok(());
         };
@@ -131,14 +138,12 @@ impl Lane {
         ensure!(kept, "an acknowledged write did not read back");
         Ok(())
     }
+}
 
+impl Lane {
     /// Whether the answer is right.
     async fn request(&mut self, operation: Operation) -> Result<bool, Error> {
-        let Expected {
-            requests,
-            keys,
-            secrets,
-        } = &*self.expected;
+        let (Derives { requests, keys }, secrets) = (&*self.derives, &*self.secrets);
         let keys = |first: usize, count: usize| &keys[first * KEY_BYTES..][..count * KEY_BYTES];
         Ok(match operation {
             Operation::DerivePlain | Operation::Derive | Operation::Connect => {
@@ -166,7 +171,7 @@ impl Lane {
                 self.writes += 1;
                 let (name, value) = (
                     value::secret_name(self.own_key),
-                    value::make(0, self.own_key, self.writes, VALUE_BYTES),
+                    value::make(0, self.own_key, self.writes, self.value_bytes),
                 );
                 let version = self
                     .caller

@@ -10,6 +10,7 @@ use hyper::client::conn::{http1, http2};
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::ClientConfig;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, lookup_host};
 use tokio_rustls::TlsConnector;
 
@@ -52,7 +53,18 @@ impl Connection {
         let name = kedge_server::config::host_of(address)?
             .to_owned()
             .try_into()?;
-        let stream = TokioIo::new(TlsConnector::from(tls).connect(name, stream).await?);
+        Self::over(
+            TlsConnector::from(tls).connect(name, stream).await?,
+            protocol,
+        )
+        .await
+    }
+
+    pub async fn over(
+        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        protocol: Protocol,
+    ) -> Result<Self> {
+        let stream = TokioIo::new(stream);
         Ok(match protocol {
             Protocol::Http1 => {
                 let (sender, connection) = http1::handshake(stream).await?;
@@ -65,6 +77,14 @@ impl Connection {
                 Self::Http2(sender)
             }
         })
+    }
+
+    /// Another handle to an HTTP/2 connection.
+    pub fn share(&self) -> Option<Self> {
+        match self {
+            Self::Http1(_) => None,
+            Self::Http2(sender) => Some(Self::Http2(sender.clone())),
+        }
     }
 
     /// False if it has closed.

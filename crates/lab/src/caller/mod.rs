@@ -11,7 +11,7 @@ use kedge_client::{
 };
 use kedge_core::ids::NodeId;
 
-pub use self::http::Protocol;
+pub use self::http::{Connection, Protocol};
 pub use self::plain::Plain;
 
 #[derive(Clone)]
