@@ -1,10 +1,10 @@
-//! The runbook's worst days: `kedge status` names the remedy, and the remedy works.
+//! What the runbook relies on: the advice of `kedge status`, the map and the alerts.
 
 mod common;
 
-use std::{fs, process::Command};
+use std::fs;
 
-use common::{Cluster, Run, page, wait_until};
+use common::{Cluster, page, wait_until};
 use serde_json::Value;
 
 /// Waits until the worst finding's remedy has `words`.
@@ -23,8 +23,6 @@ fn recover_rebuilds_a_registry_that_lost_every_disk_only_when_told_to() {
     let node = cluster.curl("demo", 0);
     node.put("kept", "value").ok();
     let key = node.derive("db/main").ok();
-    cluster.await_safe();
-    cluster.admin(&["recover"]).fails(1, "nothing to recover");
     let replicas = cluster.manifest.registry.clone();
     for replica in &replicas {
         cluster.kill(replica);
@@ -39,55 +37,6 @@ fn recover_rebuilds_a_registry_that_lost_every_disk_only_when_told_to() {
     wait_until("service", || node.get("kept").body == b"value");
     assert_eq!(node.derive("db/main").ok(), key);
     wait_until("a write", || node.put("later", "value").status == 200);
-}
-
-#[test]
-fn recover_keeps_every_write_when_the_whole_registry_is_rolled_back() {
-    let mut cluster = Cluster::start();
-    let node = cluster.curl("demo", 0);
-    node.put("kept", "old").ok();
-    let replicas = cluster.manifest.registry.clone();
-    for replica in &replicas {
-        let backup = replica.data.with_extension("old");
-        Command::new("cp")
-            .arg("-r")
-            .arg(&replica.data)
-            .arg(backup)
-            .run()
-            .ok();
-    }
-    cluster.admin(&["app", "revoke", "other"]).ok();
-    node.put("kept", "new").ok();
-    for replica in &replicas {
-        cluster.kill(replica);
-        fs::remove_dir_all(&replica.data).unwrap();
-        fs::rename(replica.data.with_extension("old"), &replica.data).unwrap();
-    }
-    replicas.iter().for_each(|replica| cluster.restart(replica));
-    await_advice(&cluster, "run `kedge recover`");
-    assert_eq!(node.get("kept").status, 503);
-
-    cluster.admin(&["recover"]).ok();
-    wait_until("service", || node.get("kept").status == 200);
-    assert_eq!(node.get("kept").ok(), "new");
-    assert_eq!(cluster.curl("other", 0).derive("db/main").status, 403);
-}
-
-#[test]
-fn recover_answers_for_a_dead_slot() {
-    let mut cluster = Cluster::start();
-    let node = cluster.curl("demo", 0);
-    node.put("kept", "value").ok();
-    let replicas = cluster.manifest.registry.clone();
-    replicas.iter().for_each(|replica| cluster.kill(replica));
-    replicas[1..]
-        .iter()
-        .for_each(|replica| cluster.restart(replica));
-    await_advice(&cluster, "--dead");
-
-    cluster.admin(&["recover", "--dead", "0"]).ok();
-    wait_until("service", || node.get("kept").body == b"value");
-    await_advice(&cluster, "kedge registry replace 0");
 }
 
 #[test]

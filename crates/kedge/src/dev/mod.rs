@@ -224,7 +224,7 @@ fn welcome(layout: &Layout, status: &Status) -> String {
         .replace('\\', r"\\")
         .replace(':', r"\:");
     let curl = format!(
-        "curl --cacert {} --cert {}",
+        r"curl -sSw '\n' --cacert {} --cert {}",
         quoted(&layout.ca),
         quoted(pem)
     );

@@ -2,10 +2,9 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::Args;
 use kedge_registry::admin::{self, Action};
-use kedge_server::overview::{Overview, findings::Health};
 
 use super::{
     Operator, Registry,

@@ -9,6 +9,7 @@ use std::{
 use anyhow::Result;
 use clap::Args;
 use kedge_core::{ids::Hash, policy::ReleaseState};
+use kedge_registry::admin::NodeStatus;
 use kedge_server::overview::{Overview, Region, Release, findings::Health};
 
 use super::{Operator, Registry};
@@ -16,6 +17,9 @@ use crate::{
     exit,
     report::{Report, count, one_line, table},
 };
+
+/// A report's age leaves out its way between the regions, and the answer's.
+const IN_TRANSIT: Duration = Duration::from_millis(500);
 
 #[derive(Args)]
 pub struct Status {
@@ -27,17 +31,25 @@ pub struct Status {
 impl Status {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
         let (registry, start) = (Registry::connect(operator)?, Instant::now());
-        let overview = loop {
-            let overview = registry.any_status().and_then(|status| {
-                operator.learn(&status.view.policy.successions)?;
-                Ok(Overview::of(&status))
+        let (status, overview) = loop {
+            let seen = registry.any_status().map(|status| {
+                let overview = Overview::of(&status);
+                (status, overview)
             });
-            let safe = overview.as_ref().is_ok_and(|it| it.health == Health::Safe);
+            // A node that has just been stopped still looks well in its last report.
+            let is_news = |node: &NodeStatus| {
+                node.age_ms
+                    .is_some_and(|age| Duration::from_millis(age) + IN_TRANSIT < start.elapsed())
+            };
+            let safe = seen.as_ref().is_ok_and(|(status, overview)| {
+                overview.health == Health::Safe && status.nodes.iter().all(is_news)
+            });
             if safe || self.wait.is_none_or(|wait| start.elapsed() >= wait) {
-                break overview?;
+                break seen?;
             }
             thread::sleep(Duration::from_millis(200));
         };
+        operator.learn(&status.view.policy.successions)?;
         let least = if self.wait.is_some() {
             Health::Safe
         } else {
