@@ -2,9 +2,10 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use kedge_registry::admin::{self, Action};
+use kedge_server::overview::{Overview, findings::Health};
 
 use super::{
     Operator, Registry,
