@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 
 use crate::{
+    carry::CarryKey,
     crypto::SecretKey,
     error::{Code, Error},
     ids::{AppName, Hash},
@@ -41,6 +42,10 @@ impl MasterSecret {
 
     pub fn digest_key(&self) -> DigestKey {
         DigestKey::new(&self.0.subkey("kedge digest key", &[]))
+    }
+
+    pub fn carry_key(&self) -> CarryKey {
+        CarryKey(self.0.subkey("kedge carry key", &[]))
     }
 
     /// The only way to derive: succeeds if this is the secret that the registry has anchored.

@@ -3,6 +3,7 @@
 
 pub mod attest;
 pub mod audit;
+pub mod carry;
 pub mod crypto;
 pub mod derive;
 pub mod error;

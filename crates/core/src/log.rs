@@ -266,6 +266,11 @@ impl Block {
         &self.0.receipts
     }
 
+    /// Whether it only shows that a majority is there.
+    pub fn is_empty(&self) -> bool {
+        self.effects().is_empty() && self.receipts().is_empty()
+    }
+
     pub fn bytes(&self) -> &Bytes {
         &self.0.bytes
     }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     attest::Attestation,
+    carry::CarriedBlock,
     crypto::SecretKey,
     ids::{Hash, IncarnationId, Nonce},
     lease::Lease,
@@ -44,6 +45,14 @@ pub enum ToRegistry {
     Leave,
     /// Repeated until the node sees a higher era or [`ToNode::Unfence`].
     Fenced(Box<Fenced>),
+    /// From the sequencer: anchors the blocks that continue the head, and holds them until an
+    /// [`Anchor`] says that they are stored. Answered like an anchor, and never repeated.
+    Carry {
+        term: u64,
+        blocks: Vec<CarriedBlock>,
+    },
+    /// Answered by [`ToNode::Carried`], after a quorum round.
+    FetchCarried,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -122,6 +131,7 @@ pub enum ToNode {
     Unfence {
         attempt: Nonce,
     },
+    Carried(Vec<CarriedBlock>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -150,6 +160,8 @@ pub struct Stamp {
     pub term: u64,
     pub sequencer: Option<IncarnationId>,
     pub head: Head,
+    /// The height that a majority has stored. The registry carries the blocks from there to the head.
+    pub stored: u64,
     /// Cluster time, at most about a second stale; 0 until a majority has voted.
     pub time_ms: u64,
     /// The slot of the replica that leads, as a hint.

@@ -46,6 +46,7 @@ pub(crate) struct Fetcher {
     /// For the secret or blocks.
     next_ask: Duration,
     next_piece: Duration,
+    next_registry_ask: Duration,
     /// Those who left a question unanswered, and until when they are passed over.
     silent: BTreeMap<IncarnationId, Duration>,
 }
@@ -60,6 +61,12 @@ impl Fetcher {
     pub fn is_data_missing(&self, now: Duration) -> bool {
         self.lacking_since
             .is_some_and(|since| now >= since + MISSING_AFTER)
+    }
+
+    /// Whether peers have failed for long enough that the registry should be asked, now.
+    pub fn turns_to_registry(&mut self, cx: &mut Context) -> bool {
+        let is_overdue = self.stuck.is_some_and(|(_, since)| cx.due(since + HEDGE));
+        (self.failures > 0 || is_overdue) && cx.every(&mut self.next_registry_ask, HEDGE)
     }
 
     /// Forgets every question, since the answers could belong to another state.
@@ -176,8 +183,14 @@ impl Fetcher {
                 .filter(|(at, _)| *at == tip)
                 .unwrap_or((tip, cx.now)),
         );
+        // Each unanswered question doubles the wait, since answers are large and the cause may be load.
+        let open = self
+            .asked
+            .values()
+            .filter(|asked| matches!(asked.ask, Ask::Blocks { .. }))
+            .count();
         if (ledger.height().is_none() || cx.due(since + GRACE))
-            && cx.every(&mut self.next_ask, HEDGE)
+            && cx.every(&mut self.next_ask, HEDGE * (1 << open.min(3)))
         {
             self.ask(Ask::Blocks { applied, tip }, cx);
         }

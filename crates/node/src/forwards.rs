@@ -1,7 +1,7 @@
 //! The writes that this node took from clients, until a receipt in an anchored block answers them.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -38,6 +38,8 @@ pub(crate) struct Forwards {
     next_ticket: u64,
     waiting: BTreeMap<u64, Waiting>,
     unsent: Vec<u64>,
+    /// Results from anchored blocks that a majority may not have stored yet, in the blocks' order.
+    decided: VecDeque<Decided>,
     bytes: usize,
     bytes_by_app: HashMap<AppName, usize>,
     /// Where the waiting forwards went.
@@ -57,8 +59,16 @@ struct Waiting {
     /// When it was first and last sent in this term.
     sent: Option<(Duration, Duration)>,
     ever_sent: bool,
+    is_decided: bool,
     /// This node skipped blocks that might hold its receipt.
     skipped: bool,
+}
+
+struct Decided {
+    term: u64,
+    height: u64,
+    ticket: u64,
+    result: Result<Outcome, Error>,
 }
 
 pub(crate) struct NewWrite {
@@ -75,6 +85,7 @@ impl Forwards {
             next_ticket: cx.rng.next_u64() >> 1,
             waiting: BTreeMap::new(),
             unsent: Vec::new(),
+            decided: VecDeque::new(),
             bytes: 0,
             bytes_by_app: HashMap::new(),
             term: 0,
@@ -142,6 +153,7 @@ impl Forwards {
             deadline: cx.now + PATIENCE,
             sent: None,
             ever_sent: false,
+            is_decided: false,
             skipped: false,
         };
         self.waiting.insert(self.next_ticket, waiting);
@@ -158,7 +170,11 @@ impl Forwards {
     /// † The only source of a write's result, a failed condition's too.
     pub fn on_applied(&mut self, block: &Block, cx: &mut Context) {
         for receipt in block.receipts() {
-            let Some(waiting) = self.waiting.get_mut(&receipt.ticket) else {
+            let Some(waiting) = self
+                .waiting
+                .get_mut(&receipt.ticket)
+                .filter(|waiting| !waiting.is_decided)
+            else {
                 continue;
             };
             let mut result = Ok(receipt.outcome);
@@ -178,13 +194,31 @@ impl Forwards {
                 }
             }
             self.stalled = false;
-            self.finish(receipt.ticket, result, cx);
+            waiting.is_decided = true;
+            let (term, height) = (block.header().term, block.head().height);
+            self.decided.push_back(Decided {
+                term,
+                height,
+                ticket: receipt.ticket,
+                result,
+            });
+        }
+    }
+
+    /// † A result waits until a majority has stored its block, even if the registry carries that.
+    pub fn release(&mut self, (term, height): (u64, u64), cx: &mut Context) {
+        while let Some(decided) = self
+            .decided
+            .pop_front_if(|decided| decided.term <= term && decided.height <= height)
+        {
+            self.finish(decided.ticket, decided.result, cx);
         }
     }
 
     /// Answers all that wait, as at a time-out.
     pub fn abandon(&mut self, cx: &mut Context) {
         self.time_out(Duration::MAX, cx);
+        self.decided.clear();
     }
 
     pub fn advance(&mut self, stamp: &Stamp, inbox: &mut Inbox, cx: &mut Context) {
@@ -215,7 +249,11 @@ impl Forwards {
         };
         let (mut writes, mut bytes) = (Vec::new(), 0);
         self.unsent.retain(|&ticket| {
-            let Some(waiting) = self.waiting.get_mut(&ticket) else {
+            let Some(waiting) = self
+                .waiting
+                .get_mut(&ticket)
+                .filter(|waiting| !waiting.is_decided)
+            else {
                 return false;
             };
             // † The sequencer of an older view may be one that the client knows to be revoked.
@@ -244,7 +282,11 @@ impl Forwards {
     fn sweep(&mut self, cx: &mut Context) {
         self.time_out(cx.now, cx);
         self.stalled = false;
-        for (&ticket, waiting) in &mut self.waiting {
+        for (&ticket, waiting) in self
+            .waiting
+            .iter_mut()
+            .filter(|(_, waiting)| !waiting.is_decided)
+        {
             let Some((first, last)) = &mut waiting.sent else {
                 continue;
             };

@@ -52,6 +52,7 @@ pub struct Counters {
     pub secrets_sealed: AtomicU64,
     pub claims_wiped: AtomicU64,
     pub replies_rejected: AtomicU64,
+    pub blocks_carried: AtomicU64,
     pub blocks_fetched: AtomicU64,
     pub pieces_fetched: AtomicU64,
 }

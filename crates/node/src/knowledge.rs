@@ -34,8 +34,10 @@ pub(crate) struct Knowledge {
     pub first_height: Option<u64>,
     /// When the last answered round started.
     pub confirmed_at: Option<Duration>,
-    /// When the head was last seen to move.
-    anchored_at: Option<Duration>,
+    /// The newest term heard of, and the height in its chain that a majority has stored.
+    pub stored: (u64, u64),
+    /// When the registry last showed that a majority had stored another block.
+    stored_at: Option<Duration>,
     time_moved_at: Option<Duration>,
 }
 
@@ -51,7 +53,8 @@ impl Knowledge {
             rolled_back: None,
             first_height: None,
             confirmed_at: None,
-            anchored_at: None,
+            stored: (0, 0),
+            stored_at: None,
             time_moved_at: None,
         }
     }
@@ -146,8 +149,8 @@ impl Knowledge {
     /// Takes the newer parts of a committed stamp of the view's era.
     pub fn merge(&mut self, news: &Stamp, now: Duration) {
         if self.first_height.is_none() || news.era > self.stamp.era {
-            (self.stamp, self.first_height, self.anchored_at) =
-                (*news, Some(news.head.height), None);
+            (self.stamp, self.first_height) = (*news, Some(news.head.height));
+            (self.stored, self.stored_at) = ((news.term, news.stored), None);
             return;
         }
         if news.term > self.stamp.term {
@@ -157,7 +160,11 @@ impl Knowledge {
             (self.stamp.time_ms, self.time_moved_at) = (news.time_ms, Some(now));
         }
         (self.stamp.epoch, self.stamp.leader) = (self.stamp.epoch.max(news.epoch), news.leader);
-        self.on_anchored(news.head, now);
+        if news.stored > self.stamp.stored {
+            (self.stamp.stored, self.stored_at) = (news.stored, Some(now));
+        }
+        self.on_anchored(news.head);
+        self.on_stored(news.term, news.stored);
     }
 
     /// Cluster time falls when the registry corrects it. Only a confirm can tell that from old news.
@@ -167,10 +174,12 @@ impl Knowledge {
         }
     }
 
-    pub fn on_anchored(&mut self, head: Head, now: Duration) {
-        if head.height > self.stamp.head.height {
-            (self.stamp.head, self.anchored_at) = (head, Some(now));
-        }
+    pub fn on_anchored(&mut self, head: Head) {
+        self.stamp.head = self.stamp.head.max(head);
+    }
+
+    pub fn on_stored(&mut self, term: u64, height: u64) {
+        self.stored = self.stored.max((term, height));
     }
 
     pub fn hears_registry(&self, cx: &mut Context) -> bool {
@@ -178,7 +187,7 @@ impl Knowledge {
     }
 
     pub fn sees_majority(&self, cx: &mut Context) -> bool {
-        self.anchored_at.is_some_and(|at| !cx.due(at + SILENCE))
+        self.stored_at.is_some_and(|at| !cx.due(at + SILENCE))
     }
 
     pub fn is_time_fresh(&self, now: Duration) -> bool {
@@ -198,7 +207,7 @@ impl Knowledge {
                 .is_some_and(|kept| kept.view.secret.is_anchored());
         if let Some(signed) = self
             .unkept
-            .take_if(|_| self.anchored_at.is_some() || !has_history)
+            .take_if(|_| self.stored_at.is_some() || !has_history)
         {
             self.file.set(Some(signed));
         }
@@ -213,6 +222,7 @@ fn blank(era: u32, epoch: u64) -> Stamp {
         term: 0,
         sequencer: None,
         head: Header::genesis().head(),
+        stored: 0,
         time_ms: 0,
         leader: 0,
     }

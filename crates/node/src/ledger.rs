@@ -122,6 +122,7 @@ impl Ledger {
             term: header.term,
             sequencer: None,
             head: self.applied,
+            stored: 0,
             time_ms: 0,
             leader: 0,
         }

@@ -103,6 +103,8 @@ pub struct Spread {
     pub term: u64,
     pub block: Option<Block>,
     pub anchored: Head,
+    /// The height in this term's chain that a majority has stored.
+    pub stored: u64,
     pub route: Route,
 }
 

@@ -8,7 +8,6 @@ use kedge_core::{
     crypto::{Sealed, SecretKey, UnsealKey},
     derive::{Deriver, MasterSecret},
     ids::{ClusterId, IncarnationId, Nonce},
-    log::DigestKey,
     session::ToRegistry,
     status::Refusal,
     view::{Incarnation, SecretState},
@@ -68,13 +67,12 @@ impl Secret {
         })
     }
 
-    /// The store opens only once the secret is on disk, since a reboot needs it to read the rest.
-    pub fn digest_key(&self) -> Option<DigestKey> {
-        let held = self
-            .file
+    /// Only once it is on disk, since a reboot needs it to read the rest.
+    pub fn anchored(&self) -> Option<MasterSecret> {
+        self.file
             .get()
-            .filter(|held| held.anchored && self.file.is_durable())?;
-        Some(held.secret().digest_key())
+            .filter(|held| held.anchored && self.file.is_durable())
+            .map(Held::secret)
     }
 
     pub fn is_held(&self) -> bool {

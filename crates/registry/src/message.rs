@@ -10,7 +10,11 @@ use kedge_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{admin::Outsider, candidate::Candidate, state::SignedOrder};
+use crate::{
+    admin::Outsider,
+    candidate::Candidate,
+    state::{Carry, SignedOrder},
+};
 
 /// What one replica says to another. It can hold a whole snapshot.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -61,4 +65,5 @@ pub(crate) enum Errand {
     Leave(IncarnationId),
     Order(Box<SignedOrder>),
     Fenced(NodeId, IncarnationId, Box<Fenced>),
+    Carry(Carry),
 }

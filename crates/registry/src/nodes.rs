@@ -16,6 +16,7 @@ use crate::{
     census::MAX_OUTSIDERS,
     message::Errand,
     rounds::{Ask, Question},
+    state::Carry,
 };
 
 /// A node that confirmed here this recently is told of each epoch. The others have another replica.
@@ -91,17 +92,24 @@ impl Registry {
             ToRegistry::Holding { hash } => self.tell_leader(Errand::Holding(from, hash)),
             ToRegistry::Resign { term } => self.tell_leader(Errand::Resign(from, term)),
             ToRegistry::Leave => self.tell_leader(Errand::Leave(from)),
-            ToRegistry::Anchor(anchor) => {
-                let state = self.state();
-                if anchor.term < state.term || anchor.head.height <= state.head.height {
-                    self.notice(from);
-                } else {
-                    self.nodes.anchorer.take_if(|(id, _)| *id != from);
-                    self.nodes.anchorer.get_or_insert((from, false));
-                    self.tell_leader(Errand::Anchor(from, anchor));
-                }
+            ToRegistry::FetchCarried => self.ask(from, true, Ask::Carried),
+            ToRegistry::Anchor(anchor)
+                if anchor.term < self.state().term
+                    || anchor.head.height <= self.state().stored() =>
+            {
+                self.notice(from)
+            }
+            ToRegistry::Anchor(anchor) => self.anchor(from, Errand::Anchor(from, anchor)),
+            ToRegistry::Carry { term, blocks } => {
+                self.anchor(from, Errand::Carry(Carry { from, term, blocks }))
             }
         }
+    }
+
+    fn anchor(&mut self, from: IncarnationId, errand: Errand) {
+        self.nodes.anchorer.take_if(|(id, _)| *id != from);
+        self.nodes.anchorer.get_or_insert((from, false));
+        self.tell_leader(errand);
     }
 
     fn confirm(&mut self, from: IncarnationId, is_seated: bool, confirm: Confirm) {
@@ -241,6 +249,9 @@ impl Registry {
             _ if !is_seated => self.deny(from),
             Ask::Confirm { .. } => return attempt.is_some(),
             Ask::Keys if gives_keys => self.admit(from),
+            Ask::Carried if attempt.is_none() => {
+                self.tell(from, ToNode::Carried(self.state().carried.clone().into()))
+            }
             _ => {}
         }
         true

@@ -33,6 +33,7 @@ pub(crate) enum Ask {
     Keys,
     /// Why the sender has no slot, if so.
     Standing,
+    Carried,
     /// Whether this recovery still runs.
     Fence(kedge_core::ids::Nonce),
 }

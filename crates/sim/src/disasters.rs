@@ -138,7 +138,7 @@ fn lose_most_nodes(world: &mut World) -> Checked {
     world.run_for(Duration::from_secs(outage))?;
     let has_head = world.stamp().is_some_and(|stamp| {
         left.iter()
-            .any(|&it| world.can_rebuild(it, &world.machines[it].disk, stamp.head))
+            .any(|&it| world.can_rebuild(it, &world.machines[it].disk, &stamp))
     });
     if has_head && !lost.is_empty() {
         lost.iter()
@@ -162,11 +162,11 @@ fn roll_back_nodes(world: &mut World) -> Checked {
     }
     let outage = Duration::from_secs(1) + world.up_to(Duration::from_secs(5));
     world.run_for(outage)?;
-    let Some(head) = world.stamp().map(|stamp| stamp.head) else {
+    let Some(stamp) = world.stamp() else {
         return Ok(());
     };
     let good = newest.iter().filter(|(machine, disk)| {
-        !world.machines[*machine].retired && world.can_rebuild(*machine, disk, head)
+        !world.machines[*machine].retired && world.can_rebuild(*machine, disk, &stamp)
     });
     // With none, the old disks had the head, and the cluster has moved on.
     if let Some((machine, disk)) = good.collect::<Vec<_>>().choose(&mut world.rng) {

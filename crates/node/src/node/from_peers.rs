@@ -1,6 +1,6 @@
 //! Messages from other key nodes.
 
-use kedge_core::ids::IncarnationId;
+use kedge_core::{ids::IncarnationId, status::Refusal};
 
 use super::Node;
 use crate::{
@@ -109,6 +109,12 @@ impl Node {
             ledger.add(block);
         }
         self.on_anchored(spread.anchored);
+        self.knowledge.on_stored(spread.term, spread.stored);
+        if self.published.refusal == Some(Refusal::NoMajority)
+            && spread.stored > self.knowledge.stamp.stored
+        {
+            self.rounds.want();
+        }
     }
 
     pub(super) fn on_own_ack(&mut self, ack: Ack) {

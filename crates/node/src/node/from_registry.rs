@@ -6,6 +6,7 @@ use std::{
 };
 
 use kedge_core::{
+    carry::CarriedBlock,
     ids::Nonce,
     session::{Confirmed, DiskReport, Fenced, Stamp, ToNode, ToRegistry},
     status::Refusal,
@@ -13,7 +14,7 @@ use kedge_core::{
 };
 
 use super::Node;
-use crate::{ledger::Ledger, relay::Relay};
+use crate::{ledger::Ledger, relay::Relay, secret::Secret};
 
 const FENCE_RETRY: Duration = Duration::from_millis(300);
 
@@ -69,6 +70,7 @@ impl Node {
                     self.on_stamp(&stamp);
                 }
             }
+            ToNode::Carried(blocks) => self.on_carried(&blocks),
             ToNode::Fence { attempt } => {
                 self.enrolment.answered();
                 match self.fence.as_mut().filter(|fence| fence.attempt == attempt) {
@@ -136,6 +138,32 @@ impl Node {
         self.unpark();
     }
 
+    /// The registry may be the only one that has the head's block.
+    pub(super) fn fetch_carried(&mut self) {
+        let stamp = &self.knowledge.stamp;
+        let lacks = |ledger: &Ledger| ledger.applied().height < stamp.head.height;
+        if stamp.stored < stamp.head.height
+            && self.ledger.as_ref().is_some_and(lacks)
+            && self.fetcher.turns_to_registry(&mut self.cx)
+        {
+            self.cx
+                .tell_registry(self.replicas.best(self.cx.now), ToRegistry::FetchCarried);
+        }
+    }
+
+    fn on_carried(&mut self, carried: &[CarriedBlock]) {
+        let secret = self.secret.as_ref().and_then(Secret::anchored);
+        let Some((ledger, secret)) = self.ledger.as_mut().zip(secret) else {
+            return;
+        };
+        let key = secret.carry_key();
+        let blocks = carried.iter().filter_map(|block| key.open(block));
+        // † As from a peer, a block is not taken under a view older than its floor.
+        blocks
+            .filter(|block| block.header().floor <= self.cx.view.epoch)
+            .for_each(|block| ledger.add(block));
+    }
+
     fn on_view(&mut self, view: Arc<View>) {
         let old = self.cx.set_view(view);
         if self.cx.view.era != old.era && old.epoch > 0 {
@@ -163,6 +191,9 @@ impl Node {
         let old = self.knowledge.stamp;
         self.knowledge.merge(stamp, self.cx.now);
         self.on_anchored(stamp.head);
+        if let Some(sequencer) = &mut self.sequencer {
+            sequencer.on_stamp(stamp, self.cx.now);
+        }
         self.cx.gate.set_time(self.knowledge.stamp.time_ms);
         if stamp.term > old.term {
             self.cx.gate.counters.term.store(stamp.term, Relaxed);

@@ -175,6 +175,7 @@ impl Node {
         self.publish();
         self.permits
             .advance(self.ledger.as_ref().and_then(Ledger::height), &mut self.cx);
+        self.forwards.release(self.knowledge.stored, &mut self.cx);
         self.forwards
             .advance(&self.knowledge.stamp, &mut self.inbox, &mut self.cx);
         self.sequence();
@@ -187,8 +188,9 @@ impl Node {
         }
         self.relay.advance(&mut self.cx);
         if let Some(sequencer) = &mut self.sequencer {
-            sequencer.anchor(self.knowledge.stamp.leader, &self.replicas, &mut self.cx);
+            sequencer.tell_registry(&self.knowledge.stamp, &self.replicas, &mut self.cx);
         }
+        self.fetch_carried();
         self.confirm();
         self.answer_fence();
         self.wind_down();
@@ -304,7 +306,8 @@ impl Node {
             Opening::Started => false,
             Opening::Failed(_, retry) => self.cx.due(*retry),
         };
-        if is_due && let Some(digest_key) = secret.digest_key() {
+        if is_due && let Some(secret) = secret.anchored() {
+            let digest_key = secret.digest_key();
             self.opening = Opening::Started;
             let seed = self.cx.fresh_seed();
             self.cx.start(Work::Open {
@@ -319,7 +322,7 @@ impl Node {
 
     /// `head` is anchored in the view's era.
     fn on_anchored(&mut self, head: Head) {
-        self.knowledge.on_anchored(head, self.cx.now);
+        self.knowledge.on_anchored(head);
         if let Some(ledger) = self.ledger.as_mut().filter(|ledger| ledger.is_checked) {
             ledger.learn(head);
         }
@@ -332,7 +335,7 @@ impl Node {
             self.sequencer
                 .take_if(|sequencer| sequencer.term != block.header().term);
             if let Some(sequencer) = &mut self.sequencer {
-                sequencer.on_applied(&block, self.cx.now);
+                sequencer.on_applied(&block);
             }
             self.receipts.push(&block, self.cx.now, |receipt| {
                 self.sequencer

@@ -7,6 +7,7 @@ use kedge_core::{seats::Seats, session::ToRegistry};
 use super::Node;
 use crate::{
     Output,
+    secret::Secret,
     sequencer::{Facts, Sequencer},
 };
 
@@ -95,7 +96,7 @@ impl Node {
         else {
             return;
         };
-        let Some(digest_key) = self.secret.as_ref().and_then(|secret| secret.digest_key()) else {
+        let Some(secret) = self.secret.as_ref().and_then(Secret::anchored) else {
             return;
         };
         let (known, failed) = (
@@ -104,13 +105,13 @@ impl Node {
         );
         let seats = self.cx.view.slots.keys().copied();
         let prompt: Seats = seats
-            .filter(|&seat| known.contains(seat) && Some(seat) != failed)
+            .filter(|&seat| (known.is_empty() || known.contains(seat)) && Some(seat) != failed)
             .collect();
         self.spent_term = stamp.term;
         self.sequencer = Some(Sequencer::new(
-            stamp.term,
+            &stamp,
             ledger.store.applied(),
-            digest_key,
+            &secret,
             &self.receipts,
             prompt,
             &self.cx,

@@ -11,7 +11,7 @@ pub(super) struct Published {
     epoch: u64,
     could_sequence: bool,
     stalled_term: Option<u64>,
-    /// The budget is refilled once the head has passed this height and this round is answered.
+    /// The budget is refilled once a majority has stored past this height and this round is answered.
     refill_after: (u64, u64),
 }
 
@@ -48,8 +48,8 @@ impl Node {
 
         // † Time alone earns no answers: it takes a new anchor and a new confirm.
         let (height, round) = published.refill_after;
-        if self.knowledge.stamp.head.height != height && self.rounds.is_answered(round) {
-            published.refill_after = (self.knowledge.stamp.head.height, self.rounds.next());
+        if self.knowledge.stamp.stored != height && self.rounds.is_answered(round) {
+            published.refill_after = (self.knowledge.stamp.stored, self.rounds.next());
             self.cx.gate.refill();
         } else if refusal.is_none()
             && !self.rounds.is_answered(round)

@@ -74,6 +74,7 @@ impl Relay {
                     term: spread.term,
                     block: spread.block.clone(),
                     anchored: spread.anchored,
+                    stored: spread.stored,
                     route,
                 }),
             );

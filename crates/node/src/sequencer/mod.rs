@@ -3,84 +3,84 @@
 //! † A term's blocks are one chain, which starts at the head that came with the term. So a process
 //! starts a term at most once, and only with that head applied.
 
+mod anchoring;
 mod draft;
 mod inbox;
 mod tally;
+mod window;
 
 use std::{collections::VecDeque, time::Duration};
 
+use anchoring::Anchoring;
 use draft::Draft;
 pub(crate) use draft::{Facts, write_key};
 pub(crate) use inbox::Inbox;
 use kedge_core::{
-    log::{Block, DigestKey, Head, Header},
+    derive::MasterSecret,
+    log::{Block, Head, Header},
     seats::{Seat, Seats},
-    session::{Anchor, ToRegistry},
+    session::Stamp,
     write::Receipt,
 };
 use tally::Tally;
+pub(crate) use window::MAX_FLIGHT_BYTES;
+use window::Window;
 
 use crate::{
     context::Context, message::Spread, receipts::Receipts, relay::Ack, replicas::Replicas,
 };
 
-/// Enough for 200 MB/s across regions.
-pub(crate) const MAX_FLIGHT_BYTES: usize = 32 << 20;
 pub(crate) const MAX_FLIGHT_BLOCKS: usize = 512;
-/// Small enough that no block holds up a link for long.
-const MAX_BLOCK_BYTES: usize = 1 << 20;
+
 /// Each block costs every node a sync, so blocks are further apart in a larger cluster.
 const SPACING_PER_NODE: Duration = Duration::from_micros(100);
 const IDLE_PERIOD: Duration = Duration::from_millis(200);
-const ANCHOR_RETRY: Duration = Duration::from_millis(200);
 
 pub(crate) struct Sequencer {
     pub term: u64,
-    base: Head,
     draft: Draft,
     tally: Tally,
+    anchoring: Anchoring,
+    /// The blocks that are not yet both anchored and recorded as stored.
     flight: VecDeque<Block>,
-    flight_bytes: usize,
+    window: Window,
     anchored: Head,
-    /// Whether some node waits to hear of `anchored`.
-    has_news: bool,
+    /// The heights of blocks whose results some node waits to hear of.
+    awaited: VecDeque<u64>,
     made_at: Option<Duration>,
     next_expiry: Duration,
-    /// When a block last went out, or the head last moved.
+    /// When a block last went out, or left the flight.
     stirred_at: Duration,
-    /// The height last sent to the registry, and since when the head has not moved towards it.
-    requested: Option<(u64, Duration)>,
 }
 
 impl Sequencer {
     pub fn new(
-        term: u64,
+        stamp: &Stamp,
         base: &Header,
-        digest_key: DigestKey,
+        secret: &MasterSecret,
         receipts: &Receipts,
         prompt: Seats,
         cx: &Context,
     ) -> Self {
-        tracing::info!(term, height = base.height, "sequencing");
+        tracing::info!(term = stamp.term, height = base.height, "sequencing");
         cx.count(|counters| &counters.terms_sequenced, 1);
         Self {
-            term,
-            base: base.head(),
-            draft: Draft::new(base, cx.view.era, digest_key, receipts),
+            term: stamp.term,
+            draft: Draft::new(base, cx.view.era, secret.digest_key(), receipts),
             tally: Tally::new(prompt, cx),
+            anchoring: Anchoring::new(stamp, secret.carry_key()),
             flight: VecDeque::new(),
-            flight_bytes: 0,
+            window: Window::default(),
             anchored: base.head(),
-            has_news: false,
+            awaited: VecDeque::new(),
             made_at: None,
             next_expiry: Duration::ZERO,
             stirred_at: cx.now,
-            requested: None,
         }
     }
 
     pub fn is_drained(&self) -> bool {
-        self.flight.is_empty() && !self.has_news
+        self.flight.is_empty() && self.awaited.is_empty()
     }
 
     pub fn on_ack(&mut self, seat: Seat, ack: Ack) {
@@ -91,18 +91,9 @@ impl Sequencer {
         self.tally.on_view(old_epoch, cx);
     }
 
-    pub fn on_applied(&mut self, block: &Block, now: Duration) {
+    pub fn on_applied(&mut self, block: &Block) {
         self.draft.on_applied(block);
-        self.flight_bytes -= self
-            .flight
-            .pop_front()
-            .map_or(0, |block| block.bytes().len());
-        self.has_news |= !block.receipts().is_empty() || !block.effects().is_empty();
-        (self.anchored, self.stirred_at) = (block.head(), now);
-        self.requested = self
-            .requested
-            .filter(|(height, _)| *height > self.anchored.height)
-            .map(|(height, _)| (height, now));
+        self.anchored = block.head();
     }
 
     pub fn forget(&mut self, receipt: &Receipt) {
@@ -116,25 +107,49 @@ impl Sequencer {
         facts: &Facts<'_>,
         cx: &mut Context,
     ) -> Option<Spread> {
-        self.tally.review(self.anchored.height, cx.now);
+        let landed = self.anchoring.recorded.min(self.anchored.height);
+        while let Some(block) = self
+            .flight
+            .pop_front_if(|block| block.head().height <= landed)
+        {
+            self.window.on_landed(block.bytes().len(), cx.now);
+            self.stirred_at = cx.now;
+        }
+        self.tally.review(landed, cx.now);
         let mut block = inbox.and_then(|inbox| self.next_block(inbox, facts, cx));
         if block.is_none()
             && !self.flight.is_empty()
             && cx.due(self.stirred_at + self.tally.lateness())
         {
-            // Those who missed blocks learn of the gap from this one, and fetch the rest.
-            block = self.flight.back().cloned();
+            // Those who missed blocks learn of the gap from this one, and fetch the rest. It is
+            // empty, since the cause may as well be load.
+            let last = self.flight.back().filter(|block| block.is_empty()).cloned();
+            block = Some(last.unwrap_or_else(|| self.finish_block(cx)));
         }
         if block.is_some() {
             self.stirred_at = cx.now;
         }
-        let has_news = std::mem::take(&mut self.has_news);
+        let has_news = self.has_news();
+        let settled = self.settled();
+        self.awaited.retain(|&height| height > settled);
         (block.is_some() || has_news).then(|| Spread {
             term: self.term,
             block,
             anchored: self.anchored,
+            stored: self.anchoring.stored,
             route: self.tally.route.clone(),
         })
+    }
+
+    /// The height up to which results may be released.
+    fn settled(&self) -> u64 {
+        self.anchoring.stored.min(self.anchored.height)
+    }
+
+    fn has_news(&self) -> bool {
+        self.awaited
+            .front()
+            .is_some_and(|&height| height <= self.settled())
     }
 
     fn next_block(
@@ -143,7 +158,7 @@ impl Sequencer {
         facts: &Facts<'_>,
         cx: &mut Context,
     ) -> Option<Block> {
-        if self.flight.len() >= MAX_FLIGHT_BLOCKS || self.flight_bytes >= MAX_FLIGHT_BYTES {
+        if self.flight.len() >= MAX_FLIGHT_BLOCKS || self.window.is_full() {
             return None;
         }
         // Empty blocks show that a majority is there. They go on while earlier ones are on their
@@ -154,7 +169,7 @@ impl Sequencer {
         let spacing = SPACING_PER_NODE * cx.view.slots.len() as u32;
         let is_work_due = inbox.has(self.term)
             && (self.flight.is_empty()
-                || inbox.bytes() >= MAX_BLOCK_BYTES
+                || inbox.bytes() >= self.window.block_bytes()
                 || self.made_at.is_none_or(|at| cx.due(at + spacing)));
         if !is_beat_due && !is_work_due {
             return None;
@@ -163,7 +178,7 @@ impl Sequencer {
             self.next_expiry = cx.now + IDLE_PERIOD / 2;
             self.draft.expire(facts);
         }
-        while self.draft.bytes < MAX_BLOCK_BYTES
+        while self.draft.bytes < self.window.block_bytes()
             && let Some(write) = inbox.take(self.term)
         {
             self.draft.take(&write, facts);
@@ -172,42 +187,31 @@ impl Sequencer {
             self.draft.bytes = 0;
             return None;
         }
-        let block = self.draft.finish(self.term, cx.view.epoch);
-        self.tally.on_sent(block.head(), cx.now);
-        self.flight_bytes += block.bytes().len();
-        self.flight.push_back(block.clone());
-        self.made_at = Some(cx.now);
-        Some(block)
+        Some(self.finish_block(cx))
     }
 
-    pub fn anchor(&mut self, leader: u8, replicas: &Replicas, cx: &mut Context) {
-        let is_retry = self
-            .requested
-            .is_some_and(|(_, since)| cx.due(since + ANCHOR_RETRY));
-        if is_retry {
-            self.requested = None;
-        } else if !std::mem::take(&mut self.tally.changed) {
-            return;
+    fn finish_block(&mut self, cx: &Context) -> Block {
+        let block = self.draft.finish(self.term, cx.view.epoch);
+        self.tally.on_sent(block.head(), cx.now);
+        self.window.on_sent(block.bytes().len(), cx.now);
+        self.flight.push_back(block.clone());
+        self.awaited
+            .extend((!block.is_empty()).then_some(block.head().height));
+        self.made_at = Some(cx.now);
+        block
+    }
+
+    pub fn on_stamp(&mut self, stamp: &Stamp, now: Duration) {
+        self.anchoring.on_stamp(stamp, now);
+    }
+
+    pub fn tell_registry(&mut self, stamp: &Stamp, replicas: &Replicas, cx: &mut Context) {
+        self.anchoring
+            .anchor(&mut self.tally, stamp.leader, replicas, cx);
+        self.anchoring
+            .carry(&self.flight, &self.tally, stamp.leader, cx);
+        if self.has_news() {
+            cx.wake = cx.now;
         }
-        let above = self
-            .requested
-            .map_or(self.anchored.height, |(height, _)| height);
-        let Some((head, storers)) = self.tally.choose(above, &cx.view, cx.now) else {
-            return;
-        };
-        let since = self.requested.map_or(cx.now, |(_, since)| since);
-        self.requested = Some((head.height, since));
-        cx.due(since + ANCHOR_RETRY);
-        let anchor = ToRegistry::Anchor(Anchor {
-            term: self.term,
-            base: self.base,
-            head,
-            storers,
-        });
-        let nearest = replicas.best(cx.now);
-        if is_retry && nearest != leader {
-            cx.tell_registry(nearest, anchor.clone());
-        }
-        cx.tell_registry(leader, anchor);
     }
 }

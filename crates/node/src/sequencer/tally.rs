@@ -49,6 +49,10 @@ impl Tally {
         }
     }
 
+    pub fn quorum_wait(&self) -> Duration {
+        self.quorum_wait
+    }
+
     pub fn lateness(&self) -> Duration {
         (3 * self.quorum_wait).clamp(MIN_LATENESS, MAX_LATENESS)
     }
@@ -98,12 +102,19 @@ impl Tally {
         {
             self.sent.pop_front();
         }
-        let overdue = self
-            .sent
-            .partition_point(|(_, at)| now >= *at + self.lateness());
-        let owed = overdue
-            .checked_sub(1)
-            .map(|index| self.sent[index].0.height);
+        let owed_after = |wait: Duration| {
+            let overdue = self.sent.partition_point(|(_, at)| now >= *at + wait);
+            overdue
+                .checked_sub(1)
+                .map(|index| self.sent[index].0.height)
+        };
+        // When all are slow, the best quarter still relay for a while: a star would only be slower.
+        let mut heights: Vec<_> = self.acks.values().map(|ack| ack.head.height).collect();
+        heights.sort_unstable_by(|a, b| b.cmp(a));
+        let best_quarter = heights.get(self.route.below.len() / 4).copied();
+        let owed = owed_after(self.lateness())
+            .min(best_quarter)
+            .max(owed_after(MAX_LATENESS));
         let in_time = self
             .acks
             .iter()

@@ -134,6 +134,9 @@ impl Leader {
             Errand::Anchor(from, anchor) if state.may_anchor(from, &anchor) => {
                 cx.propose(&Command::Anchor(from, anchor));
             }
+            Errand::Carry(carry) if state.is_sequencer(carry.from, carry.term) => {
+                cx.propose(&Command::Carry(carry));
+            }
             Errand::Claim(from, hash) if state.may_claim(&hash) => {
                 self.decide(cx, Lane::Secret, |_, _| Some(Command::Claim(from, hash)));
             }

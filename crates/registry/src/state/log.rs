@@ -1,21 +1,49 @@
 //! Terms and anchors: who may move the head, and what an anchor proves.
 
 use kedge_core::{
+    carry::MAX_CARRIED_BYTES,
     ids::IncarnationId,
     session::Anchor,
     status::Refusal,
     view::{SlotState, Storers},
 };
 
-use super::State;
+use super::{Carry, State};
 
 impl State {
+    /// The height that a majority has stored.
+    pub fn stored(&self) -> u64 {
+        self.head.height - self.carried.len() as u64
+    }
+
+    /// † Only this term's sequencer process, not an earlier term's and not a clone.
+    pub fn is_sequencer(&self, from: IncarnationId, term: u64) -> bool {
+        term == self.term && self.sequencer == Some(from)
+    }
+
     /// All but the storers.
     pub fn may_anchor(&self, from: IncarnationId, anchor: &Anchor) -> bool {
-        // † Only this term's sequencer process, not an earlier term's and not a clone.
-        let is_sequencer = anchor.term == self.term && self.sequencer == Some(from);
-        // † A term's blocks are one chain from its base, so a higher one extends the head.
-        is_sequencer && anchor.base == self.base && anchor.head.height > self.head.height
+        // † A term's blocks are one chain from its base, so a higher one extends what is stored.
+        self.is_sequencer(from, anchor.term)
+            && anchor.base == self.base
+            && anchor.head.height > self.stored()
+    }
+
+    pub(super) fn carry(&mut self, Carry { from, term, blocks }: Carry) {
+        if !self.is_sequencer(from, term) {
+            return;
+        }
+        let mut bytes: usize = self.carried.iter().map(|block| block.sealed.len()).sum();
+        for block in blocks {
+            // † The head moves without storers only when the block that it names is kept with it.
+            let continues =
+                block.parent == self.head.hash && block.head.height == self.head.height + 1;
+            if continues && bytes + block.sealed.len() <= MAX_CARRIED_BYTES {
+                bytes += block.sealed.len();
+                (self.head, self.head_term) = (block.head, term);
+                self.carried.push_back(block);
+            }
+        }
     }
 
     pub(super) fn anchor(&mut self, from: IncarnationId, anchor: &Anchor) -> bool {
@@ -24,8 +52,12 @@ impl State {
         if !self.may_anchor(from, anchor) || !(completes_removal || self.view.is_quorum(storers)) {
             return false;
         }
-        (self.head, self.head_term) = (anchor.head, anchor.term);
-        // † Both need acks for the current head, so they happen here and nowhere else.
+        self.carried
+            .retain(|block| block.head.height > anchor.head.height);
+        if self.carried.is_empty() {
+            (self.head, self.head_term) = (anchor.head, anchor.term);
+        }
+        // † Both need acks for all that the registry does not carry, so they happen only here.
         if completes_removal {
             for seat in self.seats_where(|slot| slot.leaving) {
                 self.vacate(seat, Some(Refusal::Removed));

@@ -19,6 +19,7 @@ use std::{
 use kedge_consensus::{BadSnapshot, StateMachine};
 use kedge_core::{
     audit::AuditHead,
+    carry::CarriedBlock,
     ids::{Hash, IncarnationId, NodeId},
     log::{Head, Header},
     session::{Anchor, Stamp},
@@ -44,6 +45,8 @@ pub(crate) struct State {
     pub head: Head,
     /// The term of the head's block.
     pub head_term: u64,
+    /// The newest blocks up to the head, which no majority is yet known to have stored.
+    pub carried: VecDeque<CarriedBlock>,
     /// The head that came with the term.
     base: Head,
     pub time_ms: u64,
@@ -84,6 +87,14 @@ pub(crate) enum Command {
     Adopt(Adoption),
     Resume(Resumption),
     AuditHeads(Vec<(NodeId, AuditHead)>),
+    Carry(Carry),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Carry {
+    pub from: IncarnationId,
+    pub term: u64,
+    pub blocks: Vec<CarriedBlock>,
 }
 
 /// Gathered, so that a storm of joins makes few epochs.
@@ -100,7 +111,7 @@ pub(crate) struct SlotChanges {
 #[derive(Debug)]
 pub(crate) struct Decided {
     pub from: IncarnationId,
-    /// `None` if it was refused.
+    /// `None` if it was refused, or only carried.
     pub storers: Option<Storers>,
 }
 
@@ -113,6 +124,7 @@ impl State {
             sequencer: None,
             head,
             head_term: 0,
+            carried: VecDeque::new(),
             base: head,
             time_ms: 0,
             departed: VecDeque::new(),
@@ -146,6 +158,7 @@ impl State {
             term: self.term,
             sequencer: self.sequencer,
             head: self.head,
+            stored: self.stored(),
             time_ms: self.time_ms,
             leader,
         }
@@ -156,6 +169,14 @@ impl State {
             Command::Anchor(from, anchor) => {
                 let storers = self.anchor(from, &anchor).then_some(anchor.storers);
                 return Some(Decided { from, storers });
+            }
+            Command::Carry(carry) => {
+                let from = carry.from;
+                self.carry(carry);
+                return Some(Decided {
+                    from,
+                    storers: None,
+                });
             }
             Command::Order(order) => self.obey(*order),
             Command::Slots(changes) => self.change_slots(changes),

@@ -102,6 +102,7 @@ impl State {
         view.epoch = view.epoch.max(resumption.epoch) + LEAP;
         self.history.clear();
         (self.head, self.head_term) = (resumption.tip.head(), resumption.tip.term);
+        self.carried.clear();
         self.term = self.term.max(resumption.term) + LEAP;
         self.begin_term(None);
         self.blank = false;

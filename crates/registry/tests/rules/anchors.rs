@@ -1,4 +1,4 @@
-use kedge_core::{session::*, status::Refusal, view::*};
+use kedge_core::{carry::*, log::Head, session::*, status::Refusal, view::*};
 use kedge_registry::admin::{Action, Revocation};
 
 use crate::world::{World, block};
@@ -158,4 +158,89 @@ fn silence_removes_no_member_and_a_revoked_slot_counts_in_no_majority() {
     assert!(world.status().anchor_age_ms > Some(39_000));
     world.must(Action::Revoke(Revocation::Node(world.nodes[3].id())));
     world.await_anchors(3000);
+}
+
+/// A carried block after `parent`, whose head is `block(term, ..)`'s.
+fn carried(term: u64, parent: Head, len: usize) -> CarriedBlock {
+    CarriedBlock {
+        head: block(term, parent.height + 1).head(),
+        parent: parent.hash,
+        sealed: vec![7; len].into(),
+    }
+}
+
+fn carry(world: &mut World, from: usize, term: u64, blocks: &[CarriedBlock]) -> Stamp {
+    let (id, leader) = (world.nodes[from].boot.id, world.leader().unwrap());
+    world.send_as(
+        id,
+        leader,
+        ToRegistry::Carry {
+            term,
+            blocks: blocks.to_vec(),
+        },
+    );
+    world.run(100);
+    world.stamp()
+}
+
+#[test]
+fn only_the_sequencers_next_block_is_carried_and_only_within_the_limit() {
+    let mut world = World::serving(5);
+    let (sequencer, Anchor { term, .. }) = next_anchor(&mut world);
+    let head = world.stamp().head;
+    let next = carried(term, head, 100);
+    let stranded = carried(term, block(99, head.height).head(), 100);
+    let too_large = carried(term, head, MAX_CARRIED_BYTES + 1);
+    let other = (sequencer + 1) % 5;
+    for (from, term, block) in [
+        (other, term, &next),
+        (sequencer, term - 1, &next),
+        (sequencer, term, &stranded),
+        (sequencer, term, &too_large),
+    ] {
+        assert_eq!(
+            carry(&mut world, from, term, std::slice::from_ref(block)).head,
+            head
+        );
+    }
+    let stamp = carry(&mut world, sequencer, term, std::slice::from_ref(&next));
+    assert_eq!((stamp.head, stamp.stored), (next.head, head.height));
+}
+
+#[test]
+fn a_carried_block_is_kept_until_a_majority_has_stored_it() {
+    let mut world = World::serving(5);
+    let (sequencer, mut anchor) = next_anchor(&mut world);
+    let first = carried(anchor.term, world.stamp().head, 100);
+    let second = carried(anchor.term, first.head, 100);
+    carry(
+        &mut world,
+        sequencer,
+        anchor.term,
+        &[first.clone(), second.clone()],
+    );
+    let kept = |world: &mut World| {
+        world.send(0, ToRegistry::FetchCarried);
+        world.run(100);
+        world.nodes[0]
+            .boot
+            .heard
+            .iter()
+            .rev()
+            .find_map(|heard| match heard {
+                ToNode::Carried(blocks) => Some(blocks.clone()),
+                _ => None,
+            })
+    };
+    anchor.storers = storers(&world, 0..2);
+    is_anchored(&mut world, sequencer, &anchor);
+    assert_eq!(kept(&mut world), Some(vec![first.clone(), second.clone()]));
+
+    anchor.storers = storers(&world, 0..3);
+    is_anchored(&mut world, sequencer, &anchor);
+    assert_eq!(
+        (world.stamp().head, world.stamp().stored),
+        (second.head, first.head.height)
+    );
+    assert_eq!(kept(&mut world), Some(vec![second]));
 }

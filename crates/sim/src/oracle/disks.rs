@@ -6,6 +6,7 @@ use kedge_core::{
     crypto::SecretKey,
     derive::MasterSecret,
     log::{Block, Head},
+    session::Stamp,
     view::{SlotState, View},
 };
 use kedge_store::{MemDisk, Store};
@@ -48,7 +49,7 @@ impl World {
         require!(
             P2Saved,
             2 * holders > slots,
-            "{block:?} is applied, and is on {holders} disks of {slots}"
+            "{block:?} may be acknowledged, and is on {holders} disks of {slots}"
         );
         Ok(())
     }
@@ -100,8 +101,25 @@ impl World {
             .is_some()
     }
 
-    /// Whether the disk has a whole state, and the blocks from there to `head`.
-    pub(crate) fn can_rebuild(&self, machine: MachineId, disk: &MemDisk, head: Head) -> bool {
+    /// Whether the disk has a whole state, and the blocks from there to the head or to those that
+    /// the registry carries.
+    pub(crate) fn can_rebuild(&self, machine: MachineId, disk: &MemDisk, stamp: &Stamp) -> bool {
+        let parent = |head: &Head| {
+            let hash = *self
+                .oracle
+                .carried
+                .get(head)
+                .filter(|_| head.height > stamp.stored)?;
+            Some(Head {
+                height: head.height - 1,
+                hash,
+            })
+        };
+        std::iter::successors(Some(stamp.head), parent)
+            .any(|head| self.reaches(machine, disk, head))
+    }
+
+    fn reaches(&self, machine: MachineId, disk: &MemDisk, head: Head) -> bool {
         self.open(machine, disk).is_some_and(|store| {
             let (stored, applied) = (store.stored_headers(), store.applied().head());
             let find = |hash| stored.iter().find(|header| header.head().hash == hash);
@@ -111,8 +129,12 @@ impl World {
     }
 
     fn has_block(&self, machine: MachineId, disk: &MemDisk, head: Head) -> bool {
-        self.open(machine, disk)
-            .is_some_and(|store| store.block(&head.hash).is_some())
+        self.open(machine, disk).is_some_and(|store| {
+            let applied = store.applied_block(head.height).map(|block| block.head());
+            let is_covered =
+                applied.is_none() && store.is_whole() && store.applied().height >= head.height;
+            store.block(&head.hash).is_some() || applied == Some(head) || is_covered
+        })
     }
 
     fn open(&self, machine: MachineId, disk: &MemDisk) -> Option<Store> {

@@ -6,7 +6,7 @@ pub(crate) mod history;
 mod secrecy;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     fmt,
     sync::Arc,
     time::Duration,
@@ -15,9 +15,10 @@ use std::{
 use history::History;
 use kedge_core::{
     ids::{AppName, Hash},
-    log::Block,
-    session::ToNode,
+    log::{Block, Head},
+    session::{ToNode, ToRegistry},
     view::{SlotState, View},
+    write::Outcome,
 };
 use kedge_node::{Envelope, Message};
 use kedge_registry::admin::Revocation;
@@ -79,6 +80,10 @@ pub(crate) struct Oracle {
     /// When the last block with a write was first applied, and the longest wait for one.
     pub last_write_at: Duration,
     pub longest_write_gap: Duration,
+    /// Each block that was sent to be carried, with its parent's hash.
+    carried: BTreeMap<Head, Hash>,
+    /// Carried blocks with writes, which have been applied and not yet acknowledged.
+    unacknowledged: VecDeque<Block>,
     secret: Option<Hash>,
     keys: HashMap<(AppName, String), Vec<u8>>,
     news: HashMap<Pid, News>,
@@ -90,7 +95,7 @@ pub(crate) struct Oracle {
 #[derive(Default)]
 struct News {
     confirmed_at: Option<Duration>,
-    /// The era and height.
+    /// The era, and the height that the registry says a majority has stored.
     head: (u32, u64),
     head_moved_at: Option<Duration>,
 }
@@ -131,14 +136,10 @@ impl World {
             ToNode::Notice(stamp) => stamp,
             _ => return,
         };
-        news.hear((stamp.era, stamp.head.height), self.now);
+        news.hear((stamp.era, stamp.stored), self.now);
     }
 
     pub(crate) fn see_letter(&mut self, from: Pid, to: Pid, envelope: &Envelope) {
-        if let Message::Spread(spread) = &envelope.message {
-            let news = self.oracle.news.entry(to).or_default();
-            news.hear((envelope.era, spread.anchored.height), self.now);
-        }
         if let Message::Ask { id, .. } = envelope.message {
             self.oracle.questions += 1;
             let is_revoked = self.revoked_at(from).is_some();
@@ -149,8 +150,15 @@ impl World {
         }
     }
 
-    pub(crate) fn see_applied(&mut self, pid: Pid, block: &Block) -> Checked {
-        self.oracle.news.entry(pid).or_default().head_moved_at = Some(self.now);
+    pub(crate) fn see_request(&mut self, message: &ToRegistry) {
+        if let ToRegistry::Carry { blocks, .. } = message {
+            self.oracle
+                .carried
+                .extend(blocks.iter().map(|block| (block.head, block.parent)));
+        }
+    }
+
+    pub(crate) fn see_applied(&mut self, block: &Block) -> Checked {
         if !self.oracle.history.p2_one_chain(block)? || block.effects().is_empty() {
             return Ok(());
         }
@@ -159,13 +167,31 @@ impl World {
             .longest_write_gap
             .max(self.now - oracle.last_write_at);
         oracle.last_write_at = self.now;
+        // Only a block that the registry may be carrying can be applied before a majority has it.
+        if oracle.carried.contains_key(&block.head()) {
+            oracle.unacknowledged.push_back(block.clone());
+            return Ok(());
+        }
         self.p2_on_a_majority_of_disks(block)
+    }
+
+    /// A write that is acknowledged vouches for every earlier one too.
+    fn see_acknowledgement(&mut self, version: u64) -> Checked {
+        let is_covered = |block: &mut Block| block.effects()[0].version() <= version;
+        while let Some(block) = self.oracle.unacknowledged.pop_front_if(is_covered) {
+            self.p2_on_a_majority_of_disks(&block)?;
+        }
+        Ok(())
     }
 
     /// A node is about to send an answer.
     pub(crate) fn see_serving(&mut self, attempt: usize, served: &Served) -> Checked {
-        if matches!(served, Served::Written(_)) {
-            return Ok(());
+        match served {
+            Served::Written(Outcome::Done { version }) => {
+                return self.see_acknowledgement(*version);
+            }
+            Served::Written(_) => return Ok(()),
+            _ => {}
         }
         let pid = self.clients.attempts[attempt].node;
         self.p3_no_revoked_party(pid, attempt)?;

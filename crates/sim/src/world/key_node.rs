@@ -171,6 +171,7 @@ impl World {
                 self.send(pid, self.pids[&to], &envelope);
             }
             Output::Registry { slot, message } => {
+                self.see_request(&message);
                 if let Some(to) = self.replica_at(slot.into(), pid) {
                     self.send(pid, to, &message);
                 }
@@ -187,7 +188,7 @@ impl World {
                 self.after(delay, Event::RunJob(pid, id));
             }
             Output::Reply(reply) => self.on_reply(pid, reply)?,
-            Output::Applied(block) => self.see_applied(pid, &block)?,
+            Output::Applied(block) => self.see_applied(&block)?,
             Output::Stopped => self.end(pid, Ending::Kill),
             // A host can hold back what is already queued, so closing a link may not matter.
             Output::Disconnect(_) | Output::Certificate(_) => {}

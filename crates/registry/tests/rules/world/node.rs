@@ -160,7 +160,7 @@ impl Node {
             }
             ToNode::Fence { attempt } => boot.fence = Some(*attempt),
             ToNode::Unfence { attempt } => drop(boot.fence.take_if(|it| it == attempt)),
-            ToNode::Pong { .. } => {}
+            ToNode::Pong { .. } | ToNode::Carried(_) => {}
         }
         self.boot.heard.push(message);
     }

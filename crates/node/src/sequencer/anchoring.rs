@@ -1,0 +1,117 @@
+//! Telling the registry of this term's blocks: who has stored them, and across regions the blocks
+//! themselves, which saves a write one round trip.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kedge_core::{
+    carry::{CarryKey, MAX_CARRIED_BYTES},
+    log::{Block, Head},
+    session::{Anchor, Stamp, ToRegistry},
+};
+
+use super::tally::Tally;
+use crate::{context::Context, replicas::Replicas};
+
+const RETRY: Duration = Duration::from_millis(200);
+/// Where a quorum is quicker than this, carrying would cost the registry more than it saves.
+const WORTH_CARRYING: Duration = Duration::from_millis(15);
+
+pub(super) struct Anchoring {
+    term: u64,
+    base: Head,
+    key: CarryKey,
+    /// The height that the registry knows a majority to have stored.
+    pub recorded: u64,
+    /// The height that this node knows a majority to have stored.
+    pub stored: u64,
+    /// The height last sent in an anchor, and since when the registry has not moved towards it.
+    requested: Option<(u64, Duration)>,
+    /// The height last sent to be carried, and when this run of carried blocks began.
+    carried: (u64, Duration),
+}
+
+impl Anchoring {
+    pub fn new(stamp: &Stamp, key: CarryKey) -> Self {
+        Self {
+            term: stamp.term,
+            base: stamp.head,
+            key,
+            recorded: stamp.stored,
+            stored: stamp.stored,
+            requested: None,
+            carried: (stamp.head.height, Duration::ZERO),
+        }
+    }
+
+    pub fn on_stamp(&mut self, stamp: &Stamp, now: Duration) {
+        if stamp.stored <= self.recorded {
+            return;
+        }
+        self.recorded = stamp.stored;
+        self.requested = self
+            .requested
+            .filter(|(height, _)| *height > stamp.stored)
+            .map(|(height, _)| (height, now));
+        // The registry holds nothing, so the chain may have broken at a lost message.
+        if stamp.head.height == stamp.stored && now >= self.carried.1 + RETRY {
+            self.carried = (stamp.stored, now);
+        }
+    }
+
+    pub fn anchor(&mut self, tally: &mut Tally, leader: u8, replicas: &Replicas, cx: &mut Context) {
+        let is_retry = self
+            .requested
+            .take_if(|(_, since)| cx.due(*since + RETRY))
+            .is_some();
+        if !std::mem::take(&mut tally.changed) && !is_retry {
+            return;
+        }
+        let (above, since) = self.requested.unwrap_or((self.recorded, cx.now));
+        let Some((head, storers)) = tally.choose(above, &cx.view, cx.now) else {
+            return;
+        };
+        (self.requested, self.stored) = (Some((head.height, since)), self.stored.max(head.height));
+        cx.due(since + RETRY);
+        let anchor = ToRegistry::Anchor(Anchor {
+            term: self.term,
+            base: self.base,
+            head,
+            storers,
+        });
+        let nearest = replicas.best(cx.now);
+        if is_retry && nearest != leader {
+            cx.tell_registry(nearest, anchor.clone());
+        }
+        cx.tell_registry(leader, anchor);
+    }
+
+    /// Sends every block that the registry has not heard of, or none: it takes only a whole chain.
+    pub fn carry(&mut self, flight: &VecDeque<Block>, tally: &Tally, leader: u8, cx: &mut Context) {
+        let above = |height: u64| {
+            flight.range(flight.partition_point(|block| block.head().height <= height)..)
+        };
+        let unsent = above(self.carried.0.max(self.stored));
+        if tally.quorum_wait() < WORTH_CARRYING || unsent.clone().all(Block::is_empty) {
+            return;
+        }
+        // Half, since the registry lets go of blocks a little after this node does.
+        let bytes: usize = above(self.stored).map(|block| block.bytes().len()).sum();
+        if bytes > MAX_CARRIED_BYTES / 2
+            || cx.view.slots.values().all(|slot| slot.region == cx.region)
+        {
+            return;
+        }
+        let blocks: Vec<_> = unsent.map(|block| self.key.seal(block)).collect();
+        self.carried.0 = blocks
+            .last()
+            .map_or(self.carried.0, |block| block.head.height);
+        cx.count(|counters| &counters.blocks_carried, blocks.len() as u64);
+        cx.tell_registry(
+            leader,
+            ToRegistry::Carry {
+                term: self.term,
+                blocks,
+            },
+        );
+    }
+}

@@ -1,0 +1,61 @@
+//! How many bytes of blocks may be on their way.
+//!
+//! A backlog sent all at once can take longer to store than the registry waits for an anchor. The
+//! next sequencer would then send it again, for ever. So the window starts small and follows the wait.
+
+use std::{collections::VecDeque, time::Duration};
+
+/// Enough for 200 MB/s across regions.
+pub(crate) const MAX_FLIGHT_BYTES: usize = 32 << 20;
+const FIRST_BYTES: usize = 512 << 10;
+const MIN_BYTES: usize = 128 << 10;
+/// Small enough that no block holds up a link for long.
+const MAX_BLOCK_BYTES: usize = 1 << 20;
+/// Above two of the longest round trips, and below the registry's patience.
+const TARGET_WAIT: Duration = Duration::from_millis(450);
+
+pub(super) struct Window {
+    size: usize,
+    used: usize,
+    sent_at: VecDeque<Duration>,
+    shrunk_at: Duration,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self {
+            size: FIRST_BYTES,
+            used: 0,
+            sent_at: VecDeque::new(),
+            shrunk_at: Duration::ZERO,
+        }
+    }
+}
+
+impl Window {
+    pub fn is_full(&self) -> bool {
+        self.used >= self.size
+    }
+
+    pub fn block_bytes(&self) -> usize {
+        (self.size / 4).min(MAX_BLOCK_BYTES)
+    }
+
+    pub fn on_sent(&mut self, bytes: usize, now: Duration) {
+        self.used += bytes;
+        self.sent_at.push_back(now);
+    }
+
+    pub fn on_landed(&mut self, bytes: usize, now: Duration) {
+        let sent_at = self.sent_at.pop_front().unwrap_or(now);
+        if now < sent_at + TARGET_WAIT {
+            // Only a window that is in use has shown what the cluster can take.
+            self.size = (self.size + bytes)
+                .min(self.size.max(2 * self.used))
+                .min(MAX_FLIGHT_BYTES);
+        } else if sent_at >= self.shrunk_at {
+            (self.size, self.shrunk_at) = ((self.size / 2).max(MIN_BYTES), now);
+        }
+        self.used -= bytes;
+    }
+}
