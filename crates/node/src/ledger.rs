@@ -35,6 +35,8 @@ pub(crate) struct Ledger {
     pub is_checked: bool,
     key_count: usize,
     applied: Head,
+    /// This process has stored every block above this height.
+    pub first_height: u64,
     /// Stored but not applied.
     pending: BTreeMap<Head, Pending>,
     pending_bytes: usize,
@@ -74,6 +76,7 @@ impl Ledger {
             is_checked: false,
             key_count: opened.key_count,
             applied,
+            first_height: applied.height,
             pending: pending.collect(),
             pending_bytes: 0,
             tip: (0, applied),
@@ -230,6 +233,7 @@ impl Ledger {
     /// Jumps to an anchored block. The state is not whole again until it has been copied.
     pub fn begin_copy(&mut self, header: &Header) {
         self.store.begin_copy(header);
+        self.first_height = header.height;
         self.reach(header.head());
     }
 

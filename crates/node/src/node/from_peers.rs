@@ -5,6 +5,7 @@ use kedge_core::{ids::IncarnationId, status::Refusal};
 use super::Node;
 use crate::{
     Envelope,
+    ledger::Ledger,
     message::{Message, Spread},
     parked::Letter,
     receipts::Receipts,
@@ -118,6 +119,12 @@ impl Node {
     }
 
     pub(super) fn on_own_ack(&mut self, ack: Ack) {
+        // † A copy may start at a carried head. Until a majority has stored that, an ack without the
+        // state would vouch for blocks that this node skipped.
+        let has_skipped = |ledger: &Ledger| ledger.first_height > self.knowledge.stored.1;
+        if !ack.whole && self.ledger.as_ref().is_some_and(has_skipped) {
+            return;
+        }
         // † A fenced node has promised to acknowledge nothing more.
         let Some(seat) = self.cx.seat.filter(|_| self.may_vote()) else {
             return;
