@@ -4,4 +4,5 @@ mod blocks;
 mod copies;
 mod damage;
 mod random;
+mod releases;
 mod support;

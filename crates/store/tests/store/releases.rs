@@ -1,0 +1,59 @@
+//! Each release's files must open whole for ever. Unlike a small cluster's, these have checkpoints,
+//! compacted segments and copied records.
+
+use std::{fs, path::PathBuf};
+
+use crate::support::{Node, Truth, history};
+
+fn folder() -> PathBuf {
+    PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/releases")
+}
+
+/// Never change what this makes: the stored files hold it.
+fn truth() -> Truth {
+    history(100, 4)
+}
+
+#[test]
+fn the_files_of_every_release_open_whole() {
+    let releases: Vec<_> = fs::read_dir(folder())
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .collect();
+    assert!(!releases.is_empty());
+    for release in releases {
+        let mut node = Node::new(1);
+        for file in fs::read_dir(release).unwrap().map(Result::unwrap) {
+            node.disk.plant(
+                file.file_name().to_str().unwrap(),
+                fs::read(file.path()).unwrap(),
+            );
+        }
+        assert!(!node.files("index").is_empty());
+        node.reopen();
+        node.assert_holds(&truth());
+    }
+}
+
+#[test]
+#[ignore = "run once for each release, and commit the files"]
+fn record_this_release() {
+    let (mut node, early) = (Node::new(1), history(100, 1));
+    node.store.begin_copy(&early.header);
+    node.copy_from(&Node::with(2, &early));
+    let truth = truth();
+    node.store.begin_copy(truth.blocks[9].header());
+    let mut source = Node::new(3);
+    truth.blocks[..10]
+        .iter()
+        .for_each(|block| source.store.apply(block));
+    node.copy_from(&source);
+    node.follow(&truth);
+    node.settle();
+    let folder = folder().join(env!("CARGO_PKG_VERSION"));
+    fs::create_dir_all(folder.parent().unwrap()).unwrap();
+    fs::create_dir(&folder).expect("a release's files are never replaced");
+    for (name, bytes) in node.disk.contents() {
+        fs::write(folder.join(name), bytes).unwrap();
+    }
+}
