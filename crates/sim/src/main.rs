@@ -1,6 +1,12 @@
 //! Runs seeds, replays one with its trace, or measures a large cluster.
 
-use std::{collections::BTreeMap, fmt::Display, io, process::ExitCode, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fmt::Display,
+    io::{self, Write},
+    process::ExitCode,
+    time::Duration,
+};
 
 use clap::{Parser, Subcommand};
 use kedge_sim::{Violation, run, run_many, scale, with_trace};
@@ -95,21 +101,28 @@ fn seeds(seeds: std::ops::Range<u64>, threads: usize) -> ExitCode {
         }
         if let Some(violation) = report.violation {
             failed += 1;
-            println!("seed {}: {violation}", report.seed);
+            say(format!("seed {}: {violation}", report.seed));
         }
     });
     counts
         .iter()
-        .for_each(|(name, count)| println!("{count:12} {name}"));
+        .for_each(|(name, count)| say(format!("{count:12} {name}")));
     let hours = simulated.as_secs_f64() / 3600.0;
-    println!("seeds {seeds:?}: {failed} failed, in {hours:.1} simulated hours");
+    say(format!(
+        "seeds {seeds:?}: {failed} failed, in {hours:.1} simulated hours"
+    ));
     ExitCode::from(u8::from(failed > 0))
 }
 
 fn show(outcome: Result<impl Display, Violation>) -> ExitCode {
     match &outcome {
-        Ok(result) => println!("{result}"),
-        Err(violation) => println!("{violation}"),
+        Ok(result) => say(result),
+        Err(violation) => say(violation),
     }
     ExitCode::from(u8::from(outcome.is_err()))
+}
+
+/// A reader that has gone, such as `head`, is no error.
+fn say(line: impl Display) {
+    let _ = writeln!(io::stdout(), "{line}");
 }

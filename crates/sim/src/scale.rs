@@ -11,7 +11,7 @@ use crate::{
     Violation,
     clients::Load,
     oracle::Checked,
-    world::{Layout, Pid, World},
+    world::{Layout, MachineId, Pid, World, network::Cut},
 };
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -30,6 +30,10 @@ pub struct Steady {
     pub loaded: Rates,
     /// What the node that sends most sends, for each write of 1 KB.
     pub busiest_bytes_per_write: f64,
+    /// The longest gap between writes once no node's messages reach the sequencer.
+    pub takeover: Duration,
+    /// While no node's messages reach another.
+    pub stalled: Rates,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -60,7 +64,8 @@ pub struct JoinStorm {
     pub busiest_node_bytes: u64,
 }
 
-/// Starts `nodes` nodes at once in three regions, lets them idle, then writes at this rate.
+/// Starts `nodes` nodes at once in three regions, lets them idle, writes at this rate, and
+/// then stalls the writes.
 pub fn steady(nodes: usize, writes_a_second: u32, seed: u64) -> Result<Steady, Violation> {
     let mut world = harborline(nodes, seed);
     let all_serving = world.await_service(PATIENCE)?;
@@ -73,9 +78,19 @@ pub fn steady(nodes: usize, writes_a_second: u32, seed: u64) -> Result<Steady, V
     let version = world.oracle.history.floor;
     let loaded = world.measure()?;
     let writes = (world.oracle.history.floor - version) as f64;
+    world.set_load(Some(Load::Puts(Duration::from_millis(10))));
+    world.oracle.longest_write_gap = Duration::ZERO;
+    let sequencer = world.sequencer().map(|pid| world.processes[pid].machine);
+    world.deafen(sequencer.into_iter().collect());
+    world.run_for(MEASURE + Duration::from_secs(1))?;
+    let takeover = world.oracle.longest_write_gap;
+    world.deafen(world.nodes().collect());
+    let stalled = world.measure()?;
     world.set_load(None);
     world.demand_progress(PATIENCE)?;
     Ok(Steady {
+        takeover,
+        stalled,
         nodes,
         all_serving,
         rival_claims_wiped,
@@ -152,6 +167,15 @@ impl World {
         gates.map(move |gate| read(&gate.counters))
     }
 
+    fn deafen(&mut self, to: Vec<MachineId>) {
+        self.network.cuts.push(Cut {
+            from: self.nodes().collect(),
+            to,
+            until: self.now + MEASURE,
+            holds: false,
+        });
+    }
+
     fn measure(&mut self) -> Checked<Rates> {
         let before: Vec<_> = (self.processes.iter().map(|it| (it.sent, it.received))).collect();
         self.run_for(MEASURE)?;
@@ -183,11 +207,15 @@ impl fmt::Display for Steady {
             "{} nodes: all serve after {:.1?}, and {} rival claims were wiped",
             self.nodes, self.all_serving, self.rival_claims_wiped
         )?;
-        write!(f, "idle\n{}writing\n{}", self.idle, self.loaded)?;
         write!(
             f,
-            "the busiest node sends {:.0} bytes a write",
-            self.busiest_bytes_per_write
+            "idle\n{}writing\n{}stalled\n{}",
+            self.idle, self.loaded, self.stalled
+        )?;
+        write!(
+            f,
+            "the busiest node sends {:.0} bytes a write; a deaf sequencer stops writes for {:.1?}",
+            self.busiest_bytes_per_write, self.takeover
         )
     }
 }

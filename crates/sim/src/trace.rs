@@ -22,6 +22,7 @@ where
         .with_writer(out)
         .with_timer(Place)
         .with_ansi(false)
+        .log_internal_errors(false)
         .with_level(false)
         .with_target(false);
     tracing::subscriber::with_default(subscriber.finish(), act)
