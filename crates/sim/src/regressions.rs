@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kedge_core::status::Refusal;
+use kedge_registry::admin::{Action, Revocation};
 use kedge_store::{MemDisk, Tuning};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -12,7 +13,7 @@ use crate::{
     disasters::{copy_disks, order_recovery, restart_from, revoke_a_client},
     oracle::Checked,
     progress::PATIENCE,
-    world::{Ending, Layout, World},
+    world::{Ending, Layout, World, keys::measurement},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -90,6 +91,43 @@ fn reboots_do_not_hide_a_rolled_back_registry() -> Checked {
         order_recovery(&mut world, false);
         world.demand_progress(PATIENCE)?;
         world.run_for(SECOND)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_joiner_whose_release_is_revoked_leaves_no_slot() -> Checked {
+    let mut world = cluster(3, 0)?;
+    let (joiner, revoked) = (world.add_node(), world.release + 1);
+    (world.release, world.machines[joiner].retired) = (revoked, true);
+    world.boot(joiner);
+    world.release += 1;
+    while world
+        .oracle
+        .view()
+        .is_some_and(|view| view.slots.len() == 3)
+    {
+        world.run_for(SECOND / 100)?;
+    }
+    world.end_all(joiner, Ending::Kill);
+    world.order(Action::Revoke(Revocation::Release(measurement(revoked))));
+    world.demand_progress(PATIENCE)
+}
+
+/// With the members' disks slow, the registry carries the head at which a joiner starts to copy.
+#[test]
+fn a_joiner_counts_for_no_block_that_it_skipped() -> Checked {
+    for seed in 0..12 {
+        let mut world = cluster(4, seed)?;
+        for machine in world.nodes().skip(seed as usize % 2).take(3) {
+            world.machines[machine].disk_delay = SECOND / 2;
+        }
+        for _ in 0..4 {
+            let joiner = world.add_node();
+            world.boot(joiner);
+            world.run_for(SECOND)?;
+        }
+        world.demand_progress(PATIENCE)?;
     }
     Ok(())
 }

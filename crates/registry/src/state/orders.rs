@@ -313,6 +313,9 @@ impl State {
                 || (slot.issuer).is_some_and(|key| policy.revoked_issuers.contains(&key))
             {
                 self.vacate(seat, Some(Refusal::Revoked));
+            } else if release == Some(&ReleaseState::Revoked) && slot.state == SlotState::Joining {
+                // No data depends on it, and without a process nothing could send it back to waiting.
+                self.vacate(seat, Some(Refusal::Revoked));
             } else if release == Some(&ReleaseState::Revoked) {
                 self.dismiss(seat, Refusal::Revoked);
                 self.edit(seat, |slot| {

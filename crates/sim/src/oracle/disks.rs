@@ -17,13 +17,18 @@ use crate::{
     world::{MachineId, Pid, World},
 };
 
-/// Opening disks is slow, so one block with writes in this many is checked.
+/// Opening disks is slow, so one block with writes in this many is checked, or each while nodes join.
 const SAMPLE: u64 = 24;
 
 impl World {
     /// At the moment at which the first node may acknowledge its writes.
     pub(super) fn p2_on_a_majority_of_disks(&self, block: &Block) -> Checked {
-        let is_sampled = u64::from(block.head().hash.0[0]) % SAMPLE == 0;
+        let has_joiner = self.oracle.view().is_some_and(|view| {
+            view.slots
+                .values()
+                .any(|slot| slot.state == SlotState::Joining)
+        });
+        let is_sampled = has_joiner || u64::from(block.head().hash.0[0]) % SAMPLE == 0;
         if !is_sampled || self.nodes().len() > MAX_NODES {
             return Ok(());
         }
@@ -145,7 +150,7 @@ impl World {
         Store::open_tuned(Arc::new(disk), &keys, digest_key, &seed, tuning).ok()
     }
 
-    fn secret_on(&self, machine: MachineId, disk: &MemDisk) -> Option<MasterSecret> {
+    pub(super) fn secret_on(&self, machine: MachineId, disk: &MemDisk) -> Option<MasterSecret> {
         kedge_node::stored_secret(disk, &self.disk_keys(machine)?)
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kedge_core::session::ToNode;
 use kedge_node::{Answer, Envelope, Message};
 use kedge_registry::admin::Revocation;
 
@@ -58,6 +59,20 @@ impl World {
             );
         }
         Ok(())
+    }
+
+    /// The same for the blocks that the registry carries, which a revoked node could open.
+    pub(crate) fn see_carried(&self, pid: Pid, message: &ToNode) -> Checked {
+        let (ToNode::Carried(blocks), Some(_)) = (message, self.revoked_at(pid)) else {
+            return Ok(());
+        };
+        let secret = self
+            .nodes()
+            .find_map(|it| self.secret_on(it, &self.machines[it].disk));
+        let mut opened = blocks
+            .iter()
+            .filter_map(|block| secret.as_ref()?.carry_key().open(block));
+        opened.try_for_each(|block| self.see_delivery(pid, block.bytes()))
     }
 
     /// Peers send only to processes that were registered, and answer no revoked one's question.

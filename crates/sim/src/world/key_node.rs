@@ -145,6 +145,7 @@ impl World {
                 if self.replicas().contains(&machine) {
                     let (slot, message) = (machine as u8, decode(&bytes));
                     self.see_news(pid, &message);
+                    self.see_carried(pid, &message)?;
                     NodeEvent::Registry { slot, message }
                 } else {
                     let envelope = decode(&bytes);
