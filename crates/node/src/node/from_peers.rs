@@ -6,7 +6,7 @@ use super::Node;
 use crate::{
     Envelope,
     ledger::Ledger,
-    message::{Message, Spread},
+    message::{Answer, Message, Spread},
     parked::Letter,
     receipts::Receipts,
     relay::Ack,
@@ -77,6 +77,10 @@ impl Node {
                     .on_ask(from, id, ask, &mut self.rounds, &mut self.cx)
             }
             Message::Answer { id, answer } => {
+                let answer = match answer {
+                    Answer::CopyFrom(_) if self.is_counted_on() => Answer::Lacking,
+                    answer => answer,
+                };
                 let Some(secret) = &mut self.secret else {
                     return;
                 };
@@ -133,6 +137,13 @@ impl Node {
             Some(sequencer) => sequencer.on_ack(seat, ack),
             None => self.relay.on_ack(seat, ack),
         }
+    }
+
+    /// † Whether a majority may rest on this node's acks. A copy drops the blocks behind them, and
+    /// is not needed: the registry carries all that was anchored after those.
+    fn is_counted_on(&self) -> bool {
+        let tip = self.ledger.as_ref().map(Ledger::tip_header);
+        tip.is_some_and(|tip| tip.height > 0 && (tip.term, tip.height) >= self.knowledge.stored)
     }
 
     fn hear_of_term(&mut self, term: u64) {
