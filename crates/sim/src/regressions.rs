@@ -13,12 +13,12 @@ use crate::{
     disasters::{copy_disks, order_recovery, restart_from, revoke_a_client},
     oracle::Checked,
     progress::PATIENCE,
-    world::{Ending, Layout, World, keys::measurement},
+    world::{Ending, Layout, World, keys::measurement, network::Cut},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
 
-fn cluster(nodes: usize, seed: u64) -> Checked<World> {
+fn booting(nodes: usize, seed: u64) -> World {
     let layout = Layout {
         replicas: 3,
         regions: 3,
@@ -27,6 +27,11 @@ fn cluster(nodes: usize, seed: u64) -> Checked<World> {
     };
     let mut world = World::new(layout, ChaCha8Rng::seed_from_u64(seed));
     world.start(nodes);
+    world
+}
+
+fn cluster(nodes: usize, seed: u64) -> Checked<World> {
+    let mut world = booting(nodes, seed);
     world.set_load(Some(Load::Mixed(Duration::from_millis(20))));
     world.await_service(PATIENCE)?;
     world.run_for(3 * SECOND)?;
@@ -130,4 +135,31 @@ fn a_joiner_counts_for_no_block_that_it_skipped() -> Checked {
         world.demand_progress(PATIENCE)?;
     }
     Ok(())
+}
+
+#[test]
+fn a_claimant_that_no_peer_can_reach_does_not_win_again() -> Checked {
+    for machine in 3..6 {
+        let mut world = booting(5, 0);
+        world.network.cuts.push(Cut {
+            from: world.nodes().collect(),
+            to: vec![machine],
+            until: Duration::MAX,
+            holds: false,
+        });
+        world.run_for(20 * SECOND)?;
+        assert!(
+            world
+                .oracle
+                .view()
+                .is_some_and(|view| view.secret.is_anchored())
+        );
+    }
+    Ok(())
+}
+
+/// With a short history and slow disks, a member that lags is told to copy from a carried head.
+#[test]
+fn a_member_keeps_the_blocks_that_it_acknowledged() {
+    assert_eq!(crate::run(2724).violation, None);
 }

@@ -1,8 +1,11 @@
 //! When to anchor a claimed secret, and when to give up on it.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use kedge_core::{ids::Hash, view::SecretState};
+use kedge_core::{
+    ids::{Hash, IncarnationId},
+    view::SecretState,
+};
 
 use super::Context;
 use crate::state::Command;
@@ -16,12 +19,18 @@ const MAX_LINGER: Duration = Duration::from_secs(6);
 const ORPHANED_AFTER: Duration = Duration::from_secs(3);
 const STUCK_AFTER: Duration = Duration::from_secs(10);
 const MAX_DOUBLINGS: u32 = 2;
+/// After a drop, the others get this head start. Or the node nearest to the leader would win every
+/// claim, even if no peer can get the secret from it.
+const HEAD_START: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Genesis {
     claim: Option<Claim>,
     /// Each dropped claim doubles the patience, in case the nodes were only slow.
     doublings: u32,
+    /// The processes that held a claim when it was dropped, and when the last one was.
+    failed: BTreeSet<IncarnationId>,
+    dropped_at: Duration,
 }
 
 struct Claim {
@@ -33,6 +42,10 @@ struct Claim {
 }
 
 impl Genesis {
+    pub fn is_held_back(&self, claimant: &IncarnationId, now: Duration) -> bool {
+        self.failed.contains(claimant) && now < self.dropped_at + HEAD_START
+    }
+
     pub fn review(&mut self, cx: &Context) -> Option<Command> {
         let state = cx.state();
         self.claim
@@ -72,6 +85,9 @@ impl Genesis {
         };
         (cx.since(claim.grew_at) >= patience * (1 << self.doublings)).then(|| {
             self.doublings = MAX_DOUBLINGS.min(self.doublings + 1);
+            let seated = cx.census.seated.iter();
+            let failed = seated.filter(|(id, it)| it.slot.holds_claim || self.failed.contains(id));
+            (self.failed, self.dropped_at) = (failed.map(|(&id, _)| id).collect(), cx.now);
             tracing::warn!(holders, live, "dropping a claim that makes no progress");
             Command::DropClaim(hash)
         })

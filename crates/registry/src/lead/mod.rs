@@ -137,7 +137,9 @@ impl Leader {
             Errand::Carry(carry) if state.is_sequencer(carry.from, carry.term) => {
                 cx.propose(&Command::Carry(carry));
             }
-            Errand::Claim(from, hash) if state.may_claim(&hash) => {
+            Errand::Claim(from, hash)
+                if state.may_claim(&hash) && !self.genesis.is_held_back(&from, cx.now) =>
+            {
                 self.decide(cx, Lane::Secret, |_, _| Some(Command::Claim(from, hash)));
             }
             Errand::Holding(from, hash)
