@@ -1,0 +1,50 @@
+# What the simulator found
+
+The simulator was written apart from the protocol, to break it. Runs without faults passed at once: a real cluster had
+already served by then. Of the first 200 seeds with faults, three failed for one real bug. Seed numbers below belong to
+the code of their day, since any change to the protocol changes every run. `crates/sim/src/regressions.rs` has scripts.
+
+## Bugs
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 | Two nodes of one region stayed in `Copying` for ever, and could cost the majority (seeds 39, 176). | Each asked the other for values that neither had. An empty piece counted as a success, so neither looked in another region. | An empty piece counts as a failure. |
+| 2 | After every replica was rolled back, a majority of rebooted nodes anchored a second block at one height (490). | Each reboot raises the old registry's epoch, so it no longer looked behind. The mark of the last applied block is written lazily, so the disks did not give it away. | A boot refuses a view that seats it in an epoch which an earlier boot had already seen. |
+| 3 | `recover` resumed one block short of what had been applied (607). | A node dropped unapplied blocks on the word of the rolled-back registry's new term, before it had compared that registry with its disk. | An unchecked disk drops no block and starts no copy. A notice with a new term and an older head waits for a confirm. |
+| 4 | A revoked client was served after `recover` (1183). | A rebooted node replaced its stored view with the rolled-back registry's, which had the higher epoch, and `recover` adopted that. | A view is stored only once this boot has seen a new anchor. |
+| 5 | A running node accepted a rolled-back registry, and served a revoked client (1790). | Reboots had raised the epoch, and the head was no longer behind, most likely from the sequencer's repeated anchor. The node took a view that did not match its seal for damage, and asked for the whole one. | A mismatch is proof of a fork. A whole view must keep every revocation of the last. |
+| 6 | After all clocks had run ahead, no write with an idempotency key was decided, although every node served (32 seeds of 2,000). | The registry let its time stand still if it was under a minute ahead. Nodes never let their time fall at all, so a day's error would have lasted a day. | The registry corrects after 4 s, and a confirm can lower a node's time. |
+| 7 | A write was acknowledged with its block on no majority (1795; found while carried blocks were being built). | A joiner began its copy at a carried head, and acknowledged blocks that it had skipped. | It withholds that ack until a majority has stored the head. |
+| 8 | The same symptom (2724). | A member acknowledged blocks, then dropped them to copy from a carried head, and its acks went on counting. Before blocks were carried, any head that it could jump to was already on a majority. | A node starts no copy while a majority may rest on its acks. |
+| 9 | A slot that nobody held stayed in the view, and weighed on the majority (7289). | Revoking a release took a joiner's process but left its slot, and the join window looks only at processes. | The joiner's slot is freed. |
+| 10 | Genesis never ended (9307). | The node nearest to the leader won each claim, and no peer could get the secret from it. | After a drop, the other nodes get a head start of 2 s. |
+
+Bugs 2 to 5 have one root. The design compared three counters (epoch, term and height), and a registry that was rolled
+back goes on counting. They all need more than a minority of the registry rolled back, where the checks remain a best
+effort: a host that also rolls back a node's disk takes that node's memory with it. The disaster rolls the registry back
+by a revocation or a second of anchors, since a rollback of the last few blocks, together with a power loss of most
+nodes, leaves no evidence on those nodes.
+
+## The simulator's own faults
+
+- **It could not see P3 break.** With the floor checks and the source's confirm removed, 300 seeds passed. Random faults
+  seldom put a revoked sequencer, a stale forwarder and a freshly leased client together, and an honest revoked node never
+  asks for anything. A disaster now stages that, with a broken enclave that keeps asking. The same three removals then
+  failed 1, 16 and 36 seeds of 600. P4 had the same gap, since few outages lasted 8 s. Removing rules taught more than
+  the 15,000 seeds that had just passed.
+- **Three invariants were wrong as first written.** A recovery applies a block from one disk before anybody serves, so
+  the majority is due only at the new era's first anchor. A duplicate of a question is not a later question. A clock that
+  jumped back stands still for the process until it has caught up, and so is not yet true.
+- **A wrong guess:** that a dropped block (3) or an overwritten view (4) would still show once 2 and 5 were fixed. With
+  either fix removed, 600 seeds pass, because the later checks refuse the registry first. The fixes stay, for a rollback
+  that loses no revocation, but no test fails without them.
+- When the registry began to carry blocks, the check of the disks moved from a block's first application to its first
+  acknowledgement. Checking every block while nodes join, and not one in 24, turned bug 7 into a short script and found bug 8.
+
+## Choices
+
+- **The log as the witness of linearizability**, and no search over histories. Versions give the order, so each answer is
+  checked as it arrives, and the trace ends at the first wrong one.
+- **Real cryptography.** Signatures took about a fifth of the time in a profile. Faking them would need a hook in the product.
+- **A few kinds of fault in each run.** A run draws 2, 4, 8 or all 29 kinds. Bug 10 took 18 attempts to forge and 13 to
+  revoke a release in one run.
