@@ -186,6 +186,11 @@ impl<M: StateMachine> Replica<M> {
         self.group.as_ref().is_some_and(Group::is_leading)
     }
 
+    /// Whether this process holds its slot's vote, so that the group can spare another.
+    pub fn is_voting(&self) -> bool {
+        self.group.as_ref().is_some_and(Group::has_settled_vote)
+    }
+
     /// The likely leader, perhaps this process.
     pub fn leader(&self) -> Option<Peer> {
         match &self.group {

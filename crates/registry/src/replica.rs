@@ -190,6 +190,10 @@ impl Registry {
         self.group.is_leading()
     }
 
+    pub fn is_voting(&self) -> bool {
+        self.group.is_voting()
+    }
+
     /// Whether a quorum round succeeded lately.
     pub fn is_ready(&self) -> bool {
         self.confirmed_at

@@ -137,6 +137,11 @@ impl Group {
         }
     }
 
+    /// During a swap, the slot's dead voter still counts in one half.
+    pub fn has_settled_vote(&self) -> bool {
+        self.membership.outgoing.is_empty() && self.membership.votes(self.raft.id)
+    }
+
     pub fn leader(&self, me: Peer) -> Option<Peer> {
         let followed = self.followed.filter(|&(id, _)| id == self.raft.leader_id);
         self.leader

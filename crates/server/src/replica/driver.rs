@@ -157,6 +157,7 @@ impl Driver {
             (1, false) => tracing::warn!("reaches no quorum; `kedge status` says why"),
             _ => {}
         }
+        self.health.voting.set(self.registry.is_voting().into());
         self.health.leading.set(leading.into());
     }
 }

@@ -54,6 +54,7 @@ pub fn run(config: &Path) -> Result<()> {
 struct Health {
     network: OnceLock<Network>,
     ready: Gauge,
+    voting: Gauge,
     leading: Gauge,
     log_writes: Counter,
     status: Newest,
@@ -158,6 +159,11 @@ impl Health {
             self.ready.clone(),
         );
         metrics.register(
+            "registry_voting",
+            "1 while this replica holds its slot's vote",
+            self.voting.clone(),
+        );
+        metrics.register(
             "registry_leading",
             "1 while this replica leads",
             self.leading.clone(),
@@ -172,6 +178,8 @@ impl Health {
         let monitor = Monitor::new(metrics, move || match health.network.get() {
             None => Err("no authority has attested it".into()),
             Some(_) if health.ready.get() == 0 => Err("it reaches no quorum of replicas".into()),
+            // Whoever restarts replicas in turn stops the next one on this answer.
+            Some(_) if health.voting.get() == 0 => Err("it does not vote yet".into()),
             Some(_) => Ok(()),
         });
         self.status.add_pages(monitor)
