@@ -181,6 +181,9 @@ impl Secret {
             tracing::info!("wiped a secret whose claim lost");
             cx.count(|counters| &counters.claims_wiped, 1);
         }
+        if !self.is_held() && !won.is_empty() && !state.is_anchored() {
+            tracing::info!("holds the claimed secret");
+        }
         self.deriver = won.first().and_then(|secret| secret.prove(&state));
         if self.is_held() || !won.is_empty() {
             self.file.set(won.first().map(|secret| Held {
