@@ -12,6 +12,7 @@ pub mod cluster;
 pub mod compare;
 pub mod faults;
 pub mod host;
+pub mod impostor;
 pub mod layout;
 pub mod load;
 pub mod record;

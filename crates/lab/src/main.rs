@@ -75,6 +75,8 @@ enum Command {
     #[command(hide = true)]
     LoadWorker,
     #[command(hide = true)]
+    Impostor,
+    #[command(hide = true)]
     Bare,
 }
 
@@ -186,6 +188,7 @@ impl Command {
             Self::Bare => compare::bare::run()?,
             Self::Proxy => host::proxy::run()?,
             Self::LoadWorker => load::worker::run()?,
+            Self::Impostor => kedge_lab::impostor::process::run()?,
         }
         Ok(0)
     }

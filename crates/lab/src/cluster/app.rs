@@ -70,7 +70,8 @@ impl Cluster {
         )
     }
 
-    fn blocking(&self, caller: Caller) -> Blocking {
+    /// For a client that a test has set up itself.
+    pub fn blocking(&self, caller: Caller) -> Blocking {
         Blocking {
             caller,
             runtime: self.runtime.handle().clone(),

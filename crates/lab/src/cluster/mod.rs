@@ -36,6 +36,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::num::NonZeroUsize;
 use std::ops::{Index, IndexMut};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
@@ -51,6 +52,7 @@ use crate::host::disk;
 use crate::host::network::{Rule, Subnet};
 use crate::host::process::{Group, find_program, raise_file_limit};
 use crate::host::scratch::Scratch;
+use crate::impostor::{self, Impostor, Part};
 use crate::layout::{CONFIG, KeyNode, Manifest, Operator, Site, Sites};
 use crate::reference::Reference;
 use crate::wait;
@@ -294,14 +296,29 @@ impl Cluster {
         Ok(id)
     }
 
+    /// Kills a key node for good, and starts an impostor on its host and with its files.
+    pub fn impostor(&mut self, place: Id, part: Part) -> Result<Impostor> {
+        self[place].kill();
+        self[place].usurped = true;
+        let mut command = Command::new(find_program("kedge-lab")?);
+        let mut helper = self.group.spawn_helper(command.arg("impostor"))?;
+        let peers = self.nodes().into_iter().map(|it| self[it].peer_address());
+        helper.tell(&impostor::Setup {
+            part,
+            config: self[place].config(),
+            peers: peers.collect(),
+        })?;
+        Ok(Impostor(helper))
+    }
+
     /// Every server, running or not.
     pub fn servers(&self) -> Vec<Id> {
         self.select(|_| true)
     }
 
-    /// The key nodes that are not revoked, without clones.
+    /// The key nodes that are not revoked, without clones and impostors.
     pub fn nodes(&self) -> Vec<Id> {
-        self.select(|server| matches!(server.id, Id::Node(_)) && !server.revoked)
+        self.select(|server| matches!(server.id, Id::Node(_)) && !server.revoked && !server.usurped)
     }
 
     pub fn replicas(&self) -> Vec<Id> {

@@ -92,6 +92,11 @@ impl Cluster {
         wait::for_ok("the revocation is acknowledged", || {
             self.operator.run(&["node", "revoke", &id])
         })?;
+        self.watch_revoked(node)
+    }
+
+    /// The same for a node that another order has just revoked, such as that of its release.
+    pub fn watch_revoked(&mut self, node: Id) -> Result<()> {
         let last_served = Arc::<AtomicU64>::default();
         self.revoked.push(Revoked {
             id: node,

@@ -43,6 +43,8 @@ pub struct Server {
     /// For a key node, or a clone of one.
     pub node: Option<KeyNode>,
     pub revoked: bool,
+    /// Whether an impostor has taken its place.
+    pub(super) usurped: bool,
     /// The word after `kedge serve`.
     pub(super) role: &'static str,
     pub(super) crashes: Vec<String>,
@@ -88,6 +90,7 @@ impl Server {
             role,
             kedge: kedge.into(),
             revoked: false,
+            usurped: false,
             crashes: Vec::new(),
             group: group.clone(),
             process: None,
@@ -270,6 +273,12 @@ impl Server {
             }
         };
         fetch().with_context(|| format!("{path} of {}", self.id))
+    }
+
+    /// What other servers dial.
+    pub fn peer_address(&self) -> String {
+        let port = if self.node.is_some() { PEER_PORT } else { PORT };
+        format!("{}:{port}", self.ip)
     }
 
     pub fn config(&self) -> PathBuf {
