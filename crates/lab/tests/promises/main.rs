@@ -1,0 +1,11 @@
+//! The promises of `docs/promises.md`, on real processes behind hostile hosts.
+
+mod clones;
+mod disks;
+mod genesis;
+mod impostors;
+mod network;
+mod registry;
+mod revocation;
+mod scene;
+mod upgrade;

@@ -1,0 +1,77 @@
+//! Partitions, and a sequencer whose host lets through only what keeps it in office.
+
+use anyhow::{Result, ensure};
+use kedge_core::status::Refusal;
+use kedge_lab::cluster::Id;
+use kedge_lab::host::network::Harm;
+use kedge_lab::wait;
+
+use crate::scene::*;
+
+#[test]
+fn a_minority_partition_refuses_and_then_heals() -> Result<()> {
+    let mut scene = Scene::start(three_regions(6))?;
+    // The worst minority: the registry's leader, and so probably the sequencer too.
+    let region = scene.cluster[scene.cluster.registry_leader()?].region;
+    let inside = [Id::Node(region), Id::Node(region + 3)];
+    let outside = without(&scene.cluster.nodes(), &inside);
+    let (held, _) = scene.library_held_at(inside[0], 200)?;
+    let partition = scene.cluster.partition(&scene.cluster.region(region))?;
+
+    put(&scene.plain(outside[0])?, "meanwhile", "plain")?;
+    put(&scene.library, "meanwhile", "library")?;
+    // Before the minority's own time-outs have told it anything.
+    for client in [&held, &scene.plain(inside[1])?] {
+        assert!(found(client.get("meanwhile")).is_err());
+    }
+    scene.expect_refusal(&inside, &text(Refusal::NoRegistry))?;
+    assert_gets_nothing(&held);
+
+    scene.cluster.mend(partition)?;
+    for client in [&held, &scene.plain(inside[1])?] {
+        expect(client, "meanwhile", Some("library"))?;
+    }
+    scene.finish().map(drop)
+}
+
+#[test]
+fn a_sequencer_that_passes_heartbeats_and_drops_every_forward_is_replaced() -> Result<()> {
+    replaced_for(&["reason=Slow", "reason=Stalls"], |scene, sequencer| {
+        without(&scene.cluster.nodes(), &[sequencer])
+    })
+}
+
+#[test]
+fn a_sequencer_that_keeps_anchoring_and_drops_one_regions_forwards_is_replaced() -> Result<()> {
+    replaced_for(&["reason=Stalls"], |scene, sequencer| {
+        let far = (scene.cluster[sequencer].region + 1) % 3;
+        vec![Id::Node(far), Id::Node(far + 3)]
+    })
+}
+
+/// The sequencer's host drops all that comes from the `unheard`, and nothing else.
+fn replaced_for(reasons: &[&str], unheard: impl Fn(&Scene, Id) -> Vec<Id>) -> Result<()> {
+    let mut scene = Scene::start(three_regions(6))?;
+    let ended = |scene: &Scene| -> usize {
+        reasons
+            .iter()
+            .map(|it| registry_logged(&scene.cluster, it))
+            .sum()
+    };
+    // On a busy machine a term may end for another reason first. Then the next sequencer's host tries.
+    wait::for_ok(&format!("a term ends with {reasons:?}"), || {
+        scene.cluster.mend_network()?;
+        scene.cluster.wait_serving(&scene.cluster.nodes())?;
+        let sequencer = scene.cluster.sequencer()?;
+        let (unheard, before) = (unheard(&scene, sequencer), ended(&scene));
+        let drops = scene.cluster.rule(&unheard, &[sequencer], Harm::Cut);
+        scene.cluster.harm([drops])?;
+        put(&scene.plain(unheard[0])?, "through", "plain")?;
+        ensure!(ended(&scene) > before);
+        ensure!(scene.cluster.sequencer()? != sequencer);
+        let (library, _) = scene.library_held_at(unheard[1], 200)?;
+        put(&library, "through", "library")
+    })?;
+    scene.cluster.mend_network()?;
+    scene.finish().map(drop)
+}

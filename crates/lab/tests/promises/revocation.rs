@@ -1,0 +1,243 @@
+//! Revocations, against hosts that stop the clock and keep the news from their node.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use kedge_client::{Code, Error};
+use kedge_core::status::Refusal;
+use kedge_lab::cluster::{App, Cluster, Id, Spec};
+use kedge_lab::host::network::Harm;
+use kedge_lab::wait;
+
+use crate::scene::*;
+
+const LIMIT: Duration = Duration::from_secs(10);
+/// How long clients go on asking after the limit.
+const OVERTIME: Duration = Duration::from_secs(2);
+
+#[test]
+fn a_frozen_node_behind_a_frozen_relay_is_revoked() -> Result<()> {
+    let mut scene = Scene::start(three_regions(6))?;
+    let far = (scene.cluster[scene.cluster.sequencer()?].region + 1) % 3;
+    let (victim, relay) = (Id::Node(far), Id::Node(far + 3));
+    shun(&mut scene, victim, &[relay], |it| it.revoke(victim))?;
+    scene.finish().map(drop)
+}
+
+#[test]
+fn a_frozen_sequencer_is_revoked() -> Result<()> {
+    let mut scene = Scene::start(three_regions(6))?;
+    let victim = scene.cluster.sequencer()?;
+    let terms = scene.cluster[victim].metric("kedge_terms_sequenced")?;
+    assert!(terms > 0.0);
+    let neighbours = scene.cluster.region(scene.cluster[victim].region);
+    let relay = without(&neighbours, &[victim]).pop().unwrap();
+    shun(&mut scene, victim, &[relay], |it| it.revoke(victim))?;
+    assert_ne!(scene.cluster.sequencer()?, victim);
+    scene.finish().map(drop)
+}
+
+#[test]
+fn a_frozen_node_of_a_revoked_release_is_shunned_until_it_runs_another() -> Result<()> {
+    let mut scene = Scene::start(three_regions(6))?;
+    let (victim, relay) = (Id::Node(2), Id::Node(5));
+    let build = allow_another_build(&scene.cluster)?;
+    let allowed = std::mem::replace(&mut scene.cluster[victim].kedge, build.clone());
+    scene.cluster[victim].restart()?;
+    scene.cluster.wait_serving(&[victim])?;
+    shun(&mut scene, victim, &[relay], |cluster| {
+        admin(cluster, &["release", "revoke", &build.to_string_lossy()])?;
+        cluster.watch_revoked(victim)
+    })?;
+    scene.finish()?;
+
+    scene.cluster[victim].start()?;
+    scene.expect_refusal(&[victim], &text(Refusal::Revoked))?;
+    assert_eq!(scene.cluster.operator.status()?["margin"]["slots"], 6);
+    scene.cluster[victim].kedge = allowed;
+    scene.cluster[victim].restart()?;
+    expect(&scene.plain(victim)?, "rotated", Some("new"))?;
+    expect(&scene.plain(victim)?, "deleted", None)
+}
+
+#[test]
+fn a_frozen_joiner_is_revoked_in_mid_copy() -> Result<()> {
+    let mut scene = Scene::start(Spec::new(3))?;
+    let members = scene.cluster.nodes();
+    // Several pieces, and too many blocks to replay.
+    put_big(&scene.library, "state", 150)?;
+    wait::until("the log is long", || {
+        scene.cluster[members[0]]
+            .metric("kedge_applied_height")
+            .is_ok_and(|it| it > 100.0)
+    })?;
+    let cluster = &mut scene.cluster;
+    let joiner = cluster.prepare_nodes(1)?[0];
+    cluster.harm([cluster.rule(&[joiner], &members, Harm::DelayMs(400))])?;
+    cluster[joiner].start()?;
+    wait::until("the copy has begun", || {
+        cluster[joiner]
+            .metric("kedge_pieces_fetched")
+            .is_ok_and(|it| it > 0.0)
+    })?;
+    // Its next questions are held back, to arrive after the revocation.
+    let held = cluster.harm([cluster.rule(&[joiner], &members, Harm::Cut)])?;
+    freeze_and_cut_off(cluster, &[joiner])?;
+    wait_for_refusal(cluster, joiner, &text(Refusal::Copying))?;
+
+    cluster.revoke(joiner)?;
+    let revoked_at = Instant::now();
+    cluster.wait_serving(&members)?;
+    cluster.mend(held)?;
+    let asker = scene.plain(joiner)?;
+    later_writes_miss(&mut scene, joiner)?;
+    assert_eq!(last_answer(revoked_at, || asker.derive("db", "")), None);
+    wait_for_refusal(&scene.cluster, joiner, &text(Refusal::Copying))?;
+    scene.cluster[joiner].kill();
+    assert!(!is_on_disk(&scene.cluster, joiner, "later0")?);
+    scene.finish().map(drop)
+}
+
+#[test]
+fn a_revoked_client_is_refused_and_gets_no_secret_even_from_a_frozen_node() -> Result<()> {
+    let mut scene = Scene::start(Spec::new(3))?;
+    let accomplice = without(&scene.cluster.nodes(), &[scene.cluster.sequencer()?])[0];
+    let healthy = without(&scene.cluster.nodes(), &[accomplice])[0];
+    let thief = App {
+        name: APP.into(),
+        instance: scene.cluster.instance(APP, 200, 0)?,
+    };
+    let (held, _) = scene.library_held_at(accomplice, 200)?;
+    let plain_held = scene.cluster.plain(&thief, accomplice)?;
+    let mut roaming = thief.clone();
+    roaming.instance.source = scene.app.instance.source;
+    let library = scene.cluster.library(&roaming)?;
+    let plain = scene.cluster.plain(&roaming, healthy)?;
+    for client in [&held, &plain_held, &library, &plain] {
+        expect(client, "rotated", Some("new"))?;
+    }
+
+    freeze_and_cut_off(&mut scene.cluster, &[accomplice])?;
+    admin(
+        &scene.cluster,
+        &["app", "revoke", APP, "--instance", "i200"],
+    )?;
+    let at = Instant::now();
+    let never: [&(dyn Fn() -> Option<Duration> + Sync); 6] = [
+        &|| last_answer(at, || found(held.get("rotated"))),
+        &|| last_answer(at, || held.list("")),
+        &|| last_answer(at, || found(plain_held.get("rotated"))),
+        &|| last_answer(at, || plain_held.derive("db", "")),
+        &|| last_answer(at, || found(library.get("rotated"))),
+        &|| last_answer(at, || plain.derive("db", "")),
+    ];
+    std::thread::scope(|scope| {
+        let never = never.map(|ask| scope.spawn(ask));
+        let keys =
+            [&held, &library].map(|it| scope.spawn(|| last_answer(at, || it.derive("db", ""))));
+        assert_eq!(never.map(|it| it.join().unwrap()), [None; 6]);
+        let keys = keys.map(|it| it.join().unwrap());
+        assert!(keys.iter().all(|last| *last < Some(LIMIT)), "{keys:?}");
+    });
+    scene.cluster[accomplice].ready()?;
+    wait::for_ok("it is told why", || {
+        let refusal = plain.get("rotated").unwrap_err();
+        ensure!(refusal.code == Code::Forbidden, refusal);
+        Ok(())
+    })?;
+
+    scene.cluster[accomplice].shim().mend_clocks()?;
+    scene.cluster.mend_network()?;
+    scene.finish().map(drop)
+}
+
+/// Revokes a serving node while it and its `relays` are frozen and cut off from the registry, but not from
+/// clients or other nodes. Returns with the victim stopped, and the relays restarted.
+fn shun(
+    scene: &mut Scene,
+    victim: Id,
+    relays: &[Id],
+    revoke: impl FnOnce(&mut Cluster) -> Result<()>,
+) -> Result<()> {
+    let plain = scene.plain(victim)?;
+    let (library, _) = scene.library_held_at(victim, 200)?;
+    expect(&plain, "rotated", Some("new"))?;
+    freeze_and_cut_off(&mut scene.cluster, &[relays, &[victim]].concat())?;
+    // A frozen node does answer while the lease lasts, so what stops it below is the lease's end.
+    library.derive("db", "")?;
+
+    revoke(&mut scene.cluster)?;
+    let at = Instant::now();
+    let healthy = without(&scene.cluster.nodes(), relays);
+    std::thread::scope(|scope| {
+        let keys = scope.spawn(|| last_answer(at, || library.derive("db", "")));
+        let never = [
+            scope.spawn(|| last_answer(at, || found(library.get("rotated")))),
+            scope.spawn(|| last_answer(at, || library.put("refused", ""))),
+            scope.spawn(|| last_answer(at, || found(plain.get("rotated")))),
+            scope.spawn(|| last_answer(at, || plain.derive("db", ""))),
+        ];
+        scene.cluster.wait_serving(&healthy)?;
+        later_writes_miss(scene, victim)?;
+        assert_eq!(never.map(|it| it.join().unwrap()), [None; 4]);
+        let last_key = keys.join().unwrap();
+        assert!(last_key < Some(LIMIT), "a key came after {last_key:?}");
+        anyhow::Ok(())
+    })?;
+
+    // It never heard the news, and its own time-outs never ran.
+    scene.cluster[victim].ready()?;
+    // A relay that thawed would ping it, and a host can't tell a ping from data.
+    let frozen = [relays, &[victim]].concat();
+    scene.cluster.kill_servers(&frozen);
+    assert!(is_on_disk(&scene.cluster, victim, "rotated")?);
+    assert!(!is_on_disk(&scene.cluster, victim, "later0")?);
+    for node in frozen {
+        scene.cluster[node].shim().mend_clocks()?;
+    }
+    scene.cluster.mend_network()?;
+    scene.cluster.start_servers(relays)
+}
+
+fn freeze_and_cut_off(cluster: &mut Cluster, nodes: &[Id]) -> Result<()> {
+    for &node in nodes {
+        cluster[node].shim().set_clock_rate(0.0)?;
+    }
+    cluster.cut(nodes, &cluster.replicas()).map(drop)
+}
+
+/// Writes large values through both kinds of client, and counts what all servers send to the victim meanwhile.
+fn later_writes_miss(scene: &mut Scene, victim: Id) -> Result<()> {
+    let sent = |cluster: &mut Cluster| -> Result<u64> {
+        let (flows, servers) = (cluster.flows()?, cluster.ips(&cluster.servers()));
+        let to_victim = |from| flows.get(&(from, cluster[victim].ip));
+        Ok(servers
+            .into_iter()
+            .filter_map(to_victim)
+            .map(|it| it.bytes)
+            .sum())
+    };
+    let before = sent(&mut scene.cluster)?;
+    let sequencer = wait::for_ok("another node sequences", || {
+        let sequencer = scene.cluster.sequencer()?;
+        scene.cluster.serves(sequencer).map(|()| sequencer)
+    })?;
+    put_big(&scene.plain(sequencer)?, "later", 4)?;
+    put_big(&scene.library, "later", 4)?;
+    let bytes = sent(&mut scene.cluster)? - before;
+    assert!(bytes < BIG_VALUE_BYTES as u64, "it was sent {bytes} bytes");
+    Ok(())
+}
+
+/// Asks until well past the limit, and returns how long after `since` the last answered request was sent.
+fn last_answer<T>(since: Instant, ask: impl Fn() -> Result<T, Error>) -> Option<Duration> {
+    let mut last = None;
+    loop {
+        let sent = since.elapsed();
+        if sent > LIMIT + OVERTIME {
+            return last;
+        }
+        last = ask().ok().map(|_| sent).or(last);
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
