@@ -6,7 +6,7 @@ use std::{sync::mpsc as std_mpsc, thread, time::Instant};
 
 use bytes::Bytes;
 use kedge_core::ids::{ClusterId, IncarnationId, PublicKey};
-use kedge_net::{Badge, BootKey, Endpoint, Inbox, Lane, Network, Peer};
+use kedge_net::{Badge, BootKey, Charge, Endpoint, Inbox, Lane, Network, Peer};
 use tokio::{
     net::TcpListener,
     runtime::{Builder, Handle, Runtime},
@@ -69,7 +69,7 @@ struct Queue(mpsc::Sender<(Peer, Bytes)>);
 impl Inbox for Queue {
     const STRANGER_MESSAGE_BYTES: usize = 100;
 
-    async fn deliver(&self, from: Peer, message: &[u8]) {
+    async fn deliver(&self, from: Peer, message: &[u8], _: Charge) {
         let _ = self.0.send((from, Bytes::copy_from_slice(message))).await;
     }
 }

@@ -11,6 +11,7 @@ mod endpoint;
 mod frame;
 mod link;
 mod network;
+mod strangers;
 mod table;
 mod tls;
 
@@ -18,3 +19,4 @@ pub use connection::Connection;
 pub use endpoint::{Badge, BootKey, Endpoint, Lane, LinkError, Peer, Role};
 pub use frame::MAX_FRAME_BYTES;
 pub use network::{Inbox, Network, Traffic};
+pub use strangers::Charge;

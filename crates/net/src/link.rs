@@ -20,7 +20,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Inbox, Peer,
+    Charge, Inbox, Peer,
     endpoint::Stream,
     frame::{self, Frame, HEADER_BYTES, RECORD_BYTES},
     network::Shared,
@@ -154,15 +154,15 @@ impl Link {
         }
     }
 
-    async fn read_frames(
+    async fn read_frames<I: Inbox>(
         &self,
         reader: impl AsyncRead + Unpin,
         peer: Peer,
         shared: &Shared,
-        inbox: &impl Inbox,
+        inbox: &I,
     ) -> io::Result<()> {
         let mut reader = BufReader::with_capacity(RECORD_BYTES / 4, reader);
-        let (mut body, mut unreported) = (Vec::new(), 0);
+        let (mut body, mut unreported, mut is_known) = (Vec::new(), 0, false);
         loop {
             let header = frame::read_header(&mut reader).await?;
             self.heard(HEADER_BYTES, &mut unreported, shared);
@@ -174,8 +174,12 @@ impl Link {
                     continue;
                 }
             };
+            // A process that has been known is attested, and its links close when it goes.
+            is_known = is_known || shared.knows(&peer);
             // Skipped, not fatal: the sender may be a member that this process has yet to hear of.
-            let allowed = shared.may_send(&peer, remaining);
+            let allowed = is_known || remaining <= I::STRANGER_MESSAGE_BYTES;
+            let _room =
+                (allowed && !is_known).then(|| shared.strangers.make_room(remaining, &self.closed));
             while remaining > 0 {
                 let size = frame::read_piece(&mut reader, remaining, &mut body).await?;
                 remaining -= size;
@@ -186,7 +190,11 @@ impl Link {
             }
             self.idle.store(0, Relaxed);
             if allowed {
-                inbox.deliver(peer, &body).await;
+                let charge = match is_known {
+                    true => Charge::default(),
+                    false => shared.strangers.charge(body.len()).await,
+                };
+                inbox.deliver(peer, &body, charge).await;
             } else {
                 shared.count_dropped();
             }

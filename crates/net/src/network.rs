@@ -22,17 +22,18 @@ use tokio::{
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
-    Endpoint, Lane, LinkError, MAX_FRAME_BYTES, Peer,
+    Charge, Endpoint, Lane, LinkError, MAX_FRAME_BYTES, Peer,
     dial::{HANDSHAKE_TIMEOUT, dial},
     endpoint::Stream,
     link::{Link, TICK},
+    strangers::Strangers,
     table::{Route, Table},
 };
 
 /// About a quarter of a second of a gigabit link. Messages are shared, so many queues cost little more than one.
 const QUEUE_BYTES: usize = 32 << 20;
-/// A stranger is only ever sent short answers.
-const STRANGER_QUEUE_BYTES: usize = 256 << 10;
+/// A stranger is sent short answers, or one long one at a time.
+const STRANGER_QUEUE_BYTES: usize = 16 << 10;
 /// Room for the largest planned cluster to dial at once. Beyond it the oldest goes, so idle sockets keep nobody out.
 const MAX_HANDSHAKES: usize = 1024;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
@@ -44,7 +45,12 @@ pub trait Inbox: Send + Sync + 'static {
     const STRANGER_MESSAGE_BYTES: usize;
 
     /// Runs on the link's own task, which reads no more until this returns.
-    fn deliver(&self, from: Peer, message: &[u8]) -> impl Future<Output = ()> + Send;
+    fn deliver(
+        &self,
+        from: Peer,
+        message: &[u8],
+        charge: Charge,
+    ) -> impl Future<Output = ()> + Send;
 
     /// A link is up, and has delivered nothing yet.
     fn linked(&self, _peer: Peer) -> impl Future<Output = ()> + Send {
@@ -78,7 +84,7 @@ pub struct Traffic {
 pub(crate) struct Shared {
     endpoint: Endpoint,
     table: Mutex<Table>,
-    stranger_message_bytes: usize,
+    pub(crate) strangers: Strangers,
     sent: AtomicU64,
     received: AtomicU64,
     dropped: AtomicU64,
@@ -103,7 +109,7 @@ impl Network {
         let shared = Arc::new(Shared {
             endpoint,
             table: Mutex::default(),
-            stranger_message_bytes: I::STRANGER_MESSAGE_BYTES,
+            strangers: Strangers::new(),
             sent: AtomicU64::new(0),
             received: AtomicU64::new(0),
             dropped: AtomicU64::new(0),
@@ -229,8 +235,8 @@ impl Network {
 }
 
 impl Shared {
-    pub(crate) fn may_send(&self, peer: &Peer, bytes: usize) -> bool {
-        bytes <= self.stranger_message_bytes || self.table.lock().knows(peer)
+    pub(crate) fn knows(&self, peer: &Peer) -> bool {
+        self.table.lock().knows(peer)
     }
 
     pub(crate) fn count_sent(&self, bytes: usize) {

@@ -60,7 +60,7 @@ impl Table {
         if let Some((_, oldest)) = rivals.nth(LINKS_PER_ROUTE) {
             oldest.closed.cancel();
         }
-        if self.open.len() > MAX_STRANGERS {
+        if self.open.len() * LINKS_PER_ROUTE > MAX_STRANGERS {
             self.evict_idlest_stranger();
         }
     }

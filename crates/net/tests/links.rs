@@ -17,8 +17,9 @@ use kedge_core::{
     trust::ReplicaPass,
 };
 use kedge_net::{
-    Badge, BootKey, Connection, Endpoint, Inbox, Lane, LinkError, Network, Peer, Role,
+    Badge, BootKey, Charge, Connection, Endpoint, Inbox, Lane, LinkError, Network, Peer, Role,
 };
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -30,7 +31,7 @@ use tokio::{
 const CLUSTER: ClusterId = ClusterId([1; 32]);
 const DEADLINE: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_millis(20);
-const STRANGER_LIMIT: usize = 1024;
+const STRANGER_LIMIT: usize = 1 << 20;
 
 #[tokio::test]
 async fn messages_arrive_whole_and_in_order_and_are_answered_on_the_same_link() {
@@ -56,6 +57,36 @@ async fn a_strangers_large_message_is_skipped_and_its_next_arrives() {
     a.send(&b, Lane::Fast, "small");
     assert_eq!(b.receive().await.1, b"small");
     assert_eq!(b.network.traffic().dropped_messages, 1);
+}
+
+#[tokio::test]
+async fn strangers_together_make_a_busy_server_hold_little_and_keep_no_member_out() {
+    let (member, mut server) = (Server::node().await, Server::node().await);
+    server.know(&member);
+    *server.unhandled.lock() = Some(Vec::new());
+    let mut strangers = Vec::new();
+    for _ in 0..40 {
+        let stranger = Server::node().await;
+        stranger.send(&server, Lane::Fast, vec![0; STRANGER_LIMIT]);
+        strangers.push(stranger);
+    }
+    // At most one is delivered and 32 wait, so the other links go.
+    let (mut delivered, mut closed) = (0, 0);
+    while closed < 7 {
+        match server.hear().await {
+            Heard::Message(..) => delivered += 1,
+            Heard::Unlinked(_) => closed += 1,
+            Heard::Linked(_) => {}
+        }
+        assert!(delivered <= 1);
+    }
+    member.send(&server, Lane::Fast, "member");
+    while server.receive().await.0 != member.peer() {
+        delivered += 1;
+        assert!(delivered <= 1);
+    }
+    *server.unhandled.lock() = None;
+    assert_eq!(server.receive().await.1.len(), STRANGER_LIMIT);
 }
 
 #[tokio::test]
@@ -198,12 +229,18 @@ enum Heard {
     Unlinked(Peer),
 }
 
-struct Recorder(mpsc::UnboundedSender<Heard>);
+struct Recorder(
+    mpsc::UnboundedSender<Heard>,
+    Arc<Mutex<Option<Vec<Charge>>>>,
+);
 
 impl Inbox for Recorder {
     const STRANGER_MESSAGE_BYTES: usize = STRANGER_LIMIT;
 
-    async fn deliver(&self, from: Peer, message: &[u8]) {
+    async fn deliver(&self, from: Peer, message: &[u8], charge: Charge) {
+        if let Some(unhandled) = &mut *self.1.lock() {
+            unhandled.push(charge);
+        }
         if message == STALL {
             std::future::pending::<()>().await;
         }
@@ -224,6 +261,8 @@ struct Server {
     address: String,
     network: Network,
     heard: mpsc::UnboundedReceiver<Heard>,
+    /// While it is `Some`, messages are delivered but do not count as handled.
+    unhandled: Arc<Mutex<Option<Vec<Charge>>>>,
 }
 
 impl Server {
@@ -240,12 +279,15 @@ impl Server {
         let (listener, address) = listen().await;
         let (recorder, heard) = mpsc::unbounded_channel();
         let endpoint = endpoint(&key, badge(key.id()));
-        let network = Network::start(endpoint, listener, Recorder(recorder), Handle::current());
+        let unhandled = Arc::default();
+        let recorder = Recorder(recorder, Arc::clone(&unhandled));
+        let network = Network::start(endpoint, listener, recorder, Handle::current());
         Self {
             id: key.id(),
             address,
             network,
             heard,
+            unhandled,
         }
     }
 

@@ -10,7 +10,7 @@ use kedge_core::{
     wire,
 };
 use kedge_front::monitor::Monitor;
-use kedge_net::{Badge, BootKey, Endpoint, Inbox, Network, Peer};
+use kedge_net::{Badge, BootKey, Charge, Endpoint, Inbox, Network, Peer};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::mpsc;
 
@@ -71,7 +71,7 @@ async fn serve(config: AuthorityConfig) -> Result<()> {
     }
 
     loop {
-        let (from, evidence) = tokio::select! {
+        let (from, evidence, _charge) = tokio::select! {
             Some(request) = queue.recv() => request,
             () = signals.next() => return Ok(()),
         };
@@ -83,14 +83,14 @@ async fn serve(config: AuthorityConfig) -> Result<()> {
     }
 }
 
-struct Requests(mpsc::Sender<(Peer, Evidence)>);
+struct Requests(mpsc::Sender<(Peer, Evidence, Charge)>);
 
 impl Inbox for Requests {
     const STRANGER_MESSAGE_BYTES: usize = MESSAGE_BYTES;
 
-    async fn deliver(&self, from: Peer, message: &[u8]) {
+    async fn deliver(&self, from: Peer, message: &[u8], charge: Charge) {
         if let Ok(evidence) = wire::decode(message) {
-            let _ = self.0.send((from, evidence)).await;
+            let _ = self.0.send((from, evidence, charge)).await;
         }
     }
 }

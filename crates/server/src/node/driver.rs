@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_core::{ids::Nonce, view::View, wire};
 use kedge_front::Front;
-use kedge_net::{Inbox, Lane, Network, Peer, Role};
+use kedge_net::{Charge, Inbox, Lane, Network, Peer, Role};
 use kedge_node::{Clock, Event, Gate, Job, Node, Output};
 use tokio::{
     runtime::Handle,
@@ -51,7 +51,7 @@ impl Driver {
     /// Returns once the node has stopped.
     pub(super) async fn run(
         mut self,
-        mut links: mpsc::Receiver<Event>,
+        mut links: mpsc::Receiver<(Event, Charge)>,
         mut local: mpsc::UnboundedReceiver<Event>,
     ) {
         let (mut timer, mut from_links, mut from_here) = (Timer::new(), Vec::new(), Vec::new());
@@ -61,7 +61,8 @@ impl Driver {
                 since_boot,
                 wall_ms,
             };
-            for event in from_links.drain(..).chain(from_here.drain(..)) {
+            let received = from_links.drain(..).map(|(event, _charge)| event);
+            for event in received.chain(from_here.drain(..)) {
                 self.node.handle(clock, event);
             }
             while let Some(output) = self.node.poll(clock) {
@@ -145,13 +146,13 @@ impl Outlets {
     }
 }
 
-pub(super) struct Events(pub mpsc::Sender<Event>);
+pub(super) struct Events(pub mpsc::Sender<(Event, Charge)>);
 
 impl Inbox for Events {
     /// Room for one forwarded write from a member that is newer than this node's view.
     const STRANGER_MESSAGE_BYTES: usize = 128 << 10;
 
-    async fn deliver(&self, Peer { id, role }: Peer, message: &[u8]) {
+    async fn deliver(&self, Peer { id, role }: Peer, message: &[u8], charge: Charge) {
         let event = match role {
             Role::Node => wire::decode(message).map(|envelope| Event::Peer { from: id, envelope }),
             Role::Replica { slot } => {
@@ -160,7 +161,7 @@ impl Inbox for Events {
             Role::Authority | Role::Admin => return,
         };
         match event {
-            Ok(event) => _ = self.0.send(event).await,
+            Ok(event) => _ = self.0.send((event, charge)).await,
             Err(error) => tracing::debug!("dropped a message from {role:?} {id:?}: {error}"),
         }
     }

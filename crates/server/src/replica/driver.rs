@@ -9,7 +9,7 @@ use kedge_core::{
     status::Refusal,
     wire,
 };
-use kedge_net::{Inbox, Network, Peer, Role};
+use kedge_net::{Charge, Inbox, Network, Peer, Role};
 use kedge_registry::{Admit, Clock, Output, PeerMessage, Registry, Ticket, admin};
 use serde::Serialize;
 use tokio::sync::mpsc;
@@ -20,9 +20,9 @@ use crate::{config::host_of, overview::page, process::Timer, x509::Ca};
 const LINK_CHECK: Duration = Duration::from_millis(100);
 
 pub(super) enum Input {
-    Node(IncarnationId, ToRegistry),
+    Node(IncarnationId, ToRegistry, Charge),
     Replica(IncarnationId, PeerMessage),
-    Admin(IncarnationId, admin::Request),
+    Admin(IncarnationId, admin::Request, Charge),
     ReplicaLinked(IncarnationId),
     Unlinked(IncarnationId),
     Stored(Result<Ticket>),
@@ -91,9 +91,11 @@ impl Driver {
 
     fn feed(&mut self, clock: Clock, input: Input) -> Result<()> {
         match input {
-            Input::Node(from, message) => self.registry.receive_node(clock, from, message),
+            Input::Node(from, message, _charge) => self.registry.receive_node(clock, from, message),
             Input::Replica(from, message) => self.registry.receive_replica(clock, from, message),
-            Input::Admin(from, request) => self.registry.receive_admin(clock, from, request),
+            Input::Admin(from, request, _charge) => {
+                self.registry.receive_admin(clock, from, request)
+            }
             Input::ReplicaLinked(peer) => self.registry.replica_connected(peer),
             Input::Unlinked(peer) => {
                 self.registry.disconnected(peer);
@@ -177,13 +179,13 @@ pub(super) struct Inputs(pub mpsc::Sender<Input>);
 impl Inbox for Inputs {
     const STRANGER_MESSAGE_BYTES: usize = STRANGER_MESSAGE_BYTES;
 
-    async fn deliver(&self, Peer { id, role }: Peer, message: &[u8]) {
+    async fn deliver(&self, Peer { id, role }: Peer, message: &[u8], charge: Charge) {
         let input = match role {
-            Role::Node => wire::decode(message).map(|message| Input::Node(id, message)),
+            Role::Node => wire::decode(message).map(|message| Input::Node(id, message, charge)),
             Role::Replica { .. } => {
                 wire::decode(message).map(|message| Input::Replica(id, message))
             }
-            Role::Admin => wire::decode(message).map(|request| Input::Admin(id, request)),
+            Role::Admin => wire::decode(message).map(|request| Input::Admin(id, request, charge)),
             Role::Authority => return,
         };
         match input {
