@@ -19,7 +19,7 @@ These were weighed before any code. Waits are computed, in ms, for clients in ea
 
 ## Choice
 The last. Writes are under 1% of requests, and the registry stays small and never sees data. It does put the registry on
-the path of every read and write.
+the path of every read and write. The extra round trip was [later won back](writes-in-one-round-trip.md) at ordinary rates.
 
 ## Wrong guesses on paper
 - Anchoring the hash while the block is being stored looks free. After a crash, "never stored" then looks like "rolled back".

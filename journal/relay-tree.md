@@ -28,3 +28,15 @@ was simpler, but the first blocks of a term carry the backlog of the outage.
 
 A relay passes acks up when all prompt seats below it have answered, or after 5 ms. Acks are cumulative, so a lost one
 needs no retry.
+
+## Collapse at 200 nodes
+The first run of 200 nodes on one overloaded machine took 100 s for a burst of 2,000 writes, and each node stored 50 MB for
+2 MB of data. A term's first blocks carried the whole backlog, took longer than the registry waits for an anchor, and were
+sent again by the next sequencer: 60 terms in a minute. Part of the cause was the registry's ([ending a term](ending-a-term.md)).
+Four things in the node fed it, and all were changed together, so their shares are not known:
+
+- The flight began at 32 MiB. It now begins at 512 KiB, doubles while blocks land within 450 ms, and halves when they don't.
+- When everyone was late, everyone became a leaf. The best quarter now go on relaying, but for 2 s only: without that limit,
+  live nodes below dead relays look as prompt as the dead, and the tree never heals.
+- On a stall the sequencer sent its last block again, up to 1 MiB. An empty one shows the gap just as well.
+- A node with a gap asked another peer for 4 MiB every 350 ms. Each unanswered question now doubles the wait.

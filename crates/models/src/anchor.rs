@@ -11,7 +11,9 @@ use crate::set::Set;
 use crate::{Case, Rules};
 
 const ONE_CHAIN: &str = "the head never leaves an anchored block behind";
-const STORED: &str = "a majority stores the head";
+const STORED: &str = "a majority stores the head, but for what the registry carries";
+const ACKNOWLEDGED: &str = "a majority stored an acknowledged result";
+const INHERITED: &str = "a later term builds on a carried block";
 const RELEASED: &str = "a released result is anchored";
 const FRESH: &str = "a read sees every earlier write";
 const FORK: &str = "a later term anchors past a fork";
@@ -34,6 +36,10 @@ pub enum Rule {
     ReleaseByHash,
     RoundAfterRequest,
     WaitForHead,
+    /// The registry carries only a child of the head.
+    CarryNextBlock,
+    /// Word that a height is stored counts only for blocks of that term and earlier ones.
+    StoredInTerm,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +49,7 @@ pub struct Size {
     pub blocks: u8,
     pub reboots: u8,
     pub read: bool,
+    pub carries: bool,
 }
 
 #[derive(Clone)]
@@ -58,6 +65,12 @@ pub fn cases() -> Vec<Case> {
         blocks: 3,
         reboots: 1,
         read: false,
+        carries: false,
+    };
+    let carries = Size {
+        reboots: 0,
+        carries: true,
+        ..writes
     };
     let reads = Size {
         blocks: 2,
@@ -81,6 +94,16 @@ pub fn cases() -> Vec<Case> {
     vec![
         safe("anchor/writes", writes, &[FORK, PRUNED, REBOOTED]),
         safe("anchor/reads", reads, &[FORK, READ]),
+        safe("anchor/carries", carries, &[FORK, INHERITED]),
+        safe(
+            "anchor/carries-and-reboots",
+            Size {
+                reboots: 1,
+                ..carries
+            },
+            &[FORK, REBOOTED, INHERITED],
+        )
+        .large(),
         safe(
             "anchor/three-terms",
             Size {
@@ -139,6 +162,8 @@ pub fn cases() -> Vec<Case> {
         needs(Rule::ReleaseByHash, RELEASED, writes),
         needs(Rule::RoundAfterRequest, FRESH, reads),
         needs(Rule::WaitForHead, FRESH, reads),
+        needs(Rule::CarryNextBlock, STORED, carries),
+        needs(Rule::StoredInTerm, ACKNOWLEDGED, carries),
     ]
 }
 
@@ -149,6 +174,9 @@ pub struct State {
     processes: Vec<Process>,
     terms: Vec<Term>,
     head: u8,
+    /// The newest block that the registry knows a majority to have stored.
+    stored: u8,
+    carried: Set,
     /// Every block that has been the head. News of any of them may still arrive anywhere.
     anchored: Set,
     reader: Reader,
@@ -194,6 +222,7 @@ pub enum Action {
     Store { process: u8, block: u8 },
     Prune { process: u8, head: u8 },
     Anchor { block: u8 },
+    Carry { block: u8 },
     Reboot { process: u8, rolled_back: bool },
     ReadArrives,
     Confirm,
@@ -224,6 +253,8 @@ impl Model for Anchor {
                 tip: 0,
             }],
             head: 0,
+            stored: 0,
+            carried: Set::default(),
             anchored: empty_log,
             reader: Reader::default(),
         }]
@@ -293,7 +324,17 @@ impl Model for Anchor {
                 node.disk = node.disk.intersection(before.compatible(head));
             }
             Action::Anchor { block } => {
+                let is_carried = before.carried.has(block);
+                state.stored = block;
+                state.carried = before
+                    .carried
+                    .filter(|kept| is_carried && before.height(kept) > before.height(block));
+                state.head = if is_carried { before.head } else { block };
+                state.anchored = state.anchored.with(block);
+            }
+            Action::Carry { block } => {
                 state.head = block;
+                state.carried = state.carried.with(block);
                 state.anchored = state.anchored.with(block);
             }
             Action::Reboot {
@@ -331,7 +372,7 @@ impl Model for Anchor {
                 state.chain(state.head).includes(state.anchored)
             }),
             Property::<Self>::always(STORED, |model, state| {
-                let chain = state.chain(state.head);
+                let chain = state.chain(state.head).minus(state.carried);
                 model.is_majority(state, |node| {
                     node.current && node.disk.union(node.erased).includes(chain)
                 })
@@ -343,6 +384,31 @@ impl Model for Anchor {
                     .flat_map(|head| state.chain(head).iter())
                     .collect();
                 anchored.includes(model.releasable(state))
+            }),
+            Property::<Self>::always(ACKNOWLEDGED, |model, state| {
+                let acked = state
+                    .all_blocks()
+                    .filter(|block| model.is_majority(state, |node| node.acked.has(block)));
+                let stored: Set = acked
+                    .iter()
+                    .flat_map(|block| state.chain(block).iter())
+                    .collect();
+                let vouches = |word: u8, block: u8| {
+                    state.height(word) >= state.height(block)
+                        && (state.term(word) >= state.term(block)
+                            || !model.rules.on(Rule::StoredInTerm))
+                };
+                stored.includes(
+                    state
+                        .chain(state.head)
+                        .filter(|block| acked.iter().any(|word| vouches(word, block))),
+                )
+            }),
+            Property::<Self>::sometimes(INHERITED, |_, state| {
+                state
+                    .carried
+                    .iter()
+                    .any(|block| state.term(block) < state.term(state.head))
             }),
             Property::<Self>::always(FRESH, |model, state| {
                 model
@@ -409,15 +475,21 @@ impl Anchor {
             .without(0)
             .filter(|block| self.may_anchor(state, block));
         actions.extend(acceptable.iter().map(|block| Action::Anchor { block }));
+        let continues = |block| match self.rules.on(Rule::CarryNextBlock) {
+            true => state.chain(block).without(block) == state.chain(state.head),
+            false => state.height(block) > state.height(state.head),
+        };
+        let carriable = state
+            .all_blocks()
+            .filter(|block| self.size.carries && state.is_in_office(block) && continues(block));
+        actions.extend(carriable.iter().map(|block| Action::Carry { block }));
     }
 
     fn may_anchor(&self, state: &State, block: u8) -> bool {
-        let term = usize::from(state.blocks[usize::from(block)].term);
-        let in_office = term + 1 == state.terms.len()
-            && state.processes[usize::from(state.terms[term].sequencer)].current;
         let counts = |node: &Process| node.current || !self.rules.on(Rule::CurrentIncarnation);
-        (in_office || !self.rules.on(Rule::CurrentSequencer))
-            && (state.height(block) > state.height(state.head) || !self.rules.on(Rule::RaiseHeight))
+        (state.is_in_office(block) || !self.rules.on(Rule::CurrentSequencer))
+            && (state.height(block) > state.height(state.stored)
+                || !self.rules.on(Rule::RaiseHeight))
             && self.is_majority(state, |node| counts(node) && node.acked.has(block))
     }
 
@@ -461,6 +533,17 @@ impl State {
 
     fn chain(&self, block: u8) -> Set {
         self.blocks[usize::from(block)].chain
+    }
+
+    fn term(&self, block: u8) -> u8 {
+        self.blocks[usize::from(block)].term
+    }
+
+    /// Whether the block's maker is the current sequencer.
+    fn is_in_office(&self, block: u8) -> bool {
+        let term = usize::from(self.term(block));
+        term + 1 == self.terms.len()
+            && self.processes[usize::from(self.terms[term].sequencer)].current
     }
 
     fn height(&self, block: u8) -> u8 {
