@@ -1,0 +1,39 @@
+# Fault tests on real processes
+
+**Problem.** A test that expects silence passes just as well when its fault never struck, or when it asked in the wrong
+way. And the servers have no test hooks, so a test can't stop one at a chosen line.
+
+**Chosen.** Each test carries its own proof, and steers only with what a host has.
+- A frozen node must still say on `/readyz` that it serves when the test ends, and must have answered under the old
+  lease. So it was the lease and the confirms that stopped it, not its own time-outs.
+- Each impostor test ends with the same process under a true attestation, which must get the secret. The lying holder
+  ends with the true reply, which the joiner must keep.
+- Genesis is stepped by starting with every disk full and every link between nodes cut, and then freeing them one at a
+  time. The only help from the product is a log line when a node comes to hold the claimed secret.
+- For P2, all traffic to the followers is delayed by 150 ms. Otherwise they might store the block while the processes
+  are being stopped, and hide an early acknowledgement.
+
+**Can they fail?** Five checks were removed in one build, and each test below failed for its own reason.
+
+| Removed | What the test saw |
+|---|---|
+| The wait for a majority after a carried block's anchor | The write on 1 disk of 6 |
+| The lease's 8 s, made 16 | A key from the revoked node after 11.97 s |
+| The authority's signature on a verdict | The unattested process got the master secret |
+| The nonce in the sealed exchange | The joiner kept the first replayed reply |
+| The single key exchange, with X25519 added | The joiner no longer refused the weak holder's handshake |
+
+**Found.**
+- A replica's `/readyz` succeeded before it had its vote, in 3 runs of 3. It now waits until the swap of voters has ended.
+- `kedge status` does not show a second boot of the replica that answers it, since two boots of one slot never dial each
+  other. The other replicas' status pages show it. Not changed: the clone gets no vote.
+- The doubling of a term's limits, meant for overload, also serves hostile hosts. When each new sequencer's host dropped
+  all forwards, the terms lasted 2.9, 5.7, 11.3 and then 22.5 s. Not changed, and listed as a limit.
+
+**Wrong guesses.**
+- I expected a sequencer that hears no peer to lose its term for slow anchors. The members' stall reports came first in
+  every term.
+- One run in about 20 reported data sent to a revoked sequencer at 13.7 s, about when the test killed it and thawed its
+  relay. 19 runs with counters around that moment did not repeat it, so the cause is not proven. The likeliest is the
+  thawed relay's ping on the dead link, which a proxy can't tell from data. The relay is now killed with the victim, so
+  another such report would be the product's.
