@@ -14,7 +14,7 @@ use kedge_core::status::Refusal;
 use kedge_core::trust::TrustRoot;
 use kedge_core::view::{View, ViewUpdate};
 use kedge_core::wire;
-use kedge_net::{Badge, BootKey, Connection, Endpoint, Inbox, Lane, Network, Peer, Role};
+use kedge_net::{Badge, BootKey, Charge, Connection, Endpoint, Inbox, Lane, Network, Peer, Role};
 use kedge_node::{Answer, Ask, Envelope, Message, exchange_binding};
 use kedge_server::config::{ConfigFile, NodeConfig};
 use kedge_server::files::Stored;
@@ -268,7 +268,7 @@ impl Actor {
 impl Inbox for Letters {
     const STRANGER_MESSAGE_BYTES: usize = kedge_net::MAX_FRAME_BYTES;
 
-    async fn deliver(&self, from: Peer, message: &[u8]) {
+    async fn deliver(&self, from: Peer, message: &[u8], _: Charge) {
         _ = self.0.send((from, message.to_vec())).await;
     }
 }
