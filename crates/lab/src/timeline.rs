@@ -19,6 +19,16 @@ pub struct Timeline {
     /// Servers that ended without being told to.
     pub crashes: Vec<String>,
     pub servers: Vec<ServerUsage>,
+    /// Stretches of the run whose waits are also reported by themselves.
+    pub windows: Vec<Window>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Window {
+    pub what: String,
+    pub from: Micros,
+    pub to: Micros,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -15,12 +15,12 @@ use anyhow::Result;
 use rayon::prelude::*;
 
 use self::answers::Answers;
-pub use self::report::{ClassSummary, Figure, Promise, Report, Violation};
+pub use self::report::{ClassSummary, Figure, Promise, Report, Violation, WindowSummary};
 use self::waits::{Class, Waits};
 pub use self::waits::{DEADLINE, Tally};
 use crate::record::{self, Answer, Micros, Record, Request, SECOND, Stage, node_tag, seconds};
 use crate::reference::Reference;
-use crate::timeline::{Span, Timeline};
+use crate::timeline::{Span, Timeline, Window};
 use crate::workload::FIGURES;
 
 /// The promise on revocation, whatever a workload expects.
@@ -134,6 +134,11 @@ impl Checker {
                 "no majority",
                 &waits.total(|second, _| !counted(second)),
             ),
+            windows: timeline
+                .windows
+                .iter()
+                .map(|window| summarise(window, &waits))
+                .collect(),
             worst_send_lag_ms: waits.total(|_, _| true).worst_lag as f64 / 1000.0,
             events: timeline
                 .events
@@ -143,6 +148,25 @@ impl Checker {
             servers: timeline.servers.clone(),
             waits_csv: waits.csv(),
         }
+    }
+}
+
+fn summarise(&Window { ref what, from, to }: &Window, waits: &Waits) -> WindowSummary {
+    let summary = |wanted: Class| {
+        let tally = waits.total(|second, class| class == wanted && (from..to).contains(&second));
+        ClassSummary::new(wanted.name(), &tally)
+    };
+    let outside = [
+        Span {
+            from: 0,
+            to: Some(from),
+        },
+        Span { from: to, to: None },
+    ];
+    WindowSummary {
+        what: what.clone(),
+        classes: Class::ALL.map(summary).into(),
+        write_outage_s: waits.write_outage_s(&outside),
     }
 }
 

@@ -20,6 +20,7 @@ pub struct Report {
     pub classes: Vec<ClassSummary>,
     /// Requests made while no majority was up, or during the recovery. They are in no figure.
     pub without_majority: ClassSummary,
+    pub windows: Vec<WindowSummary>,
     /// The most by which the load generator itself was late.
     pub worst_send_lag_ms: f64,
     /// Seconds into the load, and what was done then.
@@ -72,6 +73,14 @@ pub struct ClassSummary {
     pub p99_ms: Option<f64>,
     pub p999_ms: Option<f64>,
     pub max_ms: Option<f64>,
+}
+
+/// The requests that were due in one of the timeline's windows.
+#[derive(Clone, Debug, Serialize)]
+pub struct WindowSummary {
+    pub what: String,
+    pub classes: Vec<ClassSummary>,
+    pub write_outage_s: Option<f64>,
 }
 
 impl Report {
@@ -169,26 +178,12 @@ impl fmt::Display for Report {
                 server.name, server.cpu_s
             )?;
         }
-        writeln!(
-            f,
-            "\n                requests  answered   on time    p50 ms    p99 ms  p99.9 ms    max ms"
-        )?;
-        for row in self
-            .classes
-            .iter()
-            .chain([&self.without_majority])
-            .filter(|row| row.requests > 0)
-        {
-            write!(
-                f,
-                "{:<14}{:>10}{:>10}{:>10}",
-                row.class, row.requests, row.answered, row.on_time
-            )?;
-            for wait in [row.p50_ms, row.p99_ms, row.p999_ms, row.max_ms] {
-                write!(f, "{:>10}", number(wait, 1))?;
-            }
-            writeln!(f)?;
+        for window in &self.windows {
+            let outage = number(window.write_outage_s, 2);
+            write!(f, "\n{}: writes paused for {outage} s", window.what)?;
+            write_classes(f, &window.classes)?;
         }
+        write_classes(f, self.classes.iter().chain([&self.without_majority]))?;
         writeln!(
             f,
             "The load generator was at most {:.1} ms late.\n",
@@ -222,6 +217,28 @@ impl fmt::Display for Report {
             ),
         }
     }
+}
+
+fn write_classes<'a>(
+    f: &mut fmt::Formatter<'_>,
+    rows: impl IntoIterator<Item = &'a ClassSummary>,
+) -> fmt::Result {
+    writeln!(
+        f,
+        "\n                requests  answered   on time    p50 ms    p99 ms  p99.9 ms    max ms"
+    )?;
+    for row in rows.into_iter().filter(|row| row.requests > 0) {
+        write!(
+            f,
+            "{:<14}{:>10}{:>10}{:>10}",
+            row.class, row.requests, row.answered, row.on_time
+        )?;
+        for wait in [row.p50_ms, row.p99_ms, row.p999_ms, row.max_ms] {
+            write!(f, "{:>10}", number(wait, 1))?;
+        }
+        writeln!(f)?;
+    }
+    Ok(())
 }
 
 fn number(value: Option<f64>, digits: usize) -> String {

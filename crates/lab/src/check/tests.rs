@@ -447,6 +447,35 @@ fn a_revoked_node_must_fall_silent_within_ten_seconds() {
 }
 
 #[test]
+fn a_window_counts_only_its_own_requests_and_outage() {
+    let answer = |turn| match turn {
+        100..150 => Answer::Refused,
+        _ => written(turn + 1),
+    };
+    let records = (0..200).map(|turn| at(turn * 100, 50, put(turn), answer(turn)));
+    let window = |from, to| crate::timeline::Window {
+        what: String::new(),
+        from: START + from * SECOND,
+        to: START + to * SECOND,
+    };
+    let timeline = Timeline {
+        windows: vec![window(0, 8), window(8, 20)],
+        ..Timeline::default()
+    };
+    let windows = report(records, &timeline, &[]).windows;
+    let puts = |window: &super::WindowSummary| {
+        let puts = window
+            .classes
+            .iter()
+            .find(|row| row.class == "put")
+            .unwrap();
+        (puts.requests, puts.answered, window.write_outage_s)
+    };
+    assert_eq!(puts(&windows[0]), (80, 80, Some(0.05)));
+    assert_eq!(puts(&windows[1]), (120, 70, Some(5.05)));
+}
+
+#[test]
 fn an_outage_misses_expectations_unless_the_majority_was_down() {
     let answer = |turn| {
         if (100..150).contains(&turn) {
