@@ -40,7 +40,7 @@ async fn many_requests_in_flight_each_get_their_own_answer() {
 }
 
 #[tokio::test]
-async fn clients_spread_evenly_over_their_region_with_one_spare_each() {
+async fn clients_spread_evenly_over_their_region_with_a_spare_and_a_refuge_each() {
     let mut cluster = Cluster::start(&["b", "a", "a", "a"]).await;
     let config = cluster.config();
     let clients: Vec<_> = (0..150).map(|_| Client::new(config.clone())).collect();
@@ -52,7 +52,7 @@ async fn clients_spread_evenly_over_their_region_with_one_spare_each() {
                 .all(|node| node.connections().abs_diff(fair) < 32)
         };
         until("the spread is even", async || {
-            cluster.connections() == 300 && cluster.nodes[0].connections() == 0 && even()
+            cluster.connections() == 450 && cluster.nodes[0].connections() == 150 && even()
         })
         .await;
         cluster.add("a").await;
@@ -116,6 +116,17 @@ async fn a_lost_region_is_left_for_the_nearest_and_returned_to() {
 }
 
 #[tokio::test]
+async fn the_refuge_is_in_the_nearest_other_region() {
+    let cluster = Cluster::start(&["a", "a", "far", "near"]).await;
+    cluster.nodes[2].set(Mood::Far(Duration::from_millis(400)));
+    cluster.nodes[3].set(Mood::Far(Duration::from_millis(20)));
+    let _client = cluster.client();
+    let connections = || cluster.nodes.iter().map(|node| node.connections());
+    until("it has tried both", async || connections().eq([1, 1, 1, 1])).await;
+    until("it has chosen", async || connections().eq([1, 1, 0, 1])).await;
+}
+
+#[tokio::test]
 async fn a_client_with_no_region_finds_the_nearest() {
     let cluster = Cluster::start(&["far", "far", "near", "near"]).await;
     let far = &cluster.nodes[..2];
@@ -125,8 +136,16 @@ async fn a_client_with_no_region_finds_the_nearest() {
         region: None,
         ..cluster.config()
     });
-    let connections = || cluster.nodes.iter().map(|node| node.connections());
-    until("it has moved", async || connections().eq([0, 0, 1, 1])).await;
+    let connections = |nodes: std::ops::Range<usize>| -> usize {
+        cluster.nodes[nodes]
+            .iter()
+            .map(|node| node.connections())
+            .sum()
+    };
+    until("it has moved", async || {
+        (connections(0..2), connections(2..4)) == (1, 2)
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -128,6 +128,16 @@ impl Atlas {
         nodes.filter(move |entry| !self.is_shunned(entry.incarnation, now))
     }
 
+    /// The best node of the nearest other region that has been measured.
+    pub fn refuge(&self, now: Instant) -> Option<IncarnationId> {
+        let abroad = self.regions().filter(|&region| Some(region) != self.home);
+        let best = |region: usize| {
+            let node = self.candidates(region, now).next()?.incarnation;
+            Some((self.regions[region].distance?, node))
+        };
+        abroad.filter_map(best).min().map(|(_, node)| node)
+    }
+
     /// How many of a region's nodes have failed lately.
     pub fn failures(&self, region: usize, now: Instant) -> usize {
         let nodes = self.nodes().filter(|(_, its)| *its == region);

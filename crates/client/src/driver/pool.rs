@@ -1,7 +1,7 @@
 //! The client's connections: which to open, which to use, and which to close.
 //!
-//! At rest there are two, both in the home region: one in use and a warm spare. More are opened
-//! only when a request has run out of nodes to ask, and closed when they fall idle.
+//! At rest there are three: one in use and a warm spare in the home region, and a refuge in the next
+//! nearest. More are opened only when a request has run out of nodes to ask, and closed when they fall idle.
 
 use std::{
     net::IpAddr,
@@ -34,11 +34,13 @@ const PROBATION: Duration = Duration::from_secs(1);
 const LINGER: Duration = Duration::from_secs(5);
 /// Three round trips to a far region: by then a dial should have ended.
 const DIAL_PATIENCE: Duration = Duration::from_millis(400);
-/// With no link at all, dials overlap sooner, so that a dead or far seed costs little.
+/// With no link or no lease, dials overlap sooner, so that a dead or far seed costs little.
 const FIRST_DIAL_PATIENCE: Duration = Duration::from_millis(80);
 const UPKEEP_BUSY: Duration = Duration::from_millis(250);
 const UPKEEP_IDLE: Duration = Duration::from_secs(2);
 const WARM_UP_SPREAD: Duration = Duration::from_secs(2);
+/// Long enough that a fleet's cold start is over first, and that a dead region is seldom dialled.
+const REFUGE_INTERVAL: Duration = Duration::from_secs(8);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) struct Pool {
@@ -61,6 +63,7 @@ pub(super) struct Pool {
     upkeep_at: Instant,
     warm_up_at: Option<Instant>,
     survey_at: Instant,
+    refuge_at: Instant,
 }
 
 struct Dial {
@@ -89,6 +92,7 @@ impl Pool {
             upkeep_at: now + UPKEEP_BUSY,
             warm_up_at: Some(now),
             survey_at: now,
+            refuge_at: now + jittered(REFUGE_INTERVAL),
         }
     }
 
@@ -119,7 +123,7 @@ impl Pool {
         if now < self.reach_at {
             return self.reach_at;
         }
-        let patience = match self.links.is_empty() {
+        let patience = match self.links.is_empty() || !leased {
             true => FIRST_DIAL_PATIENCE * (1 << self.dials.len().min(3)),
             false => DIAL_PATIENCE,
         };
@@ -259,6 +263,7 @@ impl Pool {
         let wanted = self.wanted(now);
         self.warm_up(&wanted, now);
         self.survey(now);
+        let refuge = self.keep_refuge(now);
         let is_wanted =
             |link: &Link| !link.outdated && wanted.contains(&link.connection.incarnation);
         let sound = |link: &Link| link.health == Health::Sound;
@@ -269,6 +274,7 @@ impl Pool {
             .count();
         for link in &mut self.links {
             let quiet = now - link.heard.max(link.pinged);
+            let is_refuge = refuge.is_some_and(|node| link.is_current_to(node));
             let done = match link.outdated || link.health == Health::Leaving {
                 true => warm > 0,
                 false => warm >= wanted.len().clamp(1, WARM_LINKS) && now - link.used > LINGER,
@@ -278,7 +284,7 @@ impl Pool {
             if link.awaits_pong && quiet > SILENCE {
                 let why = format!("{:?}: it has stopped answering", link.address);
                 link.broken = Some(Error::new(Code::Unavailable, why));
-            } else if !is_wanted(link) && done && !is_awaited(link.id) {
+            } else if !is_wanted(link) && !is_refuge && done && !is_awaited(link.id) {
                 link.retire();
             } else if now - link.pinged.max(link.since) > PROBATION && unsure
                 || now - link.pinged > KEEPALIVE / 2
@@ -332,6 +338,21 @@ impl Pool {
             wanted.truncate(WARM_LINKS);
         }
         wanted
+    }
+
+    /// The node to turn to when the home region fails. A whole region's clients could not all dial in time.
+    fn keep_refuge(&mut self, now: Instant) -> Option<IncarnationId> {
+        let refuge = self.atlas.refuge(now);
+        if self.refuge_at <= now {
+            self.refuge_at = now + jittered(REFUGE_INTERVAL);
+            refuge.into_iter().for_each(|node| self.dial_node(node));
+            for region in self.atlas.regions() {
+                if !self.atlas.is_measured(region) && self.presence(region) == 0 {
+                    self.dial_in(region, now);
+                }
+            }
+        }
+        refuge
     }
 
     /// Without a region in its configuration, a client finds the nearest by pinging one node of each.
