@@ -40,6 +40,8 @@ pub(crate) struct Fetcher {
     early_pieces: Vec<(CopyRequest, CopyReply)>,
     /// The tip at which a gap was first seen, and when.
     stuck: Option<(Head, Duration)>,
+    /// Who last sent blocks for this gap. Those nearer may all lack them, and its link is warm.
+    supplier: Option<IncarnationId>,
     failures: u32,
     /// Since when peers have only said that they lack the data.
     lacking_since: Option<Duration>,
@@ -103,6 +105,7 @@ impl Fetcher {
                 cx.count(|counters| &counters.blocks_fetched, blocks.len() as u64);
                 blocks.into_iter().for_each(|block| ledger.add(block));
                 ledger.learn(anchored);
+                self.supplier = Some(from);
                 self.stuck = Some((ledger.tip(), Duration::ZERO));
             }
             (Ask::Blocks { applied, .. }, Answer::CopyFrom(header), Some(ledger)) => {
@@ -175,7 +178,7 @@ impl Fetcher {
         let (applied, tip) = (ledger.applied(), ledger.tip());
         // An unchecked disk may be ahead of the registry, and a copy would give that up.
         if !ledger.has_gap() || !ledger.is_checked {
-            self.stuck = None;
+            (self.stuck, self.supplier) = (None, None);
             return;
         }
         let (_, since) = *self.stuck.insert(
@@ -242,7 +245,10 @@ impl Fetcher {
 
     /// Gives the question back if there is nobody to ask.
     fn ask(&mut self, ask: Ask, cx: &mut Context) -> Option<Ask> {
-        let Some((seat, peer)) = self.pick(cx) else {
+        let is_for_blocks = matches!(ask, Ask::Blocks { .. });
+        let supplier = self.supplier.take_if(|_| is_for_blocks);
+        let supplier = supplier.and_then(|peer| Some((cx.seat_of(&peer)?, peer)));
+        let Some((seat, peer)) = supplier.or_else(|| self.pick(cx)) else {
             self.lacking_since.get_or_insert(cx.now);
             return Some(ask);
         };

@@ -27,6 +27,8 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const RESEND: Duration = Duration::from_millis(700);
 /// A forward that waits this long in one term is reported to the registry.
 const STALL: Duration = Duration::from_secs(1);
+/// Or this long while others are being answered: that is a queue, which a new term would only lengthen.
+const QUEUED_STALL: Duration = Duration::from_secs(3);
 const SUSPICION_PAUSE: Duration = Duration::from_secs(2);
 const SWEEP_PERIOD: Duration = Duration::from_millis(50);
 /// Shared among the nodes, so that together they can't queue more than the sequencer clears in a second.
@@ -46,6 +48,7 @@ pub(crate) struct Forwards {
     term: u64,
     next_sweep: Duration,
     stalled: bool,
+    decided_at: Duration,
     next_suspicion: Duration,
 }
 
@@ -91,6 +94,7 @@ impl Forwards {
             term: 0,
             next_sweep: Duration::ZERO,
             stalled: false,
+            decided_at: Duration::ZERO,
             next_suspicion: Duration::ZERO,
         }
     }
@@ -193,7 +197,7 @@ impl Forwards {
                     continue;
                 }
             }
-            self.stalled = false;
+            (self.stalled, self.decided_at) = (false, cx.now);
             waiting.is_decided = true;
             let (term, height) = (block.header().term, block.head().height);
             self.decided.push_back(Decided {
@@ -282,6 +286,8 @@ impl Forwards {
     fn sweep(&mut self, cx: &mut Context) {
         self.time_out(cx.now, cx);
         self.stalled = false;
+        let is_moving = cx.now < self.decided_at + STALL;
+        let limit = if is_moving { QUEUED_STALL } else { STALL };
         for (&ticket, waiting) in self
             .waiting
             .iter_mut()
@@ -290,7 +296,7 @@ impl Forwards {
             let Some((first, last)) = &mut waiting.sent else {
                 continue;
             };
-            self.stalled |= cx.now >= *first + STALL;
+            self.stalled |= cx.now >= *first + limit;
             if cx.now >= *last + RESEND {
                 *last = cx.now;
                 self.unsent.push(ticket);

@@ -7,7 +7,7 @@ use std::{
     fmt,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicI64, AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst},
     },
 };
 
@@ -38,6 +38,7 @@ pub struct Gate {
     standing: ArcSwap<Standing>,
     time_ms: AtomicU64,
     budget: AtomicI64,
+    pub(crate) out_of_touch: AtomicBool,
     pub(crate) audit_key: ArcSwapOption<AuditKey>,
     pub(crate) audit_head: ArcSwapOption<AuditHead>,
 }
@@ -97,6 +98,7 @@ impl Gate {
             standing: ArcSwap::from_pointee(standing),
             time_ms: AtomicU64::new(0),
             budget: AtomicI64::new(0),
+            out_of_touch: AtomicBool::new(false),
             audit_key: ArcSwapOption::empty(),
             audit_head: ArcSwapOption::empty(),
         }
@@ -110,6 +112,11 @@ impl Gate {
     /// Cluster time.
     pub fn time_ms(&self) -> u64 {
         self.time_ms.load(SeqCst)
+    }
+
+    /// Whether the registry's answers are overdue, so that a confirm would probably wait in vain.
+    pub fn is_out_of_touch(&self) -> bool {
+        self.out_of_touch.load(SeqCst)
     }
 
     /// Lets a client whose lease names `epoch` derive `keys` keys at once. `None` means that this

@@ -16,6 +16,8 @@ use crate::{Setup, context::Context, kept_file::KeptFile};
 pub(crate) const FILE: &str = "view";
 /// A node serves only with news from the registry, and from a majority, that is younger than this.
 const SILENCE: Duration = Duration::from_secs(8);
+/// An idle node's pause between rounds, two long round trips, and some slack.
+const OUT_OF_TOUCH: Duration = Duration::from_secs(1);
 /// Cluster time moves about once a second while it is kept up.
 const TIME_SILENCE: Duration = Duration::from_secs(3);
 
@@ -30,7 +32,7 @@ pub(crate) struct Knowledge {
     registry: PublicKey,
     /// The era in which the registry was caught behind. Nothing it says in that era counts again.
     rolled_back: Option<u32>,
-    /// The head at this era's first confirm, which this node must apply before it serves.
+    /// The head at the first confirm of this era or after a silence, which this node must apply before it serves.
     pub first_height: Option<u64>,
     /// When the last answered round started.
     pub confirmed_at: Option<Duration>,
@@ -184,6 +186,18 @@ impl Knowledge {
 
     pub fn hears_registry(&self, cx: &mut Context) -> bool {
         self.confirmed_at.is_some_and(|at| !cx.due(at + SILENCE))
+    }
+
+    pub fn is_out_of_touch(&self, now: Duration) -> bool {
+        self.confirmed_at.is_none_or(|at| now >= at + OUT_OF_TOUCH)
+    }
+
+    /// A node that was cut off refuses until it has caught up, since its reads would only wait for that.
+    pub fn on_confirmed(&mut self, round_started_at: Duration, now: Duration) {
+        let last = self.confirmed_at.replace(round_started_at);
+        if last.is_some_and(|at| now >= at + SILENCE) {
+            self.first_height = Some(self.stamp.head.height);
+        }
     }
 
     pub fn sees_majority(&self, cx: &mut Context) -> bool {

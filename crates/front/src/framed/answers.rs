@@ -13,6 +13,7 @@ use kedge_core::{
     error::{Code, Error},
     frames::{self, Change, Reply, ReplyFrame, Request, RequestFrame},
     limits,
+    status::Refusal,
     write::Action,
 };
 use kedge_node::Keys;
@@ -254,6 +255,10 @@ impl<'a> Answers<'a> {
             }),
             Request::Lease { nonce, roster } => self.push(id, op, async move {
                 let _held = held;
+                // A new client can do nothing until it has a lease, so it had better try elsewhere.
+                if roster.is_none() && client.lane.shared.gate.is_out_of_touch() {
+                    return Err(Refusal::NoRegistry.into());
+                }
                 let (lease, roster) = client.lane.rounds.lease(&nonce, roster).await?;
                 client.lane.shared.gate.authorize(&client.caller)?;
                 Ok(boxed(Reply::Lease { lease, roster }))

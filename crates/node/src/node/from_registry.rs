@@ -125,7 +125,7 @@ impl Node {
             self.knowledge.correct_time(&stamp, known);
         }
         self.on_stamp(&stamp);
-        self.knowledge.confirmed_at = Some(round.started_at);
+        self.knowledge.on_confirmed(round.started_at, self.cx.now);
         self.rounds.vouch(&round);
         self.cx.count(|counters| &counters.confirms, 1);
         self.permits.on_confirmed(

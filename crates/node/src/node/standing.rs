@@ -1,5 +1,7 @@
 //! Whether this node serves, and telling the gate and the registry.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use kedge_core::status::{Refusal, Report};
 
 use super::{Node, Opening};
@@ -30,10 +32,15 @@ impl Default for Published {
 impl Node {
     pub(super) fn publish(&mut self) {
         let refusal = self.check_standing().err();
-        let (could_sequence, stalled_term) = (
-            self.offered_height().is_some(),
-            self.forwards.stalled_term(),
-        );
+        let could_sequence = self.offered_height().is_some();
+        // A node that is itself cut off or behind can't judge the sequencer.
+        let is_away = matches!(refusal, Some(Refusal::NoRegistry | Refusal::CatchingUp));
+        let stalled_term = self.forwards.stalled_term().filter(|_| !is_away);
+        let out_of_touch = self.knowledge.is_out_of_touch(self.cx.now);
+        // Clients' threads read its cache line, so it is written only when it changes.
+        if out_of_touch != self.cx.gate.is_out_of_touch() {
+            self.cx.gate.out_of_touch.store(out_of_touch, SeqCst);
+        }
         let published = &mut self.published;
         if (&refusal, could_sequence, stalled_term)
             != (
@@ -77,7 +84,7 @@ impl Node {
                 .as_ref()
                 .and_then(|ledger| ledger.store.copy_progress()),
             clock_ms: self.cx.wall_ms,
-            stalled_term: self.forwards.stalled_term(),
+            stalled_term: self.published.stalled_term,
             audit: self.cx.gate.audit_head.load().as_deref().copied(),
         }
     }
