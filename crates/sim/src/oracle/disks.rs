@@ -136,8 +136,11 @@ impl World {
     fn has_block(&self, machine: MachineId, disk: &MemDisk, head: Head) -> bool {
         self.open(machine, disk).is_some_and(|store| {
             let applied = store.applied_block(head.height).map(|block| block.head());
+            // Past the history, its effects are in a whole state, or in a partial one that applied it.
+            let has_effects =
+                store.is_whole() || self.oracle.applied.contains(&(head.height, machine));
             let is_covered =
-                applied.is_none() && store.is_whole() && store.applied().height >= head.height;
+                applied.is_none() && has_effects && store.applied().height >= head.height;
             store.block(&head.hash).is_some() || applied == Some(head) || is_covered
         })
     }

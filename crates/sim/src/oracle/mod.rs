@@ -25,7 +25,8 @@ use kedge_registry::admin::Revocation;
 
 use crate::{
     clients::{Kind, Served},
-    world::{Pid, World},
+    faults::MAX_NODES,
+    world::{MachineId, Pid, World},
 };
 
 /// As long as a node may serve without news.
@@ -84,6 +85,8 @@ pub(crate) struct Oracle {
     carried: BTreeMap<Head, Hash>,
     /// Carried blocks with writes, which have been applied and not yet acknowledged.
     unacknowledged: VecDeque<Block>,
+    /// Which machine has applied which height, as opposed to skipping it in a copy.
+    applied: BTreeSet<(u64, MachineId)>,
     secret: Option<Hash>,
     keys: HashMap<(AppName, String), Vec<u8>>,
     news: HashMap<Pid, News>,
@@ -158,7 +161,12 @@ impl World {
         }
     }
 
-    pub(crate) fn see_applied(&mut self, block: &Block) -> Checked {
+    pub(crate) fn see_applied(&mut self, pid: Pid, block: &Block) -> Checked {
+        if self.nodes().len() <= MAX_NODES {
+            self.oracle
+                .applied
+                .insert((block.head().height, self.processes[pid].machine));
+        }
         if !self.oracle.history.p2_one_chain(block)? || block.effects().is_empty() {
             return Ok(());
         }

@@ -189,7 +189,7 @@ impl World {
                 self.after(delay, Event::RunJob(pid, id));
             }
             Output::Reply(reply) => self.on_reply(pid, reply)?,
-            Output::Applied(block) => self.see_applied(&block)?,
+            Output::Applied(block) => self.see_applied(pid, &block)?,
             Output::Stopped => self.end(pid, Ending::Kill),
             // A host can hold back what is already queued, so closing a link may not matter.
             Output::Disconnect(_) | Output::Certificate(_) => {}
