@@ -32,9 +32,10 @@ nodes, leaves no evidence on those nodes.
   asks for anything. A disaster now stages that, with a broken enclave that keeps asking. The same three removals then
   failed 1, 16 and 36 seeds of 600. P4 had the same gap, since few outages lasted 8 s. Removing rules taught more than
   the 15,000 seeds that had just passed.
-- **Three invariants were wrong as first written.** A recovery applies a block from one disk before anybody serves, so
+- **Four invariants were wrong as first written.** A recovery applies a block from one disk before anybody serves, so
   the majority is due only at the new era's first anchor. A duplicate of a question is not a later question. A clock that
-  jumped back stands still for the process until it has caught up, and so is not yet true.
+  jumped back stands still for the process until it has caught up, and so is not yet true. A joiner in
+  mid-copy that has applied a block holds it, although its state is not whole (31967).
 - **A wrong guess:** that a dropped block (3) or an overwritten view (4) would still show once 2 and 5 were fixed. With
   either fix removed, 600 seeds pass, because the later checks refuse the registry first. The fixes stay, for a rollback
   that loses no revocation, but no test fails without them.
