@@ -40,7 +40,9 @@ nodes, leaves no evidence on those nodes.
   either fix removed, 600 seeds pass, because the later checks refuse the registry first. The fixes stay, for a rollback
   that loses no revocation, but no test fails without them.
 - When the registry began to carry blocks, the check of the disks moved from a block's first application to its first
-  acknowledgement. Checking every block while nodes join, and not one in 24, turned bug 7 into a short script and found bug 8.
+  acknowledgement. Checking every block while nodes join, and not one in 24, turned bug 7 into a short script and exposed bug 8.
+  Seed 2724's trace shows the dropped acks counted in an anchor, but once joiners in mid-copy count as holders, that seed
+  passes without the fix. So no test fails without bug 8's fix.
 
 ## Choices
 

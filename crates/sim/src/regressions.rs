@@ -157,9 +157,3 @@ fn a_claimant_that_no_peer_can_reach_does_not_win_again() -> Checked {
     }
     Ok(())
 }
-
-/// With a short history and slow disks, a member that lags is told to copy from a carried head.
-#[test]
-fn a_member_keeps_the_blocks_that_it_acknowledged() {
-    assert_eq!(crate::run(2724).violation, None);
-}
