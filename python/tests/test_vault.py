@@ -67,6 +67,32 @@ def test_list_and_delete(kv, folder):
             missing()
 
 
+def test_a_delete_can_be_undone_until_it_is_destroyed(kv, folder):
+    old, new = (
+        kv.create_or_update_secret(folder, {"k": value})["data"]["version"]
+        for value in ("old", "new")
+    )
+    kv.create_or_update_secret(f"{folder}/{new}", {"k": "below"})
+    kv.delete_latest_version_of_secret(f"{folder}/{new}")
+    kv.delete_latest_version_of_secret(folder)
+    with pytest.raises(InvalidPath):
+        read(kv, folder)
+    kept = kv.read_secret_metadata(folder)["data"]["versions"]
+    assert set(kept) == {str(old), str(new)} and kept[str(new)]["deletion_time"]
+
+    kv.undelete_secret_versions(folder, [old, new])
+    assert read(kv, folder)["data"] == {"k": "new"}
+    assert ".vault-deleted/" not in kv.list_secrets("")["data"]["keys"]
+
+    kv.destroy_secret_versions(folder, [old])
+    kept = kv.read_secret_metadata(folder)["data"]["versions"]
+    assert str(old) not in kept or kept[str(old)]["destroyed"]
+    kv.delete_metadata_and_all_versions(folder)
+    with pytest.raises(InvalidPath):
+        kv.read_secret_metadata(folder)
+    assert kv.read_secret_metadata(f"{folder}/{new}")["data"]["versions"]
+
+
 def test_a_listing_steps_over_large_folders(agent, direct, folder):
     names = [f"{folder}/big/{number}" for number in range(1100)] + [
         f"{folder}/big0",
@@ -90,10 +116,13 @@ def test_both_interfaces_see_the_same_secrets(agent, direct, folder):
 
 def test_what_is_not_supported_says_so_and_changes_nothing(agent, folder):
     kv = agent.secrets.kv.v2
+    deleted = kv.create_or_update_secret(folder, {"k": "u"})["data"]["version"]
+    kv.delete_latest_version_of_secret(folder)
     version = kv.create_or_update_secret(folder, {"k": "v"})["data"]["version"]
     for unsupported in (
         lambda: kv.destroy_secret_versions(folder, [version]),
-        lambda: kv.undelete_secret_versions(folder, [version]),
+        lambda: kv.delete_secret_versions(folder, [deleted]),
+        lambda: kv.undelete_secret_versions(folder, [deleted]),
         lambda: kv.update_metadata(folder, max_versions=5),
         lambda: kv.create_or_update_secret(folder, {"k": "w"}, mount_point="other"),
         lambda: agent.read(f"secret/data/{folder}", wrap_ttl="1m"),
@@ -146,10 +175,12 @@ def test_vaults_command_line(request, listener, vault_program, agent, folder):
         vault("get", "-mount=secret", "-field=password", f"{folder}/db main") == "one"
     )
     assert json.loads(vault("list", "-format=json", f"secret/{folder}")) == ["db main"]
-    assert "does not support" in vault("undelete", f"-versions={first}", path, code=2)
     assert "does not support" in vault("get", "other/path", code=2)
+    last = json.loads(vault("get", "-format=json", path))["data"]["metadata"]["version"]
     vault("delete", path)
     assert "No value found" in vault("get", path, code=2)
+    vault("undelete", f"-versions={last}", path)
+    assert vault("get", "-field=password", path) == "one"
 
 
 @pytest.mark.parametrize("version", [1, 2])

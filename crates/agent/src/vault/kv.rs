@@ -1,16 +1,17 @@
 //! KV v2's operations on Kedge's secrets. Versions are Kedge's: they rise, but not one at a time.
 
-use hyper::StatusCode;
+use std::collections::BTreeMap;
+
 use kedge_client::{Action, Code, Condition, Error, Secret, Which, Write};
 use kedge_core::limits;
-use kedge_front::api::{Response, render};
+use kedge_front::api::Response;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::{
     Failure, data,
     document::{self, Document},
-    invalid,
+    invalid, trash,
 };
 use crate::backend::Backend;
 
@@ -75,35 +76,41 @@ pub(super) async fn patch(backend: &Backend, name: &str, body: &[u8]) -> Result<
     Err(Error::new(Code::Overloaded, why).into())
 }
 
-/// As in Vault, deleting a missing secret succeeds.
-pub(super) async fn delete(backend: &Backend, name: &str) -> Result<Response, Failure> {
-    let delete = Write::new(name, Action::Delete, Condition::Always);
-    found(backend.write(delete).await)?;
-    let empty = render::whole("application/json", "");
-    Ok(render::with_status(StatusCode::NO_CONTENT, empty))
-}
-
 pub(super) async fn metadata(backend: &Backend, name: &str) -> Result<Response, Failure> {
     let client = &backend.client;
-    let (current, previous) =
-        tokio::join!(client.get(name), client.get_version(name, Which::Previous));
-    let current = current?.version;
-    let previous = found(previous)?.map(|Secret { version, .. }| version);
-    let previous = previous.filter(|&previous| previous < current);
-    let versions = previous.into_iter().chain([current]).map(|version| {
-        let state = json!({"created_time": NO_TIME, "deletion_time": "", "destroyed": false});
-        (version.to_string(), state)
-    });
+    let (current, previous, deleted) = tokio::join!(
+        client.get(name),
+        client.get_version(name, Which::Previous),
+        trash::deleted_versions(backend, name)
+    );
+    let version = |Secret { version, .. }| version;
+    let current = found(current)?.map(version);
+    let previous = found(previous)?.map(version);
+    let previous = previous.filter(|&previous| Some(previous) < current);
+    let deleted = deleted?.into_iter().map(|version| (version, NO_TIME));
+    let live = previous
+        .into_iter()
+        .chain(current)
+        .map(|version| (version, ""));
+    let versions: BTreeMap<_, _> = deleted
+        .chain(live)
+        .map(|(version, deleted)| {
+            let state =
+                json!({"created_time": NO_TIME, "deletion_time": deleted, "destroyed": false});
+            (version, state)
+        })
+        .collect();
+    let newest = versions.keys().last();
     Ok(data(&json!({
         "cas_required": false,
         "created_time": NO_TIME,
-        "current_version": current,
+        "current_version": newest.ok_or_else(|| Error::new(Code::NotFound, ""))?,
         "custom_metadata": null,
         "delete_version_after": "0s",
         "max_versions": 2,
-        "oldest_version": previous.unwrap_or(current),
+        "oldest_version": versions.keys().next(),
         "updated_time": NO_TIME,
-        "versions": Value::Object(versions.collect()),
+        "versions": versions,
     })))
 }
 
@@ -133,6 +140,7 @@ pub(super) async fn list(backend: &Backend, folder: &str) -> Result<Response, Fa
         let past = past.filter(|past| past.len() <= limits::MAX_NAME_BYTES);
         after = past.max(Some(next));
     }
+    keys.retain(|key| !(prefix.is_empty() && key == trash::FOLDER));
     match keys.is_empty() {
         true => Err(Error::new(Code::NotFound, "").into()),
         false => Ok(data(&json!({"keys": keys}))),
@@ -145,14 +153,26 @@ fn parse_write(body: &[u8]) -> Result<(Document, Condition), Failure> {
         |_| invalid(r#"the body must be JSON of the form {"data": {"FIELD": "VALUE"}}"#);
     let body: WriteBody = serde_json::from_slice(body).map_err(malformed)?;
     let cas = body.options.and_then(|options| options.cas);
-    let number = |cas: Value| cas.as_u64().or_else(|| cas.as_str()?.parse().ok());
-    let condition = match cas.map(number) {
+    let condition = match cas.as_ref().map(number) {
         None => Condition::Always,
         Some(Some(0)) => Condition::Absent,
         Some(Some(version)) => Condition::Version(version),
         Some(None) => return Err(invalid("`cas` is a version, or 0 to create")),
     };
     Ok((body.data, condition))
+}
+
+/// The body of a delete, undelete or destroy. Vault's command sends the numbers as text.
+pub(super) fn parse_versions(body: &[u8]) -> Result<Vec<u64>, Failure> {
+    let body: Value = serde_json::from_slice(body).unwrap_or_default();
+    let versions = body["versions"].as_array().filter(|list| !list.is_empty());
+    versions
+        .and_then(|versions| versions.iter().map(number).collect())
+        .ok_or_else(|| invalid(r#"the body must be JSON of the form {"versions": [7]}"#))
+}
+
+fn number(value: &Value) -> Option<u64> {
+    value.as_u64().or_else(|| value.as_str()?.parse().ok())
 }
 
 async fn store(
@@ -166,7 +186,7 @@ async fn store(
     Ok(data(&version_metadata(written.version)))
 }
 
-fn found<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+pub(super) fn found<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
     match result {
         Err(error) if error.code == Code::NotFound => Ok(None),
         result => result.map(Some),

@@ -2,6 +2,7 @@
 
 mod document;
 mod kv;
+mod trash;
 
 use hyper::{StatusCode, body::Incoming, http::request::Parts};
 use kedge_core::{
@@ -60,11 +61,24 @@ async fn route(backend: &Backend, head: &Parts, body: Incoming) -> Result<Respon
     };
     let (section, name) = rest.split_once('/').unwrap_or((rest, ""));
     let body = read_body(body, MAX_BODY_BYTES).await?;
+    let versions = || kv::parse_versions(&body);
+    let done = |()| {
+        render::with_status(
+            StatusCode::NO_CONTENT,
+            render::whole("application/json", ""),
+        )
+    };
     match (method, section) {
         ("GET", "data") => kv::read(backend, name, version.as_deref()).await,
         ("POST", "data") => kv::write(backend, name, &body).await,
         ("PATCH", "data") => kv::patch(backend, name, &body).await,
-        ("DELETE", "data" | "metadata") => kv::delete(backend, name).await,
+        ("DELETE", "data") => trash::delete(backend, name, None).await.map(done),
+        ("DELETE", "metadata") => trash::destroy_all(backend, name).await.map(done),
+        ("POST", "delete") => trash::delete(backend, name, Some(&versions()?))
+            .await
+            .map(done),
+        ("POST", "undelete") => trash::undelete(backend, name, &versions()?).await.map(done),
+        ("POST", "destroy") => trash::destroy(backend, name, &versions()?).await.map(done),
         ("GET", "metadata") => kv::metadata(backend, name).await,
         ("LIST", "metadata") => kv::list(backend, name).await,
         ("GET", "config") if name.is_empty() => Ok(data(&json!({
@@ -72,12 +86,6 @@ async fn route(backend: &Backend, head: &Parts, body: Incoming) -> Result<Respon
             "delete_version_after": "0s",
             "max_versions": 2,
         }))),
-        (_, "undelete") => Err(unsupported(
-            "undelete: a delete is final, so write the secret again",
-        )),
-        (_, "delete" | "destroy") => Err(unsupported(
-            "deleting single versions; delete the whole secret, or overwrite it twice",
-        )),
         (_, "metadata" | "config") => Err(unsupported(
             "changing metadata or settings; keep such fields in the secret's data",
         )),
