@@ -148,7 +148,7 @@ impl Front {
         self.until_all_have_gone(Order::Leave, DRAIN_GRACE).await;
         self.shared.stop_accepting.notify_one();
         self.until_all_have_gone(Order::Close, DEADLINE).await;
-        self.shared.trail.flush().await;
+        self.shared.trail.close().await;
     }
 
     async fn until_all_have_gone(&self, order: Order, patience: Duration) {

@@ -26,6 +26,8 @@ pub struct Header {
     pub records: u64,
     /// Records after these that were made but not kept.
     pub dropped: u64,
+    /// The node has sealed all its records, and means to add none to this chain.
+    pub closes: bool,
 }
 
 /// Makes one chain's batches.
@@ -59,6 +61,21 @@ impl Sealer {
 
     /// `plain` is the records, end to end.
     pub fn seal(&mut self, plain: &[u8], records: u64, dropped: u64) -> (Header, Vec<u8>) {
+        self.next(plain, records, dropped, false)
+    }
+
+    /// An empty batch, without which a reader can't tell a stop from a kill.
+    pub fn close(&mut self) -> (Header, Vec<u8>) {
+        self.next(&[], 0, 0, true)
+    }
+
+    fn next(
+        &mut self,
+        plain: &[u8],
+        records: u64,
+        dropped: u64,
+        closes: bool,
+    ) -> (Header, Vec<u8>) {
         let header = Header {
             node: self.node,
             generation: self.generation,
@@ -68,6 +85,7 @@ impl Sealer {
             first_record: self.head.records,
             records,
             dropped,
+            closes,
         };
         let mut bytes = wire::encode_onto(&header, vec![0; PREFIX_BYTES]);
         let start = bytes.len();

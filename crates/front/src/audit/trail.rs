@@ -8,14 +8,14 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst},
         mpsc,
     },
     thread,
     time::Duration,
 };
 
-use kedge_core::{ids::Nonce, policy::Caller, wire};
+use kedge_core::{audit::AuditKey, ids::Nonce, policy::Caller, wire};
 use kedge_node::Gate;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -42,10 +42,10 @@ pub struct Trail(Arc<State>);
 
 struct State {
     logs: Vec<Arc<Log>>,
-    /// Those that were written, and those that never will be.
-    settled: AtomicU64,
     lost: AtomicU64,
     unwritten_bytes: AtomicUsize,
+    is_stopping: AtomicBool,
+    is_closed: AtomicBool,
 }
 
 /// One lane's records since the last seal.
@@ -73,9 +73,10 @@ impl Trail {
         };
         let state = Arc::new(State {
             logs: std::iter::repeat_with(log).take(lanes).collect(),
-            settled: AtomicU64::new(0),
             lost: AtomicU64::new(0),
             unwritten_bytes: AtomicUsize::new(0),
+            is_stopping: AtomicBool::new(false),
+            is_closed: AtomicBool::new(false),
         });
         let (sealed, to_write) = mpsc::channel();
         let (sealer, writer) = (state.clone(), state.clone());
@@ -101,15 +102,19 @@ impl Trail {
         self.0.lost.load(SeqCst)
     }
 
-    /// Gives the records so far a moment to reach the disk, and their head the registry.
-    pub async fn flush(&self) {
-        let (records, deadline) = (self.records(), Instant::now() + FLUSH_PATIENCE);
-        while self.0.settled.load(SeqCst) < records && Instant::now() < deadline {
+    /// Closes the chain, and gives it a moment to reach the disk, and its head the registry.
+    pub async fn close(&self) {
+        let (state, deadline) = (&self.0, Instant::now() + FLUSH_PATIENCE);
+        state.is_stopping.store(true, SeqCst);
+        if self.records() == 0 {
+            return;
+        }
+        while (!state.is_closed.load(SeqCst) || state.unwritten_bytes.load(SeqCst) > 0)
+            && Instant::now() < deadline
+        {
             sleep(SEAL_EVERY / 10).await;
         }
-        if records > 0 {
-            sleep(REPORT_WAIT).await;
-        }
+        sleep(REPORT_WAIT).await;
     }
 }
 
@@ -136,32 +141,48 @@ impl Log {
 
 impl State {
     fn seal(&self, gate: &Gate, sealed: &mpsc::Sender<(Header, Vec<u8>)>) {
-        let mut sealer = loop {
+        loop {
             match gate.audit_key() {
-                Some(key) => break Sealer::new(gate.node, &key, Nonce::random(&mut rand::rng())),
+                Some(key) => self.seal_chain(&key, gate, sealed),
                 None => thread::sleep(SEAL_EVERY),
             }
+        }
+    }
+
+    /// Returns once the node has a newer key, since a revoked release may have seen this one.
+    fn seal_chain(&self, key: &AuditKey, gate: &Gate, sealed: &mpsc::Sender<(Header, Vec<u8>)>) {
+        let mut sealer = Sealer::new(gate.node, key, Nonce::random(&mut rand::rng()));
+        let pass_on = |(header, batch): (Header, Vec<u8>), head| {
+            gate.set_audit_head(head);
+            if self.unwritten_bytes.load(SeqCst) < MAX_UNWRITTEN_BYTES {
+                self.unwritten_bytes.fetch_add(batch.len(), SeqCst);
+                let _ = sealed.send((header, batch));
+            } else {
+                self.lost.fetch_add(header.records, SeqCst);
+            }
         };
+        let mut is_open = false;
         loop {
             thread::sleep(SEAL_EVERY);
+            let is_stopping = self.is_stopping.load(SeqCst);
             for log in &self.logs {
-                let Gathered {
-                    bytes,
-                    records,
-                    dropped,
-                } = mem::take(&mut *log.gathered.lock());
-                if records == 0 {
-                    continue;
+                let gathered = mem::take(&mut *log.gathered.lock());
+                if gathered.records > 0 {
+                    self.lost.fetch_add(gathered.dropped, SeqCst);
+                    let batch = sealer.seal(&gathered.bytes, gathered.records, gathered.dropped);
+                    pass_on(batch, sealer.head());
+                    is_open = true;
                 }
-                self.settle(dropped, false);
-                let (header, batch) = sealer.seal(&bytes, records, dropped);
-                if self.unwritten_bytes.load(SeqCst) < MAX_UNWRITTEN_BYTES {
-                    self.unwritten_bytes.fetch_add(batch.len(), SeqCst);
-                    let _ = sealed.send((header, batch));
-                } else {
-                    self.settle(records, false);
-                }
-                gate.set_audit_head(sealer.head());
+            }
+            let is_stale = gate
+                .audit_key()
+                .is_some_and(|it| it.generation > key.generation);
+            if (is_stopping || is_stale) && mem::take(&mut is_open) {
+                pass_on(sealer.close(), sealer.head());
+            }
+            self.is_closed.store(is_stopping, SeqCst);
+            if is_stale {
+                return;
             }
         }
     }
@@ -177,15 +198,11 @@ impl State {
             failing = written.is_err();
             for (header, batch) in batches {
                 self.unwritten_bytes.fetch_sub(batch.len(), SeqCst);
-                self.settle(header.records, !failing);
+                if failing {
+                    self.lost.fetch_add(header.records, SeqCst);
+                }
             }
         }
-    }
-
-    fn settle(&self, records: u64, written: bool) {
-        self.lost
-            .fetch_add(if written { 0 } else { records }, SeqCst);
-        self.settled.fetch_add(records, SeqCst);
     }
 }
 

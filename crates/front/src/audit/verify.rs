@@ -35,6 +35,8 @@ pub struct Chain {
     pub records: u64,
     /// How many the registry knows were made.
     pub anchored: u64,
+    /// If not, the node still runs, or it was killed and its last records may never have been sealed.
+    pub closed: bool,
     pub problems: Vec<Problem>,
 }
 
@@ -111,6 +113,7 @@ impl Folder {
                     chain,
                     records: 0,
                     anchored: 0,
+                    closed: false,
                     problems: Vec::new(),
                 },
             };
@@ -185,7 +188,7 @@ impl Reader<'_> {
         } else if header.previous != self.at.hash {
             problems.push(Problem::Forked(header.number.saturating_sub(1)));
         }
-        self.at = header.head(batch);
+        (self.at, self.found.closed) = (header.head(batch), header.closes);
         if self
             .anchor
             .is_some_and(|anchor| anchor.batches == self.at.batches && anchor != self.at)

@@ -127,9 +127,14 @@ fn verdict(chains: &[Chain]) -> Report {
                 .map(|problem| format!("Node {node}, chain {chain}: {problem}.\n")),
         );
     }
+    for Chain { node, chain, .. } in chains.iter().filter(|chain| !chain.closed) {
+        text += &format!(
+            "Node {node}, chain {chain}: not closed. Unless that boot still runs, it was killed, and its last records may be lost.\n"
+        );
+    }
     let whole = chains.iter().all(|chain| chain.problems.is_empty());
     text += match whole {
-        true => "None is altered or missing.",
+        true => "No sealed record is altered or missing.",
         false => {
             "Name the folders that hold the rest, or choose nodes with --node. Otherwise a crash, a failing disk or the host has taken those records."
         }

@@ -2,11 +2,12 @@
 
 use std::{fs, path::PathBuf};
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::{
     access::issue,
-    common::{Cluster, Ran, wait_for, wait_until},
+    common::{Cluster, Ran, Server, wait_for, wait_until},
     plain::{HTTP_1, Plain, metric},
 };
 
@@ -106,6 +107,31 @@ fn it_says_who_did_what_and_hides_that_from_the_host() {
             .iter()
             .all(|word| !file.contains(word))
     );
+}
+
+#[test]
+fn a_stop_closes_the_chain_and_a_kill_leaves_it_open() {
+    let mut cluster = Cluster::start();
+    for node in [0, 1] {
+        Plain::new(&cluster, "demo", node).put("a", "1").ok();
+    }
+    await_anchored(&cluster, 2);
+    let (stopped, killed) = (
+        cluster.manifest.nodes[0].clone(),
+        cluster.manifest.nodes[1].clone(),
+    );
+    cluster.stop(&stopped, Signal::TERM);
+    cluster.kill(&killed);
+
+    let report = audit(&cluster, &["verify"]).json();
+    let is_closed = |node: &Server| {
+        let mut chains = report["chains"].as_array().unwrap().iter();
+        chains
+            .find(|chain| chain["node"] == json!(node.id))
+            .unwrap()["closed"]
+            .clone()
+    };
+    assert_eq!([is_closed(&stopped), is_closed(&killed)], [true, false]);
 }
 
 #[test]
