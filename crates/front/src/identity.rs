@@ -11,7 +11,7 @@ use rustls::{
     pki_types::{CertificateDer, SignatureVerificationAlgorithm, UnixTime},
 };
 use webpki::{EndEntityCert, KeyUsage, anchor_from_trusted_cert};
-use x509_parser::{certificate::X509CertificateParser, nom::Parser as _};
+use x509_parser::{parse_x509_certificate, time::ASN1Time};
 
 /// Cluster time trails by a second or so, and a certificate may be used as soon as it is issued.
 const EARLY_USE_MS: u64 = 60_000;
@@ -23,8 +23,10 @@ pub fn identify(
     time_ms: u64,
     algorithms: &[&dyn SignatureVerificationAlgorithm],
 ) -> Result<Caller, CertificateError> {
-    let (starts_ms, leaf_ends_ms) = dates_ms(leaf)?;
-    let time_ms = starts_ms.clamp(time_ms, time_ms.saturating_add(EARLY_USE_MS));
+    let terms = Terms::of(leaf)?;
+    let time_ms = terms
+        .starts_ms
+        .clamp(time_ms, time_ms.saturating_add(EARLY_USE_MS));
     let time = UnixTime::since_unix_epoch(Duration::from_millis(time_ms));
     let leaf = EndEntityCert::try_from(leaf).map_err(|_| CertificateError::BadEncoding)?;
     let mut failure = CertificateError::UnknownIssuer;
@@ -50,9 +52,19 @@ pub fn identify(
                 continue;
             }
         };
-        let mut expires_ms = leaf_ends_ms.min(dates_ms(&ca.der)?.1);
+        let ca_terms = Terms::of(&ca.der)?;
+        let mut expires_ms = terms.ends_ms.min(ca_terms.ends_ms);
+        // The library ignores key usage, and the path length of the CA that it trusts.
+        let mut is_allowed = terms.may_sign
+            && path.intermediate_certificates().count() <= ca_terms.max_intermediates;
         for intermediate in path.intermediate_certificates() {
-            expires_ms = expires_ms.min(dates_ms(&intermediate.der())?.1);
+            let terms = Terms::of(&intermediate.der())?;
+            expires_ms = expires_ms.min(terms.ends_ms);
+            is_allowed &= terms.may_certify;
+        }
+        if !is_allowed {
+            failure = CertificateError::InvalidPurpose;
+            continue;
         }
         // With several URIs it would be unclear which one a revocation names.
         let mut uris = leaf.valid_uri_names();
@@ -105,18 +117,32 @@ fn segments<'a>(mapping: &'a UriMapping, uri: &'a str) -> impl Iterator<Item = (
     mapping.pattern.split('/').zip(uri.split('/'))
 }
 
-/// The first and the last moment at which a certificate is valid.
-fn dates_ms(der: &[u8]) -> Result<(u64, u64), CertificateError> {
-    let mut parser = X509CertificateParser::new().with_deep_parse_extensions(false);
-    let (_, certificate) = parser
-        .parse(der)
-        .map_err(|_| CertificateError::BadEncoding)?;
-    let validity = certificate.validity();
-    let ms = |seconds: i64| seconds.max(0) as u64 * 1000;
-    Ok((
-        ms(validity.not_before.timestamp()),
-        ms(validity.not_after.timestamp()),
-    ))
+/// When a certificate is valid, and for what.
+struct Terms {
+    starts_ms: u64,
+    ends_ms: u64,
+    may_sign: bool,
+    may_certify: bool,
+    max_intermediates: usize,
+}
+
+impl Terms {
+    fn of(der: &[u8]) -> Result<Self, CertificateError> {
+        let (_, certificate) =
+            parse_x509_certificate(der).map_err(|_| CertificateError::BadEncoding)?;
+        let malformed = |_| CertificateError::BadEncoding;
+        let usage = certificate.key_usage().map_err(malformed)?;
+        let constraints = certificate.basic_constraints().map_err(malformed)?;
+        let path_length = constraints.and_then(|it| it.value.path_len_constraint);
+        let ms = |time: ASN1Time| time.timestamp().max(0) as u64 * 1000;
+        Ok(Self {
+            starts_ms: ms(certificate.validity().not_before),
+            ends_ms: ms(certificate.validity().not_after),
+            may_sign: usage.as_ref().is_none_or(|it| it.value.digital_signature()),
+            may_certify: usage.is_none_or(|it| it.value.key_cert_sign()),
+            max_intermediates: path_length.map_or(usize::MAX, |length| length as usize),
+        })
+    }
 }
 
 /// Chooses the alert that the client sees.
@@ -131,7 +157,68 @@ fn certificate_error(error: webpki::Error) -> CertificateError {
 
 #[cfg(test)]
 mod tests {
+    use kedge_core::{
+        ids::PublicKey,
+        trust::{AdminSet, TrustRoot},
+    };
+    use rcgen::{
+        BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose,
+        IsCa, KeyPair, KeyUsagePurpose, SanType,
+    };
+
     use super::*;
+
+    /// The listed CA, an intermediate and a client.
+    type Chain = [CertificateParams; 3];
+
+    fn is_accepted(edit: fn(&mut Chain)) -> bool {
+        let mut chain = ["ca", "intermediate", "client"].map(|name| {
+            let mut params = CertificateParams::default();
+            params.distinguished_name.push(DnType::CommonName, name);
+            params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+            params
+        });
+        chain[2].is_ca = IsCa::ExplicitNoCa;
+        chain[2].subject_alt_names = vec![SanType::URI("kedge://pay/a/read".try_into().unwrap())];
+        edit(&mut chain);
+
+        let ([ca, intermediate, client], key) = (chain, || KeyPair::generate().unwrap());
+        let ca = CertifiedIssuer::self_signed(ca, key()).unwrap();
+        let intermediate = CertifiedIssuer::signed_by(intermediate, key(), &ca).unwrap();
+        let client = client.signed_by(&key(), &intermediate).unwrap();
+        let policy = Policy::first(&TrustRoot {
+            admins: AdminSet {
+                generation: 0,
+                keys: Vec::new(),
+                threshold: 1,
+            },
+            authority: PublicKey::default(),
+            registry: PublicKey::default(),
+            node_ca: Vec::new(),
+            replicas: Vec::new(),
+            client_ca: ca.der().to_vec(),
+            min_nodes: 1,
+        });
+        let provider = rustls::crypto::aws_lc_rs::default_provider();
+        let (algorithms, time_ms) = (provider.signature_verification_algorithms.all, 1 << 40);
+        let intermediates = [intermediate.der().clone()];
+        identify(&policy, client.der(), &intermediates, time_ms, algorithms).is_ok()
+    }
+
+    #[test]
+    fn each_certificate_of_a_chain_is_held_to_its_purpose() {
+        assert!(is_accepted(|_| {}));
+        let faults: [fn(&mut Chain); 7] = [
+            |it| it[0].is_ca = IsCa::Ca(BasicConstraints::Constrained(0)),
+            |it| it[0].not_after = rcgen::date_time_ymd(2000, 1, 1),
+            |it| it[1].is_ca = IsCa::ExplicitNoCa,
+            |it| it[1].key_usages = vec![KeyUsagePurpose::CrlSign],
+            |it| it[2].is_ca = IsCa::Ca(BasicConstraints::Unconstrained),
+            |it| it[2].key_usages = vec![KeyUsagePurpose::KeyAgreement],
+            |it| it[2].extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth],
+        ];
+        assert_eq!(faults.map(is_accepted), [false; 7]);
+    }
 
     #[test]
     fn a_native_uri_has_exactly_three_parts() {
