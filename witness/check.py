@@ -1,0 +1,205 @@
+"""Judges a record. Written from the documents alone; it knows nothing of how Kedge works inside."""
+
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
+from itertools import accumulate, pairwise
+
+from .history import History
+from .record import INFORMATIVE, NO_ANSWER, NOT_SENT, Call, Record, Silence
+from .verdict import Verdict
+
+LONGEST_WAIT = 5.0
+# How long after its end a secret may linger in a healthy cluster.
+EXPIRY_PATIENCE = 5.0
+CODES = {
+    403: {"forbidden"},
+    404: {"not_found"},
+    409: {"idempotency_key_reused"},
+    412: {"version_mismatch"},
+    429: {"overloaded"},
+    503: {"unavailable"},
+    504: {"outcome_unknown"},
+}
+
+
+def check(record: Record) -> Verdict:
+    verdict = Verdict()
+    history = History(record, verdict)
+    history.check(_unwatched_apps(record, history))
+    _one_log(history, verdict)
+    _watches(record, history, verdict)
+    _keys(record, verdict)
+    _statuses(record, verdict)
+    _waits(record, verdict)
+    _expiries(record, history, verdict)
+    for silence in record.silences:
+        _silence(record, silence, verdict)
+    hashes = [sample.secret_hash for sample in record.samples if sample.secret_hash]
+    for each in hashes:
+        verdict.require("P5", each == hashes[0], each, "is not", hashes[0])
+    if record.faults or record.leaks:
+        verdict.require("sealed", not record.leaks, *record.leaks)
+    verdict.require("timely", not record.troubles, *record.troubles)
+    answers = Counter(call.status for call in record.calls)
+    verdict.notes.append(
+        f"{len(record.calls)} requests ({sum(c.via.startswith('agent') for c in record.calls)} through agents), "
+        f"{len(history.owners)} changes, {sum(len(s.events) for s in record.streams)} watch events, "
+        f"{len(record.faults)} faults\nstatuses: {dict(sorted(answers.items()))}"
+    )
+    return verdict
+
+
+def _unwatched_apps(record: Record, history: History) -> set[str]:
+    """The apps for which the whole-app watches, put together, leave out some versions."""
+    unwatched = set()
+    for app in {app for app, _ in history.secrets}:
+        whole = [s for s in record.streams if s.app == app and not s.prefix]
+        spans = sorted((stream.after, stream.reached) for stream in whole)
+        versions = [v for v, owner in history.owners.items() if owner[0] == app]
+        reached = min(versions, default=1) - 1
+        for after, end in spans:
+            if after <= reached:
+                reached = max(reached, end)
+        if not spans or reached < max(versions, default=0):
+            unwatched.add(app)
+    return unwatched
+
+
+def _one_log(history: History, verdict: Verdict) -> None:
+    """A write gets a higher version than any that was seen, of any secret, before it was sent."""
+    changes = [
+        c for secret in history.secrets.values() for c in secret.changes.values()
+    ]
+    changes.sort(key=lambda change: change.seen)
+    times = [change.seen for change in changes]
+    highest = [0, *accumulate((change.version for change in changes), max)]
+    for change in changes:
+        if change.write:
+            asked = change.write.asked
+            floor = highest[bisect_left(times, asked.sent)]
+            verdict.require("versions", change.version > floor, asked, "follows", floor)
+
+
+def _watches(record: Record, history: History, verdict: Verdict) -> None:
+    versions = sorted(history.owners)
+    for stream in record.streams:
+        what = f"{stream.app}:{stream.prefix!r} via {stream.via} after {stream.after}:"
+        marks = [(0.0, "", stream.after, ""), *stream.events]
+        for (_, _, last, _), (_, kind, version, _) in pairwise(marks):
+            rises = version >= last if kind == "heartbeat" else version > last
+            verdict.require("watch", rises, what, kind, version, "follows", last)
+        low, high = (bisect_right(versions, v) for v in (stream.after, stream.reached))
+        due = {
+            version
+            for version in versions[low:high]
+            if history.owners[version][0] == stream.app
+            and history.owners[version][1].startswith(stream.prefix)
+        }
+        sent = {event[2] for event in stream.events if event[1] != "heartbeat"}
+        missing, stray = sorted(due - sent)[:5], sorted(sent - due)[:5]
+        verdict.require("watch", due == sent, what, "lacks", missing, "and has", stray)
+
+
+def _keys(record: Record, verdict: Verdict) -> None:
+    keys: dict[tuple[str, str, str, int], str] = {}
+    requests: dict[str, tuple[str, str, str, int]] = {}
+    for call in record.calls:
+        for path, context, length, key in call.keys if call.status == 200 else []:
+            asked = call.app, path, context, length
+            same = keys.setdefault(asked, key) == key and len(key) == 2 * length
+            verdict.require("P1", same, call, "has another key for", asked)
+            # By their first 16 bytes, so that a short key can't be the start of a long one.
+            other = requests.setdefault(key[:32], asked)
+            promise = "P1" if other[0] == call.app else "isolation"
+            verdict.require(promise, other == asked, asked, "has the key of", other)
+
+
+def _statuses(record: Record, verdict: Verdict) -> None:
+    revoked = {client for silence in record.silences for client in silence.clients}
+    for call in record.calls:
+        if call.status in (NOT_SENT, NO_ANSWER):
+            continue
+        allowed = {429, 503, *[403] * (call.client in revoked)}
+        if call.must_refuse:
+            promise = "read-only" if call.must_refuse == 403 else "idempotency"
+            # An agent whose node fell silent can't know what that node did.
+            unsure = call.must_refuse == 409 or call.via.startswith("agent")
+            allowed |= {call.must_refuse, *[504] * unsure}
+            verdict.require(promise, call.status in allowed, call)
+            continue
+        allowed |= {200} | {
+            "get": {404},
+            "previous": {404},
+            "put": {412, 504},
+            "delete": {404, 412, 504},
+        }.get(call.op, set())
+        named = call.status == 200 or call.code in CODES.get(call.status, ())
+        verdict.require("errors", call.status in allowed and named, call, call.code)
+
+
+def _waits(record: Record, verdict: Verdict) -> None:
+    """The time in which the recorder was kept waiting is not counted, and a stalled node owes no answer."""
+
+    def stalled(who: str, call: Call) -> float:
+        spans = (span for span in record.stalls if span.what == who)
+        return sum(
+            max(0, min(s.end, call.ended) - max(s.start, call.sent)) for s in spans
+        )
+
+    longest = 0.0
+    for call in record.calls:
+        wait = call.ended - call.sent
+        if wait > LONGEST_WAIT / 2:
+            if stalled(call.via, call):
+                continue
+            wait -= stalled("witness", call)
+        if call.status != NOT_SENT:
+            verdict.require("timely", wait <= LONGEST_WAIT, call)
+            longest = max(longest, wait)
+    delays = [s.end - s.start for s in record.stalls if s.what == "witness"]
+    verdict.notes.append(
+        f"longest wait {longest:.2f} s; the recorder's own longest delay {max(delays, default=0):.2f} s"
+    )
+
+
+def _expiries(record: Record, history: History, verdict: Verdict) -> None:
+    calm = max((fault.end for fault in record.faults), default=0)
+    for call in record.calls:
+        write = history.authors.get(call.value) if call.op == "get" else None
+        if write and write.asked.ttl and write.answers:
+            due = max(calm, write.answers[0].ended) + write.asked.ttl + EXPIRY_PATIENCE
+            verdict.require("timely", call.sent < due, call, "outlived", write.asked)
+
+
+def _silence(record: Record, silence: Silence, verdict: Verdict) -> None:
+    """Only a request sent in the silence counts against it, so that an answer that is merely slow never does."""
+    last, began = silence.ordered, dict[str, float]()
+    for call in record.calls:
+        began[call.write] = min(call.sent, began.get(call.write, call.sent))
+    for call in record.calls:
+        if silence.covers(call.via, call.client, call.op):
+            answered, sent = call.status in INFORMATIVE, call.sent
+            if silence.ops:
+                # A repeat may hear of a write that was stored earlier, and a refusal stores nothing.
+                answered, sent = call.status == 200, began[call.write]
+            if silence.start <= sent and call.ended <= silence.end:
+                verdict.require(silence.promise, not answered, silence.why, call)
+            if answered:
+                last = max(last, call.ended)
+    if not silence.ordered:
+        return
+    for stream in record.streams:
+        if stream.events and silence.covers(stream.via, stream.client, "watch"):
+            at = stream.events[-1][0]
+            verdict.require("P3", at < silence.start, silence.why, "watch event at", at)
+            last = max(last, at)
+    # A node's own counts show whether agents still used it, and whether writes still reached it.
+    counts: defaultdict[str, set[tuple[int, int]]] = defaultdict(set)
+    for sample in record.samples:
+        if sample.node in silence.vias and sample.at >= silence.start:
+            counts[sample.node].add((sample.height, sample.answers))
+    for node, seen in counts.items():
+        verdict.require("P3", len(seen) == 1, node, "went on:", sorted(seen))
+    verdict.notes.append(
+        f"{silence.why} last answer {last - silence.ordered:.2f} s later"
+    )

@@ -1,0 +1,259 @@
+"""The clients: two apps that use the same names, straight at every node and through agents.
+
+Requests leave at a steady rate, and also go to nodes that are cut off or revoked, since those have stale answers to give.
+"""
+
+import asyncio
+import json
+import random
+import re
+import ssl
+from collections.abc import Coroutine
+from dataclasses import replace
+from itertools import count
+from time import monotonic
+
+from .cluster import REGIONS, Cluster
+from .host import METRICS_PORT, PORT, Host
+from .record import INFORMATIVE, Call, Record, Sample, Span, Stream
+from .recorder import digest, send, watch
+from .wire import BROKEN, Route
+
+APPS = ("red", "blue")
+# In every name and every value, to be looked for on the disks.
+MARK = "kingfisher"
+HOT = [f"hot/{MARK}{end}" for end in ("", "/a b", "/a+b", "/100%41", "/é鍵", "2")]
+MOST_IN_FLIGHT = 12  # on one route
+LONGEST_TTL = 4
+
+
+class Load:
+    def __init__(self, cluster: Cluster, record: Record, rng: random.Random) -> None:
+        self.cluster, self.record, self.rng = cluster, record, rng
+        self.plain: dict[str, tuple[str, ssl.SSLContext]] = {}
+        self.routes: list[Route] = []
+        self.writers: set[str] = set()
+        self.versions: dict[tuple[str, str], int] = {}
+        self.names: set[tuple[str, str]] = set()
+        self.numbers = count()
+        self.requests: set[asyncio.Task[object]] = set()
+        self.background: set[asyncio.Task[object]] = set()
+        self.failures: list[BaseException] = []
+
+    async def start(self) -> None:
+        await self.cluster.admin("app", "create", *APPS)
+        for app in APPS:
+            await self.add_client(app, f"{app}-plain", True)
+            for region, name in enumerate(REGIONS):
+                await self.add_client(app, f"{app}-{name}", True, region)
+        await self.add_client(APPS[0], "reader-plain", False)
+        await self.add_client(APPS[0], "reader-agent", False, 1)
+        for app in APPS:
+            for prefix in ("", "", "", "hot/"):
+                self.spawn(self.follow(app, prefix), self.background)
+        self.spawn(self.measure_own_delays(), self.background)
+
+    async def add_client(
+        self, app: str, client: str, may_write: bool, agent_in: int | None = None
+    ) -> list[Route]:
+        profile = await self.cluster.issue(app, client, may_write)
+        if may_write:
+            self.writers.add(client)
+        if agent_in is None:
+            tls = ssl.create_default_context(cafile=self.cluster.folder / "ca.pem")
+            tls.load_cert_chain(profile.with_suffix(".pem"))
+            self.plain[client] = app, tls
+            routes = [self.route(client, node) for node in self.cluster.nodes]
+        else:
+            path = await self.cluster.start_agent(profile, agent_in)
+            routes = [Route(app, client, f"agent-{client}", path)]
+        self.routes += routes
+        return routes
+
+    def add_node(self, node: Host) -> None:
+        self.routes += [self.route(client, node) for client in self.plain]
+
+    def forget(self, names: list[str]) -> None:
+        """Stops using these nodes and clients."""
+        self.plain = {c: each for c, each in self.plain.items() if c not in names}
+        self.routes = [r for r in self.routes if not {r.via, r.client} & set(names)]
+
+    def route(self, client: str, node: Host) -> Route:
+        app, tls = self.plain[client]
+        return Route(app, client, node.name, (node.ip, PORT), tls)
+
+    def spawn(
+        self, work: Coroutine[None, None, object], group: set[asyncio.Task[object]]
+    ) -> None:
+        def done(task: asyncio.Task[object]) -> None:
+            group.discard(task)
+            if not task.cancelled() and (failure := task.exception()):
+                self.failures.append(failure)
+
+        task = asyncio.create_task(work)
+        group.add(task)
+        task.add_done_callback(done)
+
+    async def run(self, rate: float) -> None:
+        due = monotonic()
+        while True:
+            due = max(due, monotonic() - 0.1) + self.rng.expovariate(rate)
+            await asyncio.sleep(due - monotonic())
+            route = self.rng.choice(self.routes)
+            if route.busy < MOST_IN_FLIGHT:
+                self.spawn(self.act(route), self.requests)
+
+    async def act(self, route: Route) -> None:
+        rng, app = self.rng, route.app
+        # Hot names are contended. A cold one keeps its state through many faults.
+        name = (
+            rng.choice(HOT)
+            if rng.random() < 0.6
+            else f"cold/{MARK}{rng.randrange(300)}"
+        )
+        kinds = {
+            "derive": 20,
+            "get": 35,
+            "previous": 6,
+            "list": 4,
+            "put": 25,
+            "delete": 6,
+            "ttl": 2,
+        }
+        kind = rng.choices(list(kinds), list(kinds.values()))[0]
+        if kind == "derive":
+            keys = [self.key_request() for _ in range(rng.choice((1, 1, 1, 5)))]
+            await send(self.record, route, Call(kind, app, keys=keys))
+        elif kind == "list":
+            await self.list(route, "hot/", rng.choice((1, 3, 1000)))
+        elif kind in ("get", "previous"):
+            await self.read(route, kind, name)
+        elif kind == "ttl":
+            name, ttl = f"brief/{MARK}{rng.randrange(40)}", rng.randint(0, LONGEST_TTL)
+            await self.write(route, Call("put", app, name, ttl=ttl))
+        else:
+            call, roll = Call(kind, app, name), rng.random()
+            call.if_match = self.versions.get((app, name), 1) if roll < 0.3 else 0
+            call.if_absent = kind == "put" and roll > 0.9
+            await self.write(route, call)
+
+    def key_request(self) -> tuple[str, str, int, str]:
+        """Few enough that each is asked of many nodes, and alike enough to collide if fields ran together."""
+        path, context = self.rng.choice(
+            (("a", "bc"), ("ab", "c"), ("abc", ""), ("é", "é"))
+        )
+        length = self.rng.choice((16, 32, 1024 if self.rng.random() < 0.05 else 33))
+        return MARK + path, context + "x" * self.rng.randrange(4), length, ""
+
+    async def read(self, route: Route, op: str, name: str) -> Call:
+        call = await send(self.record, route, Call(op, route.app, name))
+        if op == "get" and call.version:
+            self.versions[route.app, name] = call.version
+        return call
+
+    async def list(self, route: Route, prefix: str, limit: int) -> Call:
+        page = Call("list", route.app, prefix)
+        while (await send(self.record, route, page, limit=limit)).next:
+            page = Call("list", route.app, prefix, after=page.next or "")
+        return page
+
+    async def write(self, route: Route, asked: Call, size: int = 0) -> None:
+        rng, asked.write = self.rng, f"w{next(self.numbers)}"
+        self.names.add((asked.app, asked.name))
+        body = b""
+        if asked.op == "put":
+            size = size or rng.choice((60_000, *[20, 1000] * 40))
+            body = f"{MARK} {asked.write}\r\n".encode() + rng.randbytes(size)
+            asked.value = digest(body)
+        if route.client not in self.writers:
+            asked.must_refuse = 403
+        elif rng.random() < 0.5:
+            asked.idempotency_key = asked.write
+        if asked.idempotency_key and rng.random() < 0.1:
+            twin = send(self.record, self.other(route), replace(asked), body)
+            self.spawn(twin, self.requests)
+        call = await send(self.record, route, replace(asked), body)
+        for _ in range(3 if asked.idempotency_key else 0):
+            if call.status not in INFORMATIVE:
+                await asyncio.sleep(rng.random())
+                call = await send(self.record, self.other(route), replace(asked), body)
+        if call.status == 200 and asked.op == "put":
+            self.versions[asked.app, asked.name] = call.version
+        if call.status in INFORMATIVE and rng.random() < 0.5:
+            # At once and elsewhere: the likeliest moment for a stale answer.
+            await self.read(self.other(route), "get", asked.name)
+        if call.status in INFORMATIVE and asked.idempotency_key and rng.random() < 0.2:
+            await asyncio.sleep(rng.random() * 5)
+            if body and rng.random() < 0.3:
+                body, name = body + b"!", asked.write + "!"
+                asked = replace(asked, write=name, value=digest(body), must_refuse=409)
+            await send(self.record, self.other(route), replace(asked), body)
+
+    def other(self, route: Route) -> Route:
+        mates = [
+            r for r in self.routes if r.app == route.app and r.client in self.writers
+        ]
+        return self.rng.choice([r for r in mates if r.busy < MOST_IN_FLIGHT] or mates)
+
+    async def burst(self) -> None:
+        """More at once than the registry will carry."""
+        routes = [route for route in self.routes if route.client in self.writers]
+        for number, route in enumerate(self.rng.choices(routes, k=30)):
+            call = Call("put", route.app, f"cold/{MARK}{number}")
+            self.spawn(self.write(route, call, 60_000), self.requests)
+
+    async def follow(self, app: str, prefix: str) -> None:
+        """Lists, then watches from there, moving from node to node and through agents."""
+        after, too_old = 0, 0
+        while True:
+            route = self.rng.choice([r for r in self.routes if r.app == app])
+            if too_old > 20:
+                page = await send(
+                    self.record, route, Call("list", app, prefix), limit=1
+                )
+                if page.status == 200:
+                    after, too_old = page.version, 0
+            stream = Stream(app, prefix, after)
+            status = await watch(self.record, route, stream, self.rng.uniform(0, 6))
+            too_old = 0 if stream.events else too_old + (status == 410)
+            after = stream.reached
+            await asyncio.sleep(self.rng.choice((0.02, 0.02, 0.5)))
+
+    async def stay(self, route: Route) -> None:
+        """A watch that stays on one route for as long as it is served, as a revoked client's would."""
+        page = await send(self.record, route, Call("list", route.app), limit=1)
+        await watch(self.record, route, Stream(route.app, "hot/", page.version), 20)
+
+    async def sample(self, node: Host) -> None:
+        at = monotonic()
+        try:
+            page = await Route("", "", "", (node.ip, METRICS_PORT)).fetch("/metrics")
+            status = json.loads(await self.route("red-plain", node).fetch("/v1/status"))
+        except BROKEN:
+            return
+        if MARK.encode() in page:
+            self.record.leaks.append(f"the metrics of {node.name}")
+        good = rb'(?m)^kedge_requests_total\{op="(?!status)\w+",result="ok"\} (\d+)'
+        answers = sum(map(int, re.findall(good, page)))
+        if "height" in status:
+            own = status["secret_hash"] or "", status["height"] or 0
+            self.record.samples.append(Sample(node.name, at, *own, answers))
+
+    async def read_back(self) -> None:
+        """Reads each secret once more, and lists them all at every node."""
+        for app in APPS:
+            routes = [self.route(f"{app}-plain", node) for node in self.cluster.nodes]
+            await asyncio.gather(*(self.list(route, "", 100) for route in routes))
+            names = [name for owner, name in self.names if owner == app]
+            for start in range(0, len(names), 50):
+                some = names[start : start + 50]
+                await asyncio.gather(
+                    *(self.read(self.rng.choice(routes), "get", n) for n in some)
+                )
+
+    async def measure_own_delays(self) -> None:
+        while True:
+            due = monotonic() + 0.02
+            await asyncio.sleep(0.02)
+            if monotonic() > due + 0.02:
+                self.record.stalls.append(Span("witness", due, monotonic()))

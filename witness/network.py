@@ -1,0 +1,119 @@
+"""A proxy process that delays the links between regions, and cuts links.
+
+Its first input line is {"routes": [[ip, port, hidden port]], "regions": {ip: index}}. Each further line lists the
+[from, to] pairs that are cut, and is answered once it holds. A cut keeps bytes back, as TCP does, until it heals.
+"""
+
+import asyncio
+import json
+import sys
+from collections import deque
+from functools import partial
+
+ROUND_TRIP_MS = [[0, 65, 80], [65, 0, 140], [80, 140, 0]]
+# A full socket stops the sender, here as on a real link.
+MOST_CHUNKS_HELD = 1024
+
+
+class Network:
+    def __init__(self, regions: dict[str, int]) -> None:
+        self.regions = regions
+        self.cuts: set[tuple[str, str]] = set()
+        self.ends: set[End] = set()
+
+    def delay(self, a: str, b: str) -> float:
+        if a in self.regions and b in self.regions:
+            return ROUND_TRIP_MS[self.regions[a]][self.regions[b]] / 2000
+        return 0
+
+
+class End(asyncio.Protocol):
+    """One socket of a link, with the bytes that it has read and the other end has not yet written."""
+
+    def __init__(self, network: Network) -> None:
+        self.network = network
+        self.loop = asyncio.get_running_loop()
+        self.transport: asyncio.Transport | None = None
+        self.other: End | None = None
+        self.way = ("", "")
+        self.held: deque[tuple[float, bytes]] = deque()
+        self.timer: asyncio.TimerHandle | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        assert isinstance(transport, asyncio.Transport)
+        self.transport = transport
+        self.network.ends.add(self)
+
+    def data_received(self, data: bytes) -> None:
+        self.held.append((self.loop.time() + self.network.delay(*self.way), data))
+        if len(self.held) > MOST_CHUNKS_HELD and self.transport:
+            self.transport.pause_reading()
+        if not self.timer:
+            self.pass_on()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.data_received(b"")
+
+    def pass_on(self) -> None:
+        if self.timer:
+            self.timer.cancel()
+        self.timer = None
+        out = self.other and self.other.transport
+        while out and self.held and self.way not in self.network.cuts:
+            due, data = self.held[0]
+            if due > self.loop.time():
+                self.timer = self.loop.call_at(due, self.pass_on)
+                return
+            self.held.popleft()
+            if not data:
+                out.close()
+                self.network.ends.discard(self)
+            elif not out.is_closing():
+                out.write(data)
+        if self.transport and not self.held:
+            self.transport.resume_reading()
+
+
+class Accepted(End):
+    def __init__(self, network: Network, ip: str, hidden_port: int) -> None:
+        super().__init__(network)
+        self.target = ip, hidden_port
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        caller = transport.get_extra_info("peername") or ("",)
+        self.way = caller[0], self.target[0]
+        self.dialling = asyncio.create_task(self.dial(transport))
+
+    async def dial(self, own: asyncio.BaseTransport) -> None:
+        other = End(self.network)
+        other.way, other.other = (self.way[1], self.way[0]), self
+        try:
+            await self.loop.create_connection(lambda: other, *self.target)
+        except OSError:
+            own.close()
+            self.network.ends.discard(self)
+            return
+        self.other = other
+        self.pass_on()
+
+
+async def main() -> None:
+    loop, orders = asyncio.get_running_loop(), asyncio.StreamReader(limit=1 << 22)
+    await loop.connect_read_pipe(
+        lambda: asyncio.StreamReaderProtocol(orders), sys.stdin
+    )
+    setup = json.loads(await orders.readline())
+    network = Network(setup["regions"])
+    for ip, port, hidden in setup["routes"]:
+        await loop.create_server(partial(Accepted, network, ip, hidden), ip, port)
+    print(flush=True)
+    while line := await orders.readline():
+        network.cuts = {(a, b) for a, b in json.loads(line)}
+        for end in list(network.ends):
+            end.pass_on()
+        print(flush=True)
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

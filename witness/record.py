@@ -1,0 +1,127 @@
+"""What the clients sent and got, and what the hosts did. Times are seconds on one monotonic clock."""
+
+import json
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Any
+
+# Statuses beside HTTP's: no connection came about; the request left and nothing came back.
+NOT_SENT, NO_ANSWER = -1, 0
+# The answers that say something about keys or secrets.
+INFORMATIVE = (200, 404, 409, 412)
+WRITES = ("put", "delete")
+
+
+@dataclass
+class Call:
+    """One request. A write that is repeated under its idempotency key makes several, with one `write`."""
+
+    op: str  # derive, get, previous, list, put or delete
+    app: str
+    name: str = ""  # for a list, its prefix
+    client: str = ""
+    via: str = ""  # a node or an agent
+    sent: float = 0
+    ended: float = 0
+    status: int = NOT_SENT
+    code: str = ""
+    version: int = 0
+    value: str = ""  # the digest of the bytes written or read
+    write: str = ""
+    idempotency_key: str = ""
+    if_match: int = 0
+    if_absent: bool = False
+    ttl: int = 0
+    must_refuse: int = 0  # the status that a forbidden write, or a reused key, is due
+    after: str = ""
+    next: str | None = None
+    listed: list[tuple[str, int]] = field(default_factory=list)
+    keys: list[tuple[str, str, int, str]] = field(default_factory=list)
+
+    def __str__(self) -> str:
+        return (
+            f"{self.op} {self.app}:{self.name!r} via {self.via} "
+            f"[{self.sent:.3f}, {self.ended:.3f}] -> {self.status} v{self.version}"
+        )
+
+
+@dataclass
+class Stream:
+    """One connection of a watch. An event is (arrival, put|delete|heartbeat, version, name)."""
+
+    app: str
+    prefix: str
+    after: int
+    client: str = ""
+    via: str = ""
+    events: list[tuple[float, str, int, str]] = field(default_factory=list)
+
+    @property
+    def reached(self) -> int:
+        return max((event[2] for event in self.events), default=self.after)
+
+
+@dataclass
+class Silence:
+    """A time in which some requests must not succeed. An empty list matches all."""
+
+    promise: str
+    why: str
+    start: float
+    end: float
+    vias: list[str] = field(default_factory=list)
+    clients: list[str] = field(default_factory=list)
+    ops: list[str] = field(default_factory=list)
+    ordered: float = 0  # for a revocation: when the admin's command returned
+
+    def covers(self, via: str, client: str, op: str) -> bool:
+        asked = ((via, self.vias), (client, self.clients), (op, self.ops))
+        return all(not names or name in names for name, names in asked)
+
+
+@dataclass
+class Span:
+    what: str
+    start: float
+    end: float
+
+
+@dataclass
+class Sample:
+    """What a node says about itself: its secret's hash, its height, and its count of good answers."""
+
+    node: str
+    at: float
+    secret_hash: str
+    height: int
+    answers: int
+
+
+@dataclass
+class Record:
+    calls: list[Call] = field(default_factory=list)
+    streams: list[Stream] = field(default_factory=list)
+    silences: list[Silence] = field(default_factory=list)
+    samples: list[Sample] = field(default_factory=list)
+    faults: list[Span] = field(default_factory=list)
+    # When a node had no working clock or CPU, and when the recorder itself ("witness") was kept waiting.
+    stalls: list[Span] = field(default_factory=list)
+    leaks: list[str] = field(default_factory=list)
+    troubles: list[str] = field(default_factory=list)
+
+    def save(self, path: Path) -> None:
+        path.write_text(json.dumps({"format": 1, **asdict(self)}))
+
+    @staticmethod
+    def load(path: Path) -> "Record":
+        saved: dict[str, Any] = json.loads(path.read_text())
+        return Record(
+            calls=[Call(**each) for each in saved["calls"]],
+            streams=[Stream(**each) for each in saved["streams"]],
+            silences=[Silence(**each) for each in saved["silences"]],
+            samples=[Sample(**each) for each in saved["samples"]],
+            faults=[Span(**each) for each in saved["faults"]],
+            stalls=[Span(**each) for each in saved["stalls"]],
+            leaks=saved["leaks"],
+            troubles=saved["troubles"],
+        )

@@ -1,0 +1,127 @@
+"""Sends requests as docs/api.md describes them, and writes down what comes back."""
+
+import asyncio
+import base64
+import hashlib
+import json
+from time import monotonic
+from urllib.parse import quote, urlencode
+
+from .record import NO_ANSWER, WRITES, Call, Record, Stream
+from .wire import BROKEN, Route
+
+# Well past the promised 5 s, so that a late answer is seen.
+PATIENCE = 8
+
+
+def digest(value: bytes) -> str:
+    return hashlib.sha256(value).hexdigest()[:20]
+
+
+async def send(
+    record: Record, route: Route, call: Call, body: bytes = b"", limit: int = 1000
+) -> Call:
+    call.client, call.via, call.sent = route.client, route.via, monotonic()
+    route.busy += 1
+    connection = None
+    try:
+        connection = await route.connect()
+        call.sent, call.status = monotonic(), NO_ANSWER
+        async with asyncio.timeout(PATIENCE):
+            connection.send(*_request(call, body, limit))
+            status, answer = await connection.status(), await connection.body()
+        _take(call, status, connection.headers, answer)
+        route.keep(connection)
+        connection = None
+    except BROKEN:
+        pass
+    finally:
+        if connection:
+            connection.close()
+        route.busy -= 1
+        call.ended = monotonic()
+        record.calls.append(call)
+    return call
+
+
+async def watch(record: Record, route: Route, stream: Stream, seconds: float) -> int:
+    """Follows one connection until it fails, falls silent or has lasted long enough. Returns its status."""
+    stream.client, stream.via = route.client, route.via
+    record.streams.append(stream)
+    query, headers = {"prefix": stream.prefix, "after": str(stream.after)}, {}
+    if stream.after % 2:
+        headers["Last-Event-ID"] = query.pop("after")
+    connection, status, text, end = None, NO_ANSWER, b"", monotonic() + seconds
+    try:
+        connection = await route.connect()
+        async with asyncio.timeout(3) as silence:
+            connection.send("GET", f"/v1/watch?{urlencode(query)}", headers, b"")
+            if (status := await connection.status()) != 200:
+                return status
+            async for chunk in connection.chunks():
+                *events, text = (text + chunk).split(b"\n\n")
+                for event in events:
+                    lines = (
+                        line.partition(": ") for line in event.decode().split("\n")
+                    )
+                    fields = {name: value for name, _, value in lines}
+                    if fields.get("event") == "error":
+                        return status
+                    if "data" in fields:
+                        data = json.loads(fields["data"])
+                        seen = fields["event"], data["version"], data.get("name", "")
+                        stream.events.append((monotonic(), *seen))
+                if monotonic() > end:
+                    break
+                silence.reschedule(monotonic() + 3)
+    except BROKEN:
+        pass
+    finally:
+        if connection:
+            connection.close()
+    return status
+
+
+def _request(
+    call: Call, body: bytes, limit: int
+) -> tuple[str, str, dict[str, str], bytes]:
+    if call.op == "derive":
+        asked = [{"path": p, "context": c, "length": n} for p, c, n, _ in call.keys]
+        if len(asked) == 1:
+            return "POST", "/v1/derive", {}, json.dumps(asked[0]).encode()
+        return "POST", "/v1/derive/batch", {}, json.dumps({"requests": asked}).encode()
+    if call.op == "list":
+        query = {"prefix": call.name, "after": call.after, "limit": limit}
+        return "GET", f"/v1/secrets?{urlencode(query)}", {}, b""
+    target = f"/v1/secrets/{quote(call.name)}"
+    if call.op not in WRITES:
+        return "GET", target + "?version=previous" * (call.op == "previous"), {}, b""
+    headers = {
+        "If-Match": f'"{call.if_match}"' if call.if_match else "",
+        "If-None-Match": "*" if call.if_absent else "",
+        "Idempotency-Key": call.idempotency_key,
+    }
+    target += f"?ttl={call.ttl}" if call.ttl else ""
+    return call.op.upper(), target, {k: v for k, v in headers.items() if v}, body
+
+
+def _take(call: Call, status: int, headers: dict[str, str], answer: bytes) -> None:
+    call.status = status
+    if status == 200 and call.op in ("get", "previous"):
+        call.version, call.value = int(headers["etag"].strip('"')), digest(answer)
+        return
+    fields = json.loads(answer)
+    if status != 200:
+        call.code = fields["code"]
+    elif call.op == "derive":
+        keys = [
+            base64.b64decode(each["key"]).hex() for each in fields.get("keys", [fields])
+        ]
+        call.keys = [
+            (p, c, n, key) for (p, c, n, _), key in zip(call.keys, keys, strict=True)
+        ]
+    else:
+        call.version, call.next = fields["version"], fields.get("next")
+        call.listed = [
+            (each["name"], each["version"]) for each in fields.get("secrets", [])
+        ]

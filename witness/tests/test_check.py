@@ -1,0 +1,239 @@
+"""The checker passes a right record, and fails each doctored copy of it under the right promise."""
+
+from dataclasses import replace
+
+import pytest
+
+from witness.__main__ import leaks
+from witness.check import check
+from witness.load import MARK
+from witness.record import Call, Record, Sample, Silence, Span, Stream
+
+CODES = {
+    403: "forbidden",
+    404: "not_found",
+    409: "idempotency_key_reused",
+    412: "version_mismatch",
+    503: "unavailable",
+    504: "outcome_unknown",
+}
+
+
+def call(at, op, status=200, version=0, name="k", app="red", via="node-0", **more):
+    code = CODES.get(status, "")
+    return Call(
+        op, app, name, "client", via, at, at + 0.5, status, code, version, **more
+    )
+
+
+def put(at, value, status=200, version=0, **more):
+    return call(at, "put", status, version, value=value, write=value, **more)
+
+
+def right():
+    calls = {
+        "empty": call(0, "get", 404),
+        "create": put(1, "a", 200, 1, if_absent=True),
+        "swap": put(2, "b", 200, 2, if_match=1, idempotency_key="b"),
+        "overlap": call(2.2, "get", 200, 1, value="a"),
+        "repeat": put(3, "b", 200, 2, if_match=1, idempotency_key="b"),
+        "reuse": put(3, "b!", 409, must_refuse=409),
+        "read": call(3, "get", 200, 2, value="b"),
+        "previous": call(3, "previous", 200, 1, value="a"),
+        "early list": call(3, "list", 200, 2, name="", listed=[("k", 2)]),
+        "lost swap": put(4, "c", 412, if_match=1),
+        "refused": put(4, "d", 503),
+        "read-only": put(4, "e", 403, must_refuse=403),
+        "unknown": put(5, "f", 504),
+        "not yet": call(6, "get", 200, 2, value="b"),
+        "applied late": call(7, "get", 200, 3, value="f"),
+        "list": call(8, "list", 200, 3, name="", listed=[("k", 3)]),
+        "unknown delete": call(9, "delete", 504, write="g"),
+        "gone": call(10, "get", 404),
+        "brief": put(11, "h", 200, 5, ttl=3),
+        "alive": call(13, "get", 200, 5, value="h"),
+        "expired": call(14, "get", 404),
+        "blue": put(15, "i", 200, 7, app="blue"),
+        "key": call(16, "derive", keys=[("p", "", 16, "01" * 16)]),
+        "same key": call(17, "derive", keys=[("p", "", 16, "01" * 16)]),
+        "blue key": call(17, "derive", app="blue", keys=[("p", "", 16, "02" * 16)]),
+        "revoked": call(31, "get", 503, via="node-1"),
+        "cut off": call(41, "get", 503, via="node-2"),
+        "no majority": put(51, "j", 504, name="other"),
+    }
+    kinds = ["put", "put", "put", "delete", "put", "delete"]
+    times = [1.6, 2.6, 7.6, 10.6, 11.6, 14.6]
+    events = [(at, kind, n, "k") for n, (at, kind) in enumerate(zip(times, kinds), 1)]
+    record = Record(
+        streams=[
+            Stream("red", "", 0, via="node-1", events=events[:3]),
+            Stream("red", "", 3, events=[*events[3:], (60, "heartbeat", 9, "")]),
+            Stream("blue", "", 0, events=[(16, "put", 7, "k")]),
+        ],
+        silences=[
+            Silence("P3", "revoked", 30, 99, ["node-1"], ordered=20),
+            Silence("P4", "cut off", 40, 45, ["node-2"]),
+            Silence("P2", "no majority", 50, 55, ops=["put", "delete"]),
+        ],
+        samples=[Sample("node-1", at, "hash", 9, 9) for at in (30, 31)],
+    )
+    return calls, record
+
+
+def judged(calls, record):
+    record.calls = list(calls.values())
+    return check(record)
+
+
+def test_a_right_record_passes_also_after_saving(tmp_path):
+    calls, record = right()
+    verdict = judged(calls, record)
+    assert verdict.exit_code() == 0, str(verdict)
+    record.save(tmp_path / "record.json")
+    assert str(check(Record.load(tmp_path / "record.json"))) == str(verdict)
+
+
+WRONG_ANSWERS = {
+    "a stale read": ("P2", "read", {"version": 1, "value": "a"}),
+    "a lost write": ("P2", "read", {"status": 404, "code": "not_found"}),
+    "a value that nobody wrote": ("P2", "read", {"value": "?"}),
+    "a read from the future": (
+        "P2",
+        "empty",
+        {"status": 200, "version": 1, "value": "a"},
+    ),
+    "a deleted value is back": ("P2", "alive", {"version": 3, "value": "f"}),
+    "an acknowledgement by a minority": (
+        "P2",
+        "no majority",
+        {"status": 200, "version": 10},
+    ),
+    "a 503 that applied": ("errors", "unknown", {"status": 503, "code": "unavailable"}),
+    "a 503 that deleted": (
+        "errors",
+        "unknown delete",
+        {"status": 503, "code": "unavailable"},
+    ),
+    "a 504 for a read": (
+        "errors",
+        "cut off",
+        {"status": 504, "code": "outcome_unknown"},
+    ),
+    "a wrong code": ("errors", "refused", {"code": "overloaded"}),
+    "an ignored condition": ("conditions", "swap", {"if_match": 9}),
+    "a condition that held": ("conditions", "lost swap", {"if_match": 2}),
+    "a second answer": ("idempotency", "repeat", {"status": 412, "version": 0}),
+    "a reused key": ("idempotency", "reuse", {"status": 200, "version": 8}),
+    "a falling version": ("versions", "no majority", {"status": 200, "version": 0}),
+    "a version given twice": ("versions", "no majority", {"status": 200, "version": 2}),
+    "the current value as the previous": (
+        "previous",
+        "previous",
+        {"version": 2, "value": "b"},
+    ),
+    "a stale list": ("lists", "list", {"listed": [("k", 2)], "version": 2}),
+    "an incomplete list": ("lists", "early list", {"listed": []}),
+    "a list behind its version": ("lists", "list", {"version": 4}),
+    "another app's value": ("isolation", "alive", {"value": "i"}),
+    "another app's key": (
+        "isolation",
+        "blue key",
+        {"keys": [("p", "", 16, "01" * 16)]},
+    ),
+    "a write by a reader": ("read-only", "read-only", {"status": 200, "version": 8}),
+    "an early expiry": ("lifetimes", "brief", {"ttl": 4}),
+    "two keys": ("P1", "same key", {"keys": [("p", "", 16, "03" * 16)]}),
+    "a key that starts another": (
+        "P1",
+        "same key",
+        {"keys": [("p", "", 32, "01" * 32)]},
+    ),
+    "a revoked node's answer": ("P3", "revoked", {"status": 404, "code": "not_found"}),
+    "a minority's answer": ("P4", "cut off", {"status": 404, "code": "not_found"}),
+}
+
+
+@pytest.mark.parametrize("case", WRONG_ANSWERS)
+def test_a_wrong_answer_fails(case):
+    promise, which, change = WRONG_ANSWERS[case]
+    calls, record = right()
+    calls[which] = replace(calls[which], **change)
+    verdict = judged(calls, record)
+    assert promise in verdict.broken, str(verdict)
+    assert verdict.exit_code() == 1
+
+
+WRONG_RECORDS = {
+    "a gap": ("watch", lambda r: r.streams[0].events.pop(1)),
+    "a gap before a heartbeat": ("watch", lambda r: r.streams[1].events.pop(1)),
+    "disorder": ("watch", lambda r: r.streams[0].events.reverse()),
+    "an event from before the start": (
+        "watch",
+        lambda r: setattr(r.streams[1], "after", 4),
+    ),
+    "another app's event": (
+        "isolation",
+        lambda r: r.streams[0].events.append((16, "put", 7, "k")),
+    ),
+    "a revoked node's event": (
+        "P3",
+        lambda r: r.streams[0].events.append((31, "heartbeat", 3, "")),
+    ),
+    "a block at a revoked node": ("P3", lambda r: setattr(r.samples[1], "height", 10)),
+    "two secrets": ("P5", lambda r: setattr(r.samples[1], "secret_hash", "other")),
+    "a leak": ("sealed", lambda r: r.leaks.append("server.log")),
+}
+
+
+@pytest.mark.parametrize("case", WRONG_RECORDS)
+def test_a_wrong_watch_or_sample_fails(case):
+    promise, doctor = WRONG_RECORDS[case]
+    calls, record = right()
+    doctor(record)
+    assert promise in judged(calls, record).broken
+
+
+def test_a_read_may_not_go_back_behind_another_while_the_write_is_open():
+    calls, record = right()
+    calls["swap"].ended = 4
+    calls["overlap"] = call(2.1, "get", 200, 2, value="b")
+    assert judged(calls, record).exit_code() == 0
+    calls["back"] = replace(call(2.7, "get", 200, 1, value="a"), ended=2.8)
+    record.streams[0].events[1] = (4, "put", 2, "k")
+    assert "P2" in judged(calls, record).broken
+
+
+def test_one_unknown_write_explains_only_one_change():
+    calls, record = right()
+    calls["brief"].ttl = 0
+    assert "errors" in judged(calls, record).broken
+
+
+def test_without_a_watch_an_unseen_change_is_undecided_not_wrong():
+    calls, record = right()
+    record.streams = []
+    verdict = judged(calls, record)
+    assert verdict.undecided and not verdict.broken
+
+
+def test_a_late_answer_counts_unless_the_recorder_or_the_node_was_stalled():
+    calls, record = right()
+    calls["refused"].ended = 9.4
+    assert judged(calls, record).exit_code() == 2
+    for who in ("witness", "node-0"):
+        record.stalls = [Span(who, 8.9, 9.4)]
+        assert judged(calls, record).exit_code() == 0
+
+
+def test_readable_names_and_keys_are_found(tmp_path):
+    key = bytes(range(16))
+    record = Record([call(0, "derive", keys=[("p", "", 16, key.hex())])])
+    for name, content in {
+        "name": MARK.encode(),
+        "key": key,
+        "noise": bytes(99),
+    }.items():
+        (tmp_path / name).write_bytes(b"..." + content)
+    assert sorted(leaks(tmp_path, record)) == [
+        str(tmp_path / n) for n in ("key", "name")
+    ]

@@ -1,0 +1,54 @@
+"""For each promise: how much evidence there was, and what spoke against it."""
+
+from collections import Counter, defaultdict
+
+PROMISES = {
+    "P1": "one key for each request, and none for two",
+    "P2": "each secret is linearizable; no acknowledgement without a majority",
+    "P3": "revoked nodes and clients are cut off within 10 s",
+    "P4": "a node without a majority refuses",
+    "P5": "every node holds the same secret",
+    "errors": "only documented errors; a refused write never applies",
+    "conditions": "a write applies exactly if its condition holds",
+    "idempotency": "a repeat applies at most once, and gets the first answer",
+    "versions": "one log, whose versions rise and stay below 2^53",
+    "previous": "the value from before the last overwrite",
+    "lists": "current, complete, in order, and no older than their version",
+    "isolation": "an app sees only its own",
+    "read-only": "a read-only certificate can't write",
+    "watch": "every change, once and in order, across nodes",
+    "lifetimes": "no secret expires early",
+    "sealed": "no name, value or key on a disk, in a log or in metrics",
+    "timely": "an answer within 5 s; lifetimes end; service returns",
+}
+
+
+class Verdict:
+    def __init__(self) -> None:
+        self.checked: Counter[str] = Counter()
+        self.broken: defaultdict[str, list[str]] = defaultdict(list)
+        self.undecided: list[str] = []
+        self.notes: list[str] = []
+
+    def require(self, promise: str, holds: bool, *evidence: object) -> bool:
+        self.checked[promise] += 1
+        if not holds:
+            self.broken[promise].append(" ".join(map(str, evidence)))
+        return holds
+
+    def exit_code(self) -> int:
+        """1 for a wrong answer; 2 for a late one, or a history that could not be decided."""
+        if self.broken.keys() - {"timely"}:
+            return 1
+        return 2 if self.broken or self.undecided else 0
+
+    def __str__(self) -> str:
+        lines = []
+        for promise, meaning in PROMISES.items():
+            against = self.broken.get(promise, [])
+            word = "kept" if self.checked[promise] else "untested"
+            word = f"BROKEN {len(against)}x" if against else word
+            lines.append(f"{promise:12}{word:13}{self.checked[promise]:8}  {meaning}")
+            lines += [f"    {each}" for each in against[:5]]
+        lines += [f"undecided: {each}" for each in self.undecided[:5]]
+        return "\n".join(lines + self.notes)
