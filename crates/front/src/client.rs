@@ -82,7 +82,12 @@ impl Client {
         Ok(())
     }
 
-    pub async fn get(&self, name: &str, which: Which) -> Result<(u64, Bytes), Error> {
+    pub async fn get(
+        &self,
+        name: &str,
+        which: Which,
+        deadline: Instant,
+    ) -> Result<(u64, Bytes), Error> {
         limits::check_name(name)?;
         let which = match which {
             Which::Current => kedge_store::Which::Current,
@@ -91,7 +96,7 @@ impl Client {
         };
         let round = self.lane.rounds.confirm(Need::Head);
         let permit = round.permit().await?;
-        self.turn(4).await?;
+        self.turn(4, deadline).await?;
         let found = permit.get(&self.caller, name, which);
         let version = found
             .as_ref()
@@ -103,7 +108,13 @@ impl Client {
         found.inspect(|(_, value)| self.charge(value.len() as u64 / 1024))
     }
 
-    pub async fn list(&self, prefix: &str, after: Option<&str>, limit: u32) -> Result<Page, Error> {
+    pub async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: u32,
+        deadline: Instant,
+    ) -> Result<Page, Error> {
         limits::check_name_part(prefix)?;
         limits::check_name_part(after.unwrap_or_default())?;
         if !(1..=limits::MAX_PAGE).contains(&(limit as usize)) {
@@ -111,7 +122,7 @@ impl Client {
         }
         let round = self.lane.rounds.confirm(Need::Head);
         let permit = round.permit().await?;
-        self.turn(4 + u64::from(limit) / 4).await?;
+        self.turn(4 + u64::from(limit) / 4, deadline).await?;
         let page = permit.list(&self.caller, prefix, after, limit as usize)?;
         self.lane
             .audit
@@ -168,7 +179,7 @@ impl Client {
         deadline: Instant,
     ) -> Result<Outcome, Error> {
         write.check()?;
-        self.turn(4 + write.weight() as u64 / 256).await?;
+        self.turn(4 + write.weight() as u64 / 256, deadline).await?;
         let forward = Forward {
             caller: self.caller.clone(),
             floor,
@@ -239,8 +250,8 @@ impl Client {
 
     /// Waits until the app may do about this many microseconds of work. Take it just before the
     /// work, not before a confirm, or a round would still release a whole storm at once.
-    pub async fn turn(&self, micros: u64) -> Result<(), Error> {
-        let taken = self.lane.turns.take(&self.app.line, micros).await;
+    pub async fn turn(&self, micros: u64, deadline: Instant) -> Result<(), Error> {
+        let taken = self.lane.turns.take(&self.app.line, micros, deadline).await;
         taken.then_some(()).ok_or_else(overloaded)
     }
 

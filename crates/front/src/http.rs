@@ -137,7 +137,7 @@ impl Exchange {
         let request = api::parse_derive(&body)?;
         let round = client.lane.rounds.confirm(Need::View);
         let permit = round.permit_by(self.deadline).await?;
-        client.turn(REQUEST_MICROS).await?;
+        client.turn(REQUEST_MICROS, self.deadline).await?;
         let (keys, mut key) = (permit.keys(&client.caller, 1)?, Vec::new());
         client.derive(&keys, [request.request()].into_iter(), &mut key)?;
         Ok(render::key(&request, &key))
@@ -176,7 +176,7 @@ impl Exchange {
                 let body = body.finish(deadline).await?;
                 let round = client.lane.rounds.confirm(Need::View);
                 let permit = round.permit_by(deadline).await?;
-                client.turn(body.len() as u64 / 64).await?;
+                client.turn(body.len() as u64 / 64, deadline).await?;
                 let requests = api::parse_batch(&body)?;
                 let (keys, mut out) = (permit.keys(&client.caller, requests.len())?, Vec::new());
                 client.derive(&keys, requests.iter().map(DeriveJson::request), &mut out)?;
@@ -187,7 +187,7 @@ impl Exchange {
                 which,
                 preconditions,
             } => {
-                let (version, value) = client.get(&name, which).await?;
+                let (version, value) = client.get(&name, which, deadline).await?;
                 render::secret(version, value, &preconditions)
             }
             Route::List {
@@ -195,7 +195,9 @@ impl Exchange {
                 after,
                 limit,
             } => Ok(render::json(
-                &client.list(&prefix, after.as_deref(), limit).await?,
+                &client
+                    .list(&prefix, after.as_deref(), limit, deadline)
+                    .await?,
             )),
             Route::Put(pending) => {
                 // † Confirmed before the value is read, so that it never enters a revoked node.

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, oneshot},
     task,
-    time::Instant,
+    time::{Instant, timeout_at},
 };
 
 /// In microseconds of work, like all costs here.
@@ -57,8 +57,9 @@ impl Line {
 }
 
 impl Turns {
-    /// Waits until the app may start work of about this cost. False if that would take too long.
-    pub async fn take(&self, line: &Arc<Line>, cost: u64) -> bool {
+    /// Waits until the app may start work of about this cost. False if that would take too long, or
+    /// last beyond the request's deadline.
+    pub async fn take(&self, line: &Arc<Line>, cost: u64, deadline: Instant) -> bool {
         let turn = {
             let mut waiters = line.waiters.lock();
             if waiters.is_empty() {
@@ -74,7 +75,11 @@ impl Turns {
             self.waiting.fetch_add(1, Relaxed);
             turn
         };
-        turn.await.is_ok()
+        if Instant::now() + MAX_WAIT <= deadline {
+            return turn.await.is_ok();
+        }
+        // Boxed, so that only a request that is short of time carries a timer.
+        matches!(Box::pin(timeout_at(deadline, turn)).await, Ok(Ok(())))
     }
 
     pub fn waiting(&self) -> usize {
@@ -126,7 +131,7 @@ mod tests {
         let (turns, done) = (Turns::default(), Mutex::new(Vec::new()));
         let (storm, modest) = (Arc::default(), Arc::default());
         let work = async |line, number| {
-            assert!(turns.take(line, 500).await);
+            assert!(turns.take(line, 500, Instant::now() + 60 * MAX_WAIT).await);
             done.lock().push(number);
         };
         let all = (0..20)
@@ -139,5 +144,12 @@ mod tests {
         }
         let expected: Vec<_> = [0, 1, 99].into_iter().chain(2..20).collect();
         assert_eq!((&*done.lock(), turns.waiting()), (&expected, 0));
+    }
+
+    #[tokio::test]
+    async fn a_request_leaves_a_line_that_does_not_move_at_its_deadline() {
+        let (turns, line) = (Turns::default(), Arc::default());
+        let take = turns.take(&line, 1, Instant::now() + MAX_WAIT / 100);
+        assert_eq!(tokio::time::timeout(60 * MAX_WAIT, take).await, Ok(false));
     }
 }

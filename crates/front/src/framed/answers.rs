@@ -214,6 +214,7 @@ impl<'a> Answers<'a> {
     fn defer(&mut self, frame: RequestFrame<'_>, bytes: &[u8], held: Held, arrived: Instant) {
         let RequestFrame { id, epoch, request } = frame;
         let (client, op) = (self.client, op_of(&request));
+        let deadline = arrived + DEADLINE;
         client.charge(1);
         let boxed = |reply| Later::Reply(Box::new(reply));
         match request {
@@ -221,7 +222,7 @@ impl<'a> Answers<'a> {
                 let name = name.to_owned();
                 self.push(id, op, async move {
                     let _held = held;
-                    let (version, value) = client.get(&name, which).await?;
+                    let (version, value) = client.get(&name, which, deadline).await?;
                     check_view(client, epoch)?;
                     Ok(Later::Secret(version, value))
                 });
@@ -234,7 +235,9 @@ impl<'a> Answers<'a> {
                 let (prefix, after) = (prefix.to_owned(), after.map(String::from));
                 self.push(id, op, async move {
                     let _held = held;
-                    let page = client.list(&prefix, after.as_deref(), limit).await?;
+                    let page = client
+                        .list(&prefix, after.as_deref(), limit, deadline)
+                        .await?;
                     check_view(client, epoch)?;
                     Ok(boxed(Reply::Page(page)))
                 });
@@ -249,7 +252,7 @@ impl<'a> Answers<'a> {
                     .may_write(&write.name, op == Op::Delete, lease)
                     .await?;
                 let outcome = client
-                    .write(write, floor, Some(write_id), held, arrived + DEADLINE)
+                    .write(write, floor, Some(write_id), held, deadline)
                     .await?;
                 Ok(boxed(Reply::Written(outcome)))
             }),
@@ -277,7 +280,9 @@ impl<'a> Answers<'a> {
                 let bytes = bytes.to_vec();
                 self.push(id, op, async move {
                     let _held = held;
-                    derive_confirmed(client, &bytes).await.map(Later::Keys)
+                    derive_confirmed(client, &bytes, deadline)
+                        .await
+                        .map(Later::Keys)
                 });
             }
         }
@@ -321,10 +326,14 @@ impl<'a> Answers<'a> {
     }
 }
 
-async fn derive_confirmed(client: &Client, bytes: &[u8]) -> Result<Vec<u8>, Error> {
+async fn derive_confirmed(
+    client: &Client,
+    bytes: &[u8],
+    deadline: Instant,
+) -> Result<Vec<u8>, Error> {
     let round = client.lane.rounds.confirm(Need::View);
     let permit = round.permit().await?;
-    client.turn(1 + bytes.len() as u64 / 64).await?;
+    client.turn(1 + bytes.len() as u64 / 64, deadline).await?;
     let frame = frames::decode::<RequestFrame>(bytes).ok().flatten();
     let (epoch, requests) = match frame.map(|(frame, _)| (frame.epoch, frame.request)) {
         Some((epoch, Request::Derive(request))) => (epoch, vec![request]),

@@ -18,7 +18,7 @@ use tokio::{
 
 use self::answers::Answers;
 use crate::{
-    api::listen,
+    api::{DEADLINE, listen},
     client::{Client, Order, STALL_TIMEOUT},
     metrics::Op,
     shares::Held,
@@ -86,7 +86,10 @@ impl Connection<'_> {
     async fn answer_input(&mut self) -> io::Result<()> {
         loop {
             let arrived = Instant::now();
-            let turn = self.client.turn(self.input.len() as u64 / 64).await;
+            let turn = self
+                .client
+                .turn(self.input.len() as u64 / 64, arrived + DEADLINE)
+                .await;
             let used = self.answer_frames(&turn, arrived)?;
             self.input.drain(..used);
             if self.answers.out.len() >= TURN_BYTES {
@@ -99,7 +102,10 @@ impl Connection<'_> {
             let held = timeout(STALL_TIMEOUT, self.read_long_frame(length));
             if let Some(_held) = Box::pin(held).await?? {
                 let arrived = Instant::now();
-                let turn = self.client.turn(length as u64 / 256).await;
+                let turn = self
+                    .client
+                    .turn(length as u64 / 256, arrived + DEADLINE)
+                    .await;
                 self.answer_frames(&turn, arrived)?;
             }
             self.input = Vec::new();
