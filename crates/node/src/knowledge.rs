@@ -18,8 +18,8 @@ pub(crate) const FILE: &str = "view";
 const SILENCE: Duration = Duration::from_secs(8);
 /// An idle node's pause between rounds, two long round trips, and some slack.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(1);
-/// Cluster time moves about once a second while it is kept up.
-const TIME_SILENCE: Duration = Duration::from_secs(3);
+/// Cluster time moves about twice a second while it is kept up.
+const MAX_TIME_LAG: Duration = Duration::from_secs(4);
 
 pub(crate) struct Knowledge {
     /// The newest of each part. Blank until the first confirm.
@@ -40,7 +40,8 @@ pub(crate) struct Knowledge {
     pub stored: (u64, u64),
     /// When the registry last showed that a majority had stored another block.
     stored_at: Option<Duration>,
-    time_moved_at: Option<Duration>,
+    /// When cluster time was last seen to move, and the time before.
+    time_moved_at: [Option<Duration>; 2],
 }
 
 impl Knowledge {
@@ -57,7 +58,7 @@ impl Knowledge {
             confirmed_at: None,
             stored: (0, 0),
             stored_at: None,
-            time_moved_at: None,
+            time_moved_at: [None; 2],
         }
     }
 
@@ -159,7 +160,8 @@ impl Knowledge {
             (self.stamp.term, self.stamp.sequencer) = (news.term, news.sequencer);
         }
         if news.time_ms > self.stamp.time_ms {
-            (self.stamp.time_ms, self.time_moved_at) = (news.time_ms, Some(now));
+            self.stamp.time_ms = news.time_ms;
+            self.time_moved_at = [Some(now), self.time_moved_at[0]];
         }
         (self.stamp.epoch, self.stamp.leader) = (self.stamp.epoch.max(news.epoch), news.leader);
         if news.stored > self.stamp.stored {
@@ -204,8 +206,11 @@ impl Knowledge {
         self.stored_at.is_some_and(|at| !cx.due(at + SILENCE))
     }
 
-    pub fn is_time_fresh(&self, now: Duration) -> bool {
-        self.time_moved_at.is_some_and(|at| now < at + TIME_SILENCE)
+    /// How far cluster time may have fallen behind, unless that is too far to tell. It counts from the
+    /// move before the last, since the first one heard after an outage or a boot may be from before it.
+    pub fn time_lag(&self, now: Duration) -> Option<Duration> {
+        let lag = now.saturating_sub(self.time_moved_at[1]?);
+        (lag < MAX_TIME_LAG).then_some(lag)
     }
 
     pub fn on_kept(&mut self, result: Result<(), DiskError>, now: Duration) {

@@ -67,7 +67,7 @@ impl Node {
                 policy: &view.policy,
                 receipts_since: self.receipts.since(),
                 time_ms: stamp.time_ms,
-                time_is_fresh: self.knowledge.is_time_fresh(self.cx.now),
+                time_lag: self.knowledge.time_lag(self.cx.now),
             };
             let inbox = self.stop.is_none().then_some(&mut self.inbox);
             let Some(spread) = sequencer.next_spread(inbox, &facts, &mut self.cx) else {

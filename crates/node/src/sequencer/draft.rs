@@ -1,6 +1,9 @@
 //! Deciding writes against the state that the blocks in flight will make, and drafting blocks.
 
-use std::collections::{HashMap, VecDeque};
+use std::{
+    collections::{HashMap, VecDeque},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use kedge_core::{
@@ -19,7 +22,7 @@ use crate::{
     receipts::Receipts,
 };
 
-/// Covers the staleness of cluster time, so that no lifetime ends early.
+/// Covers how old cluster time is when a node first hears it, so that no lifetime ends early.
 const LIFETIME_SLACK_MS: u64 = 2000;
 
 type WriteKey = [u8; 16];
@@ -30,8 +33,8 @@ pub(crate) struct Facts<'a> {
     pub policy: &'a Policy,
     pub receipts_since: u64,
     pub time_ms: u64,
-    /// After an outage, cluster time is too old to start a lifetime from.
-    pub time_is_fresh: bool,
+    /// `None` after an outage, when cluster time is too old to start a lifetime from.
+    pub time_lag: Option<Duration>,
 }
 
 pub(super) struct Draft {
@@ -322,7 +325,6 @@ fn is_decision(receipt: &Receipt) -> bool {
 }
 
 fn lifetime_end(seconds: u64, facts: &Facts<'_>) -> Option<u64> {
-    facts
-        .time_is_fresh
-        .then(|| facts.time_ms + 1000 * seconds + LIFETIME_SLACK_MS)
+    let lag_ms = facts.time_lag?.as_millis() as u64;
+    Some(facts.time_ms + lag_ms + 1000 * seconds + LIFETIME_SLACK_MS)
 }
