@@ -1,16 +1,18 @@
 """Judges a record. Written from the documents alone; it knows nothing of how Kedge works inside."""
 
 from bisect import bisect_left, bisect_right
-from collections import Counter, defaultdict
+from collections import Counter
+from collections.abc import Iterator
 from itertools import accumulate, pairwise
+from math import inf
 
-from .history import History
+from .history import Gap, History
 from .record import INFORMATIVE, NO_ANSWER, NOT_SENT, Call, Record, Silence
 from .verdict import Verdict
 
 LONGEST_WAIT = 5.0
 # How long after its end a secret may linger in a healthy cluster.
-EXPIRY_PATIENCE = 5.0
+EXPIRY_PATIENCE = 8.0
 CODES = {
     403: {"forbidden"},
     404: {"not_found"},
@@ -25,7 +27,11 @@ CODES = {
 def check(record: Record) -> Verdict:
     verdict = Verdict()
     history = History(record, verdict)
-    history.check(_unwatched_apps(record, history))
+    gaps = list(_gaps(record, history))
+    history.check(gaps)
+    verdict.notes += [
+        f"no watch of {g.app} covered {g.after} to {g.through}" for g in gaps
+    ]
     _one_log(history, verdict)
     _watches(record, history, verdict)
     _keys(record, verdict)
@@ -49,20 +55,24 @@ def check(record: Record) -> Verdict:
     return verdict
 
 
-def _unwatched_apps(record: Record, history: History) -> set[str]:
-    """The apps for which the whole-app watches, put together, leave out some versions."""
-    unwatched = set()
+def _gaps(record: Record, history: History) -> Iterator[Gap]:
+    seen = [
+        (c.version, c.seen)
+        for s in history.secrets.values()
+        for c in s.changes.values()
+    ]
     for app in {app for app, _ in history.secrets}:
-        whole = [s for s in record.streams if s.app == app and not s.prefix]
-        spans = sorted((stream.after, stream.reached) for stream in whole)
-        versions = [v for v, owner in history.owners.items() if owner[0] == app]
-        reached = min(versions, default=1) - 1
-        for after, end in spans:
-            if after <= reached:
-                reached = max(reached, end)
-        if not spans or reached < max(versions, default=0):
-            unwatched.add(app)
-    return unwatched
+        whole = [
+            s for s in record.streams if s.app == app and not s.prefix and s.events
+        ]
+        reached = 0
+        for stream in sorted(whole, key=lambda stream: stream.after):
+            if stream.after > reached:
+                over = min((at for v, at in seen if v > stream.after), default=inf)
+                yield Gap(app, reached, stream.after, over)
+            reached = max(reached, stream.reached)
+        if any(version > reached for version, _ in seen):
+            yield Gap(app, reached, inf, inf)
 
 
 def _one_log(history: History, verdict: Verdict) -> None:
@@ -194,12 +204,12 @@ def _silence(record: Record, silence: Silence, verdict: Verdict) -> None:
             verdict.require("P3", at < silence.start, silence.why, "watch event at", at)
             last = max(last, at)
     # A node's own counts show whether agents still used it, and whether writes still reached it.
-    counts: defaultdict[str, set[tuple[int, int]]] = defaultdict(set)
-    for sample in record.samples:
-        if sample.node in silence.vias and sample.at >= silence.start:
-            counts[sample.node].add((sample.height, sample.answers))
-    for node, seen in counts.items():
-        verdict.require("P3", len(seen) == 1, node, "went on:", sorted(seen))
+    own = [
+        s for s in record.samples if s.node in silence.vias and s.at >= silence.start
+    ]
+    for first, second in zip(own[::2], own[1::2]):
+        same = (first.height, first.answers) == (second.height, second.answers)
+        verdict.require("P3", same, first, "went on to", second)
     verdict.notes.append(
         f"{silence.why} last answer {last - silence.ordered:.2f} s later"
     )

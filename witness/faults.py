@@ -213,6 +213,20 @@ async def pause_the_registry(hosts: Hosts) -> None:
 
 
 @fault
+async def hold_up_cluster_time(hosts: Hosts) -> None:
+    """Lifetimes begin while cluster time stands still, and it then leaps to catch up."""
+    cluster = hosts.cluster
+    for _ in range(2):
+        await asyncio.gather(*(replica.pause() for replica in cluster.replicas))
+        await sleep(hosts.rng.uniform(2, 3.5))
+        await hosts.load.begin_lifetimes()
+        await sleep(0.2)
+        for replica in cluster.replicas:
+            replica.mend()
+        await sleep(2)
+
+
+@fault
 async def set_clocks_ahead(hosts: Hosts) -> None:
     for host in hosts.cluster.nodes + hosts.minority_of_replicas():
         host.set_clocks(wall_offset=3600)
@@ -249,12 +263,14 @@ async def revoke_a_frozen_node_and_its_clients(hosts: Hosts) -> None:
     joiner.start()
     load.add_node(joiner)
     await sleep(now + REVOCATION - monotonic())
-    await load.sample(victim)
-    await sleep(1)
-    await cluster.cut([])
-    victim.mend()
-    await sleep(1)
-    await load.sample(victim)
+    # Two pairs of samples: between them the network delivers, late, what it held from before the revocation.
+    for _ in range(2):
+        await load.sample(victim)
+        await sleep(1)
+        await load.sample(victim)
+        await cluster.cut([])
+        victim.mend()
+        await sleep(1)
     victim.kill()
     load.forget([victim.name, *clients])
     cluster.agents[-1].terminate()

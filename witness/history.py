@@ -10,7 +10,7 @@ import heapq
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from itertools import chain, pairwise
+from itertools import pairwise
 from math import inf
 
 from .record import INFORMATIVE, NO_ANSWER, WRITES, Call, Record
@@ -42,6 +42,8 @@ class Write:
         return min(open_, default=inf)
 
     def applies_to(self, state: "Change") -> bool:
+        if state.unseen:
+            return True
         if self.asked.if_match:
             return not state.deleted and state.version == self.asked.if_match
         if self.asked.if_absent:
@@ -56,6 +58,18 @@ class Change:
     value: str = ""
     write: Write | None = None
     seen: float = inf  # when a client first knew of this change, or a later one
+    # Stands for whatever a lifetime, or a write whose outcome is unknown, may have done in a gap.
+    unseen: bool = False
+
+
+@dataclass
+class Gap:
+    """Versions that no watch of an app covered, as after a restart of every node."""
+
+    app: str
+    after: int
+    through: float
+    over: float  # when they had all been given out
 
 
 @dataclass
@@ -67,6 +81,11 @@ class Sight:
     sent: float
     fits: Callable[[Change, Change], bool]
     names_a_state: bool = False
+
+    def allows(self, now: Change, before: Change) -> bool:
+        if now.unseen:
+            return not self.names_a_state
+        return (before.unseen and self.call.op == "previous") or self.fits(now, before)
 
 
 @dataclass
@@ -105,22 +124,29 @@ class History:
         for call in pages:
             self._add_page(call)
 
-    def check(self, unwatched_apps: set[str]) -> None:
-        """Where no watch covered some versions, a change may be unknown, and some failures prove nothing."""
+    def check(self, gaps: list[Gap]) -> None:
         for key, secret in self.secrets.items():
-            states = [Change(0, True), *map(secret.changes.get, sorted(secret.changes))]
-            known = [state for state in states if state]
+            known = [
+                Change(0, True),
+                *(secret.changes[v] for v in sorted(secret.changes)),
+            ]
             placed = {id(state.write) for state in known}
             spare = [
                 w for w in secret.writes if w.earliest < inf and id(w) not in placed
             ]
-            mortal = any(write.asked.ttl for write in secret.writes)
-            blind = key[0] in unwatched_apps and (mortal or bool(spare))
-            doubts = Verdict() if blind else self.verdict
-            _place(secret.sights, known, self.verdict, doubts)
-            _explain(key, known, spare, self.verdict, doubts)
-            if blind:
-                self.verdict.undecided += chain(*doubts.broken.values())
+            states = []
+            for state, until in zip(known, [*(s.version for s in known[1:]), inf]):
+                states.append(state)
+                mortal = state.write and state.write.asked.ttl
+                if any(
+                    gap.app == key[0]
+                    and max(state.version, gap.after) < min(until - 1, gap.through)
+                    and (mortal or any(write.earliest < gap.over for write in spare))
+                    for gap in gaps
+                ):
+                    states.append(Change(state.version, True, unseen=True))
+            _place(secret.sights, states, self.verdict)
+            _explain(key, states, spare, self.verdict)
 
     def _saw(self, key: Key, version: int, deleted: bool, at: float) -> Change:
         change = self.secrets[key].changes.setdefault(version, Change(version, deleted))
@@ -207,9 +233,7 @@ def _fits_entry(version: int | None, due: int) -> Callable[[Change, Change], boo
     )
 
 
-def _place(
-    sights: list[Sight], states: list[Change], sure: Verdict, doubts: Verdict
-) -> None:
+def _place(sights: list[Sight], states: list[Change], verdict: Verdict) -> None:
     ended = [(state.seen, index) for index, state in enumerate(states)]
     heapq.heapify(ended)
     floor = 0
@@ -217,12 +241,12 @@ def _place(
         while ended and ended[0][0] < sight.sent:
             floor = max(floor, heapq.heappop(ended)[1])
         later = range(floor, len(states))
-        fitting = (i for i in later if sight.fits(states[i], states[max(i - 1, 0)]))
+        fitting = (i for i in later if sight.allows(states[i], states[max(i - 1, 0)]))
         index = next(fitting, None)
         write = None if index is None else states[index].write
         if write and write.asked.sent > sight.call.ended:
             index = None
-        (sure if sight.names_a_state else doubts).require(
+        verdict.require(
             sight.promise,
             index is not None,
             sight.call,
@@ -237,7 +261,7 @@ def _place(
 
 
 def _explain(
-    key: Key, states: list[Change], spare: list[Write], sure: Verdict, doubts: Verdict
+    key: Key, states: list[Change], spare: list[Write], verdict: Verdict
 ) -> None:
     """Finds each change's cause: its known write, a lifetime's end, or a write whose outcome was unknown."""
     taken: dict[int, int] = {}
@@ -263,24 +287,26 @@ def _explain(
         what = f"{key} v{change.version}, seen at {change.seen:.3f},"
         if write := change.write:
             asked = write.asked
-            sure.require(
+            verdict.require(
                 "idempotency", id(write) not in applied, what, "repeats", asked
             )
             applied.add(id(write))
-            if sure.require(
+            if verdict.require(
                 "errors", write.earliest < inf, what, "was refused:", asked
             ):
-                sure.require(
+                verdict.require(
                     "P2", write.earliest <= change.seen, what, "precedes", asked
                 )
-            doubts.require("conditions", write.applies_to(before), what, "is", asked)
+            verdict.require("conditions", write.applies_to(before), what, "is", asked)
+            continue
+        if change.unseen or before.unseen:
             continue
         authors = [before.write] if before.write else spare
         ends = [w.earliest + w.asked.ttl for w in authors if w.asked.ttl]
         if change.deleted and not before.deleted and ends:
             early = min(ends) - change.seen
             holds = early <= 0 or match(index, set())
-            doubts.require("lifetimes", holds, what, f"expired {early:.3f} s early")
+            verdict.require("lifetimes", holds, what, f"expired {early:.3f} s early")
         else:
             holds = match(index, set())
-            doubts.require("errors", holds, what, "has no write that may have applied")
+            verdict.require("errors", holds, what, "has no write that may have applied")

@@ -202,6 +202,12 @@ class Load:
             call = Call("put", route.app, f"cold/{MARK}{number}")
             self.spawn(self.write(route, call, 60_000), self.requests)
 
+    async def begin_lifetimes(self) -> None:
+        for route in self.routes:
+            name = f"brief/{MARK}/{next(self.numbers)}"
+            call = Call("put", route.app, name, ttl=LONGEST_TTL)
+            self.spawn(self.write(route, call), self.requests)
+
     async def follow(self, app: str, prefix: str) -> None:
         """Lists, then watches from there, moving from node to node and through agents."""
         after, too_old = 0, 0
@@ -233,8 +239,8 @@ class Load:
             return
         if MARK.encode() in page:
             self.record.leaks.append(f"the metrics of {node.name}")
-        good = rb'(?m)^kedge_requests_total\{op="(?!status)\w+",result="ok"\} (\d+)'
-        answers = sum(map(int, re.findall(good, page)))
+        good = rb'(?m)^kedge_requests_total\{op="((?!status)\w+)",result="ok"\} (\d+)'
+        answers = b" ".join(map(b"=".join, sorted(re.findall(good, page)))).decode()
         if "height" in status:
             own = status["secret_hash"] or "", status["height"] or 0
             self.record.samples.append(Sample(node.name, at, *own, answers))

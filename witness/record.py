@@ -88,13 +88,13 @@ class Span:
 
 @dataclass
 class Sample:
-    """What a node says about itself: its secret's hash, its height, and its count of good answers."""
+    """What a node says about itself: its secret's hash, its height, and its counts of good answers."""
 
     node: str
     at: float
     secret_hash: str
     height: int
-    answers: int
+    answers: str
 
 
 @dataclass

@@ -27,7 +27,6 @@ class Verdict:
     def __init__(self) -> None:
         self.checked: Counter[str] = Counter()
         self.broken: defaultdict[str, list[str]] = defaultdict(list)
-        self.undecided: list[str] = []
         self.notes: list[str] = []
 
     def require(self, promise: str, holds: bool, *evidence: object) -> bool:
@@ -37,10 +36,10 @@ class Verdict:
         return holds
 
     def exit_code(self) -> int:
-        """1 for a wrong answer; 2 for a late one, or a history that could not be decided."""
+        """1 for a wrong answer; 2 for a late one."""
         if self.broken.keys() - {"timely"}:
             return 1
-        return 2 if self.broken or self.undecided else 0
+        return 2 if self.broken else 0
 
     def __str__(self) -> str:
         lines = []
@@ -50,5 +49,4 @@ class Verdict:
             word = f"BROKEN {len(against)}x" if against else word
             lines.append(f"{promise:12}{word:13}{self.checked[promise]:8}  {meaning}")
             lines += [f"    {each}" for each in against[:5]]
-        lines += [f"undecided: {each}" for each in self.undecided[:5]]
         return "\n".join(lines + self.notes)

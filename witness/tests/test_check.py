@@ -75,7 +75,7 @@ def right():
             Silence("P4", "cut off", 40, 45, ["node-2"]),
             Silence("P2", "no majority", 50, 55, ops=["put", "delete"]),
         ],
-        samples=[Sample("node-1", at, "hash", 9, 9) for at in (30, 31)],
+        samples=[Sample("node-1", at, "hash", 9, "get=9") for at in (30, 31)],
     )
     return calls, record
 
@@ -209,11 +209,12 @@ def test_one_unknown_write_explains_only_one_change():
     assert "errors" in judged(calls, record).broken
 
 
-def test_without_a_watch_an_unseen_change_is_undecided_not_wrong():
+def test_without_a_watch_unseen_changes_are_allowed_but_a_stale_read_is_not():
     calls, record = right()
     record.streams = []
-    verdict = judged(calls, record)
-    assert verdict.undecided and not verdict.broken
+    assert not judged(calls, record).broken
+    calls["alive"] = replace(calls["alive"], version=3, value="f")
+    assert "P2" in judged(calls, record).broken
 
 
 def test_a_late_answer_counts_unless_the_recorder_or_the_node_was_stalled():
