@@ -30,6 +30,7 @@ const STALL: Duration = Duration::from_secs(1);
 /// Or this long while others are being answered: that is a queue, which a new term would only lengthen.
 const QUEUED_STALL: Duration = Duration::from_secs(3);
 const SUSPICION_PAUSE: Duration = Duration::from_secs(2);
+const SUSPICION_FANOUT: usize = 6;
 const SWEEP_PERIOD: Duration = Duration::from_millis(50);
 /// Shared among the nodes, so that together they can't queue more than the sequencer clears in a second.
 const CLUSTER_BYTES: usize = 32 << 20;
@@ -136,11 +137,35 @@ impl Forwards {
     }
 
     /// A peer's forwards stall. It takes a third of the members to end a term, so each tries one.
-    pub fn on_suspect(&mut self, term: u64, cx: &Context) {
-        if term == self.term && cx.now >= self.next_suspicion {
-            self.next_suspicion = cx.now + SUSPICION_PAUSE;
+    pub fn on_suspect(&mut self, term: u64, cx: &mut Context) {
+        if term == self.term && self.spread_suspicion(cx) {
             self.insert(None, 0, false, cx);
         }
+    }
+
+    /// Floods a fixed graph that reaches every seat in a few hops. Telling all of them directly would
+    /// open a connection between every pair of nodes, just when the cluster is in trouble.
+    fn spread_suspicion(&mut self, cx: &mut Context) -> bool {
+        if cx.now < self.next_suspicion {
+            return false;
+        }
+        self.next_suspicion = cx.now + SUSPICION_PAUSE;
+        let seats: Vec<_> = cx.view.slots.keys().copied().collect();
+        let own = seats
+            .iter()
+            .position(|&seat| Some(seat) == cx.seat)
+            .unwrap_or(0);
+        let next = seats
+            .iter()
+            .cycle()
+            .skip(SUSPICION_FANOUT * own + 1)
+            .take(SUSPICION_FANOUT.min(seats.len()));
+        for &seat in next {
+            if Some(seat) != cx.seat {
+                cx.send(seat, Message::Suspect { term: self.term });
+            }
+        }
+        true
     }
 
     fn insert(
@@ -302,12 +327,8 @@ impl Forwards {
                 self.unsent.push(ticket);
             }
         }
-        if self.stalled && cx.now >= self.next_suspicion {
-            self.next_suspicion = cx.now + SUSPICION_PAUSE;
-            let (view, me) = (cx.view.clone(), cx.seat);
-            for &seat in view.slots.keys().filter(|&&seat| Some(seat) != me) {
-                cx.send(seat, Message::Suspect { term: self.term });
-            }
+        if self.stalled {
+            self.spread_suspicion(cx);
         }
     }
 

@@ -57,7 +57,7 @@ impl Node {
                 self.hear_of_term(term);
                 self.inbox.add(term, writes);
             }
-            Message::Suspect { term } => self.forwards.on_suspect(term, &self.cx),
+            Message::Suspect { term } => self.forwards.on_suspect(term, &mut self.cx),
             Message::Spread(spread) => self.on_spread(Some(from), spread),
             Message::Acks { term, groups } => {
                 for (seat, ack) in groups.iter().flat_map(|group| group.acks()) {
