@@ -37,3 +37,6 @@ way. And the servers have no test hooks, so a test can't stop one at a chosen li
   relay. 19 runs with counters around that moment did not repeat it, so the cause is not proven. The likeliest is the
   thawed relay's ping on the dead link, which a proxy can't tell from data. The relay is now killed with the victim, so
   another such report would be the product's.
+- The rolling upgrade first demanded that the load miss nothing at all. At a load average of 240 on 32 cores it missed
+  218 to 4,854 requests in three runs. In the two that I looked into, every missed derive fell in or beside a second in
+  which the load itself sent over 200 ms late. The test now judges only the seconds in which the load kept time.

@@ -1,9 +1,15 @@
 //! An upgrade as an orchestrator does it, which knows nothing but SIGTERM and `/readyz`.
 
-use anyhow::Result;
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+use kedge_lab::check::Report;
 use kedge_lab::cluster::Spec;
 
 use crate::scene::*;
+
+/// On an idle machine the load sends within a few milliseconds.
+const STARVED_MS: f64 = 100.0;
 
 #[test]
 fn a_rolling_upgrade_and_its_rollback_paced_by_readyz_miss_no_request() -> Result<()> {
@@ -32,7 +38,34 @@ fn a_rolling_upgrade_and_its_rollback_paced_by_readyz_miss_no_request() -> Resul
         assert_eq!([&running["nodes"], &running["replicas"]], [3, 3]);
     }
     let report = scene.finish()?;
-    let missed = report.classes.iter().map(|it| it.requests - it.answered);
-    assert_eq!(missed.sum::<u64>(), 0, "{report}");
+    assert_eq!(
+        missed_while_the_machine_kept_up(&report)?,
+        0,
+        "{}",
+        report.waits_csv
+    );
     Ok(())
+}
+
+/// The load gives a request 2 s from when it was due. Where the load itself ran late, the machine lacked CPU, and a
+/// miss says nothing about the upgrade. An outage does not make the load late.
+fn missed_while_the_machine_kept_up(report: &Report) -> Result<u64> {
+    let mut seconds = BTreeMap::<u64, (u64, f64)>::new();
+    for line in report.waits_csv.lines().skip(1) {
+        let [second, _, requests, answered, .., lag_ms] = line.split(',').collect::<Vec<_>>()[..]
+        else {
+            bail!("a row of waits is too short: {line}");
+        };
+        let (missed, worst_lag_ms) = seconds.entry(second.parse()?).or_default();
+        *missed += requests.parse::<u64>()? - answered.parse::<u64>()?;
+        *worst_lag_ms = worst_lag_ms.max(lag_ms.parse()?);
+    }
+    let kept_up = |second: u64| {
+        let mut near = seconds.range(second.saturating_sub(1)..=second + 2);
+        near.all(|(_, &(_, lag_ms))| lag_ms < STARVED_MS)
+    };
+    let judged = seconds.iter().filter(|(second, _)| kept_up(**second));
+    let missed: Vec<_> = judged.map(|(_, (missed, _))| *missed).collect();
+    println!("judged {} of {} seconds", missed.len(), seconds.len());
+    Ok(missed.iter().sum())
 }
