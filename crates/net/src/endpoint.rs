@@ -169,6 +169,7 @@ impl Endpoint {
     ) -> Result<(Stream, Peer), LinkError> {
         let socket = self.connect_tcp(address).await?;
         socket.set_nodelay(true)?;
+        avoid_bbr(&socket, lane);
         let connector = match lane {
             Lane::Fast => &self.fast,
             Lane::Bulk => &self.bulk,
@@ -186,6 +187,7 @@ impl Endpoint {
         socket.set_nodelay(true)?;
         let stream = Stream::from(self.acceptor.accept(socket).await?);
         let (peer, lane) = self.identify(stream.get_ref().1)?;
+        avoid_bbr(stream.get_ref().0, lane);
         Ok((stream, peer, lane))
     }
 
@@ -255,3 +257,16 @@ fn read_certificate(der: &CertificateDer<'_>) -> Option<(IncarnationId, ClusterI
     let (cluster, badge) = wire::decode(&badge).ok()?;
     Some((id, cluster, badge))
 }
+
+/// Every 10 s, BBR allows only four packets in flight for 200 ms, which holds up a whole region's reads.
+/// Cubic is Linux's usual default. A host that prefers BBR lets unprivileged processes choose only Reno.
+#[cfg(target_os = "linux")]
+fn avoid_bbr(socket: &TcpStream, lane: Lane) {
+    let choose = |name| rustix::net::sockopt::set_tcp_congestion(socket, name);
+    if lane == Lane::Fast {
+        let _ = choose("cubic").or_else(|_| choose("reno"));
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn avoid_bbr(_: &TcpStream, _: Lane) {}
