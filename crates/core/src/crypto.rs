@@ -1,8 +1,11 @@
-//! Keys, signatures and public-key sealing. Each has one suite, and nothing is negotiated.
+//! Keys, encryption, signatures and public-key sealing. Each has one suite, and nothing is negotiated.
 
 use std::{fmt, sync::Arc};
 
-use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use aws_lc_rs::{
+    aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey},
+    signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey},
+};
 use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
@@ -49,6 +52,52 @@ impl fmt::Debug for SecretKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("SecretKey(..)")
     }
+}
+
+/// AES-256-GCM. Each message has a number, which is its nonce, so one key must never seal two
+/// different messages under one number. `bound` is authenticated with a message, and not stored.
+pub struct Cipher(LessSafeKey);
+
+impl Cipher {
+    pub const TAG_BYTES: usize = 16;
+
+    pub fn new(key: &SecretKey) -> Self {
+        let key = UnboundKey::new(&AES_256_GCM, key.expose());
+        Self(LessSafeKey::new(key.expect("32 bytes are an AES-256 key")))
+    }
+
+    /// Encrypts `bytes[start..]` in place, and appends its tag.
+    pub fn seal(&self, number: u64, bound: &[u8], bytes: &mut Vec<u8>, start: usize) {
+        let plain = &mut bytes[start..];
+        let tag = self
+            .0
+            .seal_in_place_separate_tag(nonce(number), Aad::from(bound), plain);
+        bytes.extend_from_slice(tag.expect("a message is within AES-GCM's limit").as_ref());
+    }
+
+    pub fn open_in_place<'a>(
+        &self,
+        number: u64,
+        bound: &[u8],
+        sealed: &'a mut [u8],
+    ) -> Option<&'a [u8]> {
+        let plain = self
+            .0
+            .open_in_place(nonce(number), Aad::from(bound), sealed);
+        Some(plain.ok()?)
+    }
+
+    pub fn open(&self, number: u64, bound: &[u8], mut sealed: Vec<u8>) -> Option<Vec<u8>> {
+        let len = self.open_in_place(number, bound, &mut sealed)?.len();
+        sealed.truncate(len);
+        Some(sealed)
+    }
+}
+
+fn nonce(number: u64) -> Nonce {
+    let mut nonce = [0; 12];
+    nonce[..8].copy_from_slice(&number.to_le_bytes());
+    Nonce::assume_unique_for_key(nonce)
 }
 
 /// Something that is signed. The label keeps a signature from standing for another type.

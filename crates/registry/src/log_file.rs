@@ -3,10 +3,9 @@
 //! A file is a header with a random salt, then records. The salt picks the key and a record's place
 //! is its nonce. A process replaces the file before it appends, so no rollback can repeat a nonce.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce as AeadNonce, UnboundKey};
 use kedge_consensus::Write;
 use kedge_core::{
-    crypto::SecretKey,
+    crypto::{Cipher, SecretKey},
     ids::Nonce,
     trust::{RegistryRoot, TrustRoot},
     wire::FORMAT_VERSION,
@@ -34,12 +33,10 @@ pub fn first_log(
 
 pub(crate) struct LogFile {
     key: SecretKey,
+    /// For the file that this process began.
     current: Option<Cipher>,
-}
-
-struct Cipher {
-    key: LessSafeKey,
-    records: u128,
+    /// In that file. The first is number 1.
+    records: u64,
 }
 
 impl LogFile {
@@ -47,6 +44,7 @@ impl LogFile {
         Self {
             key: sealing_key.subkey("kedge registry log", &root.signing_key().public().0),
             current: None,
+            records: 0,
         }
     }
 
@@ -57,33 +55,26 @@ impl LogFile {
             Some((&version, _)) => return Err(StartError::Format(version)),
             None => return Ok(Vec::new()),
         };
-        let mut cipher = self.cipher(Nonce(*salt));
-        let next = || {
+        let cipher = self.cipher(Nonce(*salt));
+        let next = |number| {
             let (len, body) = rest.split_first_chunk()?;
             let (sealed, after) = body.split_at_checked(u32::from_be_bytes(*len) as usize)?;
             rest = after;
-            let (mut record, nonce) = (sealed.to_vec(), cipher.next_nonce());
-            let plain = cipher.key.open_in_place(nonce, Aad::empty(), &mut record);
-            let len = plain.ok()?.len();
-            record.truncate(len);
-            Some(record)
+            cipher.open(number, &[], sealed.to_vec())
         };
-        Ok(std::iter::from_fn(next).collect())
+        Ok((1..).map_while(next).collect())
     }
 
     pub fn seal(&mut self, mut write: Write, rng: &mut impl CryptoRng) -> Store {
         let mut bytes = Vec::new();
         if write.replace {
             let salt = Nonce::random(rng);
-            self.current = Some(self.cipher(salt));
+            (self.current, self.records) = (Some(self.cipher(salt)), 0);
             bytes = [MAGIC, &[FORMAT_VERSION], &salt.0].concat();
         }
-        let cipher = self.current.as_mut().expect("the first write replaces");
-        let nonce = cipher.next_nonce();
-        cipher
-            .key
-            .seal_in_place_append_tag(nonce, Aad::empty(), &mut write.record)
-            .expect("a record is far below AES-GCM's limit");
+        let cipher = self.current.as_ref().expect("the first write replaces");
+        self.records += 1;
+        cipher.seal(self.records, &[], &mut write.record, 0);
         let len = u32::try_from(write.record.len()).expect("a record is below 4 GiB");
         bytes.extend_from_slice(&len.to_be_bytes());
         bytes.append(&mut write.record);
@@ -95,19 +86,7 @@ impl LogFile {
     }
 
     fn cipher(&self, salt: Nonce) -> Cipher {
-        let key = UnboundKey::new(&AES_256_GCM, self.key.subkey("file", &salt.0).expose());
-        Cipher {
-            key: LessSafeKey::new(key.expect("the key has 32 bytes")),
-            records: 0,
-        }
-    }
-}
-
-impl Cipher {
-    fn next_nonce(&mut self) -> AeadNonce {
-        self.records += 1;
-        let bytes = self.records.to_le_bytes();
-        AeadNonce::assume_unique_for_key(std::array::from_fn(|i| bytes[i]))
+        Cipher::new(&self.key.subkey("file", &salt.0))
     }
 }
 

@@ -13,14 +13,18 @@ use std::{
     },
 };
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
-use kedge_core::{crypto::SecretKey, ids, log::ValueRef, wire};
+use kedge_core::{
+    crypto::{Cipher, SecretKey},
+    ids,
+    log::ValueRef,
+    wire,
+};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{Disk, File, frame::Frame, index::Place};
 
-pub const TAG_BYTES: usize = 16;
+pub const TAG_BYTES: usize = Cipher::TAG_BYTES;
 /// The file's marker, then the lengths of the sealed frame and of its sealed values.
 const HEADER_BYTES: usize = 16;
 /// Lengths are read before they can be checked, so a damaged one must not cost more memory than this.
@@ -55,7 +59,7 @@ pub struct DataFile {
     pub order: u64,
     /// Random, so that a place never points into a file from before a rollback.
     pub id: u32,
-    cipher: LessSafeKey,
+    cipher: Cipher,
     /// Starts each frame, so that a reader finds the next one after damage.
     marker: [u8; 8],
     file: RwLock<Option<Arc<dyn File>>>,
@@ -97,7 +101,7 @@ impl DataFile {
             kind,
             order,
             id: (u64::from_le_bytes(id) as u32).max(1),
-            cipher: cipher(&key),
+            cipher: Cipher::new(&key),
             marker,
             file: RwLock::default(),
             durable: AtomicU64::new(0),
@@ -236,10 +240,8 @@ impl DataFile {
 
     /// The seal binds the value's hash, so these are the bytes that `value` stands for, or none.
     pub fn read_value(&self, offset: u64, value: &ValueRef) -> Option<Bytes> {
-        let mut bytes = self.read(offset, value.len as usize + TAG_BYTES)?;
-        self.unseal(offset, &value.hash, &mut bytes)?;
-        bytes.truncate(value.len as usize);
-        Some(bytes.into())
+        let sealed = self.read(offset, value.len as usize + TAG_BYTES)?;
+        Some(self.cipher.open(offset, &value.hash, sealed)?.into())
     }
 
     pub fn read_frame(&self, offset: u64) -> Option<Found> {
@@ -252,8 +254,8 @@ impl DataFile {
         if values_start > self.size() || frame_len > MAX_FRAME_BYTES as u64 {
             return None;
         }
-        let mut bytes = self.read(start, frame_len as usize)?;
-        let frame = wire::decode(self.unseal(start, &header, &mut bytes)?).ok()?;
+        let sealed = self.read(start, frame_len as usize)?;
+        let frame = wire::decode(&self.cipher.open(start, &header, sealed)?).ok()?;
         Some(Found {
             frame,
             offset,
@@ -276,7 +278,7 @@ impl DataFile {
             );
             let plain = bytes
                 .get_mut(start..end)
-                .and_then(|sealed| self.unseal(offset, &value.hash, sealed));
+                .and_then(|sealed| self.cipher.open_in_place(offset, &value.hash, sealed));
             visit(self.place(offset), plain);
             start = end;
         }
@@ -333,28 +335,6 @@ impl DataFile {
 
     /// Seals `bytes[start..]`, where `bytes` will lie at `offset`.
     fn seal_from(&self, start: usize, offset: u64, bound: &[u8], bytes: &mut Vec<u8>) {
-        let nonce = nonce(offset + start as u64);
-        let tag =
-            self.cipher
-                .seal_in_place_separate_tag(nonce, Aad::from(bound), &mut bytes[start..]);
-        bytes.extend_from_slice(tag.expect("a frame is within the cipher's limit").as_ref());
+        self.cipher.seal(offset + start as u64, bound, bytes, start);
     }
-
-    fn unseal<'a>(&self, offset: u64, bound: &[u8], sealed: &'a mut [u8]) -> Option<&'a [u8]> {
-        Some(
-            self.cipher
-                .open_in_place(nonce(offset), Aad::from(bound), sealed)
-                .ok()?,
-        )
-    }
-}
-
-pub fn cipher(key: &SecretKey) -> LessSafeKey {
-    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key.expose()).expect("the key has 32 bytes"))
-}
-
-pub fn nonce(offset: u64) -> Nonce {
-    let mut nonce = [0; 12];
-    nonce[..8].copy_from_slice(&offset.to_le_bytes());
-    Nonce::assume_unique_for_key(nonce)
 }

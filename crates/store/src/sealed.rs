@@ -1,10 +1,12 @@
 //! Small files that are encrypted, authenticated and replaced as a whole.
 
-use aws_lc_rs::aead::{Aad, LessSafeKey};
-use kedge_core::{crypto::SecretKey, ids, wire};
+use kedge_core::{
+    crypto::{Cipher, SecretKey},
+    ids, wire,
+};
 use rand::CryptoRng;
 
-use crate::{Disk, DiskError, file};
+use crate::{Disk, DiskError};
 
 /// A host can plant a file of any size, so larger ones are not even read.
 const MAX_BYTES: u64 = 16 << 20;
@@ -19,9 +21,7 @@ pub fn write_sealed(
 ) -> Result<(), DiskError> {
     let salt = ids::Nonce::random(rng);
     let mut sealed = bytes.to_vec();
-    cipher(key, &salt)
-        .seal_in_place_append_tag(file::nonce(0), Aad::from(name), &mut sealed)
-        .expect("a small file is within the cipher's limit");
+    cipher(key, &salt).seal(0, name.as_bytes(), &mut sealed, 0);
     let draft = format!("{name}.new");
     let file = disk.create(&draft)?;
     file.write_at(0, &[wire::encode(&salt), sealed].concat())?;
@@ -38,16 +38,11 @@ pub fn read_sealed(disk: &dyn Disk, name: &str, keys: &[SecretKey]) -> Option<Ve
     let mut bytes = vec![0; size as usize];
     file.read_at(0, &mut bytes).ok()?;
     let (salt, sealed) = wire::decode_prefix(&bytes).ok()?;
-    keys.iter().rev().find_map(|key| {
-        let mut plain = sealed.to_vec();
-        let opened = cipher(key, &salt).open_in_place(file::nonce(0), Aad::from(name), &mut plain);
-        let len = opened.ok()?.len();
-        plain.truncate(len);
-        Some(plain)
-    })
+    let open = |key| cipher(key, &salt).open(0, name.as_bytes(), sealed.to_vec());
+    keys.iter().rev().find_map(open)
 }
 
 /// Each salt gives a new key, which is used once.
-fn cipher(key: &SecretKey, salt: &ids::Nonce) -> LessSafeKey {
-    file::cipher(&key.subkey("sealed file", &salt.0))
+fn cipher(key: &SecretKey, salt: &ids::Nonce) -> Cipher {
+    Cipher::new(&key.subkey("sealed file", &salt.0))
 }
