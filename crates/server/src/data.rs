@@ -1,15 +1,11 @@
 //! A data directory, which only one process may use at a time.
 
-use std::{
-    fs::{DirBuilder, File},
-    io,
-    os::unix::fs::DirBuilderExt,
-    path::Path,
-};
+use std::{fs::File, io, path::Path};
 
 use anyhow::{Context, Result, bail};
+use kedge_store::make_folder;
 
-use crate::{files, process};
+use crate::process;
 
 /// Guards against an operator's mistake. No promise rests on it, since a host can copy the disk.
 pub(crate) struct DataLock {
@@ -32,18 +28,4 @@ impl DataLock {
             Err(error) => Err(error).with_context(context),
         }
     }
-}
-
-/// Makes a private folder and its parents, so that they outlast a power loss.
-pub(crate) fn make_folder(folder: &Path) -> io::Result<()> {
-    if folder.is_dir() {
-        return Ok(());
-    }
-    let parent = files::folder_of(folder);
-    make_folder(parent)?;
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(folder)?;
-    File::open(parent)?.sync_all()
 }

@@ -98,7 +98,7 @@ impl Stored for IssuerCredential {
 pub fn write_private(path: &Path, contents: &[u8]) -> Result<()> {
     let folder = folder_of(path);
     let write = || -> std::io::Result<()> {
-        crate::data::make_folder(folder)?;
+        kedge_store::make_folder(folder)?;
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
         file.write_all(contents)?;
         file.as_file().sync_all()?;

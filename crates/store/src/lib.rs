@@ -32,7 +32,7 @@ mod tuning;
 use std::{io, sync::Arc};
 
 pub use copy::{CopyReply, CopyRequest};
-pub use disk::{Disk, File, FsDisk, MemDisk};
+pub use disk::{Disk, File, FsDisk, MemDisk, make_folder};
 pub use log::{SyncDone, SyncJob};
 pub use maintenance::{Maintained, MaintenanceJob};
 pub use reader::{Page, Reader, Which};

@@ -10,10 +10,10 @@ use std::{
 
 use anyhow::{Context, Result};
 use kedge_registry::Store;
+use kedge_store::make_folder;
 use tokio::sync::mpsc;
 
 use super::driver::Input;
-use crate::data::make_folder;
 
 pub fn log_path(data: &Path) -> PathBuf {
     data.join("registry.log")

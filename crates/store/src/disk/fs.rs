@@ -91,7 +91,9 @@ impl File for fs::File {
     }
 }
 
-fn make_folder(folder: &Path) -> io::Result<()> {
+/// Makes a private folder and its parents, so that they outlast a power loss.
+pub fn make_folder(folder: &Path) -> io::Result<()> {
+    let folder = std::path::absolute(folder)?;
     let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else {
         return Ok(());
     };
@@ -99,6 +101,6 @@ fn make_folder(folder: &Path) -> io::Result<()> {
     fs::DirBuilder::new()
         .recursive(true)
         .mode(0o700)
-        .create(folder)?;
+        .create(&folder)?;
     fs::File::open(parent)?.sync_all()
 }

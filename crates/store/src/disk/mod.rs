@@ -7,7 +7,7 @@ mod memory;
 
 use std::{io, sync::Arc};
 
-pub use fs::FsDisk;
+pub use fs::{FsDisk, make_folder};
 pub use memory::MemDisk;
 
 /// A folder. Creations, renames and removals are durable only after [`Disk::sync`].
