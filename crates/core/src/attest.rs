@@ -207,8 +207,6 @@ pub struct Attested {
     pub platform: Platform,
     pub claims: Claims,
     pub issuer: Option<Issuer>,
-    pub platform_endorsed_by: AdminSet,
-    pub release_endorsed_by: AdminSet,
 }
 
 impl Attested {
@@ -218,8 +216,8 @@ impl Attested {
         release: &Endorsed<Release>,
         root: &TrustRoot,
     ) -> Result<Self, AttestError> {
-        let platform_endorsed_by = certificate.verify(root)?.clone();
-        let release_endorsed_by = check_release(release, claims.measurement, root)?.clone();
+        certificate.verify(root)?;
+        check_release(release, claims.measurement, root)?;
         let platform = certificate.unverified().clone();
         if platform.key != claims.platform {
             return Err(AttestError::Evidence);
@@ -229,21 +227,20 @@ impl Attested {
             platform,
             claims: claims.clone(),
             issuer: certificate.issuer().cloned(),
-            platform_endorsed_by,
-            release_endorsed_by,
         })
     }
 }
 
-fn check_release<'a>(
-    release: &'a Endorsed<Release>,
+fn check_release(
+    release: &Endorsed<Release>,
     measurement: Hash,
-    root: &'a TrustRoot,
-) -> Result<&'a AdminSet, AttestError> {
+    root: &TrustRoot,
+) -> Result<(), AttestError> {
     if release.statement.measurement != measurement {
         return Err(AttestError::Measurement(measurement));
     }
-    release.verify(root).map_err(AttestError::Release)
+    release.verify(root).map_err(AttestError::Release)?;
+    Ok(())
 }
 
 /// What stands in for a chip: its fused key, and the certificate of that key.

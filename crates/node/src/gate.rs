@@ -6,7 +6,7 @@
 use std::{
     fmt,
     sync::{
-        Arc, Mutex,
+        Arc,
         atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst},
     },
 };
@@ -25,7 +25,7 @@ use kedge_core::{
     status::Refusal,
     view::View,
 };
-use kedge_store::{Page, ReadError, Reader, Stats, Which};
+use kedge_store::{Page, ReadError, Reader, Which};
 
 /// How many keys a node hands out between signs of life from both the registry and a majority.
 /// It bounds what a frozen clock can buy, and is ten times what a busy node needs.
@@ -34,7 +34,6 @@ pub const ANSWER_BUDGET: i64 = 1 << 21;
 pub struct Gate {
     pub node: NodeId,
     pub counters: Counters,
-    pub store_stats: Mutex<Stats>,
     standing: ArcSwap<Standing>,
     time_ms: AtomicU64,
     budget: AtomicI64,
@@ -94,7 +93,6 @@ impl Gate {
         Self {
             node,
             counters: Counters::default(),
-            store_stats: Mutex::default(),
             standing: ArcSwap::from_pointee(standing),
             time_ms: AtomicU64::new(0),
             budget: AtomicI64::new(0),

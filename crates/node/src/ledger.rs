@@ -303,13 +303,10 @@ impl Ledger {
             self.store.add_key(key.clone());
             self.key_count += 1;
         }
-        if std::mem::take(&mut self.has_just_maintained)
-            || cx.every(&mut self.next_maintenance, MAINTENANCE_PERIOD)
-        {
-            if let Some(job) = self.store.maintain() {
-                cx.start(Work::Maintain(job));
-            }
-            *cx.gate.store_stats.lock().expect("no holder panics") = self.store.stats();
+        let is_due = std::mem::take(&mut self.has_just_maintained)
+            || cx.every(&mut self.next_maintenance, MAINTENANCE_PERIOD);
+        if is_due && let Some(job) = self.store.maintain() {
+            cx.start(Work::Maintain(job));
         }
         cx.gate
             .counters

@@ -79,6 +79,5 @@ pub struct Stats {
     pub damaged_records: u64,
     pub copied_bytes: u64,
     pub compacted_bytes: u64,
-    pub scrubbed_bytes: u64,
     pub disk_errors: u64,
 }

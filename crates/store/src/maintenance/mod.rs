@@ -62,7 +62,6 @@ impl Maintenance {
                 .as_ref()
                 .map_or(0, |file| file.durable()),
             compacted_bytes: self.compaction.moved_bytes,
-            scrubbed_bytes: self.scrub.read_bytes,
             disk_errors: self.disk_errors,
             ..Stats::default()
         }

@@ -13,7 +13,6 @@ pub(super) struct Scrub {
     step: Step,
     /// The first tick at which the next step may run.
     pub due: u64,
-    pub read_bytes: u64,
 }
 
 enum Step {
@@ -55,11 +54,6 @@ impl Store {
     pub(super) fn values_scrubbed(&mut self, sweep: Sweep) {
         self.forget_values(sweep.damaged);
         let scrub = &mut self.maintenance.scrub;
-        scrub.read_bytes += sweep
-            .values
-            .iter()
-            .map(|value| value.len() as u64)
-            .sum::<u64>();
         scrub.step = sweep.next.map(Step::Values).unwrap_or_else(|| {
             let (state, checkpoints) = (self.shared.state.read(), &self.maintenance.checkpoints);
             let replayed = state
@@ -76,7 +70,6 @@ impl Store {
             return self.rewrite();
         };
         if let Step::Frames(files, offset) = &mut self.maintenance.scrub.step {
-            self.maintenance.scrub.read_bytes += next - *offset;
             *offset = next;
             if next >= file.durable() {
                 files.pop();
