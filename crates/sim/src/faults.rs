@@ -17,6 +17,7 @@ use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom},
 };
+use strum::VariantArray;
 
 use crate::{
     oracle::Checked,
@@ -30,7 +31,7 @@ use crate::{
 
 pub(crate) const MAX_NODES: usize = 9;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, VariantArray)]
 pub enum Fault {
     Weather,
     Isolate,
@@ -62,41 +63,6 @@ pub enum Fault {
     Remove,
     Leave,
 }
-
-pub(crate) const FAULTS: [Fault; 29] = {
-    use Fault::*;
-    [
-        Weather,
-        Isolate,
-        Split,
-        CutOneLink,
-        Kill,
-        PowerLoss,
-        Blackout,
-        Pause,
-        PlannedStop,
-        Clone,
-        Rollback,
-        Wipe,
-        Corrupt,
-        Swap,
-        Splice,
-        FullDisk,
-        SlowDisk,
-        ClockRate,
-        ClockJump,
-        ClockSkew,
-        SkewAllClocks,
-        SlowAllDisks,
-        Join,
-        Forge,
-        RevokeNode,
-        RevokeRelease,
-        RevokeClient,
-        Remove,
-        Leave,
-    ]
-};
 
 pub(crate) struct Nemesis {
     /// How often each fault struck.
@@ -263,7 +229,12 @@ impl Nemesis {
                 }
                 return Some(());
             }
-            _ => return self.administer(world, fault, machine, until),
+            Fault::Join
+            | Fault::Forge
+            | Fault::RevokeNode
+            | Fault::RevokeRelease
+            | Fault::RevokeClient
+            | Fault::Remove => return self.administer(world, fault, machine, until),
         };
         self.undos.push((until, undo));
         Some(())

@@ -17,12 +17,13 @@ use kedge_registry::admin::Action;
 use kedge_store::Tuning;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
+use strum::VariantArray;
 
 use crate::{
     Promise, Violation,
     clients::{APPS, Load, app},
     disasters::DISASTERS,
-    faults::{FAULTS, Nemesis},
+    faults::{Fault, Nemesis},
     oracle::Checked,
     progress::PATIENCE,
     world::{Layout, World},
@@ -118,8 +119,11 @@ fn play(world: &mut World, nemesis: &mut Nemesis, counts: &mut BTreeMap<String, 
         world.await_service(PATIENCE)?;
     }
     // A few kinds at a time reach states that an even mix of all would not.
-    let kinds = [2, 4, 8, FAULTS.len()][world.rng.random_range(0..4)];
-    let faults: Vec<_> = FAULTS.sample(&mut world.rng, kinds).copied().collect();
+    let kinds = [2, 4, 8, Fault::VARIANTS.len()][world.rng.random_range(0..4)];
+    let faults: Vec<_> = Fault::VARIANTS
+        .sample(&mut world.rng, kinds)
+        .copied()
+        .collect();
     let gap = Duration::from_millis([200, 500, 1200][world.rng.random_range(0..3)]);
     let length = Duration::from_secs([3, 6, 6, 12][world.rng.random_range(0..4)]);
     nemesis.storm(world, &faults, gap, length)?;

@@ -6,7 +6,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{Damage, damage};
 use crate::cluster::Id;
-use crate::workload::{Action, Fault, RANDOM_ACTIONS, RandomFaults, Target, Workload};
+use crate::workload::{Action, Fault, RandomFaults, Target, Workload};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Strike {
@@ -65,7 +65,7 @@ pub fn plan(workload: &Workload) -> Vec<Strike> {
 impl Planner<'_> {
     fn draw_faults(&mut self, random: &RandomFaults) -> Vec<(Fault, Option<f64>)> {
         let actions = if random.actions.is_empty() {
-            &RANDOM_ACTIONS[..]
+            &Action::drawn_at_random()
         } else {
             &random.actions
         };
@@ -209,7 +209,7 @@ mod tests {
     #[test]
     fn random_faults_use_every_action_spare_the_revoked_and_hit_a_minority_or_everything() {
         let strikes = soak(1);
-        for action in RANDOM_ACTIONS {
+        for action in Action::drawn_at_random() {
             assert!(
                 strikes.iter().any(|strike| strike.fault.action == action),
                 "{action}"

@@ -1,12 +1,14 @@
 //! The workload file: a cluster's size, the load on it, the faults, and the figures expected.
 
+mod faults;
+
 use std::collections::BTreeMap;
-use std::fmt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+pub use self::faults::{Action, Fault, RandomFaults, Target};
 use crate::value;
 
 /// A parsed and checked workload. `workloads/harborline.toml` explains every key.
@@ -70,76 +72,6 @@ pub struct Phase {
     pub fresh_context_share: f64,
 }
 
-#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
-#[serde(deny_unknown_fields)]
-pub struct Fault {
-    pub at_s: f64,
-    #[serde(rename = "do")]
-    pub action: Action,
-    pub target: Target,
-    pub for_s: Option<f64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Action {
-    Kill,
-    Restart,
-    Pause,
-    Slow,
-    Clone,
-    PowerLoss,
-    Add,
-    Revoke,
-    Partition,
-    PartitionOneWay,
-    PartitionPartial,
-    TamperNetwork,
-    RedirectNetwork,
-    RollbackDisk,
-    WipeDisk,
-    CorruptDisk,
-    TruncateDisk,
-    SwapDisk,
-    SpliceDisk,
-    RollbackLiveDisk,
-    WipeLiveDisk,
-    CorruptLiveDisk,
-    TruncateLiveDisk,
-    SwapLiveDisk,
-    SpliceLiveDisk,
-    FillDisk,
-    SkewClock,
-    JumpClock,
-    SlowClock,
-    FreezeClock,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
-#[serde(try_from = "String", into = "String")]
-pub enum Target {
-    Nodes(usize),
-    Registry(usize),
-    Region(String),
-    Sequencer,
-    RegistryLeader,
-    /// Every key node.
-    All,
-    /// Every key node and every registry replica.
-    Everything,
-}
-
-/// Faults drawn from the seed, one after another, for as long as the phases last.
-#[derive(Clone, Debug, Deserialize, Serialize)]
-#[serde(deny_unknown_fields)]
-pub struct RandomFaults {
-    pub mean_gap_s: f64,
-    pub max_for_s: f64,
-    /// The actions to draw from; all of them if empty.
-    #[serde(default, rename = "do")]
-    pub actions: Vec<Action>,
-}
-
 /// Changes to a workload's size from the command line.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Overrides {
@@ -177,42 +109,6 @@ pub const FIGURES: [&str; 11] = [
     "max_join_s",
     "max_recovery_s",
 ];
-
-/// Every fault but `add`, which random faults use only to replace a revoked node.
-pub const RANDOM_ACTIONS: [Action; 29] = {
-    use Action::*;
-    [
-        Kill,
-        Restart,
-        Pause,
-        Slow,
-        Clone,
-        PowerLoss,
-        Revoke,
-        Partition,
-        PartitionOneWay,
-        PartitionPartial,
-        TamperNetwork,
-        RedirectNetwork,
-        RollbackDisk,
-        WipeDisk,
-        CorruptDisk,
-        TruncateDisk,
-        SwapDisk,
-        SpliceDisk,
-        RollbackLiveDisk,
-        WipeLiveDisk,
-        CorruptLiveDisk,
-        TruncateLiveDisk,
-        SwapLiveDisk,
-        SpliceLiveDisk,
-        FillDisk,
-        SkewClock,
-        JumpClock,
-        SlowClock,
-        FreezeClock,
-    ]
-};
 
 /// Regions are told apart by three bits of a loopback address.
 pub const MAX_REGIONS: usize = 8;
@@ -446,64 +342,11 @@ impl Default for ValueBytes {
     }
 }
 
-impl TryFrom<String> for Target {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        let count = |digits: &str| digits.parse().ok().filter(|&count| count > 0);
-        let target = match text.split_once(':') {
-            Some(("nodes", digits)) => count(digits).map(Self::Nodes),
-            Some(("registry", digits)) => count(digits).map(Self::Registry),
-            Some(("region", name)) => Some(Self::Region(name.into())),
-            _ => [
-                Self::Sequencer,
-                Self::RegistryLeader,
-                Self::All,
-                Self::Everything,
-            ]
-            .into_iter()
-            .find(|target| target.to_string() == text),
-        };
-        target.ok_or_else(|| {
-            format!(
-                "{text:?} is not a target; use nodes:N, registry:N, region:NAME, sequencer, \
-                 registry-leader, all or everything"
-            )
-        })
-    }
-}
-
-impl From<Target> for String {
-    fn from(target: Target) -> Self {
-        target.to_string()
-    }
-}
-
-impl fmt::Display for Target {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Nodes(count) => write!(f, "nodes:{count}"),
-            Self::Registry(count) => write!(f, "registry:{count}"),
-            Self::Region(name) => write!(f, "region:{name}"),
-            Self::Sequencer => f.write_str("sequencer"),
-            Self::RegistryLeader => f.write_str("registry-leader"),
-            Self::All => f.write_str("all"),
-            Self::Everything => f.write_str("everything"),
-        }
-    }
-}
-
-impl fmt::Display for Action {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(f)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const HARBORLINE: &str = include_str!("../../../workloads/harborline.toml");
+    const HARBORLINE: &str = include_str!("../../../../workloads/harborline.toml");
 
     #[test]
     fn every_shipped_workload_parses() {

@@ -1,0 +1,137 @@
+//! How a workload file names faults and their victims.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use strum::VariantArray;
+
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_s: f64,
+    #[serde(rename = "do")]
+    pub action: Action,
+    pub target: Target,
+    pub for_s: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize, VariantArray)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Kill,
+    Restart,
+    Pause,
+    Slow,
+    Clone,
+    PowerLoss,
+    Add,
+    Revoke,
+    Partition,
+    PartitionOneWay,
+    PartitionPartial,
+    TamperNetwork,
+    RedirectNetwork,
+    RollbackDisk,
+    WipeDisk,
+    CorruptDisk,
+    TruncateDisk,
+    SwapDisk,
+    SpliceDisk,
+    RollbackLiveDisk,
+    WipeLiveDisk,
+    CorruptLiveDisk,
+    TruncateLiveDisk,
+    SwapLiveDisk,
+    SpliceLiveDisk,
+    FillDisk,
+    SkewClock,
+    JumpClock,
+    SlowClock,
+    FreezeClock,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Target {
+    Nodes(usize),
+    Registry(usize),
+    Region(String),
+    Sequencer,
+    RegistryLeader,
+    /// Every key node.
+    All,
+    /// Every key node and every registry replica.
+    Everything,
+}
+
+/// Faults drawn from the seed, one after another, for as long as the phases last.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct RandomFaults {
+    pub mean_gap_s: f64,
+    pub max_for_s: f64,
+    /// The actions to draw from; all of them if empty.
+    #[serde(default, rename = "do")]
+    pub actions: Vec<Action>,
+}
+
+impl Action {
+    /// Every fault but `add`, which random faults use only to replace a revoked node.
+    pub fn drawn_at_random() -> Vec<Self> {
+        let all = Self::VARIANTS.iter().copied();
+        all.filter(|&action| action != Self::Add).collect()
+    }
+}
+
+impl TryFrom<String> for Target {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let count = |digits: &str| digits.parse().ok().filter(|&count| count > 0);
+        let target = match text.split_once(':') {
+            Some(("nodes", digits)) => count(digits).map(Self::Nodes),
+            Some(("registry", digits)) => count(digits).map(Self::Registry),
+            Some(("region", name)) => Some(Self::Region(name.into())),
+            _ => [
+                Self::Sequencer,
+                Self::RegistryLeader,
+                Self::All,
+                Self::Everything,
+            ]
+            .into_iter()
+            .find(|target| target.to_string() == text),
+        };
+        target.ok_or_else(|| {
+            format!(
+                "{text:?} is not a target; use nodes:N, registry:N, region:NAME, sequencer, \
+                 registry-leader, all or everything"
+            )
+        })
+    }
+}
+
+impl From<Target> for String {
+    fn from(target: Target) -> Self {
+        target.to_string()
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Nodes(count) => write!(f, "nodes:{count}"),
+            Self::Registry(count) => write!(f, "registry:{count}"),
+            Self::Region(name) => write!(f, "region:{name}"),
+            Self::Sequencer => f.write_str("sequencer"),
+            Self::RegistryLeader => f.write_str("registry-leader"),
+            Self::All => f.write_str("all"),
+            Self::Everything => f.write_str("everything"),
+        }
+    }
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
