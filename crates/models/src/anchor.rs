@@ -5,10 +5,13 @@
 //! registry sees an anchor's term and height but not its ancestry, so the other rules alone must keep the head on
 //! one chain.
 
+mod cases;
+
 use stateright::{Model, Property};
 
+use crate::Rules;
 use crate::set::Set;
-use crate::{Case, Rules};
+pub use cases::cases;
 
 const ONE_CHAIN: &str = "the head never leaves an anchored block behind";
 const STORED: &str = "a majority stores the head, but for what the registry carries";
@@ -56,115 +59,6 @@ pub struct Size {
 pub struct Anchor {
     pub size: Size,
     pub rules: Rules<Rule>,
-}
-
-pub fn cases() -> Vec<Case> {
-    let writes = Size {
-        nodes: 3,
-        terms: 2,
-        blocks: 3,
-        reboots: 1,
-        read: false,
-        carries: false,
-    };
-    let carries = Size {
-        reboots: 0,
-        carries: true,
-        ..writes
-    };
-    let reads = Size {
-        blocks: 2,
-        reboots: 0,
-        read: true,
-        ..writes
-    };
-    let safe = |name, size, reaches| {
-        Case::safe(
-            name,
-            Anchor {
-                size,
-                rules: Rules::all(),
-            },
-            reaches,
-        )
-    };
-    let needs = |rule, invariant, size| {
-        Case::needs("anchor", rule, invariant, |rules| Anchor { size, rules })
-    };
-    vec![
-        safe("anchor/writes", writes, &[FORK, PRUNED, REBOOTED]),
-        safe("anchor/reads", reads, &[FORK, READ]),
-        safe("anchor/carries", carries, &[FORK, INHERITED]),
-        safe(
-            "anchor/carries-and-reboots",
-            Size {
-                reboots: 1,
-                ..carries
-            },
-            &[FORK, REBOOTED, INHERITED],
-        )
-        .large(),
-        safe(
-            "anchor/three-terms",
-            Size {
-                terms: 3,
-                blocks: 4,
-                reboots: 0,
-                ..writes
-            },
-            &[FORK, PRUNED],
-        )
-        .large(),
-        safe(
-            "anchor/writes-and-reads",
-            Size {
-                read: true,
-                ..writes
-            },
-            &[FORK, REBOOTED, READ],
-        )
-        .large(),
-        needs(
-            Rule::NoMemorySnapshots,
-            ONE_CHAIN,
-            Size {
-                terms: 1,
-                reboots: 0,
-                ..writes
-            },
-        ),
-        needs(Rule::KeepUntilExcluded, STORED, writes),
-        needs(
-            Rule::CurrentSequencer,
-            ONE_CHAIN,
-            Size {
-                reboots: 0,
-                ..writes
-            },
-        ),
-        needs(
-            Rule::RaiseHeight,
-            ONE_CHAIN,
-            Size {
-                reboots: 0,
-                ..writes
-            },
-        ),
-        needs(
-            Rule::GrantWithHead,
-            ONE_CHAIN,
-            Size {
-                reboots: 0,
-                ..writes
-            },
-        ),
-        needs(Rule::CurrentIncarnation, STORED, writes),
-        needs(Rule::ReleaseByHash, RELEASED, writes),
-        needs(Rule::RoundAfterRequest, FRESH, reads),
-        needs(Rule::WaitForHead, FRESH, reads),
-        needs(Rule::CarryNextBlock, STORED, carries),
-        needs(Rule::StoredInTerm, ACKNOWLEDGED, carries),
-    ]
 }
 
 /// Blocks, processes and terms are numbered as they are made. Block 0 is the empty log.
