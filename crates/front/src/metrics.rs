@@ -120,10 +120,8 @@ impl Node {
             .map(|lane| counter(&lane.counts).load(Relaxed))
             .sum()
     }
-}
 
-impl Collector for Node {
-    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+    fn encode_requests(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
         let help = "Clients' requests, by kind and result.";
         let mut requests =
             encoder.encode_descriptor("requests", help, None, MetricType::Counter)?;
@@ -139,127 +137,129 @@ impl Collector for Node {
             }
         }
 
-        let shared = &self.shared;
-        let (node, get) = (&shared.gate.counters, |counter: &AtomicU64| {
-            counter.load(Relaxed)
-        });
-        let counters = [
-            (
-                "handshakes",
-                "Clients' handshakes that succeeded.",
-                self.sum(|counts| &counts.handshakes),
-            ),
-            (
-                "handshakes_failed",
-                "Clients' handshakes that did not.",
-                self.sum(|counts| &counts.handshakes_failed),
-            ),
-            (
-                "connections_refused",
-                "Connections past their app's share.",
-                self.sum(|counts| &counts.connections_refused),
-            ),
-            (
-                "audit_records",
-                "Audit records made.",
-                shared.trail.records(),
-            ),
-            (
-                "audit_records_lost",
-                "Audit records that were not written.",
-                shared.trail.records_lost(),
-            ),
-            (
-                "terms_sequenced",
-                "Terms in which this node was the sequencer.",
-                get(&node.terms_sequenced),
-            ),
-            (
-                "confirms",
-                "Confirms from the registry.",
-                get(&node.confirms),
-            ),
-            (
-                "secrets_sealed",
-                "Times that it sealed the secret to a joiner.",
-                get(&node.secrets_sealed),
-            ),
-            (
-                "claims_wiped",
-                "Secrets wiped because their claim lost.",
-                get(&node.claims_wiped),
-            ),
-            (
-                "replies_rejected",
-                "Peers' replies that failed a check.",
-                get(&node.replies_rejected),
-            ),
-            (
-                "blocks_fetched",
-                "Blocks fetched from peers.",
-                get(&node.blocks_fetched),
-            ),
-            (
-                "pieces_fetched",
-                "Pieces of state fetched from peers.",
-                get(&node.pieces_fetched),
-            ),
-        ];
-        for (name, help, value) in counters {
+        Ok(())
+    }
+
+    fn encode_counters(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let mut counter = |name, help, value: u64| {
             ConstCounter::new(value).encode(encoder.encode_descriptor(
                 name,
                 help,
                 None,
                 MetricType::Counter,
-            )?)?;
-        }
+            )?)
+        };
+        counter(
+            "handshakes",
+            "Clients' handshakes that succeeded.",
+            self.sum(|counts| &counts.handshakes),
+        )?;
+        counter(
+            "handshakes_failed",
+            "Clients' handshakes that did not.",
+            self.sum(|counts| &counts.handshakes_failed),
+        )?;
+        counter(
+            "connections_refused",
+            "Connections past their app's share.",
+            self.sum(|counts| &counts.connections_refused),
+        )?;
+        let (trail, node) = (&self.shared.trail, &self.shared.gate.counters);
+        counter("audit_records", "Audit records made.", trail.records())?;
+        counter(
+            "audit_records_lost",
+            "Audit records that were not written.",
+            trail.records_lost(),
+        )?;
+        counter(
+            "terms_sequenced",
+            "Terms in which this node was the sequencer.",
+            node.terms_sequenced.load(Relaxed),
+        )?;
+        counter(
+            "confirms",
+            "Confirms from the registry.",
+            node.confirms.load(Relaxed),
+        )?;
+        counter(
+            "secrets_sealed",
+            "Times that it sealed the secret to a joiner.",
+            node.secrets_sealed.load(Relaxed),
+        )?;
+        counter(
+            "claims_wiped",
+            "Secrets wiped because their claim lost.",
+            node.claims_wiped.load(Relaxed),
+        )?;
+        counter(
+            "replies_rejected",
+            "Peers' replies that failed a check.",
+            node.replies_rejected.load(Relaxed),
+        )?;
+        counter(
+            "blocks_fetched",
+            "Blocks fetched from peers.",
+            node.blocks_fetched.load(Relaxed),
+        )?;
+        counter(
+            "pieces_fetched",
+            "Pieces of state fetched from peers.",
+            node.pieces_fetched.load(Relaxed),
+        )?;
+        counter(
+            "blocks_carried",
+            "Blocks given to the registry to carry.",
+            node.blocks_carried.load(Relaxed),
+        )
+    }
 
-        let lanes = || self.lanes.iter();
-        let epoch = shared
-            .gate
-            .standing()
-            .view
-            .as_ref()
-            .map_or(0, |view| view.epoch);
-
-        let gauges = [
-            (
-                "serving",
-                "1 while the node answers clients.",
-                u64::from(shared.refusal().is_none()),
-            ),
-            ("epoch", "The epoch of its view.", epoch),
-            ("term", "The sequencer's term.", get(&node.term)),
-            (
-                "applied_height",
-                "The newest block that readers see.",
-                get(&node.applied_height),
-            ),
-            (
-                "connections",
-                "Clients' open connections.",
-                shared.connections.used() as u64,
-            ),
-            (
-                "request_memory_bytes",
-                "Memory held for requests in progress.",
-                lanes().map(|lane| lane.memory.used() as u64).sum(),
-            ),
-            (
-                "requests_in_line",
-                "Requests that wait for their app's turn on a busy thread.",
-                lanes().map(|lane| lane.turns.waiting() as u64).sum(),
-            ),
-        ];
-        for (name, help, value) in gauges {
+    fn encode_gauges(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let mut gauge = |name, help, value: u64| {
             ConstGauge::new(value as i64).encode(encoder.encode_descriptor(
                 name,
                 help,
                 None,
                 MetricType::Gauge,
-            )?)?;
-        }
-        Ok(())
+            )?)
+        };
+        let (shared, node) = (&self.shared, &self.shared.gate.counters);
+        let lanes = || self.lanes.iter();
+        let epoch = shared.gate.standing().view.as_ref().map(|view| view.epoch);
+        gauge(
+            "serving",
+            "1 while the node answers clients.",
+            u64::from(shared.refusal().is_none()),
+        )?;
+        gauge("epoch", "The epoch of its view.", epoch.unwrap_or(0))?;
+        gauge("term", "The sequencer's term.", node.term.load(Relaxed))?;
+        gauge(
+            "applied_height",
+            "The newest block that readers see.",
+            node.applied_height.load(Relaxed),
+        )?;
+        gauge(
+            "connections",
+            "Clients' open connections.",
+            shared.connections.used() as u64,
+        )?;
+        gauge(
+            "request_memory_bytes",
+            "Memory held for requests in progress.",
+            lanes().map(|lane| lane.memory.used() as u64).sum(),
+        )?;
+        gauge(
+            "requests_in_line",
+            "Requests that wait for their app's turn on a busy thread.",
+            lanes().map(|lane| lane.turns.waiting() as u64).sum(),
+        )
+    }
+}
+
+impl Collector for Node {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        self.encode_requests(&mut encoder)?;
+        self.encode_counters(&mut encoder)?;
+        self.encode_gauges(&mut encoder)
     }
 }
 
