@@ -53,7 +53,7 @@ pub(crate) struct Fetcher {
     silent: BTreeMap<IncarnationId, Duration>,
 }
 
-struct Asked {
+pub(crate) struct Asked {
     peer: IncarnationId,
     ask: Ask,
     at: Duration,
@@ -83,22 +83,26 @@ impl Fetcher {
             .for_each(|(request, _)| ledger.store.copy_failed(request));
     }
 
+    /// The open question with this id, if it was put to this peer.
+    pub fn take_question(&mut self, id: u64, from: IncarnationId) -> Option<Asked> {
+        if self.asked.get(&id).is_none_or(|asked| asked.peer != from) {
+            return None;
+        }
+        self.asked.remove(&id)
+    }
+
     /// Returns whether the ledger jumped over blocks.
     pub fn on_answer(
         &mut self,
-        (from, id, answer): (IncarnationId, u64, Answer),
-        (secret, unseal_key): (&mut Secret, &UnsealKey),
+        asked: Asked,
+        answer: Answer,
+        secret: &mut Secret,
+        unseal_key: &UnsealKey,
         ledger: Option<&mut Ledger>,
         cx: &mut Context,
     ) -> bool {
-        if self.asked.get(&id).is_none_or(|asked| asked.peer != from) {
-            return false;
-        }
-        let Some(Asked { ask, .. }) = self.asked.remove(&id) else {
-            return false;
-        };
-        let mut jumped = false;
-        match (ask, answer, ledger) {
+        let (from, mut jumped) = (asked.peer, false);
+        match (asked.ask, answer, ledger) {
             (Ask::Secret { nonce }, Answer::Secret(sealed), _)
                 if secret.receive(&sealed, &from, nonce, unseal_key, cx) => {}
             (Ask::Blocks { .. }, Answer::Blocks { blocks, anchored }, Some(ledger)) => {

@@ -17,8 +17,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) struct Permits {
     /// In the order of their rounds.
     confirming: VecDeque<Waiter>,
-    /// With the height that each must see applied, in order.
-    reading: VecDeque<(u64, Duration, u64, Permit)>,
+    /// In the order of their heights.
+    reading: VecDeque<Read>,
     roster: Option<(Hash, Arc<Roster>)>,
 }
 
@@ -30,6 +30,14 @@ struct Waiter {
     nonces: Option<Hash>,
     /// From `nonces` to its round's root.
     path: MerklePath,
+}
+
+/// Confirmed, and waiting until the block at `height` is applied.
+struct Read {
+    token: u64,
+    height: u64,
+    deadline: Duration,
+    permit: Permit,
 }
 
 impl Permits {
@@ -103,8 +111,12 @@ impl Permits {
                 lease,
             };
             if waiter.read {
-                self.reading
-                    .push_back((height, waiter.deadline, waiter.token, permit));
+                self.reading.push_back(Read {
+                    token: waiter.token,
+                    height,
+                    deadline: waiter.deadline,
+                    permit,
+                });
             } else {
                 cx.reply(Reply::Confirmed {
                     token: waiter.token,
@@ -116,18 +128,16 @@ impl Permits {
 
     /// † A read goes ahead only once its head is applied.
     pub fn advance(&mut self, applied: Option<u64>, cx: &mut Context) {
-        while let Some((.., token, permit)) = self
+        while let Some(Read { token, permit, .. }) = self
             .reading
-            .pop_front_if(|(height, ..)| Some(*height) <= applied)
+            .pop_front_if(|Read { height, .. }| Some(*height) <= applied)
         {
             cx.reply(Reply::Confirmed {
                 token,
                 result: Ok(permit),
             });
         }
-        while let Some((.., token, _)) = self
-            .reading
-            .pop_front_if(|(_, deadline, ..)| cx.due(*deadline))
+        while let Some(Read { token, .. }) = self.reading.pop_front_if(|read| cx.due(read.deadline))
         {
             cx.reply(Reply::Confirmed {
                 token,
@@ -147,7 +157,7 @@ impl Permits {
 
     pub fn refuse_all(&mut self, refusal: &Refusal, cx: &mut Context) {
         let confirming = self.confirming.drain(..).map(|waiter| waiter.token);
-        for token in confirming.chain(self.reading.drain(..).map(|(.., token, _)| token)) {
+        for token in confirming.chain(self.reading.drain(..).map(|read| read.token)) {
             cx.reply(Reply::Confirmed {
                 token,
                 result: Err(refusal.clone()),

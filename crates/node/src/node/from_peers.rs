@@ -76,30 +76,30 @@ impl Node {
                 self.source
                     .on_ask(from, id, ask, &mut self.rounds, &mut self.cx)
             }
-            Message::Answer { id, answer } => {
-                let answer = match answer {
-                    Answer::CopyFrom(_) if self.is_counted_on() => Answer::Lacking,
-                    answer => answer,
-                };
-                let Some(secret) = &mut self.secret else {
-                    return;
-                };
-                let keys = (secret, &self.setup.unseal_key);
-                if self.fetcher.on_answer(
-                    (from, id, answer),
-                    keys,
-                    self.ledger.as_mut(),
-                    &mut self.cx,
-                ) {
-                    self.receipts = Receipts::starting_at(
-                        self.ledger
-                            .as_ref()
-                            .map_or(0, |ledger| ledger.applied().height),
-                    );
-                    self.forwards.on_skipped_blocks();
-                    self.sequencer = None;
-                }
-            }
+            Message::Answer { id, answer } => self.on_answer(from, id, answer),
+        }
+    }
+
+    fn on_answer(&mut self, from: IncarnationId, id: u64, answer: Answer) {
+        let answer = match answer {
+            Answer::CopyFrom(_) if self.is_counted_on() => Answer::Lacking,
+            answer => answer,
+        };
+        let Some(secret) = &mut self.secret else {
+            return;
+        };
+        let Some(asked) = self.fetcher.take_question(id, from) else {
+            return;
+        };
+        let (unseal_key, ledger) = (&self.setup.unseal_key, self.ledger.as_mut());
+        let jumped =
+            self.fetcher
+                .on_answer(asked, answer, secret, unseal_key, ledger, &mut self.cx);
+        if jumped {
+            let applied = self.ledger.as_ref().map(Ledger::applied);
+            self.receipts = Receipts::starting_at(applied.map_or(0, |head| head.height));
+            self.forwards.on_skipped_blocks();
+            self.sequencer = None;
         }
     }
 
