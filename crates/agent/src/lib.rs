@@ -1,5 +1,8 @@
 //! The agent gives programs in any language the client library's leases, hedging and fail-over. It
 //! serves Kedge's HTTP interface and Vault's KV v2 on a local socket, as one app.
+//!
+//! Start at [`serve`]. A request comes from the `listener`, shows its `token`, is parsed by `native` or
+//! `vault`, and reaches the library through `backend`.
 
 mod backend;
 mod cache;

@@ -12,6 +12,9 @@
 //! # Ok(())
 //! # }
 //! ```
+//!
+//! Start at [`Client`]. Its methods hand each request to the `driver`, which owns the lease and the
+//! connections.
 
 mod answers;
 mod client;

@@ -1,5 +1,16 @@
 //! What every part of Kedge shares: names, cryptography, trust, the view, the log and the
 //! messages about them. Nothing here does I/O or reads a clock.
+//!
+//! Start with [`view`] and [`log`], the two things that the registry anchors.
+//!
+//! | For | Read |
+//! |---|---|
+//! | Keys | [`derive`](mod@derive), [`crypto`] |
+//! | Who may take part | [`trust`], [`attest`], [`policy`], [`view`], [`seats`] |
+//! | The data | [`write`](mod@write), [`log`], [`carry`] |
+//! | A node and the registry | [`session`], [`status`], [`audit`] |
+//! | A client and a node | [`frames`], [`lease`], [`limits`], [`error`] |
+//! | Names and encoding | [`ids`], [`wire`] |
 
 pub mod attest;
 pub mod audit;

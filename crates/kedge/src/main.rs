@@ -1,4 +1,5 @@
-//! The `kedge` command.
+//! The `kedge` command: [`service`] has what an app may do, [`operator`] what an admin may do, [`serve`]
+//! runs one server, and [`dev`] a whole cluster.
 
 mod dev;
 mod exit;

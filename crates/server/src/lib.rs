@@ -1,4 +1,8 @@
 //! The servers: each joins a protocol that does no I/O to sockets, a disk, a clock and signals.
+//!
+//! Start at [`node::run`], [`replica::run`] or [`authority::run`]. Each reads its [`config`]; the first two
+//! then `boot`, and loop in their `driver`. The operators' commands use the rest: [`admin`] reaches the
+//! registry, [`files`] and [`x509`] hold credentials, and [`overview`] turns a status into a verdict.
 
 pub mod admin;
 mod ask;
