@@ -211,6 +211,10 @@ impl Forwards {
                 if receipt.write != write_key(job.caller.app.id(), job.id.nonce) {
                     continue;
                 }
+                // † The id has since gone to a later term, whose sequencer may remember more.
+                if receipt.outcome == Outcome::IdTooOld && block.header().term < self.term {
+                    continue;
+                }
                 if receipt.outcome == Outcome::IdTooOld && waiting.skipped {
                     result = Err(unknown());
                 } else if receipt.outcome == Outcome::IdTooOld && waiting.own_id {
