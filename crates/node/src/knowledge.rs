@@ -34,6 +34,8 @@ pub(crate) struct Knowledge {
     rolled_back: Option<u32>,
     /// The head at the first confirm of this era or after a silence, which this node must apply before it serves.
     pub first_height: Option<u64>,
+    /// The registry's epoch when this node first heard of its term.
+    pub term_epoch: u64,
     /// When the last answered round started.
     pub confirmed_at: Option<Duration>,
     /// The newest term heard of, and the height in its chain that a majority has stored.
@@ -55,6 +57,7 @@ impl Knowledge {
             registry: setup.root.registry,
             rolled_back: None,
             first_height: None,
+            term_epoch: 0,
             confirmed_at: None,
             stored: (0, 0),
             stored_at: None,
@@ -158,6 +161,7 @@ impl Knowledge {
         }
         if news.term > self.stamp.term {
             (self.stamp.term, self.stamp.sequencer) = (news.term, news.sequencer);
+            self.term_epoch = news.epoch;
         }
         if news.time_ms > self.stamp.time_ms {
             self.stamp.time_ms = news.time_ms;

@@ -88,6 +88,10 @@ impl Node {
 
     fn begin_term(&mut self) {
         let stamp = self.knowledge.stamp;
+        // † Revoking a client begins a term, so no write is judged by a view from before it.
+        if self.cx.view.epoch < self.knowledge.term_epoch {
+            return;
+        }
         // † Only this process can move the head in its term, so this is the head that came with it.
         let Some(ledger) = self
             .ledger

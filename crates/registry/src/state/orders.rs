@@ -295,6 +295,15 @@ impl State {
         };
         let rotates = matches!(change, PolicyChange::Release(release, _)
             if policy.releases.get(&release) != Some(&ReleaseState::Revoked));
+        // † Hosts can keep the new view from every node, and the sequencer judges writers by its own.
+        if matches!(
+            change,
+            PolicyChange::RevokeApp(_)
+                | PolicyChange::RevokeInstance(..)
+                | PolicyChange::RemoveClientCa(_)
+        ) {
+            self.begin_term(self.sequencer);
+        }
         self.set(change);
         if rotates {
             self.change(Change::RotateKeys);

@@ -244,3 +244,14 @@ fn a_carried_block_is_kept_until_a_majority_has_stored_it() {
     );
     assert_eq!(kept(&mut world), Some(vec![second]));
 }
+
+#[test]
+fn nothing_decided_before_a_clients_revocation_is_anchored_after_it() {
+    let mut world = World::serving(5);
+    world.must(crate::orders::create(&["a"]));
+    let (sequencer, anchor) = next_anchor(&mut world);
+    let stolen = Revocation::Instance("a".parse().unwrap(), "stolen".into());
+    world.must(Action::Revoke(stolen));
+    assert!(!is_anchored(&mut world, sequencer, &anchor));
+    assert_eq!(world.sequencer(), Some(sequencer));
+}
