@@ -1,6 +1,6 @@
 //! Messages from a newer view than this node's, which wait for a confirm.
 
-use kedge_core::ids::IncarnationId;
+use kedge_core::{ids::IncarnationId, wire};
 
 use crate::Envelope;
 
@@ -25,17 +25,57 @@ pub(crate) struct Letter {
 
 impl Parked {
     pub fn add(&mut self, letter: Letter, is_known: bool) {
-        let (used, limit) = match is_known {
-            true => (&mut self.bytes, MAX_BYTES),
-            false => (&mut self.stranger_bytes, MAX_STRANGER_BYTES),
+        let mut weight = letter.envelope.weight();
+        let (used, limit) = if is_known {
+            (&mut self.bytes, MAX_BYTES)
+        } else {
+            // A stranger can fill the fields that are usually small.
+            weight = weight.max(wire::encode(&letter.envelope).len());
+            (&mut self.stranger_bytes, MAX_STRANGER_BYTES)
         };
-        if *used + letter.envelope.weight() <= limit {
-            *used += letter.envelope.weight();
+        if *used + weight <= limit {
+            *used += weight;
             self.messages.push(letter);
         }
     }
 
     pub fn take(&mut self) -> Vec<Letter> {
         std::mem::take(self).messages
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_core::log::Header;
+
+    use super::*;
+    use crate::message::{AckGroup, Message};
+
+    #[test]
+    fn a_strangers_message_counts_for_all_its_bytes() {
+        let group = AckGroup {
+            head: Header::genesis().head(),
+            whole: [u16::MAX].into_iter().collect(),
+            tail: Default::default(),
+        };
+        let (term, groups) = (0, vec![group; 16]);
+        let envelope = Envelope {
+            era: 0,
+            epoch: u64::MAX,
+            message: Message::Acks { term, groups },
+        };
+        let mut parked = Parked::default();
+        for _ in 0..100 {
+            let (from, envelope, round) = (IncarnationId::default(), envelope.clone(), 1);
+            parked.add(
+                Letter {
+                    from,
+                    envelope,
+                    round,
+                },
+                false,
+            );
+        }
+        assert_eq!(parked.take().len(), 7);
     }
 }
