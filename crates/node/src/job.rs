@@ -26,6 +26,8 @@ pub(crate) enum Work {
         name: &'static str,
         key: SecretKey,
         bytes: Zeroizing<Vec<u8>>,
+        /// If not, the right bytes may be only in the cache, after a crash or a failed sync.
+        was_durable: bool,
         seed: SecretKey,
     },
     Open {
@@ -80,12 +82,14 @@ impl Job {
                 name,
                 key,
                 bytes,
+                was_durable,
                 seed,
             } => {
                 let stored =
                     read_sealed(&*disk, name, std::slice::from_ref(&key)).map(Zeroizing::new);
                 let result = match stored.as_ref() == Some(&bytes) {
-                    true => Ok(()),
+                    true if was_durable => Ok(()),
+                    true => disk.sync().map_err(DiskError::from),
                     false => write_sealed(
                         &*disk,
                         name,
@@ -141,5 +145,33 @@ impl fmt::Debug for Job {
 impl fmt::Debug for Done {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Done(..)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_store::MemDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_a_dead_process_renamed_is_made_durable_before_it_counts() {
+        let (disk, key) = (MemDisk::new(), SecretKey::from_bytes([1; 32]));
+        let mut rng = ChaCha20Rng::seed_from_u64(0);
+        write_sealed(&*disk, "secret", &key, b"kept", &mut rng).unwrap();
+        disk.rename("secret", "draft").unwrap();
+        disk.sync().unwrap();
+        disk.rename("draft", "secret").unwrap();
+        let keep = Work::Keep {
+            disk: disk.clone(),
+            name: "secret",
+            key: key.clone(),
+            bytes: b"kept".to_vec().into(),
+            was_durable: false,
+            seed: key.clone(),
+        };
+        Job(keep).run();
+        disk.crash();
+        assert_eq!(read_sealed(&*disk, "secret", &[key]).unwrap(), b"kept");
     }
 }

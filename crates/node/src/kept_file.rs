@@ -78,6 +78,7 @@ impl<T: Serialize + DeserializeOwned> KeptFile<T> {
             name: self.name,
             key: key.clone(),
             bytes,
+            was_durable: self.durable,
             seed,
         });
     }
