@@ -15,6 +15,8 @@ pub const MAX_PAGE: usize = 1000;
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
 /// How long, in cluster time, an `Idempotency-Key` is remembered at least.
 pub const IDEMPOTENCY_WINDOW: Duration = Duration::from_secs(15 * 60);
+/// An app may have this many in that window, or as many as it may have secrets if that is more.
+pub const MIN_IDEMPOTENCY_KEYS: u64 = 100_000;
 
 pub fn check_name(name: &str) -> Result<(), Error> {
     let invalid = |why: &str| Err(Error::new(Code::Invalid, why));

@@ -141,6 +141,7 @@ pub enum Outcome {
     /// The id was born before the receipts that the sequencer keeps. This attempt did nothing, so a
     /// client whose every other attempt certainly failed too may try again under a new id.
     IdTooOld,
+    TooManyIdempotencyKeys,
 }
 
 impl Outcome {
@@ -163,6 +164,10 @@ impl Outcome {
             Self::QuotaExceeded => (
                 Code::QuotaExceeded,
                 "the app's storage quota is used up; delete secrets, or ask an admin to raise it",
+            ),
+            Self::TooManyIdempotencyKeys => (
+                Code::Overloaded,
+                "the app has used too many idempotency keys in 15 minutes; slow down, or ask an admin to raise its --max-secrets",
             ),
             Self::Forbidden => (Code::Forbidden, "this certificate may no longer write"),
             Self::IdReused => (

@@ -64,6 +64,7 @@ pub struct Usage {
     pub secrets: u64,
     /// Of their current values.
     pub bytes: u64,
+    pub idempotency_keys: u64,
 }
 
 /// The counts of work done and of errors start from zero at each open.

@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use kedge_core::{
     ids::{AppId, Hash, Nonce},
-    limits::IDEMPOTENCY_WINDOW,
+    limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
     log::{Block, DigestKey, Effect, Header, Key, Record, Space, ValueRef},
     policy::{Policy, Quota},
     wire,
@@ -182,6 +182,11 @@ impl Draft {
                 Outcome::IdReused
             });
         }
+        // Each key takes memory on every node, whatever becomes of its write.
+        let most = app.quota.secrets.max(MIN_IDEMPOTENCY_KEYS);
+        if self.usage(app.id, facts).idempotency_keys >= most {
+            return Some(Outcome::TooManyIdempotencyKeys);
+        }
         let expires_ms = lifetime_end(IDEMPOTENCY_WINDOW.as_secs(), facts)?;
         let outcome = self.write(app.id, app.quota, &job.write, facts)?;
         let answer = Bytes::from(wire::encode(&(request, outcome)));
@@ -276,6 +281,9 @@ impl Draft {
             let usage = self.usage(effect.key().app, facts);
             usage.secrets = usage.secrets + u64::from(new.is_some()) - u64::from(old.is_some());
             usage.bytes = usage.bytes + len(&new) - len(&old);
+        } else {
+            let keys = &mut self.usage(effect.key().app, facts).idempotency_keys;
+            *keys = *keys + u64::from(new.is_some()) - u64::from(old.is_some());
         }
         self.header.version = effect.version();
         self.overlay

@@ -296,8 +296,11 @@ impl Totals {
         let add =
             |total: &mut u64, amount: u64| *total = total.wrapping_add_signed(sign * amount as i64);
         add(&mut self.records, 1);
-        if let (app, Space::Secret) = entry::owner(key) {
-            let usage = self.by_app.entry(app).or_default();
+        let (app, space) = entry::owner(key);
+        let usage = self.by_app.entry(app).or_default();
+        if space == Space::Idempotency {
+            add(&mut usage.idempotency_keys, 1);
+        } else {
             add(&mut usage.secrets, 1);
             add(&mut usage.bytes, entry.current.value.len.into());
             add(&mut self.secrets, 1);
