@@ -174,7 +174,10 @@ impl Registry {
             Some(known) => known.leave.clone(),
             None if recover.challenge == self.desk.challenge => {
                 order.signed.check_signers(&self.state().view.policy)?;
-                let by_clock = (recover.clock_ms / 1000).saturating_sub(FIRST_GROUP_SECOND);
+                // An absent slot's disk may know of a higher group than all those present.
+                let by_clock = (recover.clock_ms / 1000)
+                    .checked_sub(FIRST_GROUP_SECOND)
+                    .ok_or("this machine's clock is before 2026: set it, and run this again")?;
                 Authorisation {
                     dead: recover.dead.clone(),
                     accept_empty: recover.accept_empty,

@@ -191,3 +191,27 @@ fn a_recovery_cannot_be_replayed() {
     restart_from(&mut world, old);
     assert!(matches!(world.submit(&order, 3), Answer::Refused(why) if why.contains("stale")));
 }
+
+#[test]
+fn an_absent_slots_old_disk_does_not_undo_a_recovery_from_empty_disks() {
+    let mut world = World::serving(3);
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    world.await_anchors(5000);
+    world.run(60_000);
+    let absent = world.replicas[4].disk.clone();
+    restart_from(&mut world, vec![Vec::new(); 5]);
+    world.kill_replica(4);
+
+    let order = world.recovery(|it| (it.accept_empty, it.clock_ms) = (true, 0));
+    assert!(matches!(world.submit(&order, 3), Answer::Refused(why) if why.contains("clock")));
+    let order = world.recovery(|it| (it.accept_empty, it.dead) = (true, vec![4]));
+    await_done(&mut world, &order);
+    world.await_anchors(5000);
+
+    let mut disks = disks(&world);
+    disks[4] = absent;
+    restart_from(&mut world, disks);
+    world.await_anchors(5000);
+    assert_eq!(world.stamp().era, 2);
+}
