@@ -8,7 +8,7 @@ use std::{
 use kedge_core::{
     attest::{Attestation, Role},
     ids::{Hash, IncarnationId, NodeId},
-    policy::Policy,
+    policy::{Policy, ReleaseState},
     trust::TrustRoot,
     view::View,
 };
@@ -40,6 +40,10 @@ pub(crate) struct Fellow {
 }
 
 impl Fellow {
+    pub fn is_revoked(&self, policy: &Policy) -> bool {
+        policy.releases.get(&self.release) == Some(&ReleaseState::Revoked)
+    }
+
     pub fn verify(
         attestation: &Attestation,
         id: &IncarnationId,
@@ -119,6 +123,12 @@ impl Fellows {
         if view.epoch > self.hello.pins.epoch {
             self.hello.pins = Pins::of(view);
         }
+    }
+
+    /// Forgets the processes whose release is revoked, and returns them. They can't greet again.
+    pub fn evict_revoked(&mut self, policy: &Policy) -> Vec<IncarnationId> {
+        let revoked = (self.attested).extract_if(.., |_, fellow| fellow.is_revoked(policy));
+        revoked.map(|(id, _)| id).collect()
     }
 
     pub fn is_pinned(&self, fellow: &Fellow) -> bool {

@@ -1,8 +1,11 @@
 //! Routes a replica's inputs, and turns the consensus group's events into outputs.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
-use kedge_consensus::{Event, POLL_INTERVAL, Replica};
+use kedge_consensus::{Event, POLL_INTERVAL, ProcessStatus, Replica, Role};
 use kedge_core::{
     crypto::Signed,
     ids::{IncarnationId, Nonce},
@@ -314,6 +317,7 @@ impl Registry {
             self.greet_at = now + GREET_EVERY;
             let links: Vec<_> = self.fellows.links().collect();
             links.into_iter().for_each(|peer| self.greet(peer));
+            self.shut_out_revoked();
             self.warn_if_unfit();
         }
         let news = &self.news;
@@ -333,6 +337,33 @@ impl Registry {
         let is_fresh = self.confirmed_at.is_some_and(|at| now < at + READY_FOR / 2);
         if !is_fresh && self.rounds.is_idle() {
             self.rounds.request();
+        }
+    }
+
+    /// Waits until a majority of slots votes with other releases. Until then the group needs the
+    /// revoked ones, to be upgraded at all and to tell the nodes of the revocation.
+    fn shut_out_revoked(&mut self) {
+        let policy = self.state().view.policy.clone();
+        let is_good_voter = |process: &&ProcessStatus| {
+            let id = IncarnationId(process.peer.incarnation);
+            let fellow = (id == self.id)
+                .then_some(&self.me)
+                .or_else(|| self.fellows.get(&id));
+            matches!(process.role, Role::Voter | Role::Leader)
+                && fellow.is_some_and(|it| !it.is_revoked(&policy))
+        };
+        let processes = self.group.status().processes;
+        let good = processes.iter().filter(is_good_voter);
+        let slots: BTreeSet<_> = good.map(|process| process.peer.slot).collect();
+        // A replica that boots now would not follow this one.
+        if self.is_leading() && self.me.is_revoked(&policy) && !slots.is_empty() {
+            self.group.hand_over();
+        }
+        if 2 * slots.len() > self.trust.replicas.len() {
+            for id in self.fellows.evict_revoked(&policy) {
+                tracing::warn!(process = ?id, "shutting out a replica whose release is revoked");
+                self.group.refuse(id.0);
+            }
         }
     }
 

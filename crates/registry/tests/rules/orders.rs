@@ -193,3 +193,26 @@ fn status_says_when_it_may_be_stale_and_how_close_the_majority_is() {
     assert!(!status.confirmed && status.blocked.unwrap().contains("[0, 1, 2]"));
     assert!(matches!(world.order(create(&["a"])), Answer::Pending(_)));
 }
+
+#[test]
+fn replicas_on_a_revoked_release_are_shut_out_once_the_rest_are_a_majority() {
+    let mut world = World::with_replicas(5);
+    let ready = |world: &World| -> Vec<bool> {
+        let processes = world.replicas.iter().flat_map(|it| &it.process);
+        processes.map(|(_, it)| it.is_ready()).collect()
+    };
+    let upgrade = |world: &mut World, slot: usize| {
+        world.replicas[slot].release = Hash([2; 32]);
+        world.start_replica(slot);
+        world.run(5000);
+    };
+    (0..2).for_each(|slot| upgrade(&mut world, slot));
+    world.must(Action::Revoke(Revocation::Release(RELEASE)));
+    world.run(5000);
+    assert_eq!(ready(&world), [true; 5]);
+
+    upgrade(&mut world, 2);
+    assert_eq!(ready(&world), [true, true, true, false, false]);
+    (3..5).for_each(|slot| upgrade(&mut world, slot));
+    assert_eq!(ready(&world), [true; 5]);
+}

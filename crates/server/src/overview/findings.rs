@@ -45,6 +45,7 @@ pub fn all(status: &Status, nodes: &[Node]) -> Vec<Finding> {
         findings.extend(of_registry_regions(status));
         findings.extend(of_nodes(status, nodes));
         findings.extend(of_releases(status, nodes));
+        findings.extend(of_revoked_replicas(status));
     }
     findings.sort_by_key(|finding| finding.health);
     findings
@@ -264,6 +265,18 @@ fn of_releases(status: &Status, nodes: &[Node]) -> Option<Finding> {
     let problem = format!("{}: its release is deprecated", some_of(&ids));
     let remedy = "restart each in turn with an allowed release";
     (!ids.is_empty()).then(|| finding(Health::Degraded, problem, remedy))
+}
+
+fn of_revoked_replicas(status: &Status) -> Option<Finding> {
+    let states = &status.view.policy.releases;
+    let is_revoked = |replica: &&ReplicaStatus| {
+        (replica.processes.iter()).any(|it| states.get(&it.release) == Some(&ReleaseState::Revoked))
+    };
+    let revoked = status.replicas.iter().filter(is_revoked);
+    let slots: Vec<_> = revoked.map(|replica| replica.slot).collect();
+    let problem = format!("registry slots {slots:?} run a revoked release");
+    let remedy = "restart each in turn with an allowed release";
+    (!slots.is_empty()).then(|| finding(Health::AtRisk, problem, remedy))
 }
 
 fn some_of(ids: &[NodeId]) -> String {

@@ -41,6 +41,7 @@ pub struct World {
 
 pub struct Replica {
     pub credential: PlatformCredential,
+    pub release: Hash,
     pub disk: Vec<u8>,
     pub process: Option<(IncarnationId, Registry)>,
     /// From the other replicas only.
@@ -77,6 +78,7 @@ impl World {
             Replica {
                 disk: first_log(&keys.trust, &keys.root, &sealing_key, &mut rng),
                 credential,
+                release: RELEASE,
                 process: None,
                 is_cut_off: false,
                 frozen_at: None,
@@ -117,7 +119,10 @@ impl World {
         self.kill_replica(slot);
         self.counter += 1;
         let (id, keys) = (Boot::new(self.counter).id, &self.keys);
-        let enclave = keys.enclave(&self.replicas[slot].credential, &keys.release(RELEASE));
+        let enclave = keys.enclave(
+            &self.replicas[slot].credential,
+            &keys.release(self.replicas[slot].release),
+        );
         let config = Config {
             trust: keys.trust.clone(),
             root: keys.root.clone(),
