@@ -53,6 +53,15 @@ fn expect(cluster: &Cluster, node: usize, name: &str, value: &str) {
     assert_eq!(answer.ok(), value);
 }
 
+/// A node that has just restarted has no certificate yet, and so can't answer at all.
+#[track_caller]
+fn expect_refusal(cluster: &Cluster) {
+    let status = common::wait_for("an answer", || {
+        Some(cluster.curl("demo", 0).get("name").status).filter(|&it| it != 0)
+    });
+    assert_eq!(status, 503);
+}
+
 fn await_advice(cluster: &Cluster, advice: &str) {
     wait_until(advice, || {
         cluster.admin(&["status"]).text().contains(advice)
@@ -76,7 +85,7 @@ fn survives_a_rollback_of_the_whole_registry(nodes_restart: bool) {
     roll_back(&cluster.manifest.registry);
     restart(&mut cluster, &lost);
     await_advice(&cluster, "kedge recover");
-    assert_eq!(cluster.curl("demo", 0).get("name").status, 503);
+    expect_refusal(&cluster);
 
     cluster.admin(&["recover"]).ok();
     (0..4).for_each(|node| expect(&cluster, node, "name", "new"));
@@ -127,7 +136,7 @@ fn a_real_loss_is_accepted_only_when_told_to() {
     roll_back(&nodes);
     restart(&mut cluster, &nodes);
     cluster.admin(&["recover"]).fails(6, "accept-loss");
-    assert_eq!(cluster.curl("demo", 0).get("name").status, 503);
+    expect_refusal(&cluster);
 
     cluster.admin(&["recover", "--accept-loss"]).ok();
     (0..5).for_each(|node| expect(&cluster, node, "name", "old"));
