@@ -287,9 +287,12 @@ impl State {
             Revocation::Release(release) => PolicyChange::Release(release, ReleaseState::Revoked),
             Revocation::ClientCa(hash) => {
                 require(
-                    policy.client_cas.contains_key(&hash),
+                    policy.client_cas.contains_key(&hash) || self.recovery.is_some(),
                     format!("no client CA has the hash {hash}"),
                 )?;
+                if let Some(recovery) = &mut self.recovery {
+                    recovery.revoked_cas.push(hash);
+                }
                 PolicyChange::RemoveClientCa(hash)
             }
         };

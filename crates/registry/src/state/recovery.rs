@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kedge_core::{
-    ids::Nonce,
+    ids::{Hash, Nonce},
     log::Header,
     policy::{Policy, PolicyChange, ReleaseState},
     session::Stamp,
@@ -25,6 +25,8 @@ pub(crate) struct Recovery {
     pub own_stamp: Stamp,
     /// Names the view that the present one was made from.
     pub adopted: Option<ViewSeal>,
+    /// Revoked while it runs. A view keeps no trace of that, so adopting one would undo it.
+    pub revoked_cas: Vec<Hash>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -57,9 +59,9 @@ impl State {
     }
 
     pub(super) fn begin_recovery(&mut self, order: SignedOrder, accept_loss: bool) {
-        let (own_view, own_stamp) = match self.recovery.take() {
-            Some(earlier) => (earlier.own_view, earlier.own_stamp),
-            None => (self.view.clone(), self.stamp(0)),
+        let (own_view, own_stamp, revoked_cas) = match self.recovery.take() {
+            Some(earlier) => (earlier.own_view, earlier.own_stamp, earlier.revoked_cas),
+            None => (self.view.clone(), self.stamp(0), Vec::new()),
         };
         self.recovery = Some(Recovery {
             order,
@@ -67,6 +69,7 @@ impl State {
             own_view,
             own_stamp,
             adopted: None,
+            revoked_cas,
         });
         self.begin_term(None);
         // A replica that has confirmed this epoch knows that it must not answer.
@@ -80,6 +83,9 @@ impl State {
         };
         recovery.adopted = Some(adoption.source);
         let mut view = adoption.view;
+        for &ca in &recovery.revoked_cas {
+            Arc::make_mut(&mut view.policy).apply(PolicyChange::RemoveClientCa(ca));
+        }
         keep_revocations(&mut view, &self.view);
         view.era = view.era.max(self.view.era);
         view.epoch = view.epoch.max(self.view.epoch);

@@ -215,3 +215,16 @@ fn an_absent_slots_old_disk_does_not_undo_a_recovery_from_empty_disks() {
     world.await_anchors(5000);
     assert_eq!(world.stamp().era, 2);
 }
+
+#[test]
+fn a_ca_that_is_revoked_during_a_recovery_stays_revoked() {
+    let mut world = World::serving(3);
+    let ca = *world.view().policy.client_cas.keys().next().unwrap();
+    world.stop_nodes(0..3);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "shown their view");
+    world.must(Action::Revoke(Revocation::ClientCa(ca)));
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    await_done(&mut world, &order);
+    assert!(world.view().policy.client_cas.is_empty());
+}
