@@ -87,6 +87,16 @@ pub fn identify(
     Err(failure)
 }
 
+/// Whether the caller's CA has been given other mappings, under which it is not who it was.
+pub fn is_remapped(policy: &Policy, caller: &Caller) -> bool {
+    let uris = policy.client_cas.get(&caller.ca).map(|ca| &ca.uris);
+    let Some(uris @ UriScheme::Mapped(_)) = uris else {
+        return false;
+    };
+    name(uris, &caller.instance)
+        .is_none_or(|(app, _, may_write)| app != caller.app || may_write != caller.may_write)
+}
+
 /// The app, the instance, and whether it may write.
 fn name<'a>(scheme: &UriScheme, uri: &'a str) -> Option<(AppName, &'a str, bool)> {
     match scheme {

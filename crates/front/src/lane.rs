@@ -29,7 +29,7 @@ use crate::{
     api::{DEADLINE, listen::IDLE_TIMEOUT},
     audit::{Event, Log},
     client::{Client, Order},
-    framed, http,
+    framed, http, identity,
     metrics::Counts,
     port::Shared,
     rounds::Rounds,
@@ -238,8 +238,10 @@ impl Lane {
             if now.is_multiple_of(DERIVE_SUM_SWEEPS) {
                 client.record_derives();
             }
-            let forbidden = policy
-                .is_some_and(|policy| policy.authorize(&client.caller, gate.time_ms()).is_err());
+            let forbidden = policy.is_some_and(|policy| {
+                policy.authorize(&client.caller, gate.time_ms()).is_err()
+                    || identity::is_remapped(policy, &client.caller)
+            });
             let idle = now.saturating_sub(client.last_active()) > IDLE_TIMEOUT.as_secs();
             match entry.closing_since {
                 Some(since) if now >= since + PARTING_SWEEPS => entry.task.abort(),

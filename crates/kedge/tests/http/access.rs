@@ -214,6 +214,17 @@ fn a_users_ca_admits_only_the_uris_that_it_maps() {
         assert!(is_turned_away(&cluster, Some(pem)), "case {case}");
     }
 
+    let mut writing = connect(&rotator);
+    writing.put("a", "2").ok();
+    let mapping = "spiffe://corp/ns/{app}/sa/*";
+    cluster
+        .admin(&["ca", "add", "root.pem", "--map", mapping])
+        .ok();
+    wait_until("the remapped client to be cut off", || {
+        writing.try_ask("GET", "/v1/status", &[], "").is_err()
+    });
+    client.derive("k").ok();
+
     let id = kedge_core::ids::Hash::of_bytes(root.der()).to_string();
     cluster.admin(&["ca", "revoke", &id]).ok();
     wait_for("its clients to be cut off", || {
