@@ -1,6 +1,7 @@
 //! `kedge app`: applications, their quotas, and their clients' certificates.
 
 use std::{
+    io::{BufRead, IsTerminal, stderr, stdin},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -95,12 +96,17 @@ impl Command {
         match self {
             Self::Create { apps, limits } => create(operator, apps, limits.over(Quota::default())),
             Self::Issue(issue) => issue.run(operator),
-            Self::Revoke { app, instance } => change(operator, &app, |_| {
-                Action::Revoke(match instance {
-                    Some(instance) => Revocation::Instance(app.clone(), instance),
-                    None => Revocation::App(app.clone()),
+            Self::Revoke { app, instance } => {
+                if instance.is_none() && stdin().is_terminal() && stderr().is_terminal() {
+                    confirm_revocation(&app, stdin().lock())?;
+                }
+                change(operator, &app, |_| {
+                    Action::Revoke(match instance {
+                        Some(instance) => Revocation::Instance(app.clone(), instance),
+                        None => Revocation::App(app.clone()),
+                    })
                 })
-            }),
+            }
             Self::Quota { app, limits } => change(operator, &app, |now| {
                 Action::SetQuota(app.clone(), limits.over(now.quota))
             }),
@@ -112,6 +118,18 @@ impl Command {
 pub fn create(operator: &mut Operator, apps: Vec<AppName>, quota: Quota) -> Result<Report> {
     let apps = apps.into_iter().map(|app| (app, quota)).collect();
     proposal::order(operator, Action::CreateApps(apps))
+}
+
+/// Forgetting `--instance` must not cost an app its keys.
+fn confirm_revocation(app: &AppName, mut input: impl BufRead) -> Result<()> {
+    eprint!("This ends all keys and secrets of {app}, for good. To go on, type its name: ");
+    let mut typed = String::new();
+    input.read_line(&mut typed)?;
+    ensure!(
+        typed.trim() == app.as_str(),
+        "nothing was revoked; to revoke one client, add --instance"
+    );
+    Ok(())
 }
 
 fn change(
@@ -232,4 +250,16 @@ fn client_ca(operator: &Operator) -> Result<Ca> {
     let path = operator.resolve(path);
     kedge_client::files::check_private(&path)?;
     Ok(Ca::for_clients(&ClientCaKey::read(&path)?.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_its_name_confirms_an_apps_revocation() {
+        let confirms =
+            |typed: &str| confirm_revocation(&"pay".parse().unwrap(), typed.as_bytes()).is_ok();
+        assert_eq!(["pay\n", "y\n", ""].map(confirms), [true, false, false]);
+    }
 }

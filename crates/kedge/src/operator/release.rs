@@ -35,7 +35,7 @@ pub enum Command {
         /// An executable or its measurement
         release: PathBuf,
     },
-    /// Stop every process that runs a release, for good
+    /// Stop every key node that runs a release, for good, and each such replica once most run another
     Revoke {
         /// An executable or its measurement
         release: PathBuf,
