@@ -20,7 +20,7 @@ use kedge_front::api::{Response, listen, render};
 use tokio::sync::{Semaphore, watch};
 
 use crate::{backend::Backend, listener::Stream, token::Token};
-pub use crate::{backend::Caching, listener::Listener};
+pub use crate::{backend::Caching, listener::Listener, vault::trash::FOLDER as DELETED_FOLDER};
 
 /// Each can hold a request's body in memory. More wait in the kernel's backlog.
 const MAX_CONNECTIONS: usize = 4096;

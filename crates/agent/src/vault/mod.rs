@@ -2,7 +2,7 @@
 
 mod document;
 mod kv;
-mod trash;
+pub(crate) mod trash;
 
 use hyper::{StatusCode, body::Incoming, http::request::Parts};
 use kedge_core::{

@@ -10,7 +10,8 @@ use kedge_core::{
 use super::{Failure, invalid, kv::found, unsupported};
 use crate::backend::Backend;
 
-pub(super) const FOLDER: &str = ".vault-deleted/";
+/// Where deleted versions wait.
+pub const FOLDER: &str = ".vault-deleted/";
 const KEEP_SECONDS: u32 = 30 * 24 * 60 * 60;
 /// How often a delete starts over because a write came between its copy and itself.
 const ATTEMPTS: usize = 16;

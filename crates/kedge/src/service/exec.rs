@@ -103,7 +103,8 @@ impl Exec {
                 true => prefix.clone(),
                 false => format!("{prefix}/"),
             };
-            let secrets = client.list(&folder).await?.secrets;
+            let mut secrets = client.list(&folder).await?.secrets;
+            secrets.retain(|secret| !secret.name.starts_with(kedge_agent::DELETED_FOLDER));
             if secrets.is_empty() {
                 let why = format!("no secret is under {folder:?}; see `kedge list`");
                 return Err(Error::new(Code::NotFound, why).into());
