@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use serde::Serialize;
 use tokio::task::{JoinSet, LocalSet};
@@ -54,6 +55,8 @@ struct Counts {
     by_client: Vec<u64>,
 }
 
+/// Handshakes at a time on each thread. A server drops the oldest of too many.
+const CONNECTING: usize = 32;
 const WARM_UP: Duration = Duration::from_secs(1);
 
 impl Loops {
@@ -73,10 +76,9 @@ impl Loops {
         };
         let work = |thread| {
             let started = self.runtime().and_then(|runtime| {
-                let own = (thread..clients)
-                    .step_by(threads)
-                    .map(|client| connect(client));
-                Ok((runtime.block_on(try_join_all(own))?, runtime))
+                let own = stream::iter((thread..clients).step_by(threads));
+                let own = own.map(|client| connect(client)).buffered(CONNECTING);
+                Ok((runtime.block_on(own.try_collect())?, runtime))
             });
             let timed = timed();
             let (clients, runtime) = started?;
