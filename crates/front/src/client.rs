@@ -180,6 +180,7 @@ impl Client {
     ) -> Result<Outcome, Error> {
         write.check()?;
         self.turn(4 + write.weight() as u64 / 256, deadline).await?;
+        let write = self.lane.shared.gate.take_write(&self.caller, write)?;
         let forward = Forward {
             caller: self.caller.clone(),
             floor,

@@ -15,9 +15,9 @@ use kedge_core::{
     lease::{Lease, MerkleTree, Roster, nonce_leaf},
     policy::Caller,
     status::Refusal,
-    write::{Action, Outcome, Write, WriteId},
+    write::{Action, Outcome, WriteId},
 };
-use kedge_node::{Permit, Reply, Request};
+use kedge_node::{Permit, Reply, Request, TakenWrite};
 use parking_lot::Mutex;
 use tokio::{
     sync::{SetOnce, mpsc, oneshot},
@@ -80,7 +80,7 @@ pub struct Forward {
     pub caller: Arc<Caller>,
     pub floor: u64,
     pub id: Option<WriteId>,
-    pub write: Write,
+    pub write: TakenWrite,
     pub held: Held,
 }
 
@@ -345,8 +345,8 @@ impl Courier {
         let token = self.next_token();
         let forwarded = Forwarded {
             caller: caller.clone(),
-            name: write.name.clone(),
-            deletes: write.action == Action::Delete,
+            name: write.write().name.clone(),
+            deletes: write.write().action == Action::Delete,
             at: Instant::now(),
             done,
             _held: held,

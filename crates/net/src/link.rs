@@ -36,6 +36,8 @@ const DEAD_TICKS: u32 = 100;
 const IDLE_TICKS: u32 = 1200;
 /// A ping can wait behind megabytes on a slow path, so the receiver also reports progress this often.
 const PROGRESS_BYTES: usize = 128 << 10;
+/// What a link that carries blocks keeps of its buffer, so that it need not grow again for each.
+const KEPT_BYTES: usize = 256 << 10;
 /// What a queued message costs beyond its bytes.
 const MESSAGE_OVERHEAD: usize = 64;
 
@@ -199,7 +201,7 @@ impl Link {
                 shared.count_dropped();
             }
             body.clear();
-            body.shrink_to(RECORD_BYTES);
+            body.shrink_to(KEPT_BYTES);
         }
     }
 

@@ -12,12 +12,13 @@ use kedge_core::{
     session::{ToNode, ToRegistry},
     status::Refusal,
     trust::TrustRoot,
-    write::{Outcome, Write, WriteId},
+    write::{Outcome, WriteId},
 };
 use kedge_store::Disk;
 
 use crate::{
     gate::Permit,
+    intake::TakenWrite,
     job::{Done, Job},
     message::Envelope,
 };
@@ -113,7 +114,7 @@ pub enum Request {
         floor: u64,
         /// The library's. Without one, the outcome is never [`Outcome::IdTooOld`].
         id: Option<WriteId>,
-        write: Write,
+        write: TakenWrite,
     },
 }
 

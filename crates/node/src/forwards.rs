@@ -1,24 +1,25 @@
 //! The writes that this node took from clients, until a receipt in an anchored block answers them.
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
 use kedge_core::{
     error::{Code, Error},
-    ids::{AppName, Nonce},
+    ids::Nonce,
     log::Block,
     policy::Caller,
     session::Stamp,
-    write::{Outcome, Write, WriteId},
+    write::{Outcome, WriteId},
 };
 use rand::Rng;
 
 use crate::{
     Reply,
     context::Context,
+    intake::{Room, TakenWrite},
     message::{ClientWrite, Forwarded, Message},
     sequencer::{Inbox, write_key},
 };
@@ -32,9 +33,6 @@ const QUEUED_STALL: Duration = Duration::from_secs(3);
 const SUSPICION_PAUSE: Duration = Duration::from_secs(2);
 const SUSPICION_FANOUT: usize = 6;
 const SWEEP_PERIOD: Duration = Duration::from_millis(50);
-/// Shared among the nodes, so that together they can't queue more than the sequencer clears in a second.
-const CLUSTER_BYTES: usize = 32 << 20;
-const MIN_NODE_BYTES: usize = 2 << 20;
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
 pub(crate) struct Forwards {
@@ -43,8 +41,6 @@ pub(crate) struct Forwards {
     unsent: Vec<u64>,
     /// Results from anchored blocks that a majority may not have stored yet, in the blocks' order.
     decided: VecDeque<Decided>,
-    bytes: usize,
-    bytes_by_app: HashMap<AppName, usize>,
     /// Where the waiting forwards went.
     term: u64,
     next_sweep: Duration,
@@ -55,7 +51,7 @@ pub(crate) struct Forwards {
 
 struct Waiting {
     /// `None` for a probe.
-    client: Option<(u64, ClientWrite)>,
+    client: Option<Client>,
     floor: u64,
     /// Whether this node made the id, and so may replace it.
     own_id: bool,
@@ -66,6 +62,12 @@ struct Waiting {
     is_decided: bool,
     /// This node skipped blocks that might hold its receipt.
     skipped: bool,
+}
+
+struct Client {
+    token: u64,
+    job: ClientWrite,
+    _room: Room,
 }
 
 struct Decided {
@@ -80,7 +82,7 @@ pub(crate) struct NewWrite {
     pub caller: Arc<Caller>,
     pub floor: u64,
     pub id: Option<WriteId>,
-    pub write: Write,
+    pub write: TakenWrite,
 }
 
 impl Forwards {
@@ -90,8 +92,6 @@ impl Forwards {
             waiting: BTreeMap::new(),
             unsent: Vec::new(),
             decided: VecDeque::new(),
-            bytes: 0,
-            bytes_by_app: HashMap::new(),
             term: 0,
             next_sweep: Duration::ZERO,
             stalled: false,
@@ -109,20 +109,7 @@ impl Forwards {
     }
 
     /// `height` is anchored.
-    pub fn add(&mut self, new: NewWrite, height: u64, cx: &mut Context) -> Result<(), Error> {
-        let room = (CLUSTER_BYTES / cx.view.slots.len().max(1))
-            .max(MIN_NODE_BYTES)
-            .saturating_sub(self.bytes);
-        // No app holds more than twice what is left for the others.
-        let share = self.bytes_by_app.get(&new.caller.app).copied().unwrap_or(0);
-        if new.write.weight() > room || share > 2 * room {
-            return Err(Error::new(
-                Code::Overloaded,
-                "too many writes are waiting; slow down and try again",
-            ));
-        }
-        self.bytes += new.write.weight();
-        *self.bytes_by_app.entry(new.caller.app.clone()).or_default() += new.write.weight();
+    pub fn add(&mut self, new: NewWrite, height: u64, cx: &mut Context) {
         let id = new.id.unwrap_or_else(|| WriteId {
             birth: height,
             nonce: Nonce::random(&mut cx.rng),
@@ -130,10 +117,14 @@ impl Forwards {
         let job = ClientWrite {
             caller: new.caller,
             id,
-            write: Arc::new(new.write),
+            hashed: new.write.write,
         };
-        self.insert(Some((new.token, job)), new.floor, new.id.is_none(), cx);
-        Ok(())
+        let client = Client {
+            token: new.token,
+            job,
+            _room: new.write.room,
+        };
+        self.insert(Some(client), new.floor, new.id.is_none(), cx);
     }
 
     /// A peer's forwards stall. It takes a third of the members to end a term, so each tries one.
@@ -168,13 +159,7 @@ impl Forwards {
         true
     }
 
-    fn insert(
-        &mut self,
-        client: Option<(u64, ClientWrite)>,
-        floor: u64,
-        own_id: bool,
-        cx: &Context,
-    ) {
+    fn insert(&mut self, client: Option<Client>, floor: u64, own_id: bool, cx: &Context) {
         let waiting = Waiting {
             client,
             floor,
@@ -207,7 +192,7 @@ impl Forwards {
                 continue;
             };
             let mut result = Ok(receipt.outcome);
-            if let Some((_, job)) = &mut waiting.client {
+            if let Some(Client { job, .. }) = &mut waiting.client {
                 if receipt.write != write_key(job.caller.app.id(), job.id.nonce) {
                     continue;
                 }
@@ -297,7 +282,7 @@ impl Forwards {
             waiting.ever_sent = true;
             let write = Forwarded {
                 ticket,
-                job: waiting.client.as_ref().map(|(_, job)| job.clone()),
+                job: waiting.client.as_ref().map(|client| client.job.clone()),
             };
             bytes += write.weight();
             writes.push(write);
@@ -361,17 +346,13 @@ impl Forwards {
     }
 
     fn finish(&mut self, ticket: u64, result: Result<Outcome, Error>, cx: &mut Context) {
-        let Some((token, job)) = self
+        let Some(Client { token, .. }) = self
             .waiting
             .remove(&ticket)
             .and_then(|waiting| waiting.client)
         else {
             return;
         };
-        self.bytes -= job.write.weight();
-        if let Some(share) = self.bytes_by_app.get_mut(&job.caller.app) {
-            *share -= job.write.weight();
-        }
         cx.reply(Reply::Written { token, result });
     }
 }

@@ -20,12 +20,15 @@ use kedge_core::{
     ids::{AppId, AppName, NodeId},
     lease::{Lease, Roster},
     limits,
-    log::Key,
+    log::{DigestKey, Key},
     policy::Caller,
     status::Refusal,
     view::View,
+    write::Write,
 };
 use kedge_store::{Page, ReadError, Reader, Which};
+
+use crate::intake::{Intake, TakenWrite};
 
 /// How many keys a node hands out between signs of life from both the registry and a majority.
 /// It bounds what a frozen clock can buy, and is ten times what a busy node needs.
@@ -38,6 +41,7 @@ pub struct Gate {
     time_ms: AtomicU64,
     budget: AtomicI64,
     pub(crate) out_of_touch: AtomicBool,
+    intake: Intake,
     pub(crate) audit_key: ArcSwapOption<AuditKey>,
     pub(crate) audit_head: ArcSwapOption<AuditHead>,
 }
@@ -67,6 +71,7 @@ pub struct Standing {
 #[derive(Clone)]
 pub(crate) struct Serving {
     pub deriver: Deriver,
+    pub digest_key: DigestKey,
     pub reader: Reader,
 }
 
@@ -97,6 +102,7 @@ impl Gate {
             time_ms: AtomicU64::new(0),
             budget: AtomicI64::new(0),
             out_of_touch: AtomicBool::new(false),
+            intake: Intake::default(),
             audit_key: ArcSwapOption::empty(),
             audit_head: ArcSwapOption::empty(),
         }
@@ -139,6 +145,13 @@ impl Gate {
             .policy
             .authorize(caller, self.time_ms())?
             .id)
+    }
+
+    /// Makes a write ready for [`crate::Request::Write`], which also judges its caller.
+    pub fn take_write(&self, caller: &Caller, write: Write) -> Result<TakenWrite, Error> {
+        let standing = self.standing();
+        let (serving, view) = standing.open()?;
+        (self.intake).take(&caller.app, write, view.slots.len(), &serving.digest_key)
     }
 
     /// The newest, once the node is admitted.

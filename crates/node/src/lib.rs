@@ -7,7 +7,7 @@
 //! | To follow | Read |
 //! |---|---|
 //! | A derive or a read | `gate`, `permits`, `rounds` |
-//! | A write | `forwards`, `sequencer`, `relay`, `ledger` |
+//! | A write | `intake`, `forwards`, `sequencer`, `relay`, `ledger` |
 //! | A join | `enrolment`, `secret`, `fetcher`, `source`, `node/standing` |
 
 mod api;
@@ -16,6 +16,7 @@ mod enrolment;
 mod fetcher;
 mod forwards;
 mod gate;
+mod intake;
 mod job;
 mod kept_file;
 mod knowledge;
@@ -35,6 +36,7 @@ mod source;
 pub use api::*;
 pub use enrolment::disk_key;
 pub use gate::*;
+pub use intake::{HashedWrite, TakenWrite};
 pub use job::{Done, Job};
 pub use message::*;
 pub use node::Node;

@@ -8,10 +8,13 @@ use kedge_core::{
     log::{Block, Head, Header},
     policy::Caller,
     seats::Seats,
-    write::{Write, WriteId},
+    wire,
+    write::WriteId,
 };
 use kedge_store::{CopyReply, CopyRequest};
 use serde::{Deserialize, Serialize};
+
+use crate::HashedWrite;
 
 /// The sender's view is the floor of all that it sends: the receiver reads the message only once
 /// its own view is as new.
@@ -32,6 +35,13 @@ impl Envelope {
                 ..
             }
         )
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        // A buffer that had to grow would copy a block once more for each child.
+        let is_large = matches!(self.message, Message::Forward { .. } | Message::Spread(_));
+        let capacity = if is_large { self.weight() } else { 128 };
+        wire::encode_onto(self, Vec::with_capacity(capacity))
     }
 
     /// Roughly the memory that it holds, for bounding queues.
@@ -88,12 +98,14 @@ pub struct Forwarded {
 pub struct ClientWrite {
     pub caller: Arc<Caller>,
     pub id: WriteId,
-    pub write: Arc<Write>,
+    pub hashed: Arc<HashedWrite>,
 }
 
 impl Forwarded {
     pub(crate) fn weight(&self) -> usize {
-        self.job.as_ref().map_or(64, |job| job.write.weight())
+        self.job
+            .as_ref()
+            .map_or(64, |job| job.hashed.write.weight())
     }
 }
 

@@ -8,6 +8,7 @@ use kedge_core::{
     crypto::{Sealed, SecretKey, UnsealKey},
     derive::{Deriver, MasterSecret},
     ids::{ClusterId, IncarnationId, Nonce},
+    log::DigestKey,
     session::ToRegistry,
     status::Refusal,
     view::{Incarnation, SecretState},
@@ -73,6 +74,10 @@ impl Secret {
             .get()
             .filter(|held| held.anchored && self.file.is_durable())
             .map(Held::secret)
+    }
+
+    pub fn digest_key(&self) -> Option<DigestKey> {
+        self.file.get().map(|held| held.secret().digest_key())
     }
 
     pub fn is_held(&self) -> bool {

@@ -239,7 +239,6 @@ impl Node {
     }
 
     fn forward(&mut self, new: NewWrite) -> Result<(), Error> {
-        new.write.check()?;
         if new.floor > self.cx.view.epoch {
             // The sequencer will judge the caller, by a view that knows its app.
             self.rounds.want();
@@ -250,7 +249,8 @@ impl Node {
                 .authorize_write(&new.caller, self.knowledge.stamp.time_ms)?;
         }
         self.forwards
-            .add(new, self.knowledge.stamp.head.height, &mut self.cx)
+            .add(new, self.knowledge.stamp.head.height, &mut self.cx);
+        Ok(())
     }
 
     fn on_finished(&mut self, finished: Finished) {

@@ -98,6 +98,7 @@ impl Node {
         let deriver = secret.deriver(&self.cx.view.secret)?.clone();
         Ok(Serving {
             deriver,
+            digest_key: secret.digest_key().ok_or(Refusal::AwaitingSecret)?,
             reader: self.ledger.as_ref().ok_or(Refusal::Opening)?.store.reader(),
         })
     }

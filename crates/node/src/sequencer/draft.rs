@@ -12,11 +12,12 @@ use kedge_core::{
     log::{Block, DigestKey, Effect, Header, Key, Record, Space, ValueRef},
     policy::{Policy, Quota},
     wire,
-    write::{Action, Outcome, Receipt, Write},
+    write::{Action, Outcome, Receipt},
 };
 use kedge_store::{Store, Usage};
 
 use crate::{
+    HashedWrite,
     ledger::ERA_SHIFT,
     message::{ClientWrite, Forwarded},
     receipts::Receipts,
@@ -89,7 +90,7 @@ impl Draft {
         };
         if let Some(job) = &forwarded.job {
             receipt.write = write_key(job.caller.app.id(), job.id.nonce);
-            receipt.request = self.digest_key.value_hash(&wire::encode(&job.write));
+            receipt.request = job.hashed.request_hash;
             receipt.outcome = match self.decided.get(&receipt.write) {
                 Some(&(request, outcome)) if request == receipt.request => outcome,
                 Some(_) => Outcome::IdReused,
@@ -165,8 +166,8 @@ impl Draft {
         let Ok(app) = facts.policy.authorize_write(&job.caller, facts.time_ms) else {
             return Some(Outcome::Forbidden);
         };
-        let Some(name) = &job.write.idempotency_key else {
-            return self.write(app.id, app.quota, &job.write, facts);
+        let Some(name) = &job.hashed.write.idempotency_key else {
+            return self.write(app.id, app.quota, &job.hashed, facts);
         };
         let key = Key {
             app: app.id,
@@ -188,9 +189,10 @@ impl Draft {
             return Some(Outcome::TooManyIdempotencyKeys);
         }
         let expires_ms = lifetime_end(IDEMPOTENCY_WINDOW.as_secs(), facts)?;
-        let outcome = self.write(app.id, app.quota, &job.write, facts)?;
+        let outcome = self.write(app.id, app.quota, &job.hashed, facts)?;
         let answer = Bytes::from(wire::encode(&(request, outcome)));
-        let version = self.put(key, None, answer.clone(), Some(expires_ms), facts);
+        let hashed = (answer.clone(), self.digest_key.value_hash(&answer));
+        let version = self.put(key, None, hashed, Some(expires_ms), facts);
         self.answers.push_back((version, answer));
         Some(outcome)
     }
@@ -199,7 +201,9 @@ impl Draft {
         &mut self,
         app: AppId,
         quota: Quota,
-        write: &Write,
+        HashedWrite {
+            write, value_hash, ..
+        }: &HashedWrite,
         facts: &Facts<'_>,
     ) -> Option<Outcome> {
         let key = Key::secret(app, &write.name);
@@ -225,7 +229,7 @@ impl Draft {
                     Some(seconds) => Some(lifetime_end((*seconds).into(), facts)?),
                     None => None,
                 };
-                self.put(key, old, value.clone(), expires_ms, facts)
+                self.put(key, old, (value.clone(), *value_hash), expires_ms, facts)
             }
         };
         Some(Outcome::Done { version })
@@ -235,14 +239,14 @@ impl Draft {
         &mut self,
         key: Key,
         old: Option<Record>,
-        value: Bytes,
+        (value, hash): (Bytes, [u8; 16]),
         expires_ms: Option<u64>,
         facts: &Facts<'_>,
     ) -> u64 {
         let current = ValueRef {
             version: self.header.version + 1,
             len: value.len() as u32,
-            hash: self.digest_key.value_hash(&value),
+            hash,
         };
         let record = Record {
             key,

@@ -108,7 +108,7 @@ impl Outlets {
                     Lane::Fast
                 };
                 self.network
-                    .send(to, &address, lane, wire::encode(&envelope).into());
+                    .send(to, &address, lane, envelope.encode().into());
             }
             Output::Registry { slot, message } => {
                 if let Some(address) = self.replicas.get(usize::from(slot)) {

@@ -27,7 +27,7 @@ impl World {
         let caller = self.clients.all[operation.client].caller.clone();
         let gate = self.processes[pid].gate().expect("it runs").clone();
         match (&operation.kind, epoch) {
-            (Kind::Write(_), Some(epoch)) => return self.write(pid, attempt, epoch).map(Some),
+            (Kind::Write(_), Some(epoch)) => return self.write(pid, attempt, epoch),
             (Kind::Derive(path), Some(epoch)) => {
                 if let Some(keys) = gate.leased(&caller, epoch, 1).transpose() {
                     let answer = derive(keys, path);
@@ -73,8 +73,10 @@ impl World {
             },
             Kind::List(prefix) => (permit.list(caller, prefix, None, MAX_PAGE)).map(Served::Page),
             Kind::Write(_) => {
-                let request = Input::Request(Box::new(self.write(pid, attempt, permit.epoch)?));
-                self.after(Duration::ZERO, Event::Input(pid, request));
+                if let Some(request) = self.write(pid, attempt, permit.epoch)? {
+                    let request = Input::Request(Box::new(request));
+                    self.after(Duration::ZERO, Event::Input(pid, request));
+                }
                 return Ok(());
             }
         };
@@ -82,19 +84,24 @@ impl World {
     }
 
     /// The node reads the body.
-    fn write(&mut self, pid: Pid, attempt: usize, floor: u64) -> Checked<Request> {
+    fn write(&mut self, pid: Pid, attempt: usize, floor: u64) -> Checked<Option<Request>> {
         self.p3_no_revoked_party(pid, attempt)?;
         let operation = &self.clients.operations[self.clients.attempts[attempt].operation];
         let Kind::Write(write) = &operation.kind else {
             unreachable!("only writes have a body");
         };
-        Ok(Request::Write {
-            token: attempt as u64,
-            caller: self.clients.all[operation.client].caller.clone(),
-            floor,
-            id: operation.id,
-            write: write.clone(),
-        })
+        let caller = self.clients.all[operation.client].caller.clone();
+        let gate = self.processes[pid].gate().expect("it runs");
+        match gate.take_write(&caller, write.clone()) {
+            Ok(write) => Ok(Some(Request::Write {
+                token: attempt as u64,
+                caller,
+                floor,
+                id: operation.id,
+                write,
+            })),
+            Err(error) => self.respond(attempt, Err(error)).map(|()| None),
+        }
     }
 
     fn respond(&mut self, attempt: usize, answer: Result<Served, Error>) -> Checked {
