@@ -8,11 +8,15 @@ use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
     ConfirmId, Confirmed,
-    membership::MAX_SLOTS,
+    membership::{MAX_SLOTS, slot_of},
     message::{Committed, Witness},
 };
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
+
+/// For this long after asking everyone, a round that overlaps no other asks only the last quorum. That happens only
+/// where rounds are short and frequent, and saves about a third of their messages.
+const THRIFTY_FOR: Duration = Duration::from_millis(5);
 
 /// Enough for a new round every 0.15 ms over the longest link. Beyond it, confirms wait to share a round.
 const MAX_ROUNDS: usize = 1024;
@@ -28,7 +32,15 @@ pub(crate) struct Confirms {
     next_round: u64,
     retry_at: Duration,
     rounds: BTreeMap<u64, Round>,
+    /// The slots that answered the last round first, and until when they alone may be asked.
+    quorum: Slots,
+    thrifty_until: Duration,
 }
+
+/// Whether each slot is meant.
+pub(crate) type Slots = [bool; MAX_SLOTS];
+
+const EVERYONE: Slots = [true; MAX_SLOTS];
 
 struct Round {
     covers: u64,
@@ -45,6 +57,8 @@ impl Confirms {
             next_round: random >> 1,
             retry_at: Duration::ZERO,
             rounds: BTreeMap::new(),
+            quorum: EVERYONE,
+            thrifty_until: Duration::ZERO,
         }
     }
 
@@ -54,8 +68,8 @@ impl Confirms {
         ConfirmId(self.asked)
     }
 
-    /// The number of a round to send now, if one is due. A retry is a new round.
-    pub fn start_round(&mut self, now: Duration) -> Option<u64> {
+    /// The number of a round to send now, if one is due, and whom to ask. A retry is a new round.
+    pub fn start_round(&mut self, now: Duration) -> Option<(u64, Slots)> {
         let fresh = self.asked > self.started && self.rounds.len() < MAX_ROUNDS;
         let overdue = self.asked > self.answered && now >= self.retry_at;
         if !fresh && !overdue {
@@ -65,7 +79,13 @@ impl Confirms {
             self.rounds.pop_first();
         }
         self.started = self.asked;
-        self.retry_at = now + RETRY_AFTER;
+        let whom = if self.rounds.is_empty() && now < self.thrifty_until {
+            self.retry_at = self.thrifty_until;
+            self.quorum
+        } else {
+            (self.retry_at, self.thrifty_until) = (now + RETRY_AFTER, now + THRIFTY_FOR);
+            EVERYONE
+        };
         self.next_round += 1;
         self.rounds.insert(
             self.next_round,
@@ -74,7 +94,7 @@ impl Confirms {
                 witnesses: Vec::new(),
             },
         );
-        Some(self.next_round)
+        Some((self.next_round, whom))
     }
 
     pub fn record(&mut self, number: u64, witness: Witness) -> Option<Confirmed> {
@@ -83,9 +103,9 @@ impl Confirms {
             .get_mut(&number)
             .filter(|round| round.witnesses.len() < MAX_WITNESSES)?;
         round.witnesses.push(witness);
-        let Committed {
-            position, summary, ..
-        } = round.outcome()?.clone();
+        let (committed, quorum) = round.outcome()?;
+        let (position, summary) = (committed.position, committed.summary.clone());
+        self.quorum = quorum;
         self.answered = round.covers;
         self.rounds.retain(|_, round| round.covers > self.answered);
         Some(Confirmed {
@@ -97,19 +117,18 @@ impl Confirms {
 }
 
 impl Round {
-    fn outcome(&self) -> Option<&Committed> {
+    /// Also gives the slots of the leader and of the earliest witnesses that make its quorum.
+    fn outcome(&self) -> Option<(&Committed, Slots)> {
         self.witnesses.iter().find_map(|leader| {
             let committed = leader.committed.as_ref()?;
+            let first = |count| self.witnesses[..count].iter().chain([leader]);
             // † Counted by Raft identity in the leader's configuration: a slot's other processes prove nothing.
-            let in_term = |id| {
-                self.witnesses
-                    .iter()
-                    .any(|witness| witness.id == id && witness.term == leader.term)
-            };
-            committed
-                .membership
-                .has_quorum(in_term)
-                .then_some(committed)
+            let count = (0..=self.witnesses.len()).find(|&count| {
+                let in_term = |id| first(count).any(|it| it.id == id && it.term == leader.term);
+                committed.membership.has_quorum(in_term)
+            })?;
+            let answered = |slot| first(count).any(|it| usize::from(slot_of(it.id)) == slot);
+            Some((committed, std::array::from_fn(answered)))
         })
     }
 }
@@ -148,7 +167,7 @@ mod tests {
     fn only_the_leaders_voters_in_its_term_count() {
         let mut confirms = Confirms::new(0);
         let id = confirms.ask();
-        let round = confirms.start_round(Duration::ZERO).unwrap();
+        let (round, _) = confirms.start_round(Duration::ZERO).unwrap();
         for witness in [leader(1, 5), leader(1, 5), follower(2, 6), follower(4, 5)] {
             assert!(confirms.record(round, witness).is_none());
         }
@@ -157,10 +176,26 @@ mod tests {
     }
 
     #[test]
+    fn a_quick_round_asks_the_last_quorum_and_then_everyone() {
+        let (mut confirms, ms) = (Confirms::new(0), Duration::from_millis);
+        confirms.ask();
+        let (round, whom) = confirms.start_round(ms(0)).unwrap();
+        assert_eq!(whom, EVERYONE);
+        for witness in [follower(3, 5), follower(2, 5), leader(1, 5)] {
+            confirms.record(round, witness);
+        }
+        confirms.ask();
+        let (_, whom) = confirms.start_round(ms(1)).unwrap();
+        let asked = |id| whom[usize::from(slot_of(id))];
+        assert_eq!([1, 2, 3].map(asked), [true, false, true]);
+        assert_eq!(confirms.start_round(THRIFTY_FOR).unwrap().1, EVERYONE);
+    }
+
+    #[test]
     fn a_round_does_not_answer_what_was_asked_after_it_began() {
         let mut confirms = Confirms::new(0);
         let early = confirms.ask();
-        let round = confirms.start_round(Duration::ZERO).unwrap();
+        let (round, _) = confirms.start_round(Duration::ZERO).unwrap();
         let late = confirms.ask();
         confirms.record(round, leader(1, 5));
         assert_eq!(confirms.record(round, follower(2, 5)).unwrap().id, early);

@@ -66,8 +66,12 @@ impl<M: StateMachine> Context<M> {
 
     /// Sends to every process of every other slot.
     pub fn broadcast(&mut self, body: &Body) {
+        self.multicast(|_| true, body);
+    }
+
+    pub fn multicast(&mut self, is_meant: impl Fn(u8) -> bool, body: &Body) {
         for slot in 0..self.slots {
-            if slot != self.me.slot {
+            if slot != self.me.slot && is_meant(slot) {
                 self.send_to_slot(slot, None, body.clone());
             }
         }

@@ -255,8 +255,9 @@ impl<M: StateMachine> Replica<M> {
             self.coordinator.review(&mut self.cx, &own);
         }
         self.coordinator.poll(&mut self.cx);
-        if let Some(round) = self.confirms.start_round(now) {
-            self.cx.broadcast(&Body::Confirm { round });
+        if let Some((round, whom)) = self.confirms.start_round(now) {
+            let is_asked = |slot: u8| whom[usize::from(slot)];
+            self.cx.multicast(is_asked, &Body::Confirm { round });
             self.cx.send(self.cx.me, Body::Confirm { round });
         }
         if let Some(promise) = &mut self.promise {
