@@ -54,7 +54,7 @@ const PARTING_SWEEPS: u64 = 2;
 pub struct Lane {
     pub shared: Arc<Shared>,
     pub rounds: Rounds,
-    pub turns: Turns,
+    pub turns: Arc<Turns>,
     pub counts: Counts,
     pub audit: Arc<Log>,
     pub memory: Pool,
@@ -93,10 +93,11 @@ impl Lane {
     pub fn start(index: usize, shared: Arc<Shared>, max_handshakes: usize) -> Arc<Self> {
         let (arrivals, arrived) = mpsc::channel(ARRIVALS);
         let audit = shared.trail.log(index);
+        let turns = Arc::<Turns>::default();
         let lane = Arc::new(Self {
-            rounds: Rounds::start(index, shared.clone(), audit.clone()),
+            rounds: Rounds::start(index, shared.clone(), audit.clone(), turns.clone()),
             shared,
-            turns: Turns::default(),
+            turns,
             counts: Counts::default(),
             audit,
             memory: Pool::new(MEMORY_BYTES),

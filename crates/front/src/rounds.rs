@@ -29,6 +29,7 @@ use crate::{
     audit::{Event, Log},
     port::Shared,
     shares::Held,
+    turns::Turns,
 };
 
 /// A token's low byte names its lane.
@@ -36,6 +37,8 @@ pub const MAX_LANES: usize = 256;
 /// While a round is out, the next waits this long at most. Nearby, rounds then follow one another
 /// and grow with the load; over a long round trip they overlap.
 const OVERLAP: Duration = Duration::from_millis(2);
+/// With this many requests waiting for their turn, the lane has work for longer than a round is held.
+const BACKLOG: usize = 96;
 /// The node answers sooner, unless its thread is stuck.
 const PATIENCE: Duration = Duration::from_millis(3500);
 /// Clients renew every 2 s, so few hold an older one.
@@ -106,12 +109,14 @@ pub fn lane_of(reply: &Reply) -> usize {
 }
 
 impl Rounds {
-    pub fn start(lane: usize, shared: Arc<Shared>, audit: Arc<Log>) -> Self {
+    pub fn start(lane: usize, shared: Arc<Shared>, audit: Arc<Log>, turns: Arc<Turns>) -> Self {
         let (inbox, messages) = mpsc::unbounded_channel();
         let open = Arc::<Mutex<_>>::default();
         let courier = Courier {
             shared,
             audit,
+            turns,
+            sent_at: [Instant::now(); 2],
             open: Arc::clone(&open),
             token: lane as u64,
             sent: VecDeque::new(),
@@ -216,6 +221,8 @@ impl Ticket {
 struct Courier {
     shared: Arc<Shared>,
     audit: Arc<Log>,
+    turns: Arc<Turns>,
+    sent_at: [Instant; 2],
     open: Arc<Mutex<[Option<Open>; 2]>>,
     token: u64,
     /// Oldest first.
@@ -290,14 +297,15 @@ impl Courier {
     }
 
     fn held_until(&self, need: Need) -> Option<Instant> {
-        let newest = self.sent.iter().rev().find(|(_, sent)| sent.need == need);
-        newest.map(|(_, sent)| sent.at + OVERLAP)
+        let is_out = self.sent.iter().any(|(_, sent)| sent.need == need);
+        (is_out || self.turns.waiting() >= BACKLOG).then(|| self.sent_at[need as usize] + OVERLAP)
     }
 
     fn send(&mut self, need: Need) {
         let Some(Open { ticket, nonces }) = self.open.lock()[need as usize].take() else {
             return;
         };
+        self.sent_at[need as usize] = Instant::now();
         let (token, nonces) = (self.next_token(), MerkleTree::new(nonces));
         let (read, root) = (need == Need::Head, nonces.as_ref().map(MerkleTree::root));
         self.sent.push_back((
