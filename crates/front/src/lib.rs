@@ -16,6 +16,7 @@ pub mod monitor;
 mod port;
 mod rounds;
 mod shares;
+mod shortcut;
 mod tls;
 mod turns;
 mod watch;
