@@ -47,10 +47,7 @@ const DISCARD_PATIENCE: Duration = Duration::from_millis(400);
 /// About what it costs to read a request and send its answer.
 const REQUEST_MICROS: u64 = 12;
 
-pub async fn serve_1(mut stream: Box<Stream>, client: Arc<Client>) {
-    if crate::shortcut::serve(&mut stream, &client).await.is_err() {
-        return;
-    }
+pub async fn serve_1(stream: Box<Stream>, client: Arc<Client>) {
     let service = service_fn(|request| respond(client.clone(), request));
     let mut connection = listen::http1(None)
         .half_close(true)

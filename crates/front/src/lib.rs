@@ -16,7 +16,6 @@ pub mod monitor;
 mod port;
 mod rounds;
 mod shares;
-mod shortcut;
 mod tls;
 mod turns;
 mod watch;
