@@ -34,6 +34,8 @@ pub(crate) const MAX_FLIGHT_BLOCKS: usize = 512;
 
 /// Each block costs every node a sync, so blocks are further apart in a larger cluster.
 const SPACING_PER_NODE: Duration = Duration::from_micros(100);
+/// With one block being synced and one waiting, a third would only join the second's sync.
+const BUSY_SPACING: Duration = Duration::from_millis(2);
 const IDLE_PERIOD: Duration = Duration::from_millis(200);
 
 pub(crate) struct Sequencer {
@@ -166,7 +168,12 @@ impl Sequencer {
         let is_beat_due = self
             .made_at
             .is_none_or(|at| self.flight.len() < 3 && cx.due(at + IDLE_PERIOD));
-        let spacing = SPACING_PER_NODE * cx.view.slots.len() as u32;
+        let mut spacing = SPACING_PER_NODE * cx.view.slots.len() as u32;
+        if (self.flight.iter().nth_back(1))
+            .is_some_and(|it| it.head().height > self.anchoring.stored)
+        {
+            spacing = spacing.max(BUSY_SPACING);
+        }
         let is_work_due = inbox.has(self.term)
             && (self.flight.is_empty()
                 || inbox.bytes() >= self.window.block_bytes()
