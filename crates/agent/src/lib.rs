@@ -16,14 +16,22 @@ use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 use hyper::{Method, Request, body::Incoming, service::service_fn};
 use hyper_util::rt::TokioIo;
 use kedge_client::Client;
-use kedge_front::api::{Response, listen, render};
-use tokio::sync::{Semaphore, watch};
+use kedge_front::api::{
+    Response, listen,
+    places::{Place, Places},
+    render,
+};
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::watch;
 
 use crate::{backend::Backend, listener::Stream, token::Token};
 pub use crate::{backend::Caching, listener::Listener, vault::trash::FOLDER as DELETED_FOLDER};
 
-/// Each can hold a request's body in memory. More wait in the kernel's backlog.
-const MAX_CONNECTIONS: usize = 4096;
+/// Each can hold a request's body in memory. Beyond it the oldest that has not shown the token goes,
+/// and if all have, more wait in the kernel's backlog.
+const MAX_CONNECTIONS: u64 = 4096;
+/// Left for the connections to key nodes, and for the profile.
+const OWN_FILES: u64 = 64;
 /// By then every request in flight has its answer.
 const DRAIN: Duration = Duration::from_secs(5);
 
@@ -35,14 +43,13 @@ pub async fn serve(listener: Listener, client: Client, caching: Caching, stop: i
         token: listener.token(),
         stopped,
     });
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let mut places = Places::new(files.saturating_sub(OWN_FILES).clamp(1, MAX_CONNECTIONS) as u32);
     let accept = async {
-        while let Ok(place) = places.clone().acquire_owned().await {
+        loop {
             let (stream, agent) = (listener.accept().await, agent.clone());
-            tokio::spawn(async move {
-                agent.converse(stream).await;
-                drop(place);
-            });
+            let converse = |place| async move { agent.converse(stream, place).await };
+            places.spawn(converse).await;
         }
     };
     tokio::select! {
@@ -51,7 +58,7 @@ pub async fn serve(listener: Listener, client: Client, caching: Caching, stop: i
     }
     drop(listener);
     stopping.send_replace(true);
-    let _ = tokio::time::timeout(DRAIN, places.acquire_many(MAX_CONNECTIONS as u32)).await;
+    let _ = tokio::time::timeout(DRAIN, places.all_free()).await;
 }
 
 struct Agent {
@@ -61,10 +68,11 @@ struct Agent {
 }
 
 impl Agent {
-    async fn converse(&self, mut stream: Stream) {
+    async fn converse(&self, mut stream: Stream, place: Place) {
         {
-            let service =
-                service_fn(|request| async { Ok::<_, Infallible>(self.answer(request).await) });
+            let service = service_fn(|request| async {
+                Ok::<_, Infallible>(self.answer(request, &place).await)
+            });
             let http = listen::http1(Some(listen::IDLE_TIMEOUT));
             let mut connection = pin!(http.serve_connection(TokioIo::new(&mut stream), service));
             let mut stopped = self.stopped.clone();
@@ -81,9 +89,12 @@ impl Agent {
         listen::linger(stream).await;
     }
 
-    async fn answer(&self, request: Request<Incoming>) -> Response {
+    async fn answer(&self, request: Request<Incoming>, place: &Place) -> Response {
         let (head, body) = request.into_parts();
         let admitted = (self.token.as_ref()).map_or(Ok(()), |token| token.admit(&head.headers));
+        if admitted.is_ok() {
+            place.keep();
+        }
         let response = match (admitted, vault::is_meant(&head)) {
             (Ok(()), false) => native::answer(&self.backend, &head, body, &self.stopped).await,
             (Ok(()), true) => vault::answer(&self.backend, &head, body).await,

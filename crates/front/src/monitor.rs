@@ -7,12 +7,13 @@ use std::{collections::BTreeMap, convert::Infallible, future::ready, sync::Arc, 
 use hyper::{Method, Request, StatusCode, body::Incoming, service::service_fn};
 use hyper_util::rt::TokioIo;
 use prometheus_client::{encoding::text, registry::Registry};
-use tokio::{net::TcpListener, sync::Semaphore, time::timeout};
+use tokio::{net::TcpListener, time::timeout};
 
-use crate::api::{Rejection, Response, listen, render};
+use crate::api::{Rejection, Response, listen, places::Places, render};
 
-/// Far more than probes and scrapers need, and few enough to leave files for clients.
-const MAX_CONNECTIONS: usize = 128;
+/// Far more than probes and scrapers need, and few enough to leave files for clients. Beyond it
+/// the oldest goes, or silent connections could make a load balancer drop every node.
+const MAX_CONNECTIONS: u32 = 128;
 /// Each connection answers one request, so a silent one holds its place no longer than this.
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
 const TEXT: &str = "text/plain; charset=utf-8";
@@ -63,18 +64,19 @@ impl Monitor {
     /// Serves until the future is dropped.
     pub async fn serve(self, listener: TcpListener) {
         let monitor = Arc::new(self);
-        let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-        while let Ok(place) = places.clone().acquire_owned().await {
+        let mut places = Places::new(MAX_CONNECTIONS);
+        loop {
             let stream = TokioIo::new(listen::accept(&listener).await);
             let monitor = monitor.clone();
             let answer = move |request| ready(Ok::<_, Infallible>(monitor.answer(&request)));
             let connection = listen::http1(None)
                 .keep_alive(false)
                 .serve_connection(stream, service_fn(answer));
-            tokio::spawn(async move {
+            let converse = |place| async move {
                 let _ = timeout(CONNECTION_LIFETIME, connection).await;
                 drop(place);
-            });
+            };
+            places.spawn(converse).await;
         }
     }
 
@@ -128,5 +130,25 @@ mod tests {
             );
             assert!(answer.contains(body), "{answer}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_probe_does_not_wait_for_silent_connections_to_time_out() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(Monitor::new(Registry::default(), || Ok(())).serve(listener));
+        let request = b"GET /readyz HTTP/1.1\r\nHost: kedge\r\n\r\n";
+        let mut streams = Vec::new();
+        for _ in 0..=MAX_CONNECTIONS {
+            streams.push(TcpStream::connect(address).await.unwrap());
+        }
+        // Had the newest waited for a time-out, the second would have run out with the first.
+        for index in [MAX_CONNECTIONS as usize, 1] {
+            streams[index].write_all(request).await.unwrap();
+            let mut answer = String::new();
+            streams[index].read_to_string(&mut answer).await.unwrap();
+            assert!(answer.ends_with("ready\n"), "{index}: {answer}");
+        }
+        assert_eq!(streams[0].read(&mut [0]).await.unwrap(), 0);
     }
 }

@@ -2,7 +2,14 @@
 
 mod common;
 
-use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Command};
+use std::{
+    fs,
+    io::{BufRead as _, BufReader, Write as _},
+    net::TcpStream,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    process::Command,
+};
 
 use common::{Cluster, Curl, Ran, Run, Running, kedge, signal, wait_until};
 use kedge_client::{Client, Profile};
@@ -367,4 +374,37 @@ fn writes_apply_once_and_a_watch_sees_each_while_nodes_pause_and_die() {
         .iter()
         .map(|(version, name)| json!({"name": name, "version": version, "deleted": false}));
     assert_eq!(seen.collect::<Vec<_>>(), expected.collect::<Vec<_>>());
+}
+
+#[test]
+fn connections_without_the_token_cannot_keep_a_service_from_the_agent() {
+    let cluster = Cluster::start();
+    let (address, token) = (common::own_address(), cluster.path("token"));
+    let mut command = Command::new("sh");
+    let script = r#"ulimit -n 128 && exec "$0" agent --listen "$1" --token-file "$2""#;
+    command
+        .args(["-c", script, common::KEDGE, &address])
+        .arg(&token);
+    command.env("KEDGE_PROFILE", &cluster.manifest.apps["demo"].profile);
+    let _agent = background(&mut command, &cluster.path("agent.log"));
+    let token = fs::read_to_string(token).unwrap();
+
+    let connect = || BufReader::new(TcpStream::connect(&address).unwrap());
+    let status = |stream: &mut BufReader<TcpStream>, token: &str| {
+        let request = format!("HEAD /v1/status HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+        stream.get_mut().write_all(request.as_bytes()).unwrap();
+        let head = stream.lines().map(Result::unwrap);
+        Vec::from_iter(head.take_while(|line| !line.is_empty())).remove(0)
+    };
+    let mut early = connect();
+    wait_until("service", || {
+        status(&mut early, token.trim()).contains("200")
+    });
+    let mut strangers = Vec::new();
+    for _ in 0..100 {
+        strangers.extend([connect(), connect()]);
+        assert!(status(strangers.last_mut().unwrap(), "wrong").contains("403"));
+    }
+    assert!(status(&mut connect(), token.trim()).contains("200"));
+    assert!(status(&mut early, token.trim()).contains("200"));
 }

@@ -17,3 +17,5 @@ pub mod overview;
 mod process;
 pub mod replica;
 pub mod x509;
+
+pub use process::raise_open_files_limit;

@@ -172,7 +172,7 @@ fn abort_on_panic() {
     }));
 }
 
-fn raise_open_files_limit() {
+pub fn raise_open_files_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(
         Resource::Nofile,

@@ -9,6 +9,7 @@ mod body;
 mod conditions;
 mod derives;
 pub mod listen;
+pub mod places;
 pub mod render;
 mod route;
 mod target;

@@ -35,6 +35,7 @@ impl Agent {
             .with_writer(std::io::stderr)
             .with_ansi(false)
             .init();
+        kedge_server::raise_open_files_limit();
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let listener = match (self.listen.zip(self.token_file), self.socket) {
