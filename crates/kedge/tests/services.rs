@@ -408,3 +408,21 @@ fn connections_without_the_token_cannot_keep_a_service_from_the_agent() {
     assert!(status(&mut connect(), token.trim()).contains("200"));
     assert!(status(&mut early, token.trim()).contains("200"));
 }
+
+#[test]
+fn a_json_body_may_start_with_a_byte_order_mark() {
+    let cluster = Cluster::start();
+    let (_agent, agent) = start_agent(&cluster, &cluster.manifest.apps["demo"].profile);
+    let post = |to: &Curl, path, json: &str| {
+        let body = format!("\u{feff}{json}\r\n");
+        to.request("POST", path, &[], body.as_bytes()).ok()
+    };
+    for to in [&cluster.curl("demo", 0), &agent] {
+        assert_eq!(
+            post(to, "/v1/derive", r#"{"path": "p"}"#),
+            to.derive("p").ok()
+        );
+    }
+    post(&agent, "/v1/secret/data/db", r#"{"data": {"user": "é"}}"#);
+    assert_eq!(agent.get("db").json(), json!({"user": "é"}));
+}

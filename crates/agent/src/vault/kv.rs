@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use kedge_client::{Action, Code, Condition, Error, Secret, Which, Write};
 use kedge_core::limits;
 use kedge_front::api::Response;
+use kedge_front::api::without_bom;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -151,7 +152,7 @@ pub(super) async fn list(backend: &Backend, folder: &str) -> Result<Response, Fa
 fn parse_write(body: &[u8]) -> Result<(Document, Condition), Failure> {
     let malformed =
         |_| invalid(r#"the body must be JSON of the form {"data": {"FIELD": "VALUE"}}"#);
-    let body: WriteBody = serde_json::from_slice(body).map_err(malformed)?;
+    let body: WriteBody = serde_json::from_slice(without_bom(body)).map_err(malformed)?;
     let cas = body.options.and_then(|options| options.cas);
     let condition = match cas.as_ref().map(number) {
         None => Condition::Always,
@@ -164,7 +165,7 @@ fn parse_write(body: &[u8]) -> Result<(Document, Condition), Failure> {
 
 /// The body of a delete, undelete or destroy. Vault's command sends the numbers as text.
 pub(super) fn parse_versions(body: &[u8]) -> Result<Vec<u64>, Failure> {
-    let body: Value = serde_json::from_slice(body).unwrap_or_default();
+    let body: Value = serde_json::from_slice(without_bom(body)).unwrap_or_default();
     let versions = body["versions"].as_array().filter(|list| !list.is_empty());
     versions
         .and_then(|versions| versions.iter().map(number).collect())

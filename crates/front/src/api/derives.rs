@@ -8,7 +8,7 @@ use serde::{
     de::{self, MapAccess, SeqAccess, Visitor, value::MapAccessDeserializer},
 };
 
-use super::invalid;
+use super::{invalid, without_bom};
 
 /// One derive, within the limits.
 #[derive(Deserialize)]
@@ -51,7 +51,7 @@ pub fn parse_batch(body: &[u8]) -> Result<Vec<DeriveJson<'_>>, Error> {
 }
 
 fn parse<'a, T: Deserialize<'a>>(body: &'a [u8], example: &str) -> Result<T, Error> {
-    let parsed = serde_json::from_slice::<Object<T>>(body);
+    let parsed = serde_json::from_slice::<Object<T>>(without_bom(body));
     parsed.map(|object| object.0).map_err(|error| {
         // The parser quotes its input, which may be megabytes long.
         let cause: String = error.to_string().chars().take(200).collect();

@@ -26,6 +26,11 @@ pub use target::{decode_path, decode_query};
 /// How long a request may wait, in all. It leaves room to send the error within the published 5 s.
 pub const DEADLINE: Duration = Duration::from_millis(4500);
 
+/// Windows tools and .NET put a byte order mark before JSON, and RFC 8259 lets a parser skip it.
+pub fn without_bom(json: &[u8]) -> &[u8] {
+    json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json)
+}
+
 fn invalid(message: impl Into<String>) -> Error {
     Error::new(Code::Invalid, message)
 }
