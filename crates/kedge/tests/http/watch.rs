@@ -1,14 +1,21 @@
-//! Watches as server-sent events.
+//! Watches, as server-sent events and as frames.
+
+use std::collections::{BTreeMap, VecDeque};
 
 use kedge_core::{
+    error::Code,
     frames::{self, Reply, ReplyFrame, Request, RequestFrame},
     ids::Nonce,
     write::{Action, Condition, Write, WriteId},
 };
-use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
+use tokio::{
+    io::{AsyncReadExt as _, AsyncWriteExt as _},
+    net::TcpStream,
+};
+use tokio_rustls::client::TlsStream;
 
 use crate::{
-    common::{Cluster, wait_for},
+    common::{Cluster, wait_for, wait_until},
     plain::{self, FRAMES, HTTP_2, Plain, block_on},
 };
 
@@ -185,4 +192,123 @@ fn a_node_that_has_forgotten_an_apps_changes_says_so() {
             .1["version"],
         now
     );
+}
+
+#[test]
+fn framed_watches_share_a_connection_and_a_cancel_ends_only_its_own() {
+    let cluster = Cluster::start();
+    let mut writer = Plain::new(&cluster, "demo", 1);
+    let old = writer.put("db/old", "value").version();
+    let watch = |after| Request::Watch {
+        prefix: "db/",
+        after,
+    };
+    let mut framed = Framed::new(&cluster);
+
+    framed.send(1, watch(Some(old - 1)));
+    assert_eq!(
+        framed.changes_through(1, old),
+        [("db/old".into(), old, false)]
+    );
+    framed.send(2, watch(None));
+    assert_eq!(framed.changes_through(2, old), []);
+    framed.send(2, watch(None));
+    assert_eq!(framed.error(2), Code::Invalid);
+    framed.send(3, watch(Some(old + 1000)));
+    assert_eq!(framed.error(3), Code::Invalid);
+
+    // The node reads in order, so all that it sent before the cancels has come by this error.
+    framed.send(1, Request::Cancel);
+    framed.send(99, Request::Cancel);
+    framed.send(3, watch(Some(old + 1000)));
+    assert_eq!(framed.error(3), Code::Invalid);
+    framed.unread.remove(&1);
+
+    let new = writer.put("db/new", "value").version();
+    writer.put("elsewhere", "value").ok();
+    Plain::new(&cluster, "other", 1)
+        .put("db/theirs", "value")
+        .ok();
+    let gone = writer.delete("db/old", &[]).version();
+    let expected = [("db/new".into(), new, false), ("db/old".into(), gone, true)];
+    assert_eq!(framed.changes_through(2, gone), expected);
+    assert_eq!(framed.next(2), Ok((vec![], gone)), "a heartbeat");
+    assert!(!framed.unread.contains_key(&1) && !framed.unread.contains_key(&99));
+
+    framed.send(1, watch(Some(old)));
+    assert_eq!(framed.changes_through(1, gone), expected);
+}
+
+type Changes = Vec<(String, u64, bool)>;
+/// With the version that they reach.
+type Heard = Result<(Changes, u64), Code>;
+
+/// A framed connection that carries only watches.
+struct Framed {
+    stream: TlsStream<TcpStream>,
+    input: Vec<u8>,
+    unread: BTreeMap<u64, VecDeque<Heard>>,
+}
+
+impl Framed {
+    fn new(cluster: &Cluster) -> Self {
+        Self {
+            stream: plain::raw(cluster, FRAMES),
+            input: Vec::new(),
+            unread: BTreeMap::new(),
+        }
+    }
+
+    fn send(&mut self, id: u64, request: Request) {
+        let mut bytes = Vec::new();
+        frames::encode(
+            &RequestFrame {
+                id,
+                epoch: 0,
+                request,
+            },
+            &mut bytes,
+        );
+        block_on(self.stream.write_all(&bytes)).unwrap();
+        block_on(self.stream.flush()).unwrap();
+    }
+
+    fn next(&mut self, id: u64) -> Heard {
+        loop {
+            if let Some(heard) = self.unread.get_mut(&id).and_then(VecDeque::pop_front) {
+                return heard;
+            }
+            let Some((ReplyFrame { id, reply }, length)) = frames::decode(&self.input).unwrap()
+            else {
+                assert_ne!(block_on(self.stream.read_buf(&mut self.input)).unwrap(), 0);
+                continue;
+            };
+            let heard = match reply {
+                Reply::Changes { changes, through } => {
+                    let changes = changes
+                        .into_iter()
+                        .map(|it| (it.name, it.version, it.deleted));
+                    Ok((changes.collect(), through))
+                }
+                Reply::Error(error) => Err(error.code),
+                _ => panic!("a watch gets only changes and errors"),
+            };
+            self.unread.entry(id).or_default().push_back(heard);
+            self.input.drain(..length);
+        }
+    }
+
+    fn changes_through(&mut self, id: u64, version: u64) -> Changes {
+        let mut all = Vec::new();
+        wait_until("the changes", || {
+            let (changes, through) = self.next(id).unwrap();
+            all.extend(changes);
+            through >= version
+        });
+        all
+    }
+
+    fn error(&mut self, id: u64) -> Code {
+        wait_for("an error", || self.next(id).err())
+    }
 }
