@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt,
     sync::Arc,
 };
 
@@ -75,6 +76,29 @@ pub struct App {
 pub struct Quota {
     pub secrets: u64,
     pub bytes: u64,
+}
+
+impl fmt::Display for UriScheme {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Native => f.write_str("kedge://APP/INSTANCE/ACCESS"),
+            Self::Mapped(mappings) => {
+                let mappings: Vec<_> = mappings.iter().map(UriMapping::to_string).collect();
+                f.write_str(&mappings.join(" "))
+            }
+        }
+    }
+}
+
+/// As `kedge ca add --map` takes it.
+impl fmt::Display for UriMapping {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.pattern.escape_default())?;
+        self.app
+            .iter()
+            .try_for_each(|app| write!(f, ",app={app}"))?;
+        f.write_str(if self.may_write { ",write" } else { "" })
+    }
 }
 
 impl Default for Quota {

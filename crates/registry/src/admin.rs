@@ -297,8 +297,16 @@ impl fmt::Display for Action {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::CreateApps(apps) => {
-                write!(f, "create {} apps:", apps.len())?;
-                apps.iter().try_for_each(|(app, _)| write!(f, " {app}"))
+                write!(f, "create app{}", plural(apps.len()))?;
+                apps.iter()
+                    .try_for_each(|(app, quota)| match *quota == Quota::default() {
+                        true => write!(f, " {app}"),
+                        false => write!(
+                            f,
+                            " {app} ({} secrets, {} bytes)",
+                            quota.secrets, quota.bytes
+                        ),
+                    })
             }
             Self::SetQuota(app, Quota { secrets, bytes }) => {
                 write!(f, "limit app {app} to {secrets} secrets and {bytes} bytes")
@@ -307,7 +315,7 @@ impl fmt::Display for Action {
             Self::DeprecateRelease(release) => write!(f, "deprecate release {release}"),
             Self::AddClientCa(ca) => {
                 let hash = Hash::of_bytes(&ca.der);
-                write!(f, "trust client CA {hash} with {:?}", ca.uris)
+                write!(f, "trust client CA {hash} for {}", ca.uris)
             }
             Self::ReplaceAdmins(Succession { admins, .. }) => {
                 write!(f, "make admins of any {} of:", admins.threshold)?;
@@ -318,7 +326,7 @@ impl fmt::Display for Action {
             }
             Self::SetMinNodes(count) => write!(f, "set min_nodes to {count}"),
             Self::Remove(nodes) => {
-                write!(f, "remove {} nodes:", nodes.len())?;
+                write!(f, "remove node{}", plural(nodes.len()))?;
                 nodes.iter().try_for_each(|node| write!(f, " {node}"))
             }
             Self::CancelRemoval => f.write_str("cancel the pending removal"),
@@ -330,6 +338,10 @@ impl fmt::Display for Action {
             ),
         }
     }
+}
+
+fn plural(count: usize) -> &'static str {
+    if count == 1 { "" } else { "s" }
 }
 
 impl fmt::Display for Revocation {

@@ -66,6 +66,7 @@ fn read_ca(path: &Path) -> Result<Vec<u8>> {
         .iter()
         .filter(|it| it.tag() == "CERTIFICATE")
         .collect();
+    ensure!(!certificates.is_empty(), "it has no CERTIFICATE block");
     let [block] = certificates[..] else {
         bail!(
             "it holds {} certificates; give one at a time",
@@ -94,7 +95,10 @@ fn parse_mapping(text: &str) -> Result<UriMapping> {
             None => bail!("{part:?} is neither `app=NAME` nor `write`"),
         }
     }
-    ensure!(mapping.pattern.contains("://"), "the pattern is not a URI");
+    ensure!(
+        mapping.pattern.contains("://") && mapping.pattern.bytes().all(|it| it.is_ascii_graphic()),
+        "the pattern is not a URI, which has `://` and only printable ASCII with no spaces"
+    );
     let segments = || mapping.pattern.split('/');
     ensure!(
         segments().all(|it| it == "*" || it == "{app}" || !it.contains(['*', '{', '}'])),
@@ -114,19 +118,13 @@ fn list(status: &Status) -> Report {
         let parsed = x509_parser::parse_x509_certificate(&ca.der);
         let subject = parsed.map_or(String::new(), |(_, it)| it.subject().to_string());
         let mappings = match &ca.uris {
-            UriScheme::Native => vec!["as `kedge app issue` writes them".into()],
-            UriScheme::Mapped(mappings) => mappings.iter().map(show_mapping).collect(),
+            UriScheme::Native => vec![ca.uris.to_string()],
+            UriScheme::Mapped(mappings) => mappings.iter().map(UriMapping::to_string).collect(),
         };
         rows.push([id.to_string(), subject.clone(), mappings.join(" ")]);
         cas.push(json!({"id": id, "subject": subject, "mappings": mappings}));
     }
     Report::new(table(["CA", "SUBJECT", "URIS"], rows), json!({"cas": cas}))
-}
-
-fn show_mapping(mapping: &UriMapping) -> String {
-    let app = mapping.app.as_ref().map(|app| format!(",app={app}"));
-    let write = if mapping.may_write { ",write" } else { "" };
-    format!("{}{}{write}", mapping.pattern, app.unwrap_or_default())
 }
 
 #[cfg(test)]
@@ -136,7 +134,7 @@ mod tests {
     #[test]
     fn a_mapping_is_shown_as_it_was_given() {
         for text in ["spiffe://a/ns/*/sa/{app}", "spiffe://a/api,app=pay,write"] {
-            assert_eq!(show_mapping(&parse_mapping(text).unwrap()), text);
+            assert_eq!(parse_mapping(text).unwrap().to_string(), text);
         }
     }
 
@@ -148,6 +146,8 @@ mod tests {
             "spiffe://a/{app}/{app}",
             "spiffe://a/x-{app}",
             "spiffe://a/{app},admin",
+            "spiffe://a b/{app}",
+            "spiffe://a\x1b[2J/{app}",
         ] {
             assert!(parse_mapping(text).is_err(), "{text}");
         }
