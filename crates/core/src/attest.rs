@@ -153,7 +153,7 @@ pub enum AttestError {
     #[error("the release is not valid here: {0}")]
     Release(NotEndorsed),
     #[error(
-        "the running executable ({0}) is not the allowed release; run `kedge release allow` on it"
+        "the running executable ({0}) is not the allowed release; run `kedge release allow` on it, and copy the file that this makes into the server's releases folder"
     )]
     Measurement(Hash),
     #[error("the claims are not signed by the credential's platform key")]

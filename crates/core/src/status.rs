@@ -52,7 +52,9 @@ impl Refusal {
     pub fn remedy(&self) -> &'static str {
         match self {
             Self::Registering => "check that it can reach the authority and the registry",
-            Self::Rejected(_) => "give it a valid platform credential and release, and restart it",
+            Self::Rejected(_) => {
+                "make room for it, or restart it with a valid platform credential and release"
+            }
             Self::Waiting
             | Self::Opening
             | Self::Copying

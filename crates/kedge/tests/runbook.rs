@@ -60,3 +60,22 @@ fn the_metrics_port_has_the_map_and_all_that_the_alerts_need_but_no_app() {
         assert!(metrics.lines().any(has), "no server reports {name}");
     }
 }
+
+#[test]
+fn the_advice_is_what_would_help_now() {
+    let mut cluster = Cluster::with(&["--nodes", "5"]);
+    let (nodes, replicas) = (
+        cluster.manifest.nodes.clone(),
+        cluster.manifest.registry.clone(),
+    );
+    // The node in region c goes, which leaves a and b both critical, though all are well placed.
+    cluster.kill(&nodes[2]);
+    await_advice(&cluster, "bring back the silent members");
+    assert!(!cluster.status().to_string().contains("three regions"));
+
+    cluster.kill(&replicas[0]);
+    await_advice(&cluster, "registry replace 0 --region REGION --out FOLDER");
+    cluster.kill(&replicas[1]);
+    await_advice(&cluster, "--dead");
+    assert!(!cluster.status().to_string().contains("registry replace"));
+}

@@ -161,7 +161,7 @@ impl Registry {
         self.note_outsider(Outsider {
             node: NodeId::of_platform(&platform.key),
             region: shown(&platform.region),
-            address: shown(&registration.peer_address),
+            address: shown(&registration.client_address),
             refusal: refusal.clone(),
             age_ms: 0,
         });
@@ -288,7 +288,7 @@ impl Registry {
             self.note_outsider(Outsider {
                 node: candidate.node,
                 region: candidate.region.clone(),
-                address: candidate.incarnation.peer_address.clone(),
+                address: candidate.incarnation.client_address.clone(),
                 refusal: refusal.clone(),
                 age_ms: 0,
             });

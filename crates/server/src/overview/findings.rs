@@ -99,9 +99,13 @@ fn of_registry(status: &Status) -> Vec<Finding> {
     for replica in &status.replicas {
         let slot = replica.slot;
         let (problem, remedy) = match replica.processes.len() {
+            // Replacing a slot takes a quorum.
+            0 if !status.confirmed => ("is silent", "restart it, or mend its network".into()),
             0 => (
                 "is silent",
-                format!("restart it; if it is gone for good, run `kedge registry replace {slot}`"),
+                format!(
+                    "restart it; if it is gone for good, run `kedge registry replace {slot} --region REGION --out FOLDER`"
+                ),
             ),
             1 if is_voting(replica) || !status.confirmed => continue,
             1 => ("does not vote yet", "wait for it to catch up".into()),
@@ -174,6 +178,7 @@ fn of_majority(status: &Status, nodes: &[Node]) -> Option<Finding> {
     let min_nodes = count(status.view.policy.min_nodes.into(), "key node");
     let restore =
         "bring back the silent members, or run `kedge node remove` on those that are gone for good";
+    let all_up = margin.members_storing == margin.members;
     let stalled = status.anchor_age_ms.is_none_or(|age| age > STALLED_MS);
     Some(if !status.view.secret.is_anchored() {
         let problem = "the master secret is not yet made";
@@ -191,7 +196,6 @@ fn of_majority(status: &Status, nodes: &[Node]) -> Option<Finding> {
             "follow the nodes' remedies",
         )
     } else if margin.spare == 0 {
-        let all_up = margin.members_storing == margin.members;
         let remedy = if all_up { "add key nodes" } else { restore };
         finding(
             Health::AtRisk,
@@ -204,7 +208,10 @@ fn of_majority(status: &Status, nodes: &[Node]) -> Option<Finding> {
         finding(
             placement_health(regions.len()),
             format!("losing region {critical} would stop the cluster"),
-            "run key nodes in three regions, with fewer than half in each",
+            match all_up {
+                true => "run key nodes in three regions, with fewer than half in each",
+                false => restore,
+            },
         )
     } else {
         return None;

@@ -39,7 +39,7 @@ function nodeTile(node) {
 }
 
 function replicaTile({ slot, role }) {
-  const tone = role === "leader" || role === "voter" ? "serving" : "refusing";
+  const tone = role === "leader" || role === "voter" ? "serving" : role === "silent" ? role : "refusing";
   return tile(`replica ${tone} ${role === "leader" ? "leading" : ""}`, `registry ${slot}`, role, []);
 }
 
@@ -56,6 +56,13 @@ function regionCard(name, region, status) {
   );
 }
 
+// Only a running replica says which region it is in.
+function silentCards(status) {
+  const tiles = status.registry.filter((it) => !it.processes.length).map(({ slot }) => replicaTile({ slot, role: "silent" }));
+  const card = element("section", {}, element("h2", {}, "Silent replicas"), element("div", { className: "tiles" }, ...tiles));
+  return tiles.length ? [card] : [];
+}
+
 function draw(status) {
   announce(status.verdict, status.health);
   const note = (className, text, detail) => element("li", { className }, text, element("small", {}, detail));
@@ -69,7 +76,8 @@ function draw(status) {
   };
   const figure = ([name, value]) => element("div", {}, element("dt", {}, name), element("dd", {}, value));
   fill("figures", Object.entries(figures).map(figure));
-  fill("regions", Object.entries(status.regions).map(([name, region]) => regionCard(name, region, status)));
+  const cards = Object.entries(status.regions).map(([name, region]) => regionCard(name, region, status));
+  fill("regions", [...cards, ...silentCards(status)]);
   const release = ([hash, { state, nodes, replicas }]) =>
     note("", `Release ${hash.slice(0, 16)}, ${state ?? "allowed"}`, `key nodes: ${nodes}, replicas: ${replicas}`);
   fill("releases", Object.entries(status.releases).map(release));

@@ -48,7 +48,7 @@ pub fn all(status: &Status) -> Vec<Node> {
             )),
             (_, None) => Some((
                 "it is silent".into(),
-                "restart it or mend its network; if it is gone for good, run `kedge node remove`",
+                "restart it, and check its log, its network and that an authority runs; if it is gone for good, run `kedge node remove`",
             )),
             (_, Some(report)) => report.refusal.as_ref().map(explain),
         };
