@@ -168,6 +168,7 @@ fn an_issuer_adds_nodes_up_to_its_cap_until_it_is_revoked() {
             .to_string()
             .contains("cap of 1")
     });
+    assert!(text(&node_in(&cluster, &second)["address"]).ends_with(":7443"));
     assert_ne!(curl.get("kept").status, 200);
 
     assert!(process.stop(Signal::TERM).success());
@@ -225,7 +226,8 @@ fn a_users_own_ca_is_mapped_to_apps() {
 
     let maps = "--map spiffe://example.org/ns/*/sa/rotator,app=demo,write --map spiffe://example.org/ns/prod/sa/{app}";
     admin(&cluster, &format!("ca add reader.pem {maps}")).fails(1, "not a CA's certificate");
-    admin(&cluster, &format!("ca add ca.pem {maps}")).ok();
+    let added = admin(&cluster, &format!("ca add ca.pem {maps}")).ok();
+    assert!(added.contains(&maps.replace("--map ", "")), "{added}");
     wait_until("the CA to count", || {
         writer.put("shared", "value").status == 200
     });
@@ -288,7 +290,8 @@ fn a_client_from_a_signing_request_gets_only_what_the_admin_grants() {
 #[test]
 fn an_app_keeps_to_its_quota_and_its_name_is_never_reused() {
     let cluster = Cluster::start();
-    admin(&cluster, "app create small --max-secrets 1").ok();
+    let created = admin(&cluster, "app create small --max-secrets 1").ok();
+    assert!(created.contains("app small (1 secrets"), "{created}");
     admin(&cluster, "app issue small --write --out small.toml").ok();
     let small = cluster.curl_with(&cluster.path("small.pem"), 0);
     small.put("first", "value").ok();
@@ -303,4 +306,34 @@ fn an_app_keeps_to_its_quota_and_its_name_is_never_reused() {
     admin(&cluster, "app revoke small").ok();
     assert_eq!(small.get("first").status, 403);
     admin(&cluster, "app create small").fails(1, "never reused");
+}
+
+#[test]
+fn a_revocation_that_would_match_nothing_is_refused() {
+    let cluster = Cluster::start();
+    for (instance, code, saying) in [
+        ("api-1\r", 2, "line ends"),
+        ("api-1 ", 2, "no spaces"),
+        ("demo/api-1", 1, "an instance's name"),
+        ("kedge://demo/api-1/write", 1, "only INSTANCE"),
+        ("spiffe://example.org/ns/*/sa/api", 1, "not a pattern"),
+    ] {
+        cluster
+            .admin(&["app", "revoke", "demo", "--instance", instance])
+            .fails(code, saying);
+    }
+    let commands = [
+        "platform revoke-issuer",
+        "release deprecate",
+        "release revoke",
+    ];
+    let mistyped = commands.map(|command| format!("{command} {}", "ab".repeat(32)));
+    for line in &mistyped {
+        admin(&cluster, line).fails(3, "--unlisted");
+    }
+    assert!(!admin(&cluster, "admin log").ok().contains("revoke"));
+    for line in &mistyped {
+        admin(&cluster, &format!("{line} --unlisted")).ok();
+        admin(&cluster, line).ok();
+    }
 }

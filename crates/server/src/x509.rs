@@ -105,16 +105,21 @@ impl Ca {
     }
 }
 
+pub fn check_instance_name(instance: &str) -> Result<()> {
+    let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    ensure!(
+        instance.len() <= MAX_INSTANCE_BYTES
+            && instance.starts_with(|first: char| first.is_ascii_alphanumeric())
+            && instance.bytes().all(plain),
+        "an instance's name is 1 to 128 letters, digits, '-', '_' and '.', starting with a letter or digit"
+    );
+    Ok(())
+}
+
 impl ClientGrant {
     fn params(&self) -> Result<CertificateParams> {
         let Self { app, instance, .. } = self;
-        let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
-        ensure!(
-            instance.len() <= MAX_INSTANCE_BYTES
-                && instance.starts_with(|first: char| first.is_ascii_alphanumeric())
-                && instance.bytes().all(plain),
-            "an instance's name is 1 to 128 letters, digits, '-', '_' and '.', starting with a letter or digit"
-        );
+        check_instance_name(instance)?;
         let access = if self.may_write { "write" } else { "read" };
         let uri = format!("kedge://{app}/{instance}/{access}");
         let mut params = leaf(app.as_str(), ExtendedKeyUsagePurpose::ClientAuth);

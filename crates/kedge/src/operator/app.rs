@@ -12,12 +12,12 @@ use kedge_client::{Profile, files::read_text};
 use kedge_core::{
     error::{Code, Error},
     ids::{AppName, Nonce},
-    policy::{App, Quota},
+    policy::{App, Policy, Quota, UriScheme},
 };
 use kedge_registry::admin::{Action, Revocation, Status};
 use kedge_server::{
     files::{self, ClientCaKey, Stored},
-    x509::{Ca, ClientGrant},
+    x509::{self, Ca, ClientGrant},
 };
 use serde_json::json;
 
@@ -43,7 +43,7 @@ pub enum Command {
         #[arg(value_name = "NAME")]
         app: AppName,
         /// Only this client: its instance name, or its whole URI if it is from your own CA
-        #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        #[arg(long, value_parser = parse_instance)]
         instance: Option<String>,
     },
     /// Change what an app may store
@@ -100,15 +100,18 @@ impl Command {
                 if instance.is_none() && stdin().is_terminal() && stderr().is_terminal() {
                     confirm_revocation(&app, stdin().lock())?;
                 }
-                change(operator, &app, |_| {
-                    Action::Revoke(match instance {
-                        Some(instance) => Revocation::Instance(app.clone(), instance),
+                change(operator, &app, |policy, _| {
+                    Ok(Action::Revoke(match instance {
+                        Some(instance) => {
+                            check_instance(policy, &instance)?;
+                            Revocation::Instance(app.clone(), instance)
+                        }
                         None => Revocation::App(app.clone()),
-                    })
+                    }))
                 })
             }
-            Self::Quota { app, limits } => change(operator, &app, |now| {
-                Action::SetQuota(app.clone(), limits.over(now.quota))
+            Self::Quota { app, limits } => change(operator, &app, |_, now| {
+                Ok(Action::SetQuota(app.clone(), limits.over(now.quota)))
             }),
             Self::List => Ok(list(&Registry::connect(operator)?.status(operator)?)),
         }
@@ -135,15 +138,45 @@ fn confirm_revocation(app: &AppName, mut input: impl BufRead) -> Result<()> {
 fn change(
     operator: &mut Operator,
     name: &AppName,
-    action: impl FnOnce(&App) -> Action,
+    action: impl FnOnce(&Policy, &App) -> Result<Action>,
 ) -> Result<Report> {
     let status = Registry::connect(operator)?.status(operator)?;
     let app = status.view.policy.apps.get(name).ok_or_else(|| {
         let why = format!("there is no app {name}; `kedge app list` shows them");
         Error::new(Code::NotFound, why)
     })?;
-    let order = proposal::draft(action(app), &status);
+    let order = proposal::draft(action(&status.view.policy, app)?, &status);
     proposal::propose(operator, Change::Order(order), None)
+}
+
+/// A revocation that no certificate could match must fail, or the thief would seem to be cut off.
+fn parse_instance(text: &str) -> Result<String> {
+    ensure!(
+        !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic()),
+        "an instance is printable ASCII with no spaces or line ends, and this is {text:?}"
+    );
+    Ok(text.into())
+}
+
+/// Kedge's own certificates go by the instance in their URI, and other CAs' by the whole URI.
+fn check_instance(policy: &Policy, instance: &str) -> Result<()> {
+    if !instance.contains("://") {
+        return x509::check_instance_name(instance);
+    }
+    let is_mapped = |uris: &UriScheme| match uris {
+        UriScheme::Mapped(mappings) => mappings.iter().any(|it| it.pattern.starts_with("kedge://")),
+        UriScheme::Native => false,
+    };
+    ensure!(
+        !instance.starts_with("kedge://")
+            || policy.client_cas.values().any(|ca| is_mapped(&ca.uris)),
+        "of the URI kedge://APP/INSTANCE/ACCESS, give only INSTANCE"
+    );
+    ensure!(
+        !instance.split('/').any(|it| it == "*" || it == "{app}"),
+        "give one client's whole URI, not a pattern; `kedge ca add` replaces a CA's mappings"
+    );
+    Ok(())
 }
 
 fn list(status: &Status) -> Report {

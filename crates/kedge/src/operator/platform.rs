@@ -1,6 +1,7 @@
 //! `kedge platform`: credentials for key nodes, from the admins or from an autoscaler's issuer.
 
 use std::{
+    collections::BTreeSet,
     num::NonZeroUsize,
     path::{Path, PathBuf},
 };
@@ -10,8 +11,10 @@ use clap::{Args, Subcommand, value_parser};
 use kedge_core::{
     attest::{Issuer, PlatformCertificate, PlatformCredential, Role},
     crypto::{SecretKey, SigningKey},
+    error::{Code, Error},
     ids::PublicKey,
     trust::Endorsed,
+    view::View,
 };
 use kedge_registry::admin::{Action, Revocation};
 use kedge_server::files::{IssuerCredential, Stored};
@@ -19,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::{
-    Operator,
+    Operator, Registry,
     machine::{self, Address},
     profile::Settings,
     proposal::{self, Change},
@@ -53,6 +56,9 @@ pub enum Command {
     RevokeIssuer {
         /// As `platform delegate` and `node list --json` print it
         key: PublicKey,
+        /// Revoke an issuer that has no node in the cluster
+        #[arg(long)]
+        unlisted: bool,
     },
 }
 
@@ -86,11 +92,30 @@ impl Command {
                 let issuer = Endorsed::unsigned(Issuer { key, cap }, operator.successions()?);
                 proposal::propose(operator, Change::Issuer(seed, issuer), Some(&out))
             }
-            Self::RevokeIssuer { key } => {
-                proposal::order(operator, Action::Revoke(Revocation::Issuer(key)))
+            Self::RevokeIssuer { key, unlisted } => {
+                let status = Registry::connect(operator)?.status(operator)?;
+                if !unlisted {
+                    check_listed(&status.view, key)?;
+                }
+                let order = proposal::draft(Action::Revoke(Revocation::Issuer(key)), &status);
+                proposal::propose(operator, Change::Order(order), None)
             }
         }
     }
+}
+
+/// A mistyped key must fail, or an operator would believe that a stolen issuer was cut off.
+fn check_listed(view: &View, key: PublicKey) -> Result<(), Error> {
+    let in_use: BTreeSet<_> = view.slots.values().filter_map(|slot| slot.issuer).collect();
+    if in_use.contains(&key) || view.policy.revoked_issuers.contains(&key) {
+        return Ok(());
+    }
+    let others = in_use.iter().map(|it| format!("\n  in use: {it}"));
+    let why = format!(
+        "no node is from issuer {key}; if the key is right, add --unlisted{}",
+        String::from_iter(others)
+    );
+    Err(Error::new(Code::NotFound, why))
 }
 
 pub fn issue(

@@ -3,10 +3,18 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use clap::Subcommand;
-use kedge_core::{attest::Release, ids::Hash, trust::Endorsed};
+use clap::{Args, Subcommand};
+use kedge_core::{
+    attest::Release,
+    error::{Code, Error},
+    ids::Hash,
+    trust::Endorsed,
+};
 use kedge_registry::admin::{Action, Order, Revocation};
-use kedge_server::files::{self, Stored};
+use kedge_server::{
+    files::{self, Stored},
+    overview::Overview,
+};
 use serde_json::json;
 
 use super::{
@@ -31,15 +39,18 @@ pub enum Command {
         offline: bool,
     },
     /// Let a release restart on the machines in the cluster, but add no new ones
-    Deprecate {
-        /// An executable or its measurement
-        release: PathBuf,
-    },
+    Deprecate(Named),
     /// Stop every key node that runs a release, for good, and each such replica once most run another
-    Revoke {
-        /// An executable or its measurement
-        release: PathBuf,
-    },
+    Revoke(Named),
+}
+
+#[derive(Args)]
+pub struct Named {
+    /// An executable or its measurement
+    release: PathBuf,
+    /// Take a measurement that the registry does not list
+    #[arg(long)]
+    unlisted: bool,
 }
 
 impl Command {
@@ -52,15 +63,29 @@ impl Command {
             Self::Allow { release, offline } => {
                 allow(&mut operator()?, measured(&release)?, offline)
             }
-            Self::Deprecate { release } => {
-                let action = Action::DeprecateRelease(measured(&release)?);
-                proposal::order(&mut operator()?, action)
-            }
-            Self::Revoke { release } => {
-                let action = Action::Revoke(Revocation::Release(measured(&release)?));
-                proposal::order(&mut operator()?, action)
-            }
+            Self::Deprecate(named) => named.order(&mut operator()?, Action::DeprecateRelease),
+            Self::Revoke(named) => named.order(&mut operator()?, |release| {
+                Action::Revoke(Revocation::Release(release))
+            }),
         }
+    }
+}
+
+impl Named {
+    /// A mistyped measurement must fail, or an operator would believe that a release was stopped.
+    fn order(self, operator: &mut Operator, action: fn(Hash) -> Action) -> Result<Report> {
+        let status = Registry::connect(operator)?.status(operator)?;
+        if let Some(hash) = measurement(&self.release)
+            && !self.unlisted
+            && !Overview::of(&status).releases.contains_key(&hash)
+        {
+            let why = format!(
+                "`kedge status` lists no release {hash}; if the measurement is right, add --unlisted"
+            );
+            return Err(Error::new(Code::NotFound, why).into());
+        }
+        let order = proposal::draft(action(measured(&self.release)?), &status);
+        proposal::propose(operator, Change::Order(order), None)
     }
 }
 
@@ -95,6 +120,9 @@ pub(super) fn finish(
 }
 
 fn measured(release: &Path) -> Result<Hash> {
-    let given = release.to_str().and_then(|text| text.parse().ok());
-    given.map_or_else(|| files::measure(release), Ok)
+    measurement(release).map_or_else(|| files::measure(release), Ok)
+}
+
+fn measurement(given: &Path) -> Option<Hash> {
+    given.to_str()?.parse().ok()
 }
