@@ -137,6 +137,9 @@ impl Profile {
     }
 
     fn parse(text: &str) -> Result<Self, String> {
+        if text.trim_start().starts_with("-----BEGIN") {
+            return Err("it is PEM, not TOML; give the .toml file that came with it".into());
+        }
         // The parser's own report quotes the line, which may be part of a key.
         let layout: Layout = toml::from_str(text).map_err(|error| {
             let before = error.span().and_then(|span| text.get(..span.start));

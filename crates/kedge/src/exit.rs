@@ -1,6 +1,7 @@
 //! Exit codes, and how a failure is told.
 
 use std::{
+    env,
     io::{self, Write},
     process::ExitCode,
 };
@@ -14,6 +15,7 @@ pub const HELP: &str = "Exit codes: 1 failed, 2 usage, 3 not found, 4 conflict, 
 6 outcome unknown, 7 forbidden, 8 awaits more signatures";
 
 const FAILED: u8 = 1;
+const USAGE: u8 = 2;
 const NOT_FOUND: u8 = 3;
 const CONFLICT: u8 = 4;
 pub const UNAVAILABLE: u8 = 5;
@@ -39,6 +41,21 @@ pub fn report(error: &anyhow::Error, as_json: bool) -> ExitCode {
         Some(Code::Forbidden) => FORBIDDEN,
         _ => FAILED,
     })
+}
+
+/// The parser's own report would pass on escape codes from the arguments, and ignore `--json`.
+pub fn usage(error: &clap::Error) -> ExitCode {
+    if !error.use_stderr() {
+        error.exit();
+    }
+    let message = error.render().to_string();
+    let mut options = env::args_os().take_while(|argument| argument != "--");
+    let line = match options.any(|option| option == "--json") {
+        true => json!({"code": "usage", "message": message.trim_end()}).to_string(),
+        false => report::printable(message.trim_end()),
+    };
+    let _ = writeln!(io::stderr(), "{line}");
+    ExitCode::from(USAGE)
 }
 
 fn code_of(error: &anyhow::Error) -> Option<Code> {

@@ -157,3 +157,20 @@ fn completions_know_the_commands() {
     assert!(script.contains("--accept-loss"));
     Command::new("bash").arg("-n").feed(script.as_bytes()).ok();
 }
+
+#[test]
+fn wrong_usage_is_told_as_plain_text_or_as_json() {
+    let folder = initialised("");
+    let mut command = Command::new(KEDGE);
+    command.env("CLICOLOR_FORCE", "1");
+    let ran = command.args(["app", "create", "a\x1b]0;title\x07"]).run();
+    ran.fails(2, "an app's name");
+    assert!(!ran.stderr.contains(['\x1b', '\x07']), "{:?}", ran.stderr);
+
+    let ran = run(&folder, "get --json");
+    ran.fails(2, "<NAME>");
+    let error: serde_json::Value = serde_json::from_str(&ran.stderr).unwrap();
+    assert_eq!(error["code"], "usage");
+    assert!(run(&folder, "--json --help").ok().contains("Usage:"));
+    run(&folder, "--profile c/ca.pem list").fails(1, "PEM, not TOML");
+}
