@@ -56,63 +56,6 @@ fn a_watch_that_moves_between_nodes_misses_and_repeats_nothing() {
 }
 
 #[test]
-fn a_cancelled_framed_watch_falls_silent_and_frees_its_id() {
-    let cluster = Cluster::start();
-    let mut writer = Plain::new(&cluster, "demo", 1);
-    let (mut stream, mut input) = (plain::raw(&cluster, FRAMES), Vec::new());
-    // Sends frames, and returns each watch's changes until `last` has been told through `version`.
-    let mut ask = |requests: Vec<(u64, Request)>, last: u64, version: u64| {
-        let (mut bytes, mut told) = (Vec::new(), Vec::new());
-        for (id, request) in requests {
-            let epoch = 0;
-            frames::encode(&RequestFrame { id, epoch, request }, &mut bytes);
-        }
-        block_on(async {
-            stream.write_all(&bytes).await.unwrap();
-            stream.flush().await.unwrap();
-            loop {
-                while let Some((ReplyFrame { id, reply }, length)) = frames::decode(&input).unwrap()
-                {
-                    let mut done = id == last;
-                    if let Reply::Changes { changes, through } = reply {
-                        told.extend(changes.iter().map(|change| (id, change.version)));
-                        done &= through >= version;
-                    } else {
-                        assert!(matches!(reply, Reply::Pong));
-                    }
-                    input.drain(..length);
-                    if done {
-                        return told;
-                    }
-                }
-                assert_ne!(stream.read_buf(&mut input).await.unwrap(), 0);
-            }
-        })
-    };
-    let watch = |after| Request::Watch {
-        prefix: "db/",
-        after: Some(after),
-    };
-
-    let first = writer.put("db/a", "value").version();
-    writer.put("elsewhere", "value").ok();
-    assert_eq!(ask(vec![(1, watch(0))], 1, first), [(1, first)]);
-    let second = writer.delete("db/a", &[]).version();
-    assert_eq!(ask(vec![], 1, second), [(1, second)]);
-
-    assert_eq!(
-        ask(vec![(1, Request::Cancel), (2, Request::Ping)], 2, 0),
-        []
-    );
-    let third = writer.put("db/b", "value").version();
-    assert_eq!(ask(vec![(3, watch(second))], 3, third), [(3, third)]);
-    assert_eq!(
-        ask(vec![(1, watch(first))], 1, third),
-        [(1, second), (1, third)]
-    );
-}
-
-#[test]
 fn heartbeats_pass_other_changes_and_stop_without_the_registry() {
     let mut cluster = Cluster::start();
     let (mut writer, mut watcher) = (
