@@ -192,8 +192,9 @@ def _silence(record: Record, silence: Silence, verdict: Verdict) -> None:
             if silence.ops:
                 # A repeat may hear of a write that was stored earlier, and a refusal stores nothing.
                 answered, sent = call.status == 200, began[call.write]
-            if silence.start <= sent and call.ended <= silence.end:
-                verdict.require(silence.promise, not answered, silence.why, call)
+            if silence.start <= sent < silence.end:
+                holds = not answered or call.ended > silence.end
+                verdict.require(silence.promise, holds, silence.why, call)
             if answered:
                 last = max(last, call.ended)
     if not silence.ordered:

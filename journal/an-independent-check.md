@@ -1,0 +1,52 @@
+# An independent check
+
+The lab's checker imports Kedge's types and its client library. A misreading of a promise could be in both, and pass. So
+`witness/` was written from the documents, in another language. Its author read the lab's way of setting up a cluster,
+but not its load or its checker, and read the servers' request paths only after the checker was written.
+
+## Linearizability without a search
+
+The lab searches for an order, with a library. Doing the same again would share the method's blind spots, and every
+unknown outcome stays open for ever in such a search. Here answers and watches name versions, so the order of changes is
+known. What remains is a greedy pass that gives each answer the earliest state it can have, and a matching of unexplained
+changes with writes whose outcome was unknown. It judged 65,000 requests in 10 s on a busy machine.
+
+The price is that it needs to know every change. After every node had restarted, all answered a watch with 410, as the
+documents allow, and two expiries fell into that gap. My first version put the 404s that followed them at a much later
+delete, and reported 2,970 violations, all false. Now a gap gets a stand-in state, and only for secrets that had a
+lifetime or an open write.
+
+Two more false alarms were mine. A repeat went through a revoked client and got 403. And a revoked node counted one good
+answer 10 to 12 s after its revocation, when its links were healed. I take that for a confirm held back from before the
+revocation, though I did not trace it; no client received the answer. The samples no longer span the heal.
+
+## Can it fail?
+
+Besides the doctored records in its tests, it ran against a build with five faults, one switched on at a time.
+
+| Fault put into Kedge | Reported as |
+|---|---|
+| A carried block's write is acknowledged without a majority | P2, 41 times |
+| A read does not wait for the confirmed head | P2 twice; also lists and the previous value |
+| The library's lease lasts 16 s | P4, 9 times |
+| `outcome_unknown` is sent as `unavailable` | Errors, 96 times |
+| A node's watches skip one change in 200 | Watch, 3 times |
+
+The fast paths did run. Through an agent, the median derive took 3 to 4 ms, and the quickest write 69 ms, which is one
+round trip. With the registry paused, leased derives went on for up to 7.2 s.
+
+## What it found
+
+**Lifetimes ended early.** Cluster time stands still in a registry outage, and then leaps. The sequencer trusted it for
+3 s after its last move, but added only 2 s of slack. Random faults showed nothing; a fault made after reading that code,
+which writes at the end of a 2 to 3 s pause, lost 5 of 180 lifetimes 0.12 s early. By the same code, the first time that
+a node heard after a boot counted as fresh, however old. A lifetime now includes the time since the move before the last.
+After that, 565 expiries under that fault and total restarts were all late enough.
+
+**One case remains.** If the sequencer's clock is frozen through the outage, it can't know that time has passed. After a
+10 s outage, a secret with a `ttl` of 4 s was gone in 0.55 s. Deciding such a write only once cluster time has moved since
+its arrival would need no clock, but would add a resend, 0.7 s, to every write with a lifetime. I did not build that. The
+hosts of a majority of key nodes can hold cluster time back in any case, so the trust model states both as a limit.
+
+**5.5 s.** A slow body, or a stalled confirm, could be followed by a second in a saturated app's line. That came from
+reading, since this load saturates nothing. The line now ends at the request's deadline. The longest wait recorded was 4.83 s.
