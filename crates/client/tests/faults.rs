@@ -5,13 +5,21 @@ mod fake;
 use std::{
     fs,
     os::unix::fs::PermissionsExt,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use fake::{Cluster, Mood, until};
 use kedge_client::{Client, Code, Config, Credential, Profile};
 use kedge_core::{ids::NodeId, lease::LEASE_LIFETIME};
-use tokio::task::JoinSet;
+use rustls::{
+    ServerConfig,
+    crypto::aws_lc_rs::{default_provider, sign::any_ecdsa_type},
+    pki_types::PrivateKeyDer,
+    sign::{CertifiedKey, SingleCertAndKey},
+};
+use tokio::{net::TcpListener, task::JoinSet};
+use tokio_rustls::TlsAcceptor;
 
 /// The node that answers a derive, which must be right.
 async fn derive(client: &Client) -> NodeId {
@@ -182,6 +190,24 @@ async fn a_revoked_seed_is_asked_only_for_a_lease() {
     cluster.client().put("name", "value").await.unwrap();
     let seen = cluster.nodes[0].seen.lock();
     assert!(seen.leases > 0 && seen.requests == 0);
+}
+
+#[tokio::test]
+async fn a_revoked_seed_that_connects_after_the_lease_is_no_last_resort() {
+    let cluster = Cluster::start(&["a", "a"]).await;
+    let (revoked, member) = (&cluster.nodes[0], &cluster.nodes[1]);
+    cluster.revoke(revoked);
+    revoked.set(Mood::Paused);
+    let seeds = [revoked, member].map(|node| node.entry.address.clone());
+    let client = impatient(Config {
+        seeds: seeds.into(),
+        ..cluster.config()
+    });
+    until("it is served", async || client.ready().await.is_ok()).await;
+    revoked.set(Mood::Well);
+    member.set(Mood::Refusing(Code::Unavailable));
+    assert!(client.put("name", "value").await.is_err());
+    assert_eq!(revoked.seen.lock().requests, 0);
 }
 
 #[tokio::test]
@@ -417,4 +443,28 @@ async fn a_new_certificate_is_taken_up_without_a_failed_request() {
             .all(|node| node.seen.lock().open == new)
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_nodes_certificate_is_worthless_without_its_key() {
+    let cluster = Cluster::start(&["a"]).await;
+    let (certificate, own) = cluster.issue();
+    for (key, is_own) in [(own, true), (cluster.issue().1, false)] {
+        let signer = any_ecdsa_type(&PrivateKeyDer::Pkcs8(key.serialize_der().into())).unwrap();
+        let shown = CertifiedKey::new(vec![certificate.der().clone()], signer);
+        let tls = ServerConfig::builder_with_provider(default_provider().into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(SingleCertAndKey::from(shown)));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = Client::new(Config {
+            seeds: [listener.local_addr().unwrap().to_string()].into(),
+            ..cluster.config()
+        });
+        tokio::spawn(async move { client.ready().await });
+        let (stream, _) = listener.accept().await.unwrap();
+        let handshake = TlsAcceptor::from(Arc::new(tls)).accept(stream).await;
+        assert_eq!(handshake.is_ok(), is_own);
+    }
 }

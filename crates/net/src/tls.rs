@@ -121,3 +121,35 @@ impl ClientCertVerifier for KeyHolder {
 
     check_handshake_signatures!();
 }
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{CertificateParams, KeyPair};
+    use rustls::{crypto::aws_lc_rs::sign::any_ecdsa_type, pki_types::PrivateKeyDer};
+    use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_certificate_is_worthless_without_its_key() {
+        let [own, other] =
+            [(); 2].map(|()| KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap());
+        let params = CertificateParams::new(["peer".into()]).unwrap();
+        let certificate = params.self_signed(&own).unwrap();
+        let [holder, thief] = [own, other].map(|key| {
+            let signer = any_ecdsa_type(&PrivateKeyDer::Pkcs8(key.serialize_der().into()));
+            let chain = vec![certificate.der().clone()];
+            Arc::new(CertifiedKey::new(chain, signer.unwrap()))
+        });
+        assert!(links(&holder, &holder).await);
+        assert!(!links(&thief, &holder).await);
+        assert!(!links(&holder, &thief).await);
+    }
+
+    async fn links(dialler: &Arc<CertifiedKey>, listener: &Arc<CertifiedKey>) -> bool {
+        let ((near, far), name) = (tokio::io::duplex(1 << 16), "peer".try_into().unwrap());
+        let connect = TlsConnector::from(client(dialler, b"test")).connect(name, near);
+        let accept = TlsAcceptor::from(server(listener, &[b"test"])).accept(far);
+        tokio::try_join!(connect, accept).is_ok()
+    }
+}

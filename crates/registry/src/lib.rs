@@ -23,6 +23,8 @@ mod replica;
 mod rounds;
 mod state;
 mod status;
+#[cfg(test)]
+mod tests;
 
 pub use api::*;
 pub use log_file::first_log;

@@ -1,0 +1,219 @@
+//! The client port's safety rules, in front of a scripted node that confirms only when told to.
+
+#[allow(dead_code)]
+#[path = "../../node/tests/rules/script.rs"]
+mod script;
+
+use std::{
+    io::{BufRead, BufReader, Write},
+    net::{SocketAddr, TcpListener, TcpStream},
+    num::NonZeroUsize,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+
+use kedge_core::{
+    log::{Block, Effect, Header, Key},
+    policy::{ClientCa, PolicyChange, UriScheme},
+};
+use kedge_front::{Front, Setup};
+use kedge_node::{Event, Output, Request};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair, SanType};
+use rustls::{
+    ClientConfig, ClientConnection, RootCertStore, StreamOwned,
+    crypto::aws_lc_rs::{default_provider, sign::any_ecdsa_type},
+    pki_types::PrivateKeyDer,
+    sign::{CertifiedKey, SigningKey, SingleCertAndKey},
+};
+use script::{Script, caller, child_of, root};
+use tempfile::TempDir;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[test]
+fn a_request_does_not_join_a_round_that_has_been_sent() {
+    let port = Port::start();
+    let _first = port.ask("GET /v1/secrets/a");
+    assert!(matches!(port.next_request(), Request::Confirm { .. }));
+    let _second = port.ask("GET /v1/secrets/a");
+    assert!(matches!(port.next_request(), Request::Confirm { .. }));
+}
+
+#[test]
+fn a_plain_write_is_confirmed_before_it_is_taken() {
+    let mut port = Port::start();
+    let _writer = port.ask("PUT /v1/secrets/a");
+    port.grant_confirm();
+    assert!(matches!(port.next_request(), Request::Write { .. }));
+}
+
+#[test]
+fn a_watch_gets_no_heartbeat_without_a_new_confirm() {
+    let mut port = Port::start();
+    let mut events = port.watch();
+    assert_eq!(events.next().unwrap(), "error");
+}
+
+#[test]
+fn a_watch_tells_no_change_to_a_client_that_was_revoked_before_it() {
+    let mut port = Port::start();
+    let mut events = port.watch();
+    port.apply_a_change();
+    assert_eq!(events.next().unwrap(), "delete");
+
+    let revocation = PolicyChange::RevokeInstance(caller().app, caller().instance);
+    port.script.change_policy(revocation);
+    port.script.confirm();
+    port.apply_a_change();
+    assert_eq!(events.next().unwrap(), "error");
+}
+
+#[test]
+fn a_certificate_is_worthless_without_its_key() {
+    let mut port = Port::start();
+    assert_eq!(
+        port.ask("GET /v1/status").next().unwrap(),
+        "HTTP/1.1 200 OK"
+    );
+    port.credential.key = signer(&KeyPair::generate().unwrap());
+    assert_eq!(port.ask("GET /v1/status").next(), None);
+}
+
+#[test]
+fn a_certificate_from_an_unknown_ca_or_with_two_uris_is_turned_away() {
+    let mut port = Port::start();
+    for credential in [issue(&new_ca("unknown"), 1), issue(&port.ca, 2)] {
+        port.credential = credential;
+        assert_eq!(port.ask("GET /v1/status").next(), None);
+    }
+}
+
+struct Port {
+    script: Script,
+    front: Front,
+    requests: mpsc::Receiver<Request>,
+    address: SocketAddr,
+    ca: CertifiedIssuer<'static, KeyPair>,
+    credential: CertifiedKey,
+    /// Of the last block that the port was told of.
+    header: Header,
+    _audit: TempDir,
+}
+
+impl Port {
+    fn start() -> Self {
+        let (mut script, ca) = (Script::serving(), new_ca("known"));
+        script.change_policy(PolicyChange::AddClientCa(ClientCa {
+            der: ca.der().to_vec(),
+            uris: UriScheme::Native,
+        }));
+        script.confirm();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, audit) = (listener.local_addr().unwrap(), TempDir::new().unwrap());
+        let ((to_node, requests), own) = (mpsc::channel(), issue(&ca, 1));
+        let setup = Setup {
+            gate: script.node.gate(),
+            root: root(),
+            listener,
+            tls_key: own.key,
+            threads: NonZeroUsize::MIN,
+            audit: audit.path().into(),
+            to_node: Box::new(move |request| drop(to_node.send(request))),
+        };
+        let front = Front::start(setup, &mut Default::default()).unwrap();
+        front.certificate(own.cert[0].to_vec());
+        front.applied(&script::block(script.header.clone()));
+        Self {
+            header: script.header.clone(),
+            credential: issue(&ca, 1),
+            _audit: audit,
+            script,
+            front,
+            requests,
+            address,
+            ca,
+        }
+    }
+
+    /// The lines of the answer, on a new connection.
+    fn ask(&self, request: &str) -> impl Iterator<Item = String> + use<> {
+        let mut roots = RootCertStore::empty();
+        roots.add(self.ca.der().clone()).unwrap();
+        let config = ClientConfig::builder_with_provider(default_provider().into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(self.credential.clone())));
+        let tls = ClientConnection::new(config.into(), "localhost".try_into().unwrap()).unwrap();
+        let socket = TcpStream::connect(self.address).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        let mut stream = StreamOwned::new(tls, socket);
+        let head = format!("{request} HTTP/1.1\r\nHost: kedge\r\nContent-Length: 0\r\n\r\n");
+        // A refused client may hear so here, or when it reads.
+        let _ = stream.write_all(head.as_bytes());
+        BufReader::new(stream).lines().map_while(Result::ok)
+    }
+
+    /// The kinds of the events after the first heartbeat.
+    fn watch(&mut self) -> impl Iterator<Item = String> + use<> {
+        let lines = self.ask("GET /v1/watch");
+        let mut events = lines.filter_map(|line| Some(line.strip_prefix("event: ")?.to_owned()));
+        self.grant_confirm();
+        assert_eq!(events.next().unwrap(), "heartbeat");
+        events
+    }
+
+    fn next_request(&self) -> Request {
+        self.requests.recv_timeout(PATIENCE).unwrap()
+    }
+
+    fn grant_confirm(&mut self) {
+        let request = self.next_request();
+        assert!(matches!(request, Request::Confirm { .. }));
+        self.script.handle(Event::Request(request));
+        self.script.confirm();
+        for output in self.script.outputs.drain(..) {
+            if let Output::Reply(reply) = output {
+                self.front.reply(reply);
+            }
+        }
+    }
+
+    fn apply_a_change(&mut self) {
+        let version = self.header.version + 1;
+        let key = Key::secret(caller().app.id(), "a");
+        self.header = Header {
+            version,
+            ..child_of(&self.header).header().clone()
+        };
+        let effects = vec![Effect::Delete { key, version }];
+        let block = Block::new(self.header.clone(), effects, Vec::new());
+        self.header = block.header().clone();
+        self.front.applied(&block);
+    }
+}
+
+fn new_ca(name: &str) -> CertifiedIssuer<'static, KeyPair> {
+    let mut params = CertificateParams::default();
+    (params.distinguished_name).push(rcgen::DnType::CommonName, name);
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap()
+}
+
+/// Good for the node and for a client.
+fn issue(ca: &CertifiedIssuer<KeyPair>, uris: usize) -> CertifiedKey {
+    let key = KeyPair::generate().unwrap();
+    let mut params = CertificateParams::new(["localhost".into()]).unwrap();
+    let uri = "kedge://pay/web/write".try_into().unwrap();
+    params
+        .subject_alt_names
+        .extend(vec![SanType::URI(uri); uris]);
+    CertifiedKey::new(
+        vec![params.signed_by(&key, ca).unwrap().into()],
+        signer(&key),
+    )
+}
+
+fn signer(key: &KeyPair) -> Arc<dyn SigningKey> {
+    any_ecdsa_type(&PrivateKeyDer::Pkcs8(key.serialize_der().into())).unwrap()
+}

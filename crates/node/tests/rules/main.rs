@@ -1,0 +1,11 @@
+//! One node's safety rules, each against a script that plays the registry and the peers.
+//!
+//! Each test also shows that the node does act once the rule allows it, so that it can't pass by
+//! doing nothing.
+
+mod acks;
+mod exchange;
+mod registry;
+mod script;
+mod serving;
+mod writes;

@@ -1,0 +1,143 @@
+//! A registry that has been rolled back, and what a node tells the recovery.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use kedge_core::{
+    ids::NodeId,
+    policy::PolicyChange,
+    session::{Confirmed, Stamp, ToNode},
+    status::Refusal,
+    view::{SignedView, ViewUpdate},
+};
+
+use crate::script::*;
+
+const ROLLED_BACK: Option<Refusal> = Some(Refusal::RegistryRolledBack);
+
+#[test]
+fn a_confirm_that_is_behind_what_was_seen_stops_the_node() {
+    let mut script = Script::serving();
+    let old = script.stamp;
+    script.commit();
+    script.confirm();
+    script.stamp = old;
+    script.confirm();
+    assert_eq!(script.refusal(), ROLLED_BACK);
+}
+
+#[test]
+fn a_notice_of_a_new_term_from_an_older_head_is_not_believed() {
+    let mut script = Script::serving();
+    let old = script.stamp;
+    script.commit();
+    script.confirm();
+    for (stamp, believed) in [(old, 1), (script.stamp, 2)] {
+        script.tell(ToNode::Notice(Stamp { term: 2, ..stamp }));
+        assert_eq!(
+            script.node.gate().counters.term.load(Relaxed).max(1),
+            believed
+        );
+    }
+}
+
+#[test]
+fn a_view_that_the_registry_did_not_sign_is_ignored() {
+    let mut script = Script::serving();
+    let epoch = |script: &Script| script.node.gate().standing().view.as_ref().unwrap().epoch;
+    script.replace(OTHER);
+    let forged = script.signed_view(&key(9));
+    confirm_with(&mut script, forged);
+    assert_eq!(epoch(&script), script.view.epoch - 1);
+
+    script.confirm();
+    assert_eq!(epoch(&script), script.view.epoch);
+}
+
+#[test]
+fn a_view_other_than_the_sealed_one_is_a_fork() {
+    let mut script = Script::serving();
+    let before = script.view.clone();
+    script.replace(OTHER);
+    let seal = script.signed_view(&key(2)).seal;
+    script.view = before;
+    script.replace(SEQUENCER);
+    let view = Arc::new(script.view.clone());
+    confirm_with(&mut script, SignedView { view, seal });
+    assert_eq!(script.refusal(), ROLLED_BACK);
+}
+
+#[test]
+fn a_newer_view_that_has_lost_a_revocation_is_a_fork() {
+    let mut script = Script::serving();
+    let before = script.view.clone();
+    script.change_policy(PolicyChange::BanPlatform(NodeId([9; 16])));
+    script.confirm();
+    script.view = before;
+    script.replace(OTHER);
+    script.replace(OTHER);
+    script.confirm();
+    assert_eq!(script.refusal(), ROLLED_BACK);
+}
+
+#[test]
+fn a_view_that_seats_this_boot_in_an_epoch_that_the_last_boot_saw_is_a_fork() {
+    let mut script = Script::serving();
+    let before = script.view.clone();
+    script.replace(OTHER);
+    script.confirm();
+    script.view = before;
+    script.reboot();
+    script.replace(SEQUENCER);
+    script.confirm();
+    assert_eq!(script.refusal(), ROLLED_BACK);
+}
+
+#[test]
+fn the_view_kept_for_a_recovery_is_replaced_only_after_a_new_anchor() {
+    for is_anchored in [false, true] {
+        let mut script = Script::serving();
+        let before = script.view.epoch;
+        script.reboot();
+        script.confirm();
+        if is_anchored {
+            script.commit();
+        }
+        script.confirm();
+        let kept = script.fence().view.unwrap().view.epoch;
+        assert_eq!(kept, before + u64::from(is_anchored));
+    }
+}
+
+#[test]
+fn a_fenced_node_reports_as_anchored_only_what_its_tip_extends() {
+    let mut script = Script::serving();
+    let applied = script.header.clone();
+    script.anchor(&child_of(&applied));
+    script.confirm();
+    let report = script.fence();
+    assert_eq!(report.stamp.unwrap().head, script.stamp.head);
+    let disk = report.disk.unwrap();
+    assert_eq!((disk.anchored, disk.tip), (applied.head(), Some(applied)));
+}
+
+#[test]
+fn a_block_that_its_term_outlived_is_not_offered_to_a_recovery() {
+    for has_ended in [false, true] {
+        let mut script = Script::serving();
+        let block = child_of(&script.header);
+        script.spread(&block);
+        if has_ended {
+            script.begin_term(OTHER);
+        }
+        let tip = script.fence().disk.unwrap().tip.unwrap();
+        assert_eq!(tip == *block.header(), !has_ended);
+    }
+}
+
+fn confirm_with(script: &mut Script, view: SignedView) {
+    let round = script.await_round();
+    script.answer(Confirmed {
+        view: Some(ViewUpdate::Whole(view)),
+        ..script.confirmed(round)
+    });
+}

@@ -1,0 +1,147 @@
+//! When a node answers clients.
+
+use kedge_core::{
+    session::{Confirmed, ToNode},
+    status::Refusal,
+};
+use kedge_node::{ANSWER_BUDGET, Event, Reply, Request};
+
+use crate::script::*;
+
+#[test]
+fn a_round_that_began_before_a_request_does_not_vouch_for_it() {
+    let mut script = Script::serving();
+    let early = script.await_round();
+    request_permit(&mut script, false);
+    script.answer(script.confirmed(early));
+    assert!(!has_permit(&script));
+
+    script.confirm();
+    assert!(has_permit(&script));
+}
+
+#[test]
+fn a_confirm_without_its_view_vouches_for_nothing() {
+    let mut script = Script::serving();
+    request_permit(&mut script, false);
+    script.replace(OTHER);
+    let round = script.await_round();
+    script.answer(Confirmed {
+        view: None,
+        ..script.confirmed(round)
+    });
+    assert!(!has_permit(&script));
+
+    script.confirm();
+    assert!(has_permit(&script));
+}
+
+#[test]
+fn the_gate_has_the_confirmed_view_before_any_output_follows() {
+    let mut script = Script::serving();
+    request_permit(&mut script, false);
+    script.replace(OTHER);
+    let round = script.await_round();
+    let message = ToNode::Confirmed(Box::new(script.confirmed(round)));
+    let clock = script.clock();
+    script
+        .node
+        .handle(clock, Event::Registry { slot: 0, message });
+    assert!(script.node.poll(clock).is_some());
+    let view = script.node.gate().standing().view.clone();
+    assert_eq!(view.unwrap().epoch, script.view.epoch);
+}
+
+#[test]
+fn a_read_waits_until_the_confirmed_head_is_applied() {
+    let mut script = Script::serving();
+    let block = child_of(&script.header);
+    script.anchor(&block);
+    request_permit(&mut script, true);
+    script.confirm();
+    script.pass(SECOND);
+    assert!(!has_permit(&script));
+
+    script.spread(&block);
+    assert!(has_permit(&script));
+}
+
+#[test]
+fn a_lease_newer_than_the_view_gets_no_keys_without_a_confirm() {
+    let script = Script::serving();
+    let (gate, caller, epoch) = (script.node.gate(), caller(), script.view.epoch);
+    assert!(gate.leased(&caller, epoch + 1, 1).unwrap().is_none());
+    assert!(gate.leased(&caller, epoch, 1).unwrap().is_some());
+}
+
+#[test]
+fn a_rebooted_node_serves_only_once_it_has_applied_a_head_that_it_confirmed() {
+    let mut script = Script::serving();
+    let first = child_of(&script.header);
+    let second = child_of(first.header());
+    script.reboot();
+    for block in [&first, &second] {
+        script.anchor(block);
+        script.confirm();
+        assert_eq!(script.refusal(), Some(Refusal::CatchingUp));
+    }
+    script.spread(&first);
+    script.spread(&second);
+    assert_eq!(script.refusal(), None);
+}
+
+#[test]
+fn confirms_without_anchors_earn_no_answers() {
+    let mut script = Script::serving();
+    assert!(may_derive(&script, ANSWER_BUDGET));
+    script.confirm();
+    assert!(!may_derive(&script, 1));
+
+    script.commit();
+    script.confirm();
+    assert!(may_derive(&script, 1));
+}
+
+#[test]
+fn anchors_without_confirms_earn_no_answers() {
+    let mut script = Script::serving();
+    assert!(may_derive(&script, ANSWER_BUDGET));
+    script.commit();
+    script.tell(ToNode::Notice(script.stamp));
+    assert!(!may_derive(&script, 1));
+
+    script.confirm();
+    assert!(may_derive(&script, 1));
+}
+
+#[test]
+fn eight_seconds_without_a_confirm_or_without_an_anchor_stop_the_service() {
+    let (mut unconfirmed, mut unanchored) = (Script::serving(), Script::serving());
+    for _ in 0..9 {
+        unconfirmed.pass(SECOND);
+        unconfirmed.commit();
+        unconfirmed.tell(ToNode::Notice(unconfirmed.stamp));
+        unanchored.pass(SECOND);
+        unanchored.confirm();
+    }
+    assert_eq!(unconfirmed.refusal(), Some(Refusal::NoRegistry));
+    assert_eq!(unanchored.refusal(), Some(Refusal::NoMajority));
+}
+
+fn request_permit(script: &mut Script, read: bool) {
+    script.handle(Event::Request(Request::Confirm {
+        token: 0,
+        read,
+        nonces: None,
+    }));
+}
+
+fn has_permit(script: &Script) -> bool {
+    let is_permit = |reply: &Reply| matches!(reply, Reply::Confirmed { result: Ok(_), .. });
+    script.replies().any(is_permit)
+}
+
+fn may_derive(script: &Script, keys: i64) -> bool {
+    let (gate, caller) = (script.node.gate(), caller());
+    gate.leased(&caller, 0, keys as usize).is_ok()
+}

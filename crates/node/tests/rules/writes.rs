@@ -1,0 +1,149 @@
+//! A write's way: to the sequencer, into an anchor, and back as a result.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use kedge_core::{
+    ids::Hash,
+    log::{Block, Head},
+    session::ToNode,
+    write::{Action, Condition, Write},
+};
+use kedge_node::{Event, Message, Reply, Request};
+
+use crate::script::*;
+
+#[test]
+fn a_write_is_not_forwarded_under_a_view_older_than_its_floor() {
+    let mut script = Script::serving();
+    let has_forwarded = |script: &Script| {
+        (script.sent()).any(|(_, message)| matches!(message, Message::Forward { .. }))
+    };
+    script.replace(OTHER);
+    request_write(&mut script);
+    script.pass(SECOND);
+    assert!(!has_forwarded(&script));
+
+    script.confirm();
+    assert!(has_forwarded(&script));
+}
+
+#[test]
+fn a_result_waits_for_its_anchor_although_a_majority_has_stored_it() {
+    let (mut script, block) = written();
+    script.hear(script.process(OTHER), script.ack_of(OTHER, block.head()));
+    script.pass(SECOND);
+    assert!(script.has_asked_to_anchor() && !has_result(&script));
+
+    script.anchor(&block);
+    script.confirm();
+    assert!(has_result(&script));
+}
+
+#[test]
+fn a_result_waits_for_a_majority_although_the_registry_carries_it() {
+    let (mut script, block) = written();
+    script.carry(&block);
+    script.confirm();
+    assert!(script.has_applied(&block) && !has_result(&script));
+
+    script.anchor(&block);
+    script.confirm();
+    assert!(has_result(&script));
+}
+
+#[test]
+fn an_ack_for_another_block_of_that_height_makes_no_quorum() {
+    let (mut script, block) = written();
+    let rival = Head {
+        hash: Hash([9; 32]),
+        ..block.head()
+    };
+    for (head, counts) in [(rival, false), (block.head(), true)] {
+        script.hear(script.process(OTHER), script.ack_of(OTHER, head));
+        assert_eq!(script.has_asked_to_anchor(), counts);
+    }
+}
+
+#[test]
+fn a_late_ack_from_a_seats_last_process_makes_no_quorum() {
+    let (mut script, block) = written();
+    let late = script.envelope(script.ack_of(OTHER, block.head()));
+    script.replace(OTHER);
+    script.confirm();
+    script.handle(Event::Peer {
+        from: script.process(SEQUENCER),
+        envelope: late,
+    });
+    assert!(!script.has_asked_to_anchor());
+
+    script.hear(script.process(OTHER), script.ack_of(OTHER, block.head()));
+    assert!(script.has_asked_to_anchor());
+}
+
+#[test]
+fn the_sequencer_forgets_the_ack_of_a_process_that_is_replaced() {
+    for is_replaced in [false, true] {
+        let mut script = Script::serving();
+        script.held_syncs = Some(Vec::new());
+        script.begin_term(ME);
+        let head = script.last_block().unwrap().head();
+        script.hear(script.process(OTHER), script.ack_of(OTHER, head));
+        if is_replaced {
+            script.replace(OTHER);
+        }
+        script.confirm();
+        script.finish_syncs();
+        script.finish_syncs();
+        assert_eq!(script.has_asked_to_anchor(), !is_replaced);
+    }
+}
+
+#[test]
+fn a_term_starts_from_the_head_that_came_with_it() {
+    let mut script = Script::serving();
+    let base = child_of(&script.header);
+    script.carry(&base);
+    script.begin_term(ME);
+    script.pass(SECOND);
+    assert!(script.last_block().is_none());
+
+    script.tell(ToNode::Carried(vec![secret().carry_key().seal(&base)]));
+    assert_eq!(
+        script.last_block().unwrap().header().parent,
+        base.head().hash
+    );
+}
+
+#[test]
+fn a_term_that_was_given_up_is_not_started_again() {
+    let mut script = Script::sequencing();
+    let (term, writes) = (script.stamp.term + 1, Vec::new());
+    script.hear(script.process(OTHER), Message::Forward { term, writes });
+    script.confirm();
+    assert_eq!(script.node.gate().counters.terms_sequenced.load(Relaxed), 1);
+}
+
+/// The node is the sequencer, and has stored this block of its own client's write.
+fn written() -> (Script, Block) {
+    let mut script = Script::sequencing();
+    request_write(&mut script);
+    script.pass(MOMENT);
+    let block = script.last_block().unwrap();
+    assert_eq!(block.effects().len(), 1);
+    (script, block)
+}
+
+fn request_write(script: &mut Script) {
+    script.handle(Event::Request(Request::Write {
+        token: 0,
+        caller: Arc::new(caller()),
+        floor: script.view.epoch,
+        id: None,
+        write: Write::new("name", Action::put("value"), Condition::Always),
+    }));
+}
+
+fn has_result(script: &Script) -> bool {
+    let is_result = |reply: &Reply| matches!(reply, Reply::Written { result: Ok(_), .. });
+    script.replies().any(is_result)
+}
