@@ -98,7 +98,7 @@ pub fn is_remapped(policy: &Policy, caller: &Caller) -> bool {
 }
 
 /// The app, the instance, and whether it may write.
-fn name<'a>(scheme: &UriScheme, uri: &'a str) -> Option<(AppName, &'a str, bool)> {
+pub fn name<'a>(scheme: &UriScheme, uri: &'a str) -> Option<(AppName, &'a str, bool)> {
     match scheme {
         UriScheme::Native => {
             let (app, rest) = uri.strip_prefix("kedge://")?.split_once('/')?;

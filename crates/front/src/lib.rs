@@ -9,7 +9,7 @@ mod client;
 mod framed;
 mod history;
 mod http;
-mod identity;
+pub mod identity;
 mod lane;
 mod metrics;
 pub mod monitor;

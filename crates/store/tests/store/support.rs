@@ -285,7 +285,9 @@ impl Node {
             assert_eq!(usage.secrets, names.len() as u64);
             assert_eq!(
                 usage.bytes,
-                records().map(|record| u64::from(record.current.len)).sum()
+                records()
+                    .map(|record| u64::from(record.current.len))
+                    .sum::<u64>()
             );
         }
         failed
