@@ -184,6 +184,16 @@ async fn a_revoked_node_that_answers_on_is_dropped() {
 }
 
 #[tokio::test]
+async fn a_revoked_node_is_dropped_although_no_other_can_take_its_place() {
+    let cluster = Cluster::start(&["a"]).await;
+    let client = impatient(cluster.config());
+    let is_served = async || client.derive("path", "context", 16).await.is_ok();
+    until("it is served", is_served).await;
+    cluster.revoke(&cluster.nodes[0]);
+    until("it refuses", async || !is_served().await).await;
+}
+
+#[tokio::test]
 async fn a_revoked_seed_is_asked_only_for_a_lease() {
     let cluster = Cluster::start(&["a", "a"]).await;
     cluster.revoke(&cluster.nodes[0]);

@@ -68,6 +68,24 @@ fn a_late_anchor_does_not_lower_the_head() {
 }
 
 #[test]
+fn a_term_extends_the_head_that_its_grant_found() {
+    let mut state = five_members(ANCHORED);
+    let epoch = state.view.epoch;
+    anchor(&mut state, 1, &[0, 1, 2], epoch);
+    let (after, sequencer) = (1, Some(process(0)));
+    apply(&mut state, Command::Term { after, sequencer });
+    for (base, height) in [(Header::genesis().head(), 1), (state.head, 2)] {
+        let anchor = Anchor {
+            term: 2,
+            base,
+            ..first_terms_anchor(2, &[0, 1, 2], epoch)
+        };
+        apply(&mut state, Command::Anchor(process(0), anchor));
+        assert_eq!(state.head.height, height);
+    }
+}
+
+#[test]
 fn a_quorum_that_leans_on_leaving_members_does_not_remove_them() {
     let mut state = five_members(ANCHORED);
     for seat in [3, 4] {
@@ -171,7 +189,12 @@ fn put(state: &mut State, seat: Seat, edit: fn(&mut Slot)) {
 }
 
 fn anchor(state: &mut State, height: u64, seats: &[Seat], epoch: u64) {
-    let anchor = Anchor {
+    let anchor = first_terms_anchor(height, seats, epoch);
+    apply(state, Command::Anchor(process(0), anchor));
+}
+
+fn first_terms_anchor(height: u64, seats: &[Seat], epoch: u64) -> Anchor {
+    Anchor {
         term: 1,
         base: Header::genesis().head(),
         head: Head {
@@ -183,8 +206,7 @@ fn anchor(state: &mut State, height: u64, seats: &[Seat], epoch: u64) {
             whole: seats.iter().copied().collect(),
             ..Storers::default()
         },
-    };
-    apply(state, Command::Anchor(process(0), anchor));
+    }
 }
 
 fn apply(state: &mut State, command: Command) {

@@ -122,6 +122,18 @@ fn a_promise_is_stored_before_it_is_made() {
 }
 
 #[test]
+fn a_promise_is_refused_for_a_number_that_is_not_higher() {
+    let mut world = three();
+    world.hold(|_, _, body| matches!(body, Body::Reply(Attempt { nonce: 1, .. }, Reply::Refused)));
+    ask_for_promise(&mut world, 1, 0, true);
+    for group in [1000, 999] {
+        ask_about(&mut world, 2, 0, Attempt { group, nonce: 1 }, true);
+    }
+    world.run(ms(100));
+    assert_eq!(world.held(), 2);
+}
+
+#[test]
 fn no_group_forms_if_a_slot_forgets_its_promise_before_the_last_answer() {
     let mut world = three();
     let old = world.hosts[1].disk.clone();
@@ -204,6 +216,10 @@ fn ask_for_promise(world: &mut World, from: usize, to: usize, forced: bool) {
         group: 1000,
         nonce: 0,
     };
+    ask_about(world, from, to, attempt, forced);
+}
+
+fn ask_about(world: &mut World, from: usize, to: usize, attempt: Attempt, forced: bool) {
     let message = Message(Body::Request(attempt, Request::Promise { forced }));
     let (now, from) = (world.hosts[to].clock, world.peer(from));
     world.replica(to).receive(now, from, message);

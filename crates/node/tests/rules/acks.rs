@@ -2,8 +2,9 @@
 
 use kedge_core::{
     ids::{IncarnationId, Nonce},
-    log::{Digest, Header},
+    log::{Block, Digest, Header},
     session::ToNode,
+    status::Refusal,
     view::Change,
 };
 use kedge_node::{Answer, Envelope, Event, Message, Output, Route, Spread};
@@ -139,18 +140,8 @@ fn a_fenced_node_acknowledges_nothing() {
 
 #[test]
 fn a_copy_from_a_carried_head_acknowledges_nothing_until_a_majority_has_that_head() {
-    let mut script = Script::serving();
-    let skipped = block(Header {
-        height: 5,
-        digest: Digest([1; 16]),
-        ..script.header.clone()
-    });
+    let (mut script, skipped) = offered_a_copy(1);
     let next = child_of(skipped.header());
-    script.carry(&skipped);
-    script.confirm();
-    let (source, id, _) = script.await_question();
-    let answer = Answer::CopyFrom(skipped.header().clone());
-    script.hear(source, Message::Answer { id, answer });
     script.spread(&next);
     script.pass(SECOND);
     assert!(!script.has_acked(&next));
@@ -158,6 +149,12 @@ fn a_copy_from_a_carried_head_acknowledges_nothing_until_a_majority_has_that_hea
     script.anchor(&skipped);
     script.spread(&next);
     assert!(script.has_acked(&next));
+}
+
+#[test]
+fn no_copy_starts_while_a_majority_may_rest_on_this_nodes_acks() {
+    assert_eq!(offered_a_copy(0).0.refusal(), None);
+    assert_eq!(offered_a_copy(1).0.refusal(), Some(Refusal::Copying));
 }
 
 #[test]
@@ -202,4 +199,21 @@ fn via_me(spread: Spread) -> Message {
         shuffle: 0,
     };
     Message::Spread(Spread { route, ..spread })
+}
+
+/// A peer offers its state at a carried head. A majority has stored `missed` blocks past the node's.
+fn offered_a_copy(missed: u64) -> (Script, Block) {
+    let mut script = Script::serving();
+    let carried = block(Header {
+        height: 5,
+        digest: Digest([1; 16]),
+        ..script.header.clone()
+    });
+    script.stamp.stored += missed;
+    script.carry(&carried);
+    script.confirm();
+    let (source, id, _) = script.await_question();
+    let answer = Answer::CopyFrom(carried.header().clone());
+    script.hear(source, Message::Answer { id, answer });
+    (script, carried)
 }

@@ -1,0 +1,57 @@
+//! Whom an admin believes.
+
+use kedge_core::{
+    crypto::{SecretKey, SigningKey},
+    trust::{AdminSet, ReplicaPass, TrustRoot},
+    wire,
+};
+use kedge_net::{Badge, BootKey, Charge, Endpoint, Inbox, Network, Peer};
+use kedge_registry::admin::{Answer, Call, Reply};
+use kedge_server::admin::Admin;
+use tokio::{net::TcpListener, runtime::Handle, sync::mpsc};
+
+struct Callers(mpsc::UnboundedSender<Peer>);
+
+impl Inbox for Callers {
+    const STRANGER_MESSAGE_BYTES: usize = 1 << 16;
+
+    async fn deliver(&self, from: Peer, _: &[u8], _: Charge) {
+        self.0.send(from).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn an_admin_believes_only_a_process_with_a_replicas_pass() {
+    let key = SigningKey::from_seed(&SecretKey::from_bytes([1; 32]));
+    let root = TrustRoot {
+        admins: AdminSet {
+            generation: 0,
+            keys: vec![key.public()],
+            threshold: 1,
+        },
+        authority: key.public(),
+        registry: key.public(),
+        node_ca: Vec::new(),
+        replicas: Vec::new(),
+        client_ca: Vec::new(),
+        min_nodes: 1,
+    };
+    let boot = BootKey::generate();
+    let (slot, incarnation) = (0, boot.id());
+    let pass = key.sign(&root.cluster(), ReplicaPass { slot, incarnation });
+    for (badge, is_believed) in [(Badge::Replica(pass), true), (Badge::Node, false)] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let endpoint = Endpoint::new(&boot, badge, root.cluster(), root.registry);
+        let (inbox, mut callers) = mpsc::unbounded_channel();
+        let network = Network::start(endpoint, listener, Callers(inbox), Handle::current());
+        tokio::spawn(async move {
+            while let Some(caller) = callers.recv().await {
+                let answer = Answer::Refused("no".into());
+                network.reply(caller.id, wire::encode(&Reply { id: 0, answer }).into());
+            }
+        });
+        let admin = Admin::new(&root, vec![address], &key, Vec::new());
+        assert_eq!(admin.call(Call::Actions).await.is_ok(), is_believed);
+    }
+}
