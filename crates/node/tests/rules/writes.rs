@@ -3,10 +3,10 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use kedge_core::{
-    ids::Hash,
+    ids::{Hash, Nonce},
     log::{Block, Head},
     session::ToNode,
-    write::{Action, Condition, Write},
+    write::{Action, Condition, Outcome, Receipt, Write, WriteId},
 };
 use kedge_node::{Event, Message, Reply, Request};
 
@@ -123,6 +123,41 @@ fn a_term_that_was_given_up_is_not_started_again() {
     assert_eq!(script.node.gate().counters.terms_sequenced.load(Relaxed), 1);
 }
 
+#[test]
+fn a_term_starts_only_with_the_view_that_came_with_it() {
+    let mut script = Script::serving();
+    script.replace(OTHER);
+    (script.stamp.term, script.stamp.sequencer) = (2, Some(script.process(ME)));
+    script.tell(ToNode::Notice(script.stamp));
+    script.pass(SECOND);
+    assert!(script.last_block().is_none());
+
+    script.confirm();
+    assert!(script.last_block().is_some());
+}
+
+#[test]
+fn an_id_is_not_called_too_old_once_it_has_gone_to_a_later_term() {
+    let receipt = Receipt {
+        outcome: Outcome::IdTooOld,
+        ..written().1.receipts()[0]
+    };
+    for has_moved_on in [false, true] {
+        // Scripts draw the same numbers, so this write has that ticket.
+        let mut script = Script::serving();
+        request_write(&mut script);
+        let header = child_of(&script.header).header().clone();
+        let block = Block::new(header, Vec::new(), vec![receipt]);
+        script.anchor(&block);
+        if has_moved_on {
+            script.begin_term(OTHER);
+        }
+        script.spread(&block);
+        assert!(script.has_applied(&block));
+        assert_eq!(has_result(&script), !has_moved_on);
+    }
+}
+
 /// The node is the sequencer, and has stored this block of its own client's write.
 fn written() -> (Script, Block) {
     let mut script = Script::sequencing();
@@ -134,12 +169,16 @@ fn written() -> (Script, Block) {
 }
 
 fn request_write(script: &mut Script) {
+    let write = Write::new("name", Action::put("value"), Condition::Always);
     script.handle(Event::Request(Request::Write {
         token: 0,
         caller: Arc::new(caller()),
         floor: script.view.epoch,
-        id: None,
-        write: Write::new("name", Action::put("value"), Condition::Always),
+        id: Some(WriteId {
+            birth: script.stamp.head.height,
+            nonce: Nonce::default(),
+        }),
+        write: script.node.gate().take_write(&caller(), write).unwrap(),
     }));
 }
 
