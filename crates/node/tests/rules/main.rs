@@ -5,6 +5,7 @@
 
 mod acks;
 mod exchange;
+mod quotas;
 mod registry;
 mod script;
 mod serving;
