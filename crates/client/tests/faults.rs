@@ -108,6 +108,25 @@ async fn a_slow_or_departing_node_is_left_alone() {
 }
 
 #[tokio::test]
+async fn a_client_whose_nodes_both_depart_finds_the_one_that_stays() {
+    let cluster = Cluster::start(&["a"; 24]).await;
+    let _client = cluster.client();
+    until("it is warm", async || cluster.connections() == 2).await;
+    let (used, unused): (Vec<_>, Vec<_>) = cluster
+        .nodes
+        .iter()
+        .partition(|node| node.connections() > 0);
+    for (node, mood) in unused[1..]
+        .iter()
+        .zip([Mood::Dead, Mood::GoingAway].iter().cycle())
+    {
+        node.set(*mood);
+    }
+    used.iter().for_each(|node| node.set(Mood::GoingAway));
+    until("it has found it", async || unused[0].connections() == 1).await;
+}
+
+#[tokio::test]
 async fn a_lost_region_is_left_for_the_nearest_and_returned_to() {
     for mood in [Mood::Dead, Mood::Paused] {
         let cluster = Cluster::start(&["a", "a", "a", "a", "far", "near"]).await;

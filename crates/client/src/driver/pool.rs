@@ -41,6 +41,9 @@ const UPKEEP_IDLE: Duration = Duration::from_secs(2);
 const WARM_UP_SPREAD: Duration = Duration::from_secs(2);
 /// Long enough that a fleet's cold start is over first, and that a dead region is seldom dialled.
 const REFUGE_INTERVAL: Duration = Duration::from_secs(8);
+/// A failure doubles the back-off, but failed dials to the roster's nodes take this many to do so: after
+/// a scale-in, most of the roster is gone while the rest is well.
+const STEPS_A_DOUBLING: u32 = 4;
 const SURVEY_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) struct Pool {
@@ -55,7 +58,7 @@ pub(super) struct Pool {
     seeds: Arc<[String]>,
     next_seed: usize,
     last_id: LinkId,
-    /// Connections that have failed since a node last answered a ping.
+    /// Connections that have failed since a node last answered a ping, in steps of the back-off.
     failures: u32,
     /// Dials that have not been polled yet.
     unpolled: bool,
@@ -224,7 +227,8 @@ impl Pool {
             }
             match result {
                 Ok(connection) => self.add_link(dial.address, connection, epoch, now),
-                Err(error) => self.failed(error, now),
+                Err(error) if dial.target.is_some() => self.failed(error, 1, now),
+                Err(error) => self.failed(error, STEPS_A_DOUBLING, now),
             }
         }
         self.dials.len() < before
@@ -246,7 +250,12 @@ impl Pool {
         let error = link.broken?;
         if !link.retired {
             self.atlas.shun(link.connection.incarnation, now);
-            self.failed(error.clone(), now);
+            let was_warned = link.health == Health::Leaving;
+            self.failed(
+                error.clone(),
+                if was_warned { 0 } else { STEPS_A_DOUBLING },
+                now,
+            );
         }
         Some((link.id, error))
     }
@@ -272,11 +281,19 @@ impl Pool {
             .iter()
             .filter(|link| is_wanted(link) && sound(link))
             .count();
+        // One departing node is enough to be going on with. More would leave no room to look further.
+        let leaving = self
+            .links
+            .iter()
+            .filter(|link| link.health == Health::Leaving);
+        let stopgap = leaving.map(|link| (link.is_home(), link.id)).max();
         for link in &mut self.links {
+            let is_surplus =
+                link.health == Health::Leaving && stopgap.is_some_and(|(_, id)| id != link.id);
             let quiet = now - link.heard.max(link.pinged);
             let is_refuge = refuge.is_some_and(|node| link.is_current_to(node));
             let done = match link.outdated || link.health == Health::Leaving {
-                true => warm > 0,
+                true => warm > 0 || is_surplus,
                 false => warm >= wanted.len().clamp(1, WARM_LINKS) && now - link.used > LINGER,
             };
             // A young link is pinged again, since a distance measured in a rush of dials is too long.
@@ -296,7 +313,7 @@ impl Pool {
         let settled = self.dials.is_empty() && self.links.iter().all(sound);
         let pause = match settled {
             true => UPKEEP_IDLE,
-            false => UPKEEP_BUSY * (1 << self.failures.saturating_sub(2).min(3)),
+            false => UPKEEP_BUSY * (1 << self.doublings().saturating_sub(2).min(3)),
         };
         self.upkeep_at = now + jittered(pause);
         if let Some(at) = self.warm_up_at.filter(|&at| at > now) {
@@ -314,7 +331,8 @@ impl Pool {
             return;
         };
         let later = || now + WARM_UP_SPREAD.mul_f32(rand::random());
-        if *self.warm_up_at.get_or_insert_with(later) <= now {
+        let is_urgent = self.is_being_left() && self.dials.is_empty();
+        if is_urgent || *self.warm_up_at.get_or_insert_with(later) <= now {
             self.warm_up_at = None;
             self.dial_node(node);
         }
@@ -455,16 +473,29 @@ impl Pool {
         self.reach_at = self.reach_at.min(now + self.backoff());
     }
 
-    fn failed(&mut self, error: Error, now: Instant) {
+    fn failed(&mut self, error: Error, steps: u32, now: Instant) {
         tracing::debug!("a connection failed: {error}");
         self.trouble = Some(error);
-        self.failures += 1;
+        self.failures = self.failures.saturating_add(steps);
         self.reach_at = now + self.backoff();
-        self.upkeep_by(now + jittered(UPKEEP_BUSY));
+        self.upkeep_by(match self.is_being_left() {
+            true => self.reach_at,
+            false => now + jittered(UPKEEP_BUSY),
+        });
+    }
+
+    /// Whether the home nodes in use are all going away, so that another is needed before they close.
+    fn is_being_left(&self) -> bool {
+        let mut home = self.links.iter().filter(|link| link.is_home()).peekable();
+        home.peek().is_some() && home.all(|link| link.health == Health::Leaving)
+    }
+
+    fn doublings(&self) -> u32 {
+        self.failures / STEPS_A_DOUBLING
     }
 
     fn backoff(&self) -> Duration {
-        jittered(Duration::from_millis((1 << self.failures.min(9)) - 1))
+        jittered(Duration::from_millis((1 << self.doublings().min(9)) - 1))
     }
 
     fn note_distance(&mut self, index: usize) {
