@@ -74,6 +74,7 @@ pub enum Request<'a> {
 pub enum Which {
     Current,
     Previous,
+    /// Found only if it is the current or the previous one.
     Version(u64),
 }
 

@@ -12,6 +12,9 @@ use crate::{
     write::Receipt,
 };
 
+/// Versions resume at `era << ERA_SHIFT` after a recovery, above all that were given out.
+pub const ERA_SHIFT: u32 = 40;
+
 /// A block, known by its hash.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Head {

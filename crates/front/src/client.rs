@@ -89,11 +89,6 @@ impl Client {
         deadline: Instant,
     ) -> Result<(u64, Bytes), Error> {
         limits::check_name(name)?;
-        let which = match which {
-            Which::Current => kedge_store::Which::Current,
-            Which::Previous => kedge_store::Which::Previous,
-            Which::Version(version) => kedge_store::Which::Version(version),
-        };
         let round = self.lane.rounds.confirm(Need::Head);
         let permit = round.permit().await?;
         self.turn(4, deadline).await?;

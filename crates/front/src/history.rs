@@ -9,7 +9,7 @@ use kedge_core::{
     error::{Code, Error},
     frames::Change,
     ids::{AppId, Hash},
-    log::{Block, Effect, Space},
+    log::{Block, ERA_SHIFT, Effect, Space},
 };
 use parking_lot::RwLock;
 use tokio::sync::watch;
@@ -19,8 +19,6 @@ const MAX_BYTES: usize = 16 << 20;
 /// Bounds one reply, and how long the node's thread can wait for the lock.
 const MAX_SCAN: usize = 1024;
 const MAX_REPLY_BYTES: usize = 16 << 10;
-/// A recovery starts its versions at a new multiple of 2^40.
-const ERA_SHIFT: u32 = 40;
 
 #[derive(Default)]
 pub struct History(RwLock<Recent>);

@@ -4,6 +4,7 @@ use std::{
     ffi::OsStr,
     io::{self, Write},
     process::ExitCode,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
@@ -71,6 +72,14 @@ pub fn table<const N: usize>(
     let mut aligned = TabWriter::new(Vec::new());
     aligned.write_all(text.as_bytes()).expect("it is in memory");
     String::from_utf8_lossy(&aligned.into_inner().expect("it is in memory")).into()
+}
+
+/// RFC 3339, to the second.
+pub fn timestamp(unix_ms: u64) -> String {
+    /// The formatter knows no year after 9999.
+    const LATEST_MS: u64 = 253_402_300_799_000;
+    let time = UNIX_EPOCH + Duration::from_millis(unix_ms.min(LATEST_MS));
+    humantime::format_rfc3339_seconds(time).to_string()
 }
 
 /// One word of a command that the user may paste into a shell.

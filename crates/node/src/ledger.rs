@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration
 use kedge_core::{
     crypto::SecretKey,
     ids::Hash,
-    log::{Block, Head, Header},
+    log::{Block, ERA_SHIFT, Head, Header},
     session::Stamp,
 };
 use kedge_store::{DiskError, Maintained, Store, SyncDone};
@@ -25,9 +25,6 @@ const MAX_PENDING_BLOCKS: usize = 4 * crate::sequencer::MAX_FLIGHT_BLOCKS;
 const MAX_KNOWN_HEADS: usize = 256;
 const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
 const SYNC_RETRY: Duration = Duration::from_millis(500);
-
-/// Versions resume at `era << ERA_SHIFT` after a recovery, above all that were given out.
-pub(crate) const ERA_SHIFT: u32 = 40;
 
 pub(crate) struct Ledger {
     pub store: Box<Store>,

@@ -33,9 +33,10 @@ use std::{io, sync::Arc};
 
 pub use copy::{CopyReply, CopyRequest};
 pub use disk::{Disk, File, FsDisk, MemDisk, make_folder};
+pub use kedge_core::frames::Which;
 pub use log::{SyncDone, SyncJob};
 pub use maintenance::{Maintained, MaintenanceJob};
-pub use reader::{Page, Reader, Which};
+pub use reader::{Page, Reader};
 pub use sealed::{read_sealed, write_sealed};
 pub use store::Store;
 pub use tuning::Tuning;

@@ -4,6 +4,7 @@ use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
 use kedge_core::{
+    frames::Which,
     ids::AppId,
     log::{Key, Space},
 };
@@ -18,14 +19,6 @@ use crate::{
 /// Sees each block's effects all at once. It answers from the applied state or not at all.
 #[derive(Clone)]
 pub struct Reader(pub(crate) Arc<Shared>);
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Which {
-    Current,
-    Previous,
-    /// Found only if it is the current or the previous one.
-    Version(u64),
-}
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct Page {

@@ -3,7 +3,6 @@
 use std::{
     collections::BTreeSet,
     path::{Path, PathBuf},
-    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Result, ensure};
@@ -21,7 +20,7 @@ use super::{
     profile::AdminKey,
     proposal::{self, Change},
 };
-use crate::report::{Report, table};
+use crate::report::{Report, table, timestamp};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -123,10 +122,7 @@ fn list(admins: &AdminSet, own: PublicKey) -> Report {
 }
 
 fn log(records: &[ActionRecord]) -> Report {
-    /// The formatter knows no year after 9999.
-    const LATEST_MS: u64 = 253_402_300_799_000;
     let rows = records.iter().map(|record| {
-        let time = UNIX_EPOCH + Duration::from_millis(record.time_ms.min(LATEST_MS));
         let signers: Vec<_> = record
             .signers
             .iter()
@@ -138,7 +134,7 @@ fn log(records: &[ActionRecord]) -> Report {
             .map(|why| format!(" (refused: {why})"));
         [
             record.number.to_string(),
-            humantime::format_rfc3339_seconds(time).to_string(),
+            timestamp(record.time_ms),
             signers.join(","),
             record.description.clone() + &refusal.unwrap_or_default(),
         ]

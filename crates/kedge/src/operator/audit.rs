@@ -1,9 +1,6 @@
 //! `kedge audit`: checking and searching the key nodes' audit trails.
 
-use std::{
-    path::PathBuf,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
@@ -13,7 +10,7 @@ use kedge_registry::admin::Trail;
 use serde_json::{Value, json};
 
 use super::{Operator, Registry};
-use crate::report::{Report, count, table};
+use crate::report::{Report, count, table, timestamp};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -217,10 +214,8 @@ fn describe(
             json!(format!("from {from}: {why}")),
         ),
     };
-    // The formatter stops at the year 9999.
-    let time = UNIX_EPOCH + Duration::from_millis(record.time_ms.min(253_402_300_799_000));
     json!({
-        "time": humantime::format_rfc3339_seconds(time).to_string(),
+        "time": timestamp(record.time_ms),
         "node": node,
         "chain": chain,
         "number": number,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kedge_core::{
     ids::{AppId, Hash, Nonce},
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
-    log::{Block, DigestKey, Effect, Header, Key, Record, Space, ValueRef},
+    log::{Block, DigestKey, ERA_SHIFT, Effect, Header, Key, Record, Space, ValueRef},
     policy::{Policy, Quota},
     wire,
     write::{Action, Outcome, Receipt},
@@ -18,7 +18,6 @@ use kedge_store::{Store, Usage};
 
 use crate::{
     HashedWrite,
-    ledger::ERA_SHIFT,
     message::{ClientWrite, Forwarded},
     receipts::Receipts,
 };
