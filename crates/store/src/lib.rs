@@ -68,7 +68,7 @@ pub struct Usage {
     pub idempotency_keys: u64,
 }
 
-/// The counts of work done and of errors start from zero at each open.
+/// The counts of work done start from zero at each open.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Stats {
     pub secrets: u64,
@@ -81,5 +81,4 @@ pub struct Stats {
     pub damaged_records: u64,
     pub copied_bytes: u64,
     pub compacted_bytes: u64,
-    pub disk_errors: u64,
 }

@@ -113,7 +113,6 @@ impl Store {
     pub fn synced(&mut self, done: SyncDone) -> Result<(), DiskError> {
         let lost = done.lost_segment();
         let outcome = self.log.synced(done);
-        self.maintenance.disk_errors += u64::from(outcome.is_err());
         if lost.is_some() {
             self.segments_lost(lost);
         }

@@ -38,7 +38,6 @@ pub(crate) struct Maintenance {
     checkpoint_due: u64,
     is_running: bool,
     has_just_finished: bool,
-    pub disk_errors: u64,
 }
 
 impl Maintenance {
@@ -62,7 +61,6 @@ impl Maintenance {
                 .as_ref()
                 .map_or(0, |file| file.durable()),
             compacted_bytes: self.compaction.moved_bytes,
-            disk_errors: self.disk_errors,
             ..Stats::default()
         }
     }
@@ -74,7 +72,6 @@ impl Maintenance {
 
     fn note_outcome(&mut self, is_ok: bool) {
         if !is_ok {
-            self.disk_errors += 1;
             self.checkpoint_due = self.ticks + RETRY_TICKS;
         }
     }
@@ -174,7 +171,6 @@ impl Store {
 
     fn audited(&mut self, lost: &[Arc<DataFile>], names: Vec<String>) {
         if !lost.is_empty() {
-            self.maintenance.disk_errors += lost.len() as u64;
             self.segments_lost(
                 lost.iter()
                     .filter(|file| file.kind == Kind::Segment)

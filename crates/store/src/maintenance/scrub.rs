@@ -66,7 +66,6 @@ impl Store {
 
     pub(super) fn frames_scrubbed(&mut self, file: &DataFile, next: Option<u64>) {
         let Some(next) = next else {
-            self.maintenance.disk_errors += 1;
             return self.rewrite();
         };
         if let Step::Frames(files, offset) = &mut self.maintenance.scrub.step {
