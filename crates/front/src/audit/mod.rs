@@ -1,6 +1,6 @@
 //! A key node's audit trail: who wrote, read or was denied what, in encrypted, hash-chained batches.
 //!
-//! Each boot starts a chain. A request only appends to its lane's [`Log`]; `trail` seals and writes
+//! Each boot starts a chain. A request only appends to its lane's `Log`; `trail` seals and writes
 //! on other threads, in the format of `batch`; `verify` reads it back against the registry's heads.
 
 mod batch;

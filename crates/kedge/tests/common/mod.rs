@@ -1,5 +1,5 @@
 //! What the tests on real processes share: a development cluster, the command and curl.
-#![allow(dead_code, reason = "each test program uses a part")]
+#![allow(dead_code, unused_imports, reason = "each test program uses a part")]
 
 mod cluster;
 mod http;
@@ -11,7 +11,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-#[allow(unused_imports)]
 pub use self::{
     cluster::{App, Cluster, Manifest, Server},
     http::{Answer, Curl, metric, page},

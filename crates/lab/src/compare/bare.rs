@@ -78,9 +78,7 @@ impl Bare {
 impl System for Bare {
     fn measure(&mut self, loops: &Loops, work: Work, shape: Shape) -> Result<Figures> {
         let dial = |client, protocol| self.peer.dial(client, client, protocol);
-        http::measure(loops, (work, shape), &self.script, dial, || {
-            self.peer.cpu_s()
-        })
+        http::measure(loops, work, shape, &self.script, dial, || self.peer.cpu_s())
     }
 }
 

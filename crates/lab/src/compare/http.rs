@@ -44,7 +44,8 @@ pub struct Lane {
 /// `dial` is given a client's number.
 pub fn measure(
     loops: &Loops,
-    (work, shape): (Work, Shape),
+    work: Work,
+    shape: Shape,
     script: &Arc<Script>,
     dial: impl Fn(usize, Protocol) -> Result<Dial> + Sync,
     cpu_s: impl Fn() -> f64,

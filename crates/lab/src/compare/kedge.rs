@@ -51,7 +51,7 @@ impl System for Bench {
                     })
                 };
                 let script = Script::native(&self.derives);
-                http::measure(loops, (work, shape), &script, dial, || self.cpu_s())
+                http::measure(loops, work, shape, &script, dial, || self.cpu_s())
             }
         }
     }

@@ -105,9 +105,7 @@ impl Vault {
 impl System for Vault {
     fn measure(&mut self, loops: &Loops, work: Work, shape: Shape) -> Result<Figures> {
         let dial = |client, protocol| self.peer.dial(client, 0, protocol);
-        http::measure(loops, (work, shape), &self.script, dial, || {
-            self.peer.cpu_s()
-        })
+        http::measure(loops, work, shape, &self.script, dial, || self.peer.cpu_s())
     }
 }
 

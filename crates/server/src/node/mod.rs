@@ -11,7 +11,7 @@
 mod driver;
 mod log;
 
-use std::{num::NonZeroUsize, path::Path, sync::Arc, time::Duration};
+use std::{net::SocketAddr, num::NonZeroUsize, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use kedge_core::{
@@ -60,25 +60,8 @@ async fn serve(config: NodeConfig) -> Result<()> {
     let clients = process::listen("client.listen", config.client.listen).await?;
     let monitor = metrics::listen(config.metrics).await?;
 
-    let id = NodeId::of_platform(&boot.platform.key);
-    let client_address = config.client.advertised(clients.local_addr()?);
-    tracing::info!(
-        "key node {id} in region {:?} takes clients at {client_address}",
-        boot.platform.region
-    );
-    let node = Node::new(Setup {
-        root: (*boot.root).clone(),
-        node: id,
-        region: boot.platform.region.clone(),
-        tls_key: boot.tls_key.spki(),
-        unseal_key: boot.unseal_key.clone(),
-        sealing_key: boot.enclave.sealing_key(),
-        peer_address: config.peer.advertised(peers.local_addr()?),
-        client_address,
-        names: config.names.clone(),
-        disk: Arc::new(FsDisk::new(&config.data)?),
-        seed: fresh_seed(),
-    });
+    let node = new_node(&config, &boot, peers.local_addr()?, clients.local_addr()?)?;
+    let id = node.gate().node;
 
     let threads = config
         .threads
@@ -155,6 +138,34 @@ async fn serve(config: NodeConfig) -> Result<()> {
         tracing::info!("stopped");
     }
     Ok(())
+}
+
+/// `peers` and `clients` are where its listeners are bound.
+fn new_node(
+    config: &NodeConfig,
+    boot: &Boot,
+    peers: SocketAddr,
+    clients: SocketAddr,
+) -> Result<Node> {
+    let id = NodeId::of_platform(&boot.platform.key);
+    let client_address = config.client.advertised(clients);
+    tracing::info!(
+        "key node {id} in region {:?} takes clients at {client_address}",
+        boot.platform.region
+    );
+    Ok(Node::new(Setup {
+        root: (*boot.root).clone(),
+        node: id,
+        region: boot.platform.region.clone(),
+        tls_key: boot.tls_key.spki(),
+        unseal_key: boot.unseal_key.clone(),
+        sealing_key: boot.enclave.sealing_key(),
+        peer_address: config.peer.advertised(peers),
+        client_address,
+        names: config.names.clone(),
+        disk: Arc::new(FsDisk::new(&config.data)?),
+        seed: fresh_seed(),
+    }))
 }
 
 /// From four cores up, one is left to the protocol.
