@@ -8,7 +8,7 @@ without a fleet of 40,000 doubling the load, or all shaking hands, at the moment
 ## Choices
 
 - **Two connections, both near.** A third, warm in the next region, would be half as many connections again, and helps only
-  when a whole region dies at once. It was not built. The cost is measured below.
+  when a whole region dies at once. It was not built at first, and the figures below are without it. Clients now keep one.
 - **The wait before a hedge is the lower of two nodes' usual waits.** A node's own history would excuse it as it slowed down,
   and a fixed wait would hedge everything in an overload.
 - **A node is blamed only when another overtakes it**, and separately for derives and for requests that need the registry. When the

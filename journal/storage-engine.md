@@ -1,7 +1,7 @@
 # The storage engine
 
 ## Problem
-The design said to start from a well-kept embedded engine. But a node must keep an index of every record in memory
+The first plan was a well-kept embedded engine. But a node must keep an index of every record in memory
 anyway, to catch old bytes at each read, and names on disk must be encrypted, so an engine's own index and ordering
 would go unused. And a damaged disk should cost a fetch of what was damaged, not of everything.
 
