@@ -64,7 +64,7 @@ on the code as it was.
 
 A booting process checks the nonce in the authority's answer. Without that it would show the replica a stale
 attestation, and the replica's own check, which is caught, refuses it. It stays, since it makes the process ask another
-authority at once.
+authority at once. Only the server crate's own tests were tried against it.
 
 ## Fuzzing
 

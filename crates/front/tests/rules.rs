@@ -9,6 +9,7 @@ use std::{
     net::{SocketAddr, TcpListener, TcpStream},
     num::NonZeroUsize,
     sync::{Arc, mpsc},
+    thread,
     time::Duration,
 };
 
@@ -57,15 +58,15 @@ fn a_watch_gets_no_heartbeat_without_a_new_confirm() {
 #[test]
 fn a_watch_tells_no_change_to_a_client_that_was_revoked_before_it() {
     let mut port = Port::start();
-    let mut events = port.watch();
+    let mut events = port.watch().filter(|kind| kind != "heartbeat");
     port.apply_a_change();
-    assert_eq!(events.next().unwrap(), "delete");
+    assert_eq!(port.while_confirming(|| events.next()).unwrap(), "delete");
 
     let revocation = PolicyChange::RevokeInstance(caller().app, caller().instance);
     port.script.change_policy(revocation);
     port.script.confirm();
     port.apply_a_change();
-    assert_eq!(events.next().unwrap(), "error");
+    assert_eq!(port.while_confirming(|| events.next()).unwrap(), "error");
 }
 
 #[test]
@@ -168,7 +169,22 @@ impl Port {
     }
 
     fn grant_confirm(&mut self) {
-        let request = self.next_request();
+        self.grant(self.next_request());
+    }
+
+    fn while_confirming<T: Send>(&mut self, wait: impl FnOnce() -> T + Send) -> T {
+        thread::scope(|scope| {
+            let waiting = scope.spawn(wait);
+            while !waiting.is_finished() {
+                if let Ok(request) = self.requests.recv_timeout(script::MOMENT) {
+                    self.grant(request);
+                }
+            }
+            waiting.join().unwrap()
+        })
+    }
+
+    fn grant(&mut self, request: Request) {
         assert!(matches!(request, Request::Confirm { .. }));
         self.script.handle(Event::Request(request));
         self.script.confirm();
