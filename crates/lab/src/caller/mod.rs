@@ -12,7 +12,7 @@ use kedge_client::{
 use kedge_core::ids::NodeId;
 
 pub use self::http::{Connection, Protocol};
-pub use self::plain::Plain;
+pub use self::plain::{NOT_SENT, Plain};
 
 #[derive(Clone)]
 pub enum Caller {

@@ -52,6 +52,8 @@ struct KeyBody {
     key: String,
 }
 
+/// In the message of an error that came before the request left.
+pub const NOT_SENT: &str = "not sent";
 /// Beyond the 5 s in which a node must say something.
 const TIMEOUT: Duration = Duration::from_secs(6);
 /// When there are other nodes to try: above a new connection and a write across regions.
@@ -231,11 +233,12 @@ impl Plain {
                 Ok(reply) if reply.response.status().is_success() => return Ok(reply),
                 Ok(reply) => reply.error(),
                 Err(cause) => {
-                    let code = if sent { if_lost } else { Code::Unavailable };
-                    Error::new(
-                        code,
-                        format!("{}: {cause:#}", self.nodes[node].site.address),
-                    )
+                    let (code, fate) = match sent {
+                        true => (if_lost, "no answer"),
+                        false => (Code::Unavailable, NOT_SENT),
+                    };
+                    let address = &self.nodes[node].site.address;
+                    Error::new(code, format!("{address}: {fate}: {cause:#}"))
                 }
             };
             match error.code {

@@ -114,6 +114,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
                 sleep(HAND_OVER_CHECK).await;
             }
             if led {
+                tracing::info!("handed over the lead");
                 sleep(AFTER_HAND_OVER).await;
             }
             network.flush().await;
