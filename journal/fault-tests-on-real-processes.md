@@ -34,9 +34,21 @@ way. And the servers have no test hooks, so a test can't stop one at a chosen li
 - I expected a sequencer that hears no peer to lose its term for slow anchors. The members' stall reports came first in
   every term.
 - One run in about 20 reported data sent to a revoked sequencer at 13.7 s, about when the test killed it and thawed its
-  relay. 19 runs with counters around that moment did not repeat it, so the cause is not proven. The likeliest is the
-  thawed relay's ping on the dead link, which a proxy can't tell from data. The relay is now killed with the victim, so
-  another such report would be the product's.
+  relay. 19 more runs did not repeat it. I guessed at a ping, and made the test kill the relay too. That hid a real
+  fault: see [a write sent again](a-write-sent-again.md).
 - The rolling upgrade first demanded that the load miss nothing at all. At a load average of 240 on 32 cores it missed
   218 to 4,854 requests in three runs. In the two that I looked into, every missed derive fell in or beside a second in
-  which the load itself sent over 200 ms late. The test now judges only the seconds in which the load kept time.
+  which the load itself sent over 200 ms late. So the test was made to judge only the seconds in which the load kept
+  time, which on a swamped machine could be none. It has been replaced, as follows.
+
+**The rolling upgrade counts errors.** Giving the load a long deadline would not do: its clients retry, and would then
+hide a crash. So each node has plain clients that ask once and wait long, behind a stand-in for a load balancer, and
+there are library clients too. No request may fail in the whole run, unless it never left. In each pass the registry
+must log a sequencer's resignation and a leader's hand-over. The test no longer bounds waits by 2 s: only the nodes' own
+limits of 4 and 5 s do, and a machine that stalls for that long still fails it.
+
+| Removed from the planned stop | What the test saw |
+|---|---|
+| The node's drain | 20 requests refused with "shutting down" |
+| The sequencer's hand-over | No resignation |
+| The registry leader's hand-over | No hand-over |

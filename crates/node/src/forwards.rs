@@ -21,6 +21,7 @@ use crate::{
     context::Context,
     intake::{Room, TakenWrite},
     message::{ClientWrite, Forwarded, Message},
+    rounds::Rounds,
     sequencer::{Inbox, write_key},
 };
 
@@ -39,6 +40,8 @@ pub(crate) struct Forwards {
     next_ticket: u64,
     waiting: BTreeMap<u64, Waiting>,
     unsent: Vec<u64>,
+    /// Tickets to send again, each behind the round that it waits for.
+    overdue: VecDeque<(u64, u64)>,
     /// Results from anchored blocks that a majority may not have stored yet, in the blocks' order.
     decided: VecDeque<Decided>,
     /// Where the waiting forwards went.
@@ -56,8 +59,8 @@ struct Waiting {
     /// Whether this node made the id, and so may replace it.
     own_id: bool,
     deadline: Duration,
-    /// When it was first and last sent in this term.
-    sent: Option<(Duration, Duration)>,
+    /// When it was first sent in this term, and when it is to be sent again, unless it is overdue.
+    sent: Option<(Duration, Option<Duration>)>,
     ever_sent: bool,
     is_decided: bool,
     /// This node skipped blocks that might hold its receipt.
@@ -91,6 +94,7 @@ impl Forwards {
             next_ticket: cx.rng.next_u64() >> 1,
             waiting: BTreeMap::new(),
             unsent: Vec::new(),
+            overdue: VecDeque::new(),
             decided: VecDeque::new(),
             term: 0,
             next_sweep: Duration::ZERO,
@@ -239,7 +243,13 @@ impl Forwards {
         self.decided.clear();
     }
 
-    pub fn advance(&mut self, stamp: &Stamp, inbox: &mut Inbox, cx: &mut Context) {
+    pub fn advance(
+        &mut self,
+        stamp: &Stamp,
+        inbox: &mut Inbox,
+        rounds: &mut Rounds,
+        cx: &mut Context,
+    ) {
         if stamp.term != self.term {
             (self.term, self.stalled) = (stamp.term, false);
             self.waiting.retain(|_, waiting| waiting.client.is_some());
@@ -247,9 +257,16 @@ impl Forwards {
                 .values_mut()
                 .for_each(|waiting| waiting.sent = None);
             self.unsent = self.waiting.keys().copied().collect();
+            self.overdue.clear();
         }
         if !self.waiting.is_empty() && cx.every(&mut self.next_sweep, SWEEP_PERIOD) {
-            self.sweep(cx);
+            self.sweep(rounds, cx);
+        }
+        // † A host decides when a timer fires, so only a confirm says that the sequencer is not revoked by now.
+        while let Some((_, ticket)) = self.overdue.pop_front_if(|(round, ticket)| {
+            rounds.is_answered(*round) || !self.waiting.contains_key(ticket)
+        }) {
+            self.unsent.push(ticket);
         }
         self.stalled &= !self.waiting.is_empty();
         let Some(seat) = stamp.sequencer.and_then(|sequencer| cx.seat_of(&sequencer)) else {
@@ -278,7 +295,8 @@ impl Forwards {
             if waiting.floor > cx.view.epoch {
                 return true;
             }
-            waiting.sent = Some((waiting.sent.map_or(cx.now, |(first, _)| first), cx.now));
+            let first = waiting.sent.map_or(cx.now, |(first, _)| first);
+            waiting.sent = Some((first, Some(cx.now + RESEND)));
             waiting.ever_sent = true;
             let write = Forwarded {
                 ticket,
@@ -297,7 +315,7 @@ impl Forwards {
         }
     }
 
-    fn sweep(&mut self, cx: &mut Context) {
+    fn sweep(&mut self, rounds: &mut Rounds, cx: &mut Context) {
         self.time_out(cx.now, cx);
         self.stalled = false;
         let is_moving = cx.now < self.decided_at + STALL;
@@ -307,13 +325,12 @@ impl Forwards {
             .iter_mut()
             .filter(|(_, waiting)| !waiting.is_decided)
         {
-            let Some((first, last)) = &mut waiting.sent else {
+            let Some((first, again)) = &mut waiting.sent else {
                 continue;
             };
             self.stalled |= cx.now >= *first + limit;
-            if cx.now >= *last + RESEND {
-                *last = cx.now;
-                self.unsent.push(ticket);
+            if again.take_if(|at| cx.now >= *at).is_some() {
+                self.overdue.push_back((rounds.want(), ticket));
             }
         }
         if self.stalled {

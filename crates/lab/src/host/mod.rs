@@ -4,5 +4,6 @@ pub mod disk;
 pub mod network;
 pub mod process;
 pub mod proxy;
+mod records;
 pub mod scratch;
 pub mod shim;

@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::network::{self, Harm, Rule};
 use super::process::{hear_from_lab, tell_lab};
+use super::records::Records;
 use crate::record::{self, Micros};
 
 /// The lab's first message. Each later one replaces the rules. Every message is answered with the [`Links`].
@@ -40,7 +41,7 @@ pub type Links = BTreeMap<Ipv4Addr, [Flow; 2]>;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Flow {
     pub bytes: u64,
-    /// When a connection that had carried more than a handshake last took a byte from its sender; 0 if none did.
+    /// When a connection that had carried more than a handshake last took a record with room for data, or 0.
     pub last_data: Micros,
 }
 
@@ -74,6 +75,7 @@ struct Pump<'a> {
     in_flight: VecDeque<(Instant, Vec<u8>)>,
     in_flight_bytes: usize,
     carried: u64,
+    records: Records,
     replayable: Vec<u8>,
 }
 
@@ -215,6 +217,7 @@ impl<'a> Pump<'a> {
             in_flight,
             in_flight_bytes: 0,
             carried: 0,
+            records: Records::default(),
             replayable: Vec::new(),
         }
     }
@@ -254,7 +257,7 @@ impl<'a> Pump<'a> {
 
     fn send(&mut self, mut chunk: Vec<u8>) {
         if !chunk.is_empty() {
-            self.count(chunk.len() as u64);
+            self.count(&chunk);
             let mut rng = self.proxy.rng.borrow_mut();
             for harm in self.harms() {
                 match harm {
@@ -280,12 +283,13 @@ impl<'a> Pump<'a> {
         ));
     }
 
-    fn count(&mut self, bytes: u64) {
+    fn count(&mut self, chunk: &[u8]) {
+        let bytes = chunk.len() as u64;
         self.carried += bytes;
         let mut links = self.proxy.links.borrow_mut();
         let flow = &mut links.entry(self.dialler).or_default()[self.direction];
         flow.bytes += bytes;
-        if self.carried > HANDSHAKE_BYTES {
+        if self.records.has_data(chunk) && self.carried > HANDSHAKE_BYTES {
             flow.last_data = record::now();
         }
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use kedge_client::{Code, Error};
 use kedge_core::status::Refusal;
-use kedge_lab::cluster::{App, Cluster, Id, Spec};
+use kedge_lab::cluster::{App, Cluster, Harmed, Id, Spec};
 use kedge_lab::host::network::Harm;
 use kedge_lab::wait;
 
@@ -118,6 +118,8 @@ fn a_revoked_client_is_refused_and_gets_no_secret_even_from_a_frozen_node() -> R
     }
 
     freeze_and_cut_off(&mut scene.cluster, &[accomplice])?;
+    // The frozen node does answer, so what stops it below is the revocation or the lease's end.
+    held.derive("db", "")?;
     admin(
         &scene.cluster,
         &["app", "revoke", APP, "--instance", "i200"],
@@ -152,7 +154,8 @@ fn a_revoked_client_is_refused_and_gets_no_secret_even_from_a_frozen_node() -> R
 }
 
 /// Revokes a serving node while it and its `relays` are frozen and cut off from the registry, but not from
-/// clients or other nodes. Returns with the victim stopped, and the relays restarted.
+/// clients or other nodes. The relays thaw after the limit, still cut off, and then rejoin.
+/// Returns with the victim stopped.
 fn shun(
     scene: &mut Scene,
     victim: Id,
@@ -161,8 +164,12 @@ fn shun(
 ) -> Result<()> {
     let plain = scene.plain(victim)?;
     let (library, _) = scene.library_held_at(victim, 200)?;
+    let (courier, _) = scene.library_held_at(relays[0], 201)?;
     expect(&plain, "rotated", Some("new"))?;
-    freeze_and_cut_off(&mut scene.cluster, &[relays, &[victim]].concat())?;
+    let relays_cut = freeze_and_cut_off(&mut scene.cluster, relays)?;
+    freeze_and_cut_off(&mut scene.cluster, &[victim])?;
+    // If the victim is the sequencer, the relay still holds this write for it when it thaws.
+    let stranded = std::thread::spawn(move || courier.put("stranded", "in the relay"));
     // A frozen node does answer while the lease lasts, so what stops it below is the lease's end.
     library.derive("db", "")?;
 
@@ -185,25 +192,33 @@ fn shun(
         anyhow::Ok(())
     })?;
 
+    let _either_way = stranded.join().unwrap();
+
+    // Every retry that the relays had put off now comes due, under the old view.
+    for &relay in relays {
+        scene.cluster[relay].ready()?;
+        scene.cluster[relay].shim().mend_clocks()?;
+    }
+    for &relay in relays {
+        wait_for_refusal(&scene.cluster, relay, &text(Refusal::NoRegistry))?;
+    }
+    scene.cluster.mend(relays_cut)?;
+    scene.cluster.wait_serving(relays)?;
+
     // It never heard the news, and its own time-outs never ran.
     scene.cluster[victim].ready()?;
-    // A relay that thawed would ping it, and a host can't tell a ping from data.
-    let frozen = [relays, &[victim]].concat();
-    scene.cluster.kill_servers(&frozen);
+    scene.cluster[victim].kill();
     assert!(is_on_disk(&scene.cluster, victim, "rotated")?);
     assert!(!is_on_disk(&scene.cluster, victim, "later0")?);
-    for node in frozen {
-        scene.cluster[node].shim().mend_clocks()?;
-    }
-    scene.cluster.mend_network()?;
-    scene.cluster.start_servers(relays)
+    scene.cluster[victim].shim().mend_clocks()?;
+    scene.cluster.mend_network()
 }
 
-fn freeze_and_cut_off(cluster: &mut Cluster, nodes: &[Id]) -> Result<()> {
+fn freeze_and_cut_off(cluster: &mut Cluster, nodes: &[Id]) -> Result<Harmed> {
     for &node in nodes {
         cluster[node].shim().set_clock_rate(0.0)?;
     }
-    cluster.cut(nodes, &cluster.replicas()).map(drop)
+    cluster.cut(nodes, &cluster.replicas())
 }
 
 /// Writes large values through both kinds of client, and counts what all servers send to the victim meanwhile.
@@ -218,6 +233,7 @@ fn later_writes_miss(scene: &mut Scene, victim: Id) -> Result<()> {
             .sum())
     };
     let before = sent(&mut scene.cluster)?;
+    assert!(before > 0, "the hosts count nothing");
     let sequencer = wait::for_ok("another node sequences", || {
         let sequencer = scene.cluster.sequencer()?;
         scene.cluster.serves(sequencer).map(|()| sequencer)
@@ -234,10 +250,11 @@ fn last_answer<T>(since: Instant, ask: impl Fn() -> Result<T, Error>) -> Option<
     let mut last = None;
     loop {
         let sent = since.elapsed();
+        last = ask().ok().map(|_| sent).or(last);
+        // Only after asking, so that however slow the machine is, one request comes after the limit.
         if sent > LIMIT + OVERTIME {
             return last;
         }
-        last = ask().ok().map(|_| sent).or(last);
         std::thread::sleep(Duration::from_millis(50));
     }
 }

@@ -176,8 +176,12 @@ impl Node {
         self.permits
             .advance(self.ledger.as_ref().and_then(Ledger::height), &mut self.cx);
         self.forwards.release(self.knowledge.stored, &mut self.cx);
-        self.forwards
-            .advance(&self.knowledge.stamp, &mut self.inbox, &mut self.cx);
+        self.forwards.advance(
+            &self.knowledge.stamp,
+            &mut self.inbox,
+            &mut self.rounds,
+            &mut self.cx,
+        );
         self.sequence();
         if let Some(ack) = self
             .ledger
