@@ -19,3 +19,12 @@ the cut healed, old answers from the registry arrived first, and the relay sent 
 request for blocks (74). They hold heights and hashes only. A limit of 128 would have passed those and caught the
 smallest write seen (125, and 4 of framing), but not the sealed secret (88). So the hosts count a record that holds over
 88 with its framing. Two acks in one record would be a false alarm. Without the confirm, the test fails under this rule.
+
+**A second case.** The next run failed at 25 s in another test, whose frozen relay happened to be the sequencer. Once
+thawed, a sequencer makes a block of the writes that waited, and repeats an empty one until it is anchored. The next
+term's blocks had reached it long before, but were parked unread, since their view was newer. A sequencer now stops at a
+parked block of a later term, and a test makes the relay the sequencer on purpose.
+
+**What stays.** A host that also hides those blocks, or holds a write in its own socket, still gets it to the revoked node
+late. Only a confirm for every write would stop that, at a round trip each. The write was sent under a lease, so within
+8 s of the revocation. The limits say so.

@@ -38,6 +38,16 @@ fn a_frozen_sequencer_is_revoked() -> Result<()> {
 }
 
 #[test]
+fn a_frozen_node_beside_a_frozen_sequencer_is_revoked() -> Result<()> {
+    let mut scene = Scene::start(three_regions(6))?;
+    let relay = scene.cluster.sequencer()?;
+    let region = scene.cluster[relay].region;
+    let victim = without(&[Id::Node(region), Id::Node(region + 3)], &[relay])[0];
+    shun(&mut scene, victim, &[relay], |it| it.revoke(victim))?;
+    scene.finish().map(drop)
+}
+
+#[test]
 fn a_frozen_node_of_a_revoked_release_is_shunned_until_it_runs_another() -> Result<()> {
     let mut scene = Scene::start(three_regions(6))?;
     let (victim, relay) = (Id::Node(2), Id::Node(5));

@@ -37,6 +37,11 @@ impl Node {
         // † No message is read, and so no data passed on, under a view older than its sender's.
         if letter.envelope.epoch > self.cx.view.epoch {
             if !self.rounds.is_answered(letter.round) {
+                // A deposed sequencer that can't get the new view would go on sending blocks under the old one.
+                if let Message::Spread(spread) = &letter.envelope.message {
+                    self.sequencer
+                        .take_if(|it| it.term < spread.term && is_known);
+                }
                 self.parked.add(letter, is_known);
             }
             return;

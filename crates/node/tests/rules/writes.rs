@@ -28,6 +28,23 @@ fn a_write_is_not_forwarded_under_a_view_older_than_its_floor() {
 }
 
 #[test]
+fn a_write_is_forwarded_again_only_after_a_new_confirm() {
+    let mut script = Script::serving();
+    let forwards = |script: &Script| {
+        let is_forward = |(_, message): &(_, &Message)| matches!(message, Message::Forward { .. });
+        script.sent().filter(is_forward).count()
+    };
+    request_write(&mut script);
+    let early = script.await_round();
+    script.pass(2 * SECOND);
+    script.answer(script.confirmed(early));
+    assert_eq!(forwards(&script), 1);
+
+    script.confirm();
+    assert_eq!(forwards(&script), 2);
+}
+
+#[test]
 fn a_result_waits_for_its_anchor_although_a_majority_has_stored_it() {
     let (mut script, block) = written();
     script.hear(script.process(OTHER), script.ack_of(OTHER, block.head()));
