@@ -61,6 +61,7 @@ const CONNECT: Row = row("connect", Work::Connect, 256, 1);
 const DERIVE: Row = usual("derive", Operation::Derive);
 const GET: Row = usual("get", Operation::Get);
 const PUT: Row = usual("put", Operation::Put);
+const PUT_MANY: Row = row("put_4k", PUT.work, 64, 64);
 const GET_ONE: Row = row("get_one", GET.work, 1, 1);
 const PUT_ONE: Row = row("put_one", PUT.work, 1, 1);
 
@@ -88,7 +89,7 @@ pub const SYSTEMS: &[(Kind, &[Row])] = &[
             CONNECT,
         ],
     ),
-    (Kind::Etcd(5), &[GET_ONE, PUT_ONE, GET, PUT]),
+    (Kind::Etcd(5), &[GET_ONE, PUT_ONE, GET, PUT, PUT_MANY]),
     (
         Kind::Kedge(5),
         &[
@@ -102,7 +103,7 @@ pub const SYSTEMS: &[(Kind, &[Row])] = &[
             sized("put_32", PUT, 32),
             sized("get_64k", row("", GET.work, 24, 4), value::MAX_BYTES),
             sized("put_64k", row("", PUT.work, 24, 1), value::MAX_BYTES),
-            row("put_4k", PUT.work, 64, 64),
+            PUT_MANY,
             row("put_flood", PUT.work, 240, 256),
         ],
     ),
@@ -124,6 +125,7 @@ pub const TARGETS: &[Target] = &[
     target("kedge5.get", Figure::PerCpu, Some("etcd5.get"), 10.0),
     target("kedge5.put", Figure::Rate, Some("etcd5.put"), 2.0),
     target("kedge5.put", Figure::P99, Some("etcd5.put"), 1.0),
+    target("kedge5.put_4k", Figure::Rate, Some("etcd5.put_4k"), 2.0),
     target("kedge15.put", Figure::Rate, Some("etcd15.put"), 2.0),
     target("kedge15.put", Figure::P99, Some("etcd15.put"), 1.0),
     target("kedge3.connect", Figure::PerCpu, Some("bare3.connect"), 0.8),
