@@ -43,10 +43,13 @@ which writes at the end of a 2 to 3 s pause, lost 5 of 180 lifetimes 0.12 s earl
 a node heard after a boot counted as fresh, however old. A lifetime now includes the time since the move before the last.
 After that, 565 expiries under that fault and total restarts were all late enough.
 
-**One case remains.** If the sequencer's clock is frozen through the outage, it can't know that time has passed. After a
+**One case remained.** If the sequencer's clock is frozen through the outage, it can't know that time has passed. After a
 10 s outage, a secret with a `ttl` of 4 s was gone in 0.55 s. Deciding such a write only once cluster time has moved since
 its arrival would need no clock, but would add a resend, 0.7 s, to every write with a lifetime. I did not build that. The
-hosts of a majority of key nodes can hold cluster time back in any case, so the trust model states both as a limit.
+check at first listed such cases as a known limit. But one wrong clock is a minority, so it was then fixed at the other end,
+at no cost in time: an anchor names the time from which its lifetimes count, and the registry's leader refuses one that is
+over 2 s behind its own count of the clocks. The check now fails on any early expiry. The hosts of a majority can still
+hold cluster time back, which the trust model states.
 
 **5.5 s.** A slow body, or a stalled confirm, could be followed by a second in a saturated app's line. That came from
 reading, since this load saturates nothing. The line now ends at the request's deadline. The longest wait recorded was 4.83 s.

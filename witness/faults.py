@@ -16,7 +16,6 @@ from .record import WRITES, Record, Silence, Span
 REVOCATION, LEASE = 10, 8
 # A node that has seen no anchor for 8 s stops. The rest is for anchors that were under way, on a busy machine.
 WITHOUT_ANCHORS = 10
-TIME_CATCHES_UP = 3
 
 Fault = Callable[["Hosts"], Awaitable[None]]
 FAULTS: dict[str, Fault] = {}
@@ -211,7 +210,6 @@ async def pause_the_registry(hosts: Hosts) -> None:
     start, why = monotonic(), "the registry has no quorum:"
     await hosts.silent("P4", why, cluster.nodes, LEASE + 2)
     hosts.record.silences.append(Silence("P4", why, start + LEASE, monotonic()))
-    hosts.record.lost_time.append(Span(why, start, monotonic() + TIME_CATCHES_UP))
 
 
 @fault

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 from math import inf
 
-from .record import INFORMATIVE, NO_ANSWER, WRITES, Call, Record, Span
+from .record import INFORMATIVE, NO_ANSWER, WRITES, Call, Record
 from .verdict import Verdict
 
 Key = tuple[str, str]  # app, name
@@ -99,7 +99,7 @@ class History:
     """Every change that any answer or watch showed."""
 
     def __init__(self, record: Record, verdict: Verdict) -> None:
-        self.verdict, self.lost_time = verdict, record.lost_time
+        self.verdict = verdict
         self.secrets: defaultdict[Key, Secret] = defaultdict(Secret)
         self.owners: dict[int, Key] = {}
         attempts: defaultdict[str, list[Call]] = defaultdict(list)
@@ -146,7 +146,7 @@ class History:
                 ):
                     states.append(Change(state.version, True, unseen=True))
             _place(secret.sights, states, self.verdict)
-            _explain(key, states, spare, self.lost_time, self.verdict)
+            _explain(key, states, spare, self.verdict)
 
     def _saw(self, key: Key, version: int, deleted: bool, at: float) -> Change:
         change = self.secrets[key].changes.setdefault(version, Change(version, deleted))
@@ -264,7 +264,6 @@ def _explain(
     key: Key,
     states: list[Change],
     spare: list[Write],
-    lost_time: list[Span],
     verdict: Verdict,
 ) -> None:
     """Finds each change's cause: its known write, a lifetime's end, or a write whose outcome was unknown."""
@@ -310,12 +309,6 @@ def _explain(
         if change.deleted and not before.deleted and ends:
             early = min(ends) - change.seen
             holds = early <= 0 or match(index, set())
-            began = min(write.earliest for write in authors if write.asked.ttl)
-            if not holds and any(
-                began < s.end and s.start < before.seen for s in lost_time
-            ):
-                verdict.notes.append(f"known limit: {what} expired {early:.1f} s early")
-                continue
             verdict.require("lifetimes", holds, what, f"expired {early:.3f} s early")
         else:
             holds = match(index, set())

@@ -106,8 +106,6 @@ class Record:
     faults: list[Span] = field(default_factory=list)
     # When a node had no working clock or CPU, and when the recorder itself ("witness") was kept waiting.
     stalls: list[Span] = field(default_factory=list)
-    # When the sequencer's clock stood still in a registry outage, which the trust model lets shorten lifetimes.
-    lost_time: list[Span] = field(default_factory=list)
     leaks: list[str] = field(default_factory=list)
     troubles: list[str] = field(default_factory=list)
 
@@ -124,7 +122,6 @@ class Record:
             samples=[Sample(**each) for each in saved["samples"]],
             faults=[Span(**each) for each in saved["faults"]],
             stalls=[Span(**each) for each in saved["stalls"]],
-            lost_time=[Span(**each) for each in saved["lost_time"]],
             leaks=saved["leaks"],
             troubles=saved["troubles"],
         )

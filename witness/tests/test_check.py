@@ -203,16 +203,6 @@ def test_a_read_may_not_go_back_behind_another_while_the_write_is_open():
     assert "P2" in judged(calls, record).broken
 
 
-def test_an_early_expiry_is_only_noted_if_its_lifetime_began_in_lost_time():
-    calls, record = right()
-    calls["brief"].ttl = 4
-    record.lost_time = [Span("", 12, 15)]
-    assert "lifetimes" in judged(calls, record).broken
-    record.lost_time = [Span("", 10, 12)]
-    verdict = judged(calls, record)
-    assert not verdict.broken and "known limit" in str(verdict)
-
-
 def test_one_unknown_write_explains_only_one_change():
     calls, record = right()
     calls["brief"].ttl = 0

@@ -50,6 +50,8 @@ pub enum ToRegistry {
     Carry {
         term: u64,
         blocks: Vec<CarriedBlock>,
+        /// As in [`Anchor`].
+        lifetimes_from_ms: Option<u64>,
     },
     /// Answered by [`ToNode::Carried`], after a quorum round.
     FetchCarried,
@@ -84,7 +86,13 @@ pub struct Anchor {
     pub base: Head,
     pub head: Head,
     pub storers: Storers,
+    /// The earliest cluster time from which a lifetime counts, in the blocks that this would anchor.
+    pub lifetimes_from_ms: Option<u64>,
 }
+
+/// The registry anchors no lifetime that counts from longer ago than this. So it does not matter what
+/// the sequencer's host did to its clock, or to its news of the time.
+pub const MAX_LIFETIME_LAG_MS: u64 = 2000;
 
 /// A node's promise to acknowledge no block until this recovery ends, with all that it knows.
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -65,5 +65,6 @@ pub(crate) enum Errand {
     Leave(IncarnationId),
     Order(Box<SignedOrder>),
     Fenced(NodeId, IncarnationId, Box<Fenced>),
-    Carry(Carry),
+    /// With the time from which its lifetimes count.
+    Carry(Carry, Option<u64>),
 }

@@ -100,9 +100,14 @@ impl Registry {
                 self.notice(from)
             }
             ToRegistry::Anchor(anchor) => self.anchor(from, Errand::Anchor(from, anchor)),
-            ToRegistry::Carry { term, blocks } => {
-                self.anchor(from, Errand::Carry(Carry { from, term, blocks }))
-            }
+            ToRegistry::Carry {
+                term,
+                blocks,
+                lifetimes_from_ms,
+            } => self.anchor(
+                from,
+                Errand::Carry(Carry { from, term, blocks }, lifetimes_from_ms),
+            ),
         }
     }
 

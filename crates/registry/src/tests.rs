@@ -76,6 +76,7 @@ fn a_term_extends_the_head_that_its_grant_found() {
     apply(&mut state, Command::Term { after, sequencer });
     for (base, height) in [(Header::genesis().head(), 1), (state.head, 2)] {
         let anchor = Anchor {
+            lifetimes_from_ms: None,
             term: 2,
             base,
             ..first_terms_anchor(2, &[0, 1, 2], epoch)
@@ -195,6 +196,7 @@ fn anchor(state: &mut State, height: u64, seats: &[Seat], epoch: u64) {
 
 fn first_terms_anchor(height: u64, seats: &[Seat], epoch: u64) -> Anchor {
     Anchor {
+        lifetimes_from_ms: None,
         term: 1,
         base: Header::genesis().head(),
         head: Head {

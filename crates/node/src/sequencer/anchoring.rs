@@ -28,6 +28,8 @@ pub(super) struct Anchoring {
     requested: Option<(u64, Duration)>,
     /// The height last sent to be carried, and when this run of carried blocks began.
     carried: (u64, Duration),
+    /// The height of each unanchored block that has lifetimes, and the time from which they count.
+    pub lifetimes: VecDeque<(u64, u64)>,
 }
 
 impl Anchoring {
@@ -39,6 +41,7 @@ impl Anchoring {
             recorded: stamp.stored,
             stored: stamp.stored,
             requested: None,
+            lifetimes: VecDeque::new(),
             carried: (stamp.head.height, Duration::ZERO),
         }
     }
@@ -77,6 +80,7 @@ impl Anchoring {
             base: self.base,
             head,
             storers,
+            lifetimes_from_ms: self.lifetimes_from_ms(head.height),
         });
         let nearest = replicas.best(cx.now);
         if is_retry && nearest != leader {
@@ -111,7 +115,16 @@ impl Anchoring {
             ToRegistry::Carry {
                 term: self.term,
                 blocks,
+                lifetimes_from_ms: self.lifetimes_from_ms(self.carried.0),
             },
         );
+    }
+
+    fn lifetimes_from_ms(&self, through: u64) -> Option<u64> {
+        let covered = self
+            .lifetimes
+            .iter()
+            .take_while(|(height, _)| *height <= through);
+        covered.map(|&(_, from_ms)| from_ms).min()
     }
 }

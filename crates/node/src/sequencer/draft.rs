@@ -11,6 +11,7 @@ use kedge_core::{
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
     log::{Block, DigestKey, ERA_SHIFT, Effect, Header, Key, Record, Space, ValueRef},
     policy::{Policy, Quota},
+    session::MAX_LIFETIME_LAG_MS,
     wire,
     write::{Action, Outcome, Receipt},
 };
@@ -22,8 +23,8 @@ use crate::{
     receipts::Receipts,
 };
 
-/// Covers how old cluster time is when a node first hears it, so that no lifetime ends early.
-const LIFETIME_SLACK_MS: u64 = 2000;
+/// With a second for the age of the clocks' votes, so that no lifetime ends early.
+const LIFETIME_SLACK_MS: u64 = MAX_LIFETIME_LAG_MS + 1000;
 
 type WriteKey = [u8; 16];
 
@@ -335,7 +336,13 @@ fn is_decision(receipt: &Receipt) -> bool {
     !matches!(receipt.outcome, Outcome::IdReused | Outcome::IdTooOld)
 }
 
+impl Facts<'_> {
+    /// The best guess at cluster time now, if there is one.
+    pub fn lifetimes_from_ms(&self) -> Option<u64> {
+        Some(self.time_ms + self.time_lag?.as_millis() as u64)
+    }
+}
+
 fn lifetime_end(seconds: u64, facts: &Facts<'_>) -> Option<u64> {
-    let lag_ms = facts.time_lag?.as_millis() as u64;
-    Some(facts.time_ms + lag_ms + 1000 * seconds + LIFETIME_SLACK_MS)
+    Some(facts.lifetimes_from_ms()? + 1000 * seconds + LIFETIME_SLACK_MS)
 }

@@ -17,7 +17,7 @@ pub(crate) use draft::{Facts, write_key};
 pub(crate) use inbox::Inbox;
 use kedge_core::{
     derive::MasterSecret,
-    log::{Block, Head, Header},
+    log::{Block, Effect, Head, Header},
     seats::{Seat, Seats},
     session::Stamp,
     write::Receipt,
@@ -96,6 +96,9 @@ impl Sequencer {
     pub fn on_applied(&mut self, block: &Block) {
         self.draft.on_applied(block);
         self.anchored = block.head();
+        self.anchoring
+            .lifetimes
+            .pop_front_if(|(height, _)| *height == block.head().height);
     }
 
     pub fn forget(&mut self, receipt: &Receipt) {
@@ -194,7 +197,17 @@ impl Sequencer {
             self.draft.bytes = 0;
             return None;
         }
-        Some(self.finish_block(cx))
+        let block = self.finish_block(cx);
+        let expires = |effect: &Effect| matches!(effect, Effect::Put { record, .. } if record.expires_ms.is_some());
+        if let Some(from_ms) = facts
+            .lifetimes_from_ms()
+            .filter(|_| block.effects().iter().any(expires))
+        {
+            self.anchoring
+                .lifetimes
+                .push_back((block.head().height, from_ms));
+        }
+        Some(block)
     }
 
     fn finish_block(&mut self, cx: &Context) -> Block {

@@ -21,6 +21,7 @@ use kedge_core::{
     wire,
 };
 use terms::Terms;
+use time::Time;
 use window::Window;
 
 use crate::{
@@ -38,6 +39,7 @@ pub(crate) struct Leader {
     since: Duration,
     audit_at: Duration,
     terms: Terms,
+    time: Time,
     window: Window,
     genesis: Genesis,
     inquiry: Option<Inquiry>,
@@ -107,6 +109,7 @@ impl Leader {
             since: now,
             audit_at: now,
             terms: Terms::new(state, census, now),
+            time: Time::default(),
             window: Window::new(now),
             genesis: Genesis::default(),
             inquiry: None,
@@ -131,10 +134,16 @@ impl Leader {
     pub fn run(&mut self, cx: &mut Context, errand: Errand) {
         let state = cx.state();
         match errand {
-            Errand::Anchor(from, anchor) if state.may_anchor(from, &anchor) => {
+            Errand::Anchor(from, anchor)
+                if state.may_anchor(from, &anchor)
+                    && self.time.admits(anchor.lifetimes_from_ms, cx) =>
+            {
                 cx.propose(&Command::Anchor(from, anchor));
             }
-            Errand::Carry(carry) if state.is_sequencer(carry.from, carry.term) => {
+            Errand::Carry(carry, lifetimes_from_ms)
+                if state.is_sequencer(carry.from, carry.term)
+                    && self.time.admits(lifetimes_from_ms, cx) =>
+            {
                 cx.propose(&Command::Carry(carry));
             }
             Errand::Claim(from, hash)
@@ -173,7 +182,8 @@ impl Leader {
         if cx.state().is_open() {
             self.decide(cx, Lane::Term, |it, cx| it.terms.review(cx, it.since));
             self.decide(cx, Lane::Secret, |it, cx| it.genesis.review(cx));
-            self.decide(cx, Lane::Time, |_, cx| time::review(cx));
+            self.time.count_votes(cx);
+            self.decide(cx, Lane::Time, |it, cx| it.time.review(cx));
         } else {
             self.decide(cx, Lane::Recovery, |it, cx| it.inquiry.as_mut()?.review(cx));
         }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kedge_core::view::SlotState;
+use kedge_core::{session::MAX_LIFETIME_LAG_MS, view::SlotState};
 
 use super::Context;
 use crate::{clock::majority_range, state::Command};
@@ -13,7 +13,69 @@ const STEP_MS: u64 = 500;
 const CORRECTION_MS: u64 = 4_000;
 const VOTE_COUNTS_FOR: Duration = Duration::from_secs(2);
 
-pub(super) fn review(cx: &Context) -> Option<Command> {
+/// After an outage, old votes arrive first. The count is believed once it has run evenly this long.
+const STEADY_FOR: Duration = Duration::from_millis(400);
+const LEAP_MS: u64 = 1000;
+
+#[derive(Default)]
+pub(super) struct Time {
+    /// `None` without a majority of votes.
+    count: Option<Count>,
+}
+
+#[derive(Clone, Copy)]
+struct Count {
+    low: u64,
+    high: u64,
+    own_clock_ms: u64,
+    steady_since: Duration,
+}
+
+impl Time {
+    pub fn count_votes(&mut self, cx: &Context) {
+        self.count = range(cx).map(|(low, high)| {
+            let is_even = |last: &Count| last.low.abs_diff(low) < LEAP_MS && !last.is_outdated(cx);
+            let steady_since = self
+                .count
+                .filter(is_even)
+                .map_or(cx.now, |last| last.steady_since);
+            Count {
+                low,
+                high,
+                own_clock_ms: cx.unix_ms,
+                steady_since,
+            }
+        });
+    }
+
+    pub fn review(&self, cx: &Context) -> Option<Command> {
+        let (Count { low, high, .. }, time_ms) = (self.count?, cx.state().time_ms);
+        if low >= time_ms.saturating_add(STEP_MS) {
+            Some(Command::Time(low))
+        } else {
+            (high.saturating_add(CORRECTION_MS) < time_ms).then_some(Command::Time(high))
+        }
+    }
+
+    /// † A lifetime that counts from long ago would end early, so its block is not anchored.
+    pub fn admits(&self, lifetimes_from_ms: Option<u64>, cx: &Context) -> bool {
+        let is_believed =
+            |count: &Count| cx.since(count.steady_since) >= STEADY_FOR && !count.is_outdated(cx);
+        let now_ms = self.count.filter(is_believed).map(|count| count.low);
+        lifetimes_from_ms.is_none_or(|from_ms| {
+            now_ms.is_some_and(|now_ms| now_ms.saturating_sub(from_ms) <= MAX_LIFETIME_LAG_MS)
+        })
+    }
+}
+
+impl Count {
+    fn is_outdated(&self, cx: &Context) -> bool {
+        self.own_clock_ms.abs_diff(cx.unix_ms) >= LEAP_MS
+    }
+}
+
+/// The highest time that a majority has reached, and the lowest that a majority has not passed.
+fn range(cx: &Context) -> Option<(u64, u64)> {
     let state = cx.state();
     let mut by_slot = BTreeMap::new();
     for (_, fellow) in cx.fellows.iter() {
@@ -38,9 +100,5 @@ pub(super) fn review(cx: &Context) -> Option<Command> {
         let (nodes_low, nodes_high) = majority_range(votes.collect(), voters)?;
         (low, high) = (low.min(nodes_low), high.min(nodes_high));
     }
-    if low >= state.time_ms.saturating_add(STEP_MS) {
-        Some(Command::Time(low))
-    } else {
-        (high.saturating_add(CORRECTION_MS) < state.time_ms).then_some(Command::Time(high))
-    }
+    Some((low, high))
 }

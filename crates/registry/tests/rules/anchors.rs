@@ -177,6 +177,7 @@ fn carry(world: &mut World, from: usize, term: u64, blocks: &[CarriedBlock]) -> 
         ToRegistry::Carry {
             term,
             blocks: blocks.to_vec(),
+            lifetimes_from_ms: None,
         },
     );
     world.run(100);
@@ -254,4 +255,22 @@ fn nothing_decided_before_a_clients_revocation_is_anchored_after_it() {
     world.must(Action::Revoke(stolen));
     assert!(!is_anchored(&mut world, sequencer, &anchor));
     assert_eq!(world.sequencer(), Some(sequencer));
+}
+
+#[test]
+fn a_lifetime_that_counts_from_long_ago_is_not_anchored() {
+    let mut world = World::serving(5);
+    world.run(1000);
+    let (sequencer, mut anchor) = next_anchor(&mut world);
+    let (id, leader) = (world.nodes[sequencer].boot.id, world.leader().unwrap());
+    anchor.lifetimes_from_ms = Some(world.unix_ms() - MAX_LIFETIME_LAG_MS - 1000);
+    let stale = ToRegistry::Carry {
+        term: anchor.term,
+        blocks: vec![carried(anchor.term, world.stamp().head, 100)],
+        lifetimes_from_ms: anchor.lifetimes_from_ms,
+    };
+    world.send_as(id, leader, stale);
+    assert!(!is_anchored(&mut world, sequencer, &anchor));
+    anchor.lifetimes_from_ms = Some(world.unix_ms() - 1000);
+    assert!(is_anchored(&mut world, sequencer, &anchor));
 }

@@ -418,6 +418,7 @@ impl World {
             .chain
             .take_if(|(anchor, _)| anchor.term != stamp.term);
         let first = Anchor {
+            lifetimes_from_ms: None,
             term: stamp.term,
             base: stamp.head,
             head: stamp.head,
