@@ -10,11 +10,12 @@
 //! | The data | [`write`](mod@write), [`log`], [`carry`] |
 //! | A node and the registry | [`session`], [`status`], [`audit`] |
 //! | A client and a node | [`frames`], [`lease`], [`limits`], [`error`] |
-//! | Names and encoding | [`ids`], [`wire`] |
+//! | Names, time and encoding | [`ids`], [`clock`], [`wire`] |
 
 pub mod attest;
 pub mod audit;
 pub mod carry;
+pub mod clock;
 pub mod crypto;
 pub mod derive;
 pub mod error;

@@ -49,6 +49,11 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    /// Whether the process can never have a slot again.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Revoked | Self::Replaced | Self::Removed)
+    }
+
     pub fn remedy(&self) -> &'static str {
         match self {
             Self::Registering => "check that it can reach the authority and the registry",

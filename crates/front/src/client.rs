@@ -141,7 +141,7 @@ impl Client {
         lease: Option<u64>,
     ) -> Result<u64, Error> {
         let gate = &self.lane.shared.gate;
-        let known = gate.standing().view.as_ref().map_or(0, |view| view.epoch);
+        let known = gate.standing().epoch();
         let floor = match lease {
             Some(epoch) if epoch <= known => epoch,
             _ => self.lane.rounds.confirm(Need::View).permit().await?.epoch,

@@ -229,10 +229,7 @@ impl Lane {
     fn sweep(&self, now: u64) {
         let gate = &self.shared.gate;
         let standing = gate.standing();
-        let expelled = matches!(
-            standing.refusal(),
-            Some(Refusal::Revoked | Refusal::Replaced | Refusal::Removed)
-        );
+        let expelled = standing.refusal().is_some_and(Refusal::is_final);
         let policy = standing.view.as_ref().map(|view| &view.policy);
         for entry in self.clients.lock().values_mut() {
             let client = &entry.client;

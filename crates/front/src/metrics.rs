@@ -224,13 +224,16 @@ impl Node {
         };
         let (shared, node) = (&self.shared, &self.shared.gate.counters);
         let lanes = || self.lanes.iter();
-        let epoch = shared.gate.standing().view.as_ref().map(|view| view.epoch);
         gauge(
             "serving",
             "1 while the node answers clients.",
             u64::from(shared.refusal().is_none()),
         )?;
-        gauge("epoch", "The epoch of its view.", epoch.unwrap_or(0))?;
+        gauge(
+            "epoch",
+            "The epoch of its view.",
+            shared.gate.standing().epoch(),
+        )?;
         gauge("term", "The sequencer's term.", node.term.load(Relaxed))?;
         gauge(
             "applied_height",

@@ -1,7 +1,8 @@
 //! What goes into a [`Node`](crate::Node), and what comes out.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
+pub use kedge_core::clock::Clock;
 use kedge_core::{
     attest::Attestation,
     crypto::{SecretKey, UnsealKey},
@@ -39,13 +40,6 @@ pub struct Setup {
     pub disk: Arc<dyn Disk>,
     /// Fresh at each boot. All of the node's randomness comes from it, a minted secret included.
     pub seed: SecretKey,
-}
-
-/// The host's clocks. They drive retries and time-outs, and decide no promise.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Clock {
-    pub since_boot: Duration,
-    pub wall_ms: u64,
 }
 
 #[derive(Debug)]

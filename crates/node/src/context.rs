@@ -25,7 +25,7 @@ use crate::{
 
 pub(crate) struct Context {
     pub now: Duration,
-    pub wall_ms: u64,
+    pub unix_ms: u64,
     pub rng: ChaCha20Rng,
     pub cluster: ClusterId,
     pub me: IncarnationId,
@@ -44,7 +44,7 @@ impl Context {
     pub fn new(setup: &Setup) -> Self {
         Self {
             now: Duration::ZERO,
-            wall_ms: 0,
+            unix_ms: 0,
             rng: ChaCha20Rng::from_seed(*setup.seed.subkey("kedge node rng", &[]).expose()),
             cluster: setup.root.cluster(),
             me: IncarnationId::of_tls_key(&setup.tls_key),
@@ -63,7 +63,7 @@ impl Context {
 
     pub fn set_clock(&mut self, clock: Clock) {
         self.now = self.now.max(clock.since_boot);
-        self.wall_ms = clock.wall_ms;
+        self.unix_ms = clock.unix_ms;
     }
 
     /// Whether `deadline` has come. If not, the node wakes for it.

@@ -50,10 +50,7 @@ impl Enrolment {
 
     /// Whether this process can never have a slot again.
     pub fn is_over(&self) -> bool {
-        matches!(
-            self.refusal,
-            Some(Refusal::Revoked | Refusal::Replaced | Refusal::Removed)
-        )
+        self.refusal().is_some_and(Refusal::is_final)
     }
 
     pub fn disk_keys(&self) -> &[SecretKey] {

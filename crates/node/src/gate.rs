@@ -76,6 +76,11 @@ pub(crate) struct Serving {
 }
 
 impl Standing {
+    /// 0 until the first confirm.
+    pub fn epoch(&self) -> u64 {
+        self.view.as_ref().map_or(0, |view| view.epoch)
+    }
+
     pub fn refusal(&self) -> Option<&Refusal> {
         self.serving.as_ref().err()
     }

@@ -1,8 +1,7 @@
 //! The values that pass between a [`Registry`](crate::Registry) and its driver.
 
-use std::time::Duration;
-
 pub use kedge_consensus::Ticket;
+pub use kedge_core::clock::Clock;
 use kedge_core::{
     attest::{AttestError, Attestation},
     crypto::SecretKey,
@@ -22,14 +21,6 @@ pub struct Config {
     pub attestation: Attestation,
     /// Fresh at each boot.
     pub seed: SecretKey,
-}
-
-/// Neither clock decides a promise.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Clock {
-    pub since_boot: Duration,
-    /// One vote for the cluster's time.
-    pub unix_ms: u64,
 }
 
 /// What the driver must do. A message goes to the process at the end of a link, and may be lost.

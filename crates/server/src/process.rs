@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use kedge_core::clock::Clock;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     net::{TcpListener, TcpSocket},
@@ -127,10 +128,12 @@ impl Timer {
         }
     }
 
-    /// The time since boot, and the Unix time in milliseconds.
-    pub(crate) fn now(&self) -> (Duration, u64) {
+    pub(crate) fn now(&self) -> Clock {
         let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        (self.boot.elapsed(), unix.as_millis() as u64)
+        Clock {
+            since_boot: self.boot.elapsed(),
+            unix_ms: unix.as_millis() as u64,
+        }
     }
 
     /// Returns at `since_boot`, or earlier: moving the alarm forward costs a system call, and an early poll does not.

@@ -351,11 +351,7 @@ async fn derive_confirmed(
 }
 
 fn check_view(client: &Client, leased_epoch: u64) -> Result<(), Error> {
-    let standing = client.lane.shared.gate.standing();
-    check_lease(
-        leased_epoch,
-        standing.view.as_ref().map_or(0, |view| view.epoch),
-    )
+    check_lease(leased_epoch, client.lane.shared.gate.standing().epoch())
 }
 
 fn op_of(request: &Request<'_>) -> Op {

@@ -83,7 +83,7 @@ impl Node {
                 .ledger
                 .as_ref()
                 .and_then(|ledger| ledger.store.copy_progress()),
-            clock_ms: self.cx.wall_ms,
+            clock_ms: self.cx.unix_ms,
             stalled_term: self.published.stalled_term,
             audit: self.cx.gate.audit_head.load().as_deref().copied(),
         }

@@ -363,7 +363,7 @@ impl Script {
     pub fn clock(&self) -> Clock {
         Clock {
             since_boot: self.now,
-            wall_ms: 0,
+            unix_ms: 0,
         }
     }
 

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use kedge_core::{ids::Nonce, view::View, wire};
 use kedge_front::Front;
 use kedge_net::{Charge, Inbox, Lane, Network, Peer, Role};
-use kedge_node::{Clock, Event, Gate, Job, Node, Output};
+use kedge_node::{Event, Gate, Job, Node, Output};
 use tokio::{
     runtime::Handle,
     sync::{mpsc, watch},
@@ -56,11 +56,7 @@ impl Driver {
     ) {
         let (mut timer, mut from_links, mut from_here) = (Timer::new(), Vec::new(), Vec::new());
         loop {
-            let (since_boot, wall_ms) = timer.now();
-            let clock = Clock {
-                since_boot,
-                wall_ms,
-            };
+            let clock = timer.now();
             let received = from_links.drain(..).map(|(event, _charge)| event);
             for event in received.chain(from_here.drain(..)) {
                 self.node.handle(clock, event);
@@ -71,7 +67,7 @@ impl Driver {
                 }
                 self.outlets.act(output);
             }
-            self.follow_standing(since_boot);
+            self.follow_standing(clock.since_boot);
             tokio::select! {
                 biased;
                 _ = links.recv_many(&mut from_links, BATCH) => {

@@ -62,11 +62,7 @@ impl Driver {
         let (mut timer, mut batch) = (Timer::new(), Vec::new());
         let mut status_due = Duration::ZERO;
         loop {
-            let (since_boot, unix_ms) = timer.now();
-            let clock = Clock {
-                since_boot,
-                unix_ms,
-            };
+            let clock = timer.now();
             if let Err(error) = batch
                 .drain(..)
                 .try_for_each(|input| self.feed(clock, input))
@@ -77,8 +73,8 @@ impl Driver {
                 self.act(output);
             }
             self.report();
-            if since_boot >= status_due {
-                status_due = since_boot + page::REFRESH;
+            if clock.since_boot >= status_due {
+                status_due = clock.since_boot + page::REFRESH;
                 self.health.status.set(self.registry.status());
             }
             tokio::select! {

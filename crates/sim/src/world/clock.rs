@@ -33,7 +33,7 @@ impl HostClock {
         }
     }
 
-    pub fn wall_ms(&self, now: Duration) -> u64 {
+    pub fn unix_ms(&self, now: Duration) -> u64 {
         (START_MS + self.monotonic(now).as_millis() as i64 + self.skew_ms) as u64
     }
 

@@ -11,7 +11,7 @@ use kedge_core::{
     status::Refusal,
 };
 use kedge_node::{
-    Answer, Ask, Clock, Envelope, Event as NodeEvent, Gate, Job, Message, Node, Output, Setup,
+    Answer, Ask, Envelope, Event as NodeEvent, Gate, Job, Message, Node, Output, Setup,
 };
 
 use super::{
@@ -105,11 +105,7 @@ impl World {
 
     pub(super) fn step_node(&mut self, pid: Pid, input: Input) -> Checked {
         let mut event = self.node_event(pid, input)?;
-        let (since_boot, wall_ms) = self.read_clocks(pid);
-        let clock = Clock {
-            since_boot,
-            wall_ms,
-        };
+        let clock = self.read_clocks(pid);
         let KeyNode {
             node,
             gate,
@@ -120,7 +116,10 @@ impl World {
             node.handle(clock, event);
         }
         let outputs: Vec<_> = std::iter::from_fn(|| node.poll(clock)).collect();
-        let (span, standing) = (node.next_wake().saturating_sub(since_boot), gate.standing());
+        let (span, standing) = (
+            node.next_wake().saturating_sub(clock.since_boot),
+            gate.standing(),
+        );
         if standing.refusal() != refusal.as_ref() {
             *refusal = standing.refusal().cloned();
             tracing::info!("refusal: {refusal:?}");

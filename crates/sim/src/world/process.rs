@@ -4,6 +4,7 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use kedge_core::{
     attest::{Attestation, BootKeys, Enclave},
+    clock::Clock,
     crypto::{SecretKey, UnsealKey},
     ids::{IncarnationId, Nonce},
 };
@@ -198,14 +199,17 @@ impl World {
         }
     }
 
-    /// The time since its boot, and the wall clock, as its host shows them.
-    pub(super) fn read_clocks(&self, pid: Pid) -> (Duration, u64) {
+    /// As its host shows them.
+    pub(super) fn read_clocks(&self, pid: Pid) -> Clock {
         let process = &self.processes[pid];
         let clock = &self.machines[process.machine].clock;
         let since_boot = clock
             .monotonic(self.now)
             .saturating_sub(process.boot_reading);
-        (since_boot, clock.wall_ms(self.now))
+        Clock {
+            since_boot,
+            unix_ms: clock.unix_ms(self.now),
+        }
     }
 
     pub(super) fn sleep(&mut self, pid: Pid, span: Duration) {

@@ -9,7 +9,7 @@ use kedge_core::{
     session::{Admission, Stamp, ToNode},
     wire,
 };
-use kedge_registry::{Clock, Config, Output, Registry, StartError, Store};
+use kedge_registry::{Config, Output, Registry, StartError, Store};
 use kedge_store::MemDisk;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -108,11 +108,7 @@ impl World {
     }
 
     pub(super) fn step_replica(&mut self, pid: Pid, input: Input) -> Checked {
-        let (since_boot, unix_ms) = self.read_clocks(pid);
-        let clock = Clock {
-            since_boot,
-            unix_ms,
-        };
+        let clock = self.read_clocks(pid);
         let sender = match &input {
             Input::Message { from, .. } => Some(&self.processes[*from]),
             _ => None,
@@ -144,7 +140,7 @@ impl World {
             _ => {}
         }
         let outputs: Vec<_> = std::iter::from_fn(|| registry.poll(clock)).collect();
-        let span = registry.wake_at().saturating_sub(since_boot);
+        let span = registry.wake_at().saturating_sub(clock.since_boot);
         self.sleep(pid, span);
         for output in outputs {
             self.act_for_replica(pid, output);
