@@ -1,0 +1,141 @@
+//! What the pool does with no request waiting: it keeps the right links warm, pings them, and closes the rest.
+
+use std::time::Duration;
+
+use kedge_core::{error::Code, frames::KEEPALIVE, ids::IncarnationId};
+use tokio::time::Instant;
+
+use super::{MAX_LINKS, PROBATION, Pool, REFUGE_INTERVAL, SILENCE, UPKEEP_BUSY};
+use crate::{
+    Error,
+    driver::{
+        jittered,
+        link::{Health, Link, LinkId},
+    },
+};
+
+/// How long a link that is no longer wanted stays open after its last request.
+const LINGER: Duration = Duration::from_secs(5);
+const UPKEEP_IDLE: Duration = Duration::from_secs(2);
+const WARM_UP_SPREAD: Duration = Duration::from_secs(2);
+const SURVEY_INTERVAL: Duration = Duration::from_secs(60);
+const WARM_LINKS: usize = 2;
+
+impl Pool {
+    pub fn upkeep(&mut self, now: Instant, epoch: u64, is_awaited: impl Fn(LinkId) -> bool) {
+        let wanted = self.wanted(now);
+        self.warm_up(&wanted, now);
+        self.survey(now);
+        let refuge = self.keep_refuge(now);
+        let is_wanted =
+            |link: &Link| !link.outdated && wanted.contains(&link.connection.incarnation);
+        let sound = |link: &Link| link.health == Health::Sound;
+        let warm = self
+            .links
+            .iter()
+            .filter(|link| is_wanted(link) && sound(link))
+            .count();
+        // One departing node is enough to be going on with. More would leave no room to look further.
+        let leaving = self
+            .links
+            .iter()
+            .filter(|link| link.health == Health::Leaving);
+        let stopgap = leaving.map(|link| (link.is_home(), link.id)).max();
+        for link in &mut self.links {
+            let is_surplus =
+                link.health == Health::Leaving && stopgap.is_some_and(|(_, id)| id != link.id);
+            let quiet = now - link.heard.max(link.pinged);
+            let is_refuge = refuge.is_some_and(|node| link.is_current_to(node));
+            let done = match link.outdated || link.health == Health::Leaving {
+                true => warm > 0 || is_surplus,
+                false => warm >= wanted.len().clamp(1, WARM_LINKS) && now - link.used > LINGER,
+            };
+            // A young link is pinged again, since a distance measured in a rush of dials is too long.
+            let unsure = !sound(link) || (!link.is_home() && now - link.opened < LINGER);
+            if link.awaits_pong && quiet > SILENCE {
+                let why = format!("{:?}: it has stopped answering", link.address);
+                link.broken = Some(Error::new(Code::Unavailable, why));
+            } else if !is_wanted(link) && !is_refuge && done && !is_awaited(link.id) {
+                link.retire();
+            } else if now - link.pinged.max(link.since) > PROBATION && unsure
+                || now - link.pinged > KEEPALIVE / 2
+            {
+                link.ping(epoch, now);
+                link.connection.shrink();
+            }
+        }
+        let settled = self.dials.is_empty() && self.links.iter().all(sound);
+        let pause = match settled {
+            true => UPKEEP_IDLE,
+            false => UPKEEP_BUSY * (1 << self.doublings().saturating_sub(2).min(3)),
+        };
+        self.upkeep_at = now + jittered(pause);
+        if let Some(at) = self.warm_up_at.filter(|&at| at > now) {
+            self.upkeep_by(at);
+        }
+    }
+
+    /// No request waits for these dials, so each comes at a random time: a fleet that has all seen
+    /// the same change does not shake hands at once.
+    fn warm_up(&mut self, wanted: &[IncarnationId], now: Instant) {
+        let missing = wanted.iter().find(|&&node| !self.has(node));
+        let room = self.links.len() + self.dials.len() < MAX_LINKS + 2 * WARM_LINKS;
+        let Some(&node) = missing.filter(|_| room) else {
+            self.warm_up_at.take_if(|_| !wanted.is_empty());
+            return;
+        };
+        let later = || now + WARM_UP_SPREAD.mul_f32(rand::random());
+        let is_urgent = self.is_being_left() && self.dials.is_empty();
+        if is_urgent || *self.warm_up_at.get_or_insert_with(later) <= now {
+            self.warm_up_at = None;
+            self.dial_node(node);
+        }
+    }
+
+    /// The nodes to keep warm: the best two, and a stand-in if one of them stays unwell.
+    fn wanted(&self, now: Instant) -> Vec<IncarnationId> {
+        let mut regions: Vec<_> = self.atlas.regions().collect();
+        regions.sort_by_key(|&region| self.atlas.distance(region));
+        let link_to = |node| self.links.iter().find(|link| link.is_current_to(node));
+        let candidates = regions.into_iter();
+        let candidates = candidates.flat_map(|region| self.atlas.candidates(region, now));
+        let mut wanted: Vec<_> = candidates
+            .map(|entry| entry.incarnation)
+            .filter(|&node| link_to(node).is_none_or(|link| link.health != Health::Leaving))
+            .take(WARM_LINKS + 1)
+            .collect();
+        let unwell = |link: &Link| link.health != Health::Sound && now - link.since > 2 * PROBATION;
+        let mut best = wanted.iter().take(WARM_LINKS);
+        if !best.any(|&node| link_to(node).is_some_and(unwell)) {
+            wanted.truncate(WARM_LINKS);
+        }
+        wanted
+    }
+
+    /// The node to turn to when the home region fails. A whole region's clients could not all dial in time.
+    fn keep_refuge(&mut self, now: Instant) -> Option<IncarnationId> {
+        let refuge = self.atlas.refuge(now);
+        if self.refuge_at <= now {
+            self.refuge_at = now + jittered(REFUGE_INTERVAL);
+            refuge.into_iter().for_each(|node| self.dial_node(node));
+            for region in self.atlas.regions() {
+                if !self.atlas.is_measured(region) && self.presence(region) == 0 {
+                    self.dial_in(region, now);
+                }
+            }
+        }
+        refuge
+    }
+
+    /// Without a region in its configuration, a client finds the nearest by pinging one node of each.
+    fn survey(&mut self, now: Instant) {
+        if self.survey_at <= now && self.atlas.any().is_some() {
+            self.survey_at = now + jittered(SURVEY_INTERVAL);
+            for region in self.atlas.regions() {
+                if self.atlas.may_be_far_from_home() && self.presence(region) == 0 {
+                    self.dial_in(region, now);
+                }
+            }
+        }
+    }
+}
