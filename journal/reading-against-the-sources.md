@@ -3,7 +3,7 @@
 ## Problem
 
 Tests check what their authors thought of. They miss a wrong belief about a library, and a schedule that no fault
-generator makes. So someone who had written none of the code read it beside the libraries' source, the RFCs and the
+generator makes. So the code was read afresh, apart from its writing, beside the libraries' source, the RFCs and the
 promises. Every fault below was found by reading, while the simulator and the fault tests passed.
 
 ## The protocol
@@ -57,7 +57,7 @@ under a revoked leader. Such a leader now hands over as soon as another release 
 
 ## Dependencies
 
-`./test` runs cargo-deny on licences, bans and sources. Advisories need the RustSec database, which no package registry
-serves, so `./test` leaves them out. They were checked once, against a copy of 21 August 2026; anything later is
+`./test` runs cargo-deny on licences, bans and sources. Advisories need the RustSec database, which comes over the
+network, so `./test` leaves them out. They were checked once, against a copy of 21 August 2026; anything later is
 unchecked. Three matched, and `deny.toml` gives the reason to accept each. The only vulnerability is in protobuf's
 parser, which `raft` calls only for proposal messages, and Kedge never passes it one.
