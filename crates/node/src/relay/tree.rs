@@ -32,8 +32,7 @@ pub(crate) fn split(route: &Route, region: &str, view: &View) -> Vec<(Seat, Seat
         }
     }
     for (prompt, _) in regions.values_mut() {
-        let turn = route.shuffle as usize % prompt.len().max(1);
-        prompt.rotate_left(turn);
+        prompt.sort_by_key(|&seat| rank(seat, route.shuffle));
     }
     let (near, mut late) = regions.remove(region).unwrap_or_default();
     let mut children = Vec::new();
@@ -63,6 +62,12 @@ pub(crate) fn split(route: &Route, region: &str, view: &View) -> Vec<(Seat, Seat
     children.extend(branches);
     children.extend(late[..direct].iter().map(|&seat| (seat, Seats::default())));
     children
+}
+
+/// An order that does not depend on who else is prompt, since a new relay in a far region starts with a cold link.
+fn rank(seat: Seat, shuffle: u32) -> u64 {
+    let scramble = |n: u64| (n ^ n >> 31).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    scramble(scramble(u64::from(shuffle) << 32 | u64::from(seat)))
 }
 
 #[cfg(test)]
@@ -156,6 +161,25 @@ mod tests {
             reached.sort_unstable();
             assert_eq!(reached, (1..nodes).collect::<Vec<_>>());
         }
+    }
+
+    #[test]
+    fn a_far_relay_keeps_its_place_when_others_fall_behind() {
+        let far_relays = |prompt: Seats| -> Vec<Seat> {
+            let route = Route {
+                below: (1..60).collect(),
+                prompt,
+                shuffle: 7,
+            };
+            let children = split(&route, "0", &view(60)).into_iter();
+            children
+                .map(|(seat, _)| seat)
+                .filter(|seat| seat % 3 != 0)
+                .collect()
+        };
+        let before = far_relays((0..60).collect());
+        let half = (0..60).filter(|seat| seat % 2 == 0 || before.contains(seat));
+        assert_eq!(far_relays(half.collect()), before);
     }
 
     #[test]

@@ -18,6 +18,8 @@ const MIN_LATENESS: Duration = Duration::from_millis(250);
 const MAX_LATENESS: Duration = Duration::from_secs(2);
 /// How long after an anchor that should promote a joiner another may wait for it.
 const PROMOTION_PAUSE: Duration = Duration::from_secs(1);
+/// A new tree's cold links make seats late by themselves, so it gets this long before the next.
+const SHUFFLE_PAUSE: Duration = Duration::from_secs(2);
 const REVIEW_PERIOD: Duration = Duration::from_millis(20);
 
 pub(super) struct Tally {
@@ -29,6 +31,7 @@ pub(super) struct Tally {
     pub route: Route,
     quorum_wait: Duration,
     next_review: Duration,
+    next_shuffle: Duration,
     next_promotion: Duration,
 }
 
@@ -45,6 +48,7 @@ impl Tally {
             },
             quorum_wait: Duration::ZERO,
             next_review: Duration::ZERO,
+            next_shuffle: cx.now + SHUFFLE_PAUSE,
             next_promotion: Duration::ZERO,
         }
     }
@@ -127,7 +131,10 @@ impl Tally {
         if prompt != self.route.prompt {
             // A relay that acks but holds back others' blocks is soon given another place.
             let lost_one = self.route.prompt.iter().any(|seat| !prompt.contains(seat));
-            self.route.shuffle = self.route.shuffle.wrapping_add(lost_one.into());
+            if lost_one && now >= self.next_shuffle {
+                self.route.shuffle = self.route.shuffle.wrapping_add(1);
+                self.next_shuffle = now + SHUFFLE_PAUSE;
+            }
             (self.route.prompt, self.changed) = (prompt, true);
         }
     }

@@ -7,8 +7,8 @@ use std::{collections::VecDeque, time::Duration};
 
 /// Enough for 200 MB/s across regions.
 pub(crate) const MAX_FLIGHT_BYTES: usize = 32 << 20;
-const FIRST_BYTES: usize = 512 << 10;
-const MIN_BYTES: usize = 128 << 10;
+/// A wait can also be long for distance and cold links. This still carries 1,000 writes a second then.
+const MIN_BYTES: usize = 1 << 20;
 /// Small enough that no block holds up a link for long.
 const MAX_BLOCK_BYTES: usize = 1 << 20;
 /// Above two of the longest round trips, and below the registry's patience.
@@ -24,7 +24,7 @@ pub(super) struct Window {
 impl Default for Window {
     fn default() -> Self {
         Self {
-            size: FIRST_BYTES,
+            size: MIN_BYTES,
             used: 0,
             sent_at: VecDeque::new(),
             shrunk_at: Duration::ZERO,
