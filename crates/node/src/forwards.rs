@@ -31,6 +31,9 @@ const RESEND: Duration = Duration::from_millis(700);
 const STALL: Duration = Duration::from_secs(1);
 /// Or this long while others are being answered: that is a queue, which a new term would only lengthen.
 const QUEUED_STALL: Duration = Duration::from_secs(3);
+/// A forward that waits this long shrinks the node's room for more, for [`CONGESTED_FOR`].
+const CONGESTED_AFTER: Duration = Duration::from_millis(350);
+const CONGESTED_FOR: Duration = Duration::from_secs(2);
 const SUSPICION_PAUSE: Duration = Duration::from_secs(2);
 const SUSPICION_FANOUT: usize = 6;
 const SWEEP_PERIOD: Duration = Duration::from_millis(50);
@@ -49,6 +52,7 @@ pub(crate) struct Forwards {
     next_sweep: Duration,
     stalled: bool,
     decided_at: Duration,
+    congested_until: Duration,
     next_suspicion: Duration,
 }
 
@@ -100,6 +104,7 @@ impl Forwards {
             next_sweep: Duration::ZERO,
             stalled: false,
             decided_at: Duration::ZERO,
+            congested_until: Duration::ZERO,
             next_suspicion: Duration::ZERO,
         }
     }
@@ -320,6 +325,8 @@ impl Forwards {
         self.stalled = false;
         let is_moving = cx.now < self.decided_at + STALL;
         let limit = if is_moving { QUEUED_STALL } else { STALL };
+        // A copy of a forward that only queues would lengthen the queue.
+        let slack = if is_moving { RESEND } else { Duration::ZERO };
         for (&ticket, waiting) in self
             .waiting
             .iter_mut()
@@ -329,10 +336,14 @@ impl Forwards {
                 continue;
             };
             self.stalled |= cx.now >= *first + limit;
-            if again.take_if(|at| cx.now >= *at).is_some() {
+            if cx.now >= *first + CONGESTED_AFTER {
+                self.congested_until = cx.now + CONGESTED_FOR;
+            }
+            if again.take_if(|at| cx.now >= *at + slack).is_some() {
                 self.overdue.push_back((rounds.want(), ticket));
             }
         }
+        cx.gate.intake.set_congested(cx.now < self.congested_until);
         if self.stalled {
             self.spread_suspicion(cx);
         }

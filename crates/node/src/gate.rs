@@ -41,7 +41,7 @@ pub struct Gate {
     time_ms: AtomicU64,
     budget: AtomicI64,
     pub(crate) out_of_touch: AtomicBool,
-    intake: Intake,
+    pub(crate) intake: Intake,
     pub(crate) audit_key: ArcSwapOption<AuditKey>,
     pub(crate) audit_head: ArcSwapOption<AuditHead>,
 }

@@ -17,9 +17,13 @@ use kedge_core::{
 };
 use serde::{Deserialize, Serialize};
 
-/// Shared among the nodes, so that together they can't queue more than the sequencer clears in a second.
+/// Shared among the nodes. Each may hold more than its share, since one client's burst goes through one node.
 const CLUSTER_BYTES: usize = 32 << 20;
 const MIN_NODE_BYTES: usize = 2 << 20;
+/// Once writes queue, the nodes together hold what three distant regions clear in half a second. With
+/// more, every write would be answered after its client had given up.
+const CONGESTED_CLUSTER_BYTES: usize = 12 << 20;
+const MIN_CONGESTED_NODE_BYTES: usize = 128 << 10;
 
 /// A write within the limits, for which the node has room. Only [`crate::Gate::take_write`] makes one.
 #[derive(Debug)]
@@ -51,6 +55,7 @@ pub(crate) struct Room {
 
 #[derive(Debug, Default)]
 struct Waiting {
+    is_congested: bool,
     bytes: usize,
     by_app: HashMap<AppName, usize>,
 }
@@ -64,8 +69,7 @@ impl Intake {
         key: &DigestKey,
     ) -> Result<TakenWrite, Error> {
         write.check()?;
-        let capacity = (CLUSTER_BYTES / nodes.max(1)).max(MIN_NODE_BYTES);
-        let room = self.reserve(app, write.weight(), capacity).ok_or_else(|| {
+        let room = self.reserve(app, write.weight(), nodes).ok_or_else(|| {
             let why = "too many writes are waiting; slow down and try again";
             Error::new(Code::Overloaded, why)
         })?;
@@ -81,8 +85,16 @@ impl Intake {
         Ok(TakenWrite { write, room })
     }
 
-    fn reserve(&self, app: &AppName, bytes: usize, capacity: usize) -> Option<Room> {
+    pub fn set_congested(&self, is_congested: bool) {
+        self.0.lock().expect("no holder panics").is_congested = is_congested;
+    }
+
+    fn reserve(&self, app: &AppName, bytes: usize, nodes: usize) -> Option<Room> {
         let waiting = &mut *self.0.lock().expect("no holder panics");
+        let capacity = match waiting.is_congested {
+            true => (CONGESTED_CLUSTER_BYTES / nodes.max(1)).max(MIN_CONGESTED_NODE_BYTES),
+            false => (CLUSTER_BYTES / nodes.max(1)).max(MIN_NODE_BYTES),
+        };
         let free = capacity.saturating_sub(waiting.bytes);
         let share = waiting.by_app.entry(app.clone()).or_default();
         // No app holds more than twice what is left for the others.
@@ -124,11 +136,13 @@ mod tests {
         let intake = Intake::default();
         let fill = |app: &str| {
             let app = app.parse().unwrap();
-            std::iter::from_fn(|| intake.reserve(&app, 10, 900)).collect::<Vec<_>>()
+            std::iter::from_fn(|| intake.reserve(&app, MIN_NODE_BYTES / 90, 60)).collect::<Vec<_>>()
         };
         let (flood, other) = (fill("a"), fill("b"));
         assert_eq!((flood.len(), other.len()), (61, 20));
         drop((flood, other));
         assert_eq!(fill("a").len(), 61);
+        intake.set_congested(true);
+        assert_eq!(fill("a").len(), 7);
     }
 }
