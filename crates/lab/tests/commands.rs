@@ -168,6 +168,16 @@ fn bench_prints_every_figure_of_every_operation() {
 }
 
 #[test]
+fn compare_times_the_chosen_rows_and_refuses_an_unknown_one() {
+    let args = "compare --runs 1 --seconds 1 --only bare3.http2,agent_one,command";
+    let printed = finish(&mut lab(Path::new("."), args), &[0]);
+    let rows = printed.lines().filter_map(|line| line.split(' ').next());
+    let expected = ["row", "bare3.http2", "kedge3.agent_one", "kedge3.command"];
+    assert_eq!(rows.collect::<Vec<_>>(), expected);
+    finish(&mut lab(Path::new("."), "compare --only nothing"), &[3]);
+}
+
+#[test]
 fn the_servers_die_with_a_lab_that_is_killed() {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("w.toml"), SMALL).unwrap();
