@@ -51,3 +51,17 @@ nodes, leaves no evidence on those nodes.
 - **Real cryptography.** Signatures took about a fifth of the time in a profile. Faking them would need a hook in the product.
 - **A few kinds of fault in each run.** A run draws 2, 4, 8 or all 29 kinds. Bug 10 took 18 attempts to forge and 13 to
   revoke a release in one run.
+
+## The first full 100,000
+
+Four seeds failed, for three causes. None had shown in the first 45,000 of an earlier build.
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 71618, 97447 | `recover` dropped an applied block, and reported no loss. | A node that could not tell that the registry was rolled back by one block took a new term from it, and made one block. `recover` took the highest term. | A term wins only if a majority may have stored one of its blocks, or if the nodes with the highest applied block are in it. |
+| 54470 | A leased derive was answered 9 s after the last confirm. The key was right. | After a long pause, a client's thread ran before the node's own had noticed the time. | The gate knows when the node's news lapses, and asks for a confirm after that. |
+| 82237 | A node served 8.07 s after an anchor. | It counted the 8 s from when it learnt of the anchor. | It counts from its last round that did not yet show it. |
+
+One case of the first kind remains. If every node that applied the newest blocks is also one that followed the false term, and a
+still newer write was acknowledged by a node that `recover` does not reach, that write is lost unreported. It needs the whole
+registry rolled back by about one block, which is beyond what the design promises to survive.

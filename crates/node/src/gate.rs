@@ -40,6 +40,9 @@ pub struct Gate {
     standing: ArcSwap<Standing>,
     time_ms: AtomicU64,
     budget: AtomicI64,
+    /// When, on the host's wall clock, the node's news gets too old. After a pause, clients' threads
+    /// can run before the node's own has noticed.
+    pub(crate) lapses_ms: AtomicU64,
     pub(crate) out_of_touch: AtomicBool,
     pub(crate) intake: Intake,
     pub(crate) audit_key: ArcSwapOption<AuditKey>,
@@ -106,6 +109,7 @@ impl Gate {
             standing: ArcSwap::from_pointee(standing),
             time_ms: AtomicU64::new(0),
             budget: AtomicI64::new(0),
+            lapses_ms: AtomicU64::new(0),
             out_of_touch: AtomicBool::new(false),
             intake: Intake::default(),
             audit_key: ArcSwapOption::empty(),
@@ -129,16 +133,19 @@ impl Gate {
     }
 
     /// Lets a client whose lease names `epoch` derive `keys` keys at once. `None` means that this
-    /// node's view is older than the lease, and the request needs a [`Permit`].
+    /// node's view is older than the lease, or that the node has just woken from a long pause, and the
+    /// request needs a [`Permit`].
     pub fn leased<'a>(
         &self,
         caller: &'a Caller,
         epoch: u64,
         keys: usize,
+        unix_ms: u64,
     ) -> Result<Option<Keys<'a>>, Error> {
         let keys = self.keys(caller, keys)?;
         let view = keys.standing.view.as_ref();
-        Ok(view.is_some_and(|view| view.epoch >= epoch).then_some(keys))
+        let is_current = view.is_some_and(|view| view.epoch >= epoch);
+        Ok((is_current && unix_ms < self.lapses_ms.load(SeqCst)).then_some(keys))
     }
 
     /// Whether the node serves, and the caller may read and derive, as far as the node knows.

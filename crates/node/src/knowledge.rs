@@ -40,7 +40,7 @@ pub(crate) struct Knowledge {
     pub confirmed_at: Option<Duration>,
     /// The newest term heard of, and the height in its chain that a majority has stored.
     pub stored: (u64, u64),
-    /// When the registry last showed that a majority had stored another block.
+    /// The registry has shown that a majority stored a block after this time.
     stored_at: Option<Duration>,
     /// When cluster time was last seen to move, and the time before.
     time_moved_at: [Option<Duration>; 2],
@@ -169,7 +169,8 @@ impl Knowledge {
         }
         (self.stamp.epoch, self.stamp.leader) = (self.stamp.epoch.max(news.epoch), news.leader);
         if news.stored > self.stamp.stored {
-            (self.stamp.stored, self.stored_at) = (news.stored, Some(now));
+            // It may have happened at any time since the last round, which did not yet show it.
+            (self.stamp.stored, self.stored_at) = (news.stored, self.confirmed_at);
         }
         self.on_anchored(news.head);
         self.on_stored(news.term, news.stored);
@@ -204,6 +205,12 @@ impl Knowledge {
         if last.is_some_and(|at| now >= at + SILENCE) {
             self.first_height = Some(self.stamp.head.height);
         }
+    }
+
+    /// How much longer this node may serve without news.
+    pub fn good_for(&self, now: Duration) -> Duration {
+        let oldest = self.confirmed_at.min(self.stored_at);
+        oldest.map_or(Duration::ZERO, |at| (at + SILENCE).saturating_sub(now))
     }
 
     pub fn sees_majority(&self, cx: &mut Context) -> bool {

@@ -1,6 +1,6 @@
 //! What each frame is answered with, at once or when its round has come.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::SystemTime};
 
 use bytes::Bytes;
 use futures_util::{
@@ -177,11 +177,13 @@ impl<'a> Answers<'a> {
                     .take()
                     .map_or(1, |spent| MAX_GRANT.min(2 * spent.size))
                     .max(count);
-                let Some(keys) = client
-                    .lane
-                    .shared
-                    .gate
-                    .leased(&client.caller, epoch, size)?
+                let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+                let Some(keys) = client.lane.shared.gate.leased(
+                    &client.caller,
+                    epoch,
+                    size,
+                    now.as_millis() as u64,
+                )?
                 else {
                     return Ok(None);
                 };

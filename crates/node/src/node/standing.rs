@@ -32,6 +32,11 @@ impl Default for Published {
 impl Node {
     pub(super) fn publish(&mut self) {
         let refusal = self.check_standing().err();
+        let good_for_ms = self.knowledge.good_for(self.cx.now).as_millis() as u64;
+        self.cx
+            .gate
+            .lapses_ms
+            .store(self.cx.unix_ms.saturating_add(good_for_ms), SeqCst);
         let could_sequence = self.offered_height().is_some();
         // A node that is itself cut off or behind can't judge the sequencer.
         let is_away = matches!(refusal, Some(Refusal::NoRegistry | Refusal::CatchingUp));

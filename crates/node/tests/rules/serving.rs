@@ -70,8 +70,8 @@ fn a_read_waits_until_the_confirmed_head_is_applied() {
 fn a_lease_newer_than_the_view_gets_no_keys_without_a_confirm() {
     let script = Script::serving();
     let (gate, caller, epoch) = (script.node.gate(), caller(), script.view.epoch);
-    assert!(gate.leased(&caller, epoch + 1, 1).unwrap().is_none());
-    assert!(gate.leased(&caller, epoch, 1).unwrap().is_some());
+    assert!(gate.leased(&caller, epoch + 1, 1, 0).unwrap().is_none());
+    assert!(gate.leased(&caller, epoch, 1, 0).unwrap().is_some());
 }
 
 #[test]
@@ -143,5 +143,22 @@ fn has_permit(script: &Script) -> bool {
 
 fn may_derive(script: &Script, keys: i64) -> bool {
     let (gate, caller) = (script.node.gate(), caller());
-    gate.leased(&caller, 0, keys as usize).is_ok()
+    gate.leased(&caller, 0, keys as usize, 0).is_ok()
+}
+
+#[test]
+fn a_node_that_wakes_from_a_long_pause_gives_no_leased_keys_before_it_has_run() {
+    let script = Script::serving();
+    let (gate, caller, epoch) = (script.node.gate(), caller(), script.view.epoch);
+    let now_ms = script.clock().unix_ms;
+    assert!(
+        gate.leased(&caller, epoch, 1, now_ms + 1000)
+            .unwrap()
+            .is_some()
+    );
+    assert!(
+        gate.leased(&caller, epoch, 1, now_ms + 8000)
+            .unwrap()
+            .is_none()
+    );
 }

@@ -124,9 +124,8 @@ impl Inquiry {
         let has_data = |it: &Witness| has_disk(it) && it.tip().is_some();
         let view = &cx.state().view;
         self.require_members(cx, recovery, view, "shown their data", has_disk, has_data)?;
-        let tips = self.witnesses.values().filter(|it| has_disk(it));
-        let tip = (tips.filter_map(Witness::tip))
-            .max_by_key(|tip| (tip.term, tip.height))
+        let tip = self
+            .best_tip(view, has_disk)
             .map_or_else(Header::genesis, Header::clone);
         if let Some(lost) = self.missing_head(cx, recovery, &tip) {
             let (anchored, held) = (lost.height, tip.height);
@@ -167,6 +166,54 @@ impl Inquiry {
             None if is_blank => Err("no key node has shown a view: start the key nodes".into()),
             _ => Ok((&self.own, &recovery.own_view)),
         }
+    }
+
+    /// The chain to resume from. The highest term does not always win: a registry that was rolled back
+    /// may have granted one from an old head.
+    fn best_tip(&self, view: &View, counts: impl Fn(&Witness) -> bool) -> Option<&Header> {
+        let disks = || {
+            let counted = self.witnesses.values().filter(|it| counts(it));
+            counted.filter_map(|it| Some((it.disk.as_ref()?.anchored, it.tip()?)))
+        };
+        let members = view
+            .slots
+            .values()
+            .filter(|slot| slot.state == SlotState::Member);
+        let terms: Vec<_> = members
+            .map(|slot| {
+                Some(
+                    self.witnesses
+                        .get(&slot.node)
+                        .filter(|it| counts(it))?
+                        .tip()?
+                        .term,
+                )
+            })
+            .collect();
+        // No write of a term was acknowledged unless a majority may have stored one of its blocks.
+        let may_be_stored = |tip: &&Header| {
+            2 * terms
+                .iter()
+                .filter(|term| term.is_none_or(|term| term >= tip.term))
+                .count()
+                > terms.len()
+        };
+        let rank = |tip: &&Header| (tip.term, tip.height);
+        let stored = disks()
+            .map(|(_, tip)| tip)
+            .filter(may_be_stored)
+            .max_by_key(rank);
+
+        // These chains are known to hold every applied block. So does any of their term or a later one.
+        let highest = disks().map(|(applied, _)| applied.height).max()?;
+        let sure = || {
+            disks()
+                .filter(move |(applied, _)| applied.height == highest)
+                .map(|(_, tip)| tip)
+        };
+        stored
+            .filter(|stored| sure().any(|tip| tip.term <= stored.term))
+            .or_else(|| sure().max_by_key(rank))
     }
 
     fn has_new_revocations(&self, view: &View) -> bool {

@@ -228,3 +228,19 @@ fn a_ca_that_is_revoked_during_a_recovery_stays_revoked() {
     await_done(&mut world, &order);
     assert!(world.view().policy.client_cas.is_empty());
 }
+
+#[test]
+fn a_term_from_a_rolled_back_registry_does_not_outrank_the_true_chain() {
+    let mut world = World::serving(4);
+    let old = disks(&world);
+    world.run(2000);
+    world.script(0..4, |it| it.anchors = false);
+    world.run(200);
+    let truth = highest_tip(&world);
+    restart_from(&mut world, old);
+    // This node took the old registry's word, and began a later term from an earlier head.
+    world.nodes[0].tip = Some(block(truth.term + 5, truth.height));
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    assert_eq!(world.stamp().head, truth.head());
+}

@@ -29,7 +29,10 @@ impl World {
         match (&operation.kind, epoch) {
             (Kind::Write(_), Some(epoch)) => return self.write(pid, attempt, epoch),
             (Kind::Derive(path), Some(epoch)) => {
-                if let Some(keys) = gate.leased(&caller, epoch, 1).transpose() {
+                let unix_ms = self.machines[self.processes[pid].machine]
+                    .clock
+                    .unix_ms(self.now);
+                if let Some(keys) = gate.leased(&caller, epoch, 1, unix_ms).transpose() {
                     let answer = derive(keys, path);
                     return self.respond(attempt, answer).map(|()| None);
                 }
