@@ -35,7 +35,7 @@ The first run of 200 nodes on one overloaded machine took 100 s for a burst of 2
 sent again by the next sequencer: 60 terms in a minute. Part of the cause was the registry's ([ending a term](ending-a-term.md)).
 Four things in the node fed it, and all were changed together, so their shares are not known:
 
-- The flight began at 32 MiB. It now begins at 512 KiB, doubles while blocks land within 450 ms, and halves when they don't.
+- The flight began at 32 MiB. It then began at 512 KiB ([since raised](running-at-scale.md)). It doubles while blocks land within 450 ms, and halves when they don't.
 - When everyone was late, everyone became a leaf. The best quarter now go on relaying, but for 2 s only: without that limit,
   live nodes below dead relays look as prompt as the dead, and the tree never heals.
 - On a stall the sequencer sent its last block again, up to 1 MiB. An empty one shows the gap just as well.
