@@ -65,3 +65,6 @@ Four seeds failed, for three causes. None had shown in the first 45,000 of an ea
 One case of the first kind remains. If every node that applied the newest blocks is also one that followed the false term, and a
 still newer write was acknowledged by a node that `recover` does not reach, that write is lost unreported. It needs the whole
 registry rolled back by about one block, which is beyond what the design promises to survive.
+
+The second 100,000 found a fault that the first fix had opened (18129). `recover` could now pick a tip of an older term, and the one
+node that had it then dropped it, on a delayed notice of the newer term. Every node refused for ever. A fenced node now drops no block.

@@ -46,6 +46,8 @@ pub struct Grant<'a> {
     epoch: u64,
     size: usize,
     left: usize,
+    /// Read once for all the frames that arrived together.
+    unix_ms: u64,
 }
 
 pub struct Done {
@@ -173,18 +175,18 @@ impl<'a> Answers<'a> {
         let grant = match grant {
             Some(grant) if grant.epoch == epoch && grant.left >= count => grant,
             _ => {
-                let size = grant
-                    .take()
-                    .map_or(1, |spent| MAX_GRANT.min(2 * spent.size))
-                    .max(count);
-                let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-                let Some(keys) = client.lane.shared.gate.leased(
-                    &client.caller,
-                    epoch,
-                    size,
-                    now.as_millis() as u64,
-                )?
-                else {
+                let (size, unix_ms) = match grant.take() {
+                    Some(spent) => (MAX_GRANT.min(2 * spent.size), spent.unix_ms),
+                    None => (
+                        1,
+                        SystemTime::UNIX_EPOCH
+                            .elapsed()
+                            .unwrap_or_default()
+                            .as_millis() as u64,
+                    ),
+                };
+                let (gate, size) = (&client.lane.shared.gate, size.max(count));
+                let Some(keys) = gate.leased(&client.caller, epoch, size, unix_ms)? else {
                     return Ok(None);
                 };
                 grant.insert(Grant {
@@ -192,6 +194,7 @@ impl<'a> Answers<'a> {
                     epoch,
                     size,
                     left: size,
+                    unix_ms,
                 })
             }
         };

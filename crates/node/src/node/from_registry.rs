@@ -200,7 +200,10 @@ impl Node {
             self.inbox.on_term(stamp.term);
             self.sequencer = None;
             self.old_sequencer = old.sequencer;
-            if let Some(ledger) = self.ledger.as_mut().filter(|ledger| ledger.is_checked) {
+            // A recovery may resume from the tip that this node has reported.
+            if self.fence.is_none()
+                && let Some(ledger) = self.ledger.as_mut().filter(|ledger| ledger.is_checked)
+            {
                 ledger.on_term(stamp);
             }
         }

@@ -217,3 +217,16 @@ fn offered_a_copy(missed: u64) -> (Script, Block) {
     script.hear(source, Message::Answer { id, answer });
     (script, carried)
 }
+
+#[test]
+fn a_fenced_node_keeps_the_tip_that_it_reported_when_it_hears_of_a_later_term() {
+    let mut script = Script::serving();
+    let block = child_of(&script.header);
+    script.spread(&block);
+    let tip = |script: &mut Script| script.fence().disk.unwrap().tip.unwrap().head();
+    assert_eq!(tip(&mut script), block.head());
+    script.stamp.term += 1;
+    script.tell(ToNode::Notice(script.stamp));
+    script.pass(SECOND);
+    assert_eq!(tip(&mut script), block.head());
+}
