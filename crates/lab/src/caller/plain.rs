@@ -18,6 +18,7 @@ use rustls::ClientConfig;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 use super::Derived;
@@ -34,6 +35,7 @@ pub struct Plain {
     /// How long one request may take, retries included.
     pub timeout: Duration,
     route: Mutex<Route>,
+    dials: Semaphore,
 }
 
 struct Route {
@@ -62,7 +64,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const NEAR_ATTEMPTS: u32 = 2;
 /// How long a client stays in another region before it tries its own again.
 const STAY_AWAY: Duration = Duration::from_secs(5);
-/// An outage opens a connection for each waiting request; this many outlast it.
+/// With a handshake for each waiting request, a backlog makes them all time out, which keeps the backlog.
+const MAX_DIALS: usize = 2;
+/// Connections that outlast an outage.
 const MAX_IDLE: usize = 16;
 
 impl Plain {
@@ -81,6 +85,7 @@ impl Plain {
             source: instance.source,
             timeout: TIMEOUT,
             route: Mutex::new(route),
+            dials: Semaphore::new(MAX_DIALS),
         }
     }
 
@@ -91,6 +96,7 @@ impl Plain {
             nodes: self.nodes.clone(),
             region: self.region.clone(),
             route: Mutex::new(Route::to(pick(&self.nodes, Some(&self.region), None))),
+            dials: Semaphore::new(MAX_DIALS),
             ..*self
         }
     }
@@ -219,16 +225,33 @@ impl Plain {
         let alone = self.nodes.len() == 1;
         let (mut uncertain, mut failures) = (None, 0);
         loop {
+            let (mut node, mut idle) = self.route();
+            let mut dial = None;
+            if idle.is_none() {
+                let Ok(Ok(turn)) =
+                    tokio::time::timeout_at(deadline.into(), self.dials.acquire()).await
+                else {
+                    let unsent = Error::new(
+                        Code::Unavailable,
+                        format!("{NOT_SENT}: no connection was free"),
+                    );
+                    return Err(uncertain.unwrap_or(unsent));
+                };
+                (node, idle) = self.route();
+                dial = idle.is_none().then_some(turn);
+            }
             let left = deadline.saturating_duration_since(Instant::now());
             let limit = if alone {
                 left
             } else {
                 left.min(ATTEMPT_TIMEOUT)
             };
-            let (node, idle) = self.route();
             let mut sent = false;
-            let attempt =
-                timeout(limit, self.attempt(node, idle, request.clone(), &mut sent)).await;
+            let attempt = timeout(
+                limit,
+                self.attempt(node, idle, dial, request.clone(), &mut sent),
+            )
+            .await;
             let error = match attempt.map_err(anyhow::Error::from).flatten() {
                 Ok(reply) if reply.response.status().is_success() => return Ok(reply),
                 Ok(reply) => reply.error(),
@@ -260,6 +283,7 @@ impl Plain {
         &self,
         node: usize,
         mut idle: Option<Connection>,
+        dial: Option<SemaphorePermit<'_>>,
         request: Request<Bytes>,
         sent: &mut bool,
     ) -> anyhow::Result<Reply> {
@@ -282,6 +306,7 @@ impl Plain {
                 .await?
             }
         };
+        drop(dial);
         *sent = true;
         let response = connection.send(&site.address, request).await?;
         let mut route = self.route.lock();
