@@ -76,6 +76,16 @@ product fault. The records' send times showed that the load process itself had b
 with builds and other tests. So `waits.csv` now has the load's lag for each second, and `run` prints the cores that
 servers, proxies and clients used.
 
+## The load's own collapse
+
+The first full hour of `soak.toml` broke no promise, and answered 60% on time. The load was up to 11 s late, and the machine was
+swamped, so I blamed the machine again. That was wrong. Three more runs of 20 minutes, side by side, answered 40 to 53%: each fell to
+nothing at a different moment, and stayed there for up to 11 minutes. Stopping the load's process for 3 s brought it on, and a
+profile showed its one thread full of TLS handshakes, with 2,900 sockets open. A plain client dialled once for each waiting request.
+With a backlog, every dial outlasted its 900 ms, and was made again. A plain client now dials two at a time, and waits still run from
+the scheduled send. After the same 3 s stop, it was back in 9 s on a busy machine. Whether the library's own dials add to such a
+storm was not separated.
+
 ## Checking an hour
 
 The hour of `soak.toml` is 9.5 million requests. With answers made up by a sequential model and waits of 65 to 300 ms, the
