@@ -41,6 +41,34 @@ Two cases needed more.
 The last rule can ask for `--accept-loss` when nothing is lost, if terms went by without a block and no node applied the
 head. That is the right way to be wrong.
 
+## A term granted from an old head
+A registry that goes back whole by a block or two can grant a term that nodes follow, since only those that heard of the
+lost anchors can tell. The simulator's fix for that left one known loss. Working through it on paper gave four, and
+scripted tests showed each: the old code resumed without a word.
+
+| Who followed the false term | Now |
+|---|---|
+| A minority, which applied none of its blocks | The old term's chain wins, and the write is kept |
+| A minority, which applied one (the registry carries blocks) | Either chain may have been seen by a client, so it asks for `--accept-loss` |
+| A majority only if the silent members did | It waits for them, or for `--accept-loss` |
+| A majority, and a node that answers knows of a skipped anchor | A certain loss, so it asks. The old check looked only at the highest anchored block |
+
+Two things were missing on the nodes. Tips alone don't show where chains part, so a node now reports where each earlier term
+ends on its chain, found by bisecting its store's history. And a node gave up unapplied blocks on the mere word of a new
+term, so a majority could hide a write without storing any false block. The store still has them, and the fence takes them back.
+
+**What nothing can detect.** Take two runs. In both, a majority stores block *b*, and the sequencer S asks to anchor it. In the
+first the request is lost and S dies. In the second the registry anchors *b*, S acknowledges the write and dies, and the registry
+is rolled back to just before. The registry restarts in both, grants a new term from the block before *b*, and a majority follows.
+Every disk and every process but S is now the same in both runs, and S's disk too if its lazily written mark of *b* was lost.
+The first run is an ordinary failover, which must go on, so the second goes on too, with or without `recover`.
+
+I weighed asking for `--accept-loss` whenever a member is silent. It would not close that case, as S may answer from the same
+disk in both runs, and it would make the flag routine in a large cluster, where it also waives the checks that mean something.
+
+The new doubts can be false, after an honest change of term that the recovery interrupted. With every run forced to end in a
+recovery, 8,000 seeds passed, and the simulator's admin never accepts a loss, so none stayed in doubt.
+
 ## Replay
 Other orders name an era and a count of actions, and the registry remembers them. A rollback erases exactly that memory,
 so a recorded `recover --accept-loss` could be played again. It carries a challenge from one replica's memory instead.

@@ -62,9 +62,9 @@ Four seeds failed, for three causes. None had shown in the first 45,000 of an ea
 | 54470 | A leased derive was answered 9 s after the last confirm. The key was right. | After a long pause, a client's thread ran before the node's own had noticed the time. | The gate knows when the node's news lapses, and asks for a confirm after that. |
 | 82237 | A node served 8.07 s after an anchor. | It counted the 8 s from when it learnt of the anchor. | It counts from its last round that did not yet show it. |
 
-One case of the first kind remains. If every node that applied the newest blocks is also one that followed the false term, and a
-still newer write was acknowledged by a node that `recover` does not reach, that write is lost unreported. It needs the whole
-registry rolled back by about one block, which is beyond what the design promises to survive.
+That fix left a case of the first kind: every node that applied the newest blocks had followed the false term, and a node
+that `recover` did not reach had acknowledged a newer write. [The recovery's journal](recover.md#a-term-granted-from-an-old-head)
+has its fix, three more cases, and the one that nothing can detect.
 
 The second 100,000 found a fault that the first fix had opened (18129). `recover` could now pick a tip of an older term, and the one
 node that had it then dropped it, on a delayed notice of the newer term. Every node refused for ever. A fenced node now drops no block.

@@ -113,6 +113,15 @@ pub struct DiskReport {
     pub anchored: Head,
     /// The highest (term, height) block that it can build from a verified state, anchored or not.
     pub tip: Option<Header>,
+    /// Of the last few terms before the tip's on its chain, newest first.
+    pub term_ends: Vec<TermEnd>,
+}
+
+/// The last block of a term that a chain has.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TermEnd {
+    pub term: u64,
+    pub height: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

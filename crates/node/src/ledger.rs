@@ -9,7 +9,7 @@ use kedge_core::{
     crypto::SecretKey,
     ids::Hash,
     log::{Block, ERA_SHIFT, Head, Header},
-    session::Stamp,
+    session::{Stamp, TermEnd},
 };
 use kedge_store::{DiskError, Maintained, Store, SyncDone};
 
@@ -23,6 +23,8 @@ use crate::{
 const MAX_PENDING_BYTES: usize = 2 * crate::sequencer::MAX_FLIGHT_BYTES;
 const MAX_PENDING_BLOCKS: usize = 4 * crate::sequencer::MAX_FLIGHT_BLOCKS;
 const MAX_KNOWN_HEADS: usize = 256;
+/// A recovery asks for an admin's word where these do not reach.
+const REPORTED_TERMS: usize = 8;
 const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
 const SYNC_RETRY: Duration = Duration::from_millis(500);
 
@@ -106,6 +108,32 @@ impl Ledger {
         self.pending
             .get(&self.tip())
             .map_or(self.store.applied(), |pending| pending.block.header())
+    }
+
+    /// Where the tip's chain leaves each of the terms before, as far back as the store's history goes.
+    /// It reads a few dozen blocks from the disk.
+    pub fn term_ends(&self) -> Vec<TermEnd> {
+        let unapplied = self.chain_to(self.tip());
+        let term_at = |height: u64| match height.checked_sub(self.applied.height) {
+            Some(0) => Some(self.store.applied().term),
+            Some(above) => Some(unapplied.get(above as usize - 1)?.header().term),
+            None => Some(self.store.applied_block(height)?.header().term),
+        };
+        let before = |last: &TermEnd| {
+            let (mut earlier, mut within) = (0, last.height);
+            while earlier + 1 < within {
+                let middle = earlier.midpoint(within);
+                match term_at(middle) == Some(last.term) {
+                    true => within = middle,
+                    false => earlier = middle,
+                }
+            }
+            let (term, height) = (term_at(earlier)?, earlier);
+            (term < last.term).then_some(TermEnd { term, height })
+        };
+        let (term, Head { height, .. }) = self.tip;
+        let ends = std::iter::successors(Some(TermEnd { term, height }), before);
+        ends.skip(1).take(REPORTED_TERMS).collect()
     }
 
     pub fn disk_error(&self) -> Option<&DiskError> {
@@ -195,6 +223,18 @@ impl Ledger {
     /// † A term's blocks above the head that the next term came with can never be anchored.
     pub fn on_term(&mut self, stamp: &Stamp) {
         self.rechain(|header| header.term >= stamp.term || header.height <= stamp.head.height);
+    }
+
+    /// † Takes back what [`Self::on_term`] gave up: a registry that was rolled back may have said so.
+    pub fn on_fence(&mut self) {
+        let stored = self.store.stored_headers().into_iter();
+        for block in stored.filter_map(|header| self.store.block(&header.head().hash)) {
+            let chained = false;
+            self.pending
+                .insert(block.head(), Pending { block, chained });
+        }
+        let term = self.store.applied().term;
+        self.rechain(|header| header.term >= term);
     }
 
     /// A recovery may have moved the head anywhere.

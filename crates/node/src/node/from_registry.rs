@@ -8,7 +8,8 @@ use std::{
 use kedge_core::{
     carry::CarriedBlock,
     ids::Nonce,
-    session::{Confirmed, DiskReport, Fenced, Stamp, ToNode, ToRegistry},
+    log::Head,
+    session::{Confirmed, DiskReport, Fenced, Stamp, TermEnd, ToNode, ToRegistry},
     status::Refusal,
     view::View,
 };
@@ -22,6 +23,8 @@ pub(super) struct Fence {
     attempt: Nonce,
     slot: u8,
     next_report: Duration,
+    /// With the tip that they were read for.
+    term_ends: Option<(Head, Vec<TermEnd>)>,
 }
 
 impl Node {
@@ -80,7 +83,9 @@ impl Node {
                             attempt,
                             slot,
                             next_report: Duration::ZERO,
+                            term_ends: None,
                         });
+                        self.ledger.iter_mut().for_each(Ledger::on_fence);
                         (self.sequencer, self.relay) = (None, Relay::default());
                     }
                 }
@@ -223,14 +228,20 @@ impl Node {
         }
         let stamp = self.knowledge.first_height.map(|_| self.knowledge.stamp);
         let disk = match &self.ledger {
-            Some(ledger) => Some(DiskReport {
-                anchored: ledger.applied(),
-                tip: ledger.store.is_whole().then(|| ledger.tip_header().clone()),
-            }),
+            Some(ledger) => {
+                fence.term_ends.take_if(|(tip, _)| *tip != ledger.tip());
+                let read = || (ledger.tip(), ledger.term_ends());
+                Some(DiskReport {
+                    anchored: ledger.applied(),
+                    tip: ledger.store.is_whole().then(|| ledger.tip_header().clone()),
+                    term_ends: fence.term_ends.get_or_insert_with(read).1.clone(),
+                })
+            }
             None if self.secret.as_ref().is_some_and(|secret| !secret.is_held()) => {
                 Some(DiskReport {
                     anchored: self.knowledge.stamp.head,
                     tip: None,
+                    term_ends: Vec::new(),
                 })
             }
             None => None,

@@ -4,8 +4,9 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use kedge_core::{
     ids::NodeId,
+    log::Header,
     policy::PolicyChange,
-    session::{Confirmed, Stamp, ToNode},
+    session::{Confirmed, Stamp, TermEnd, ToNode},
     status::Refusal,
     view::{SignedView, ViewUpdate},
 };
@@ -121,17 +122,38 @@ fn a_fenced_node_reports_as_anchored_only_what_its_tip_extends() {
 }
 
 #[test]
-fn a_block_that_its_term_outlived_is_not_offered_to_a_recovery() {
-    for has_ended in [false, true] {
-        let mut script = Script::serving();
-        let block = child_of(&script.header);
-        script.spread(&block);
-        if has_ended {
-            script.begin_term(OTHER);
+fn a_block_that_its_term_outlived_is_given_up_but_offered_to_a_recovery() {
+    let mut script = Script::serving();
+    let outlived = child_of(&script.header);
+    script.spread(&outlived);
+    script.begin_term(OTHER);
+    let late = child_of(outlived.header());
+    script.spread(&late);
+    script.pass(SECOND);
+    assert!(!script.has_acked(&late));
+    let tip = script.fence().disk.unwrap().tip.unwrap();
+    assert_eq!(tip, *late.header());
+}
+
+#[test]
+fn a_fenced_node_says_where_the_earlier_terms_end_on_its_chain() {
+    let mut script = Script::serving();
+    let mut ends = Vec::new();
+    for length in [7, 0, 2] {
+        (0..length).for_each(|_| script.commit());
+        let Header { term, height, .. } = script.header;
+        ends.insert(0, TermEnd { term, height });
+        script.begin_term(SEQUENCER);
+        let first = block(Header {
+            term: script.stamp.term,
+            ..child_of(&script.header).header().clone()
+        });
+        script.spread(&first);
+        if ends.len() < 3 {
+            script.anchor(&first);
         }
-        let tip = script.fence().disk.unwrap().tip.unwrap();
-        assert_eq!(tip == *block.header(), !has_ended);
     }
+    assert_eq!(script.fence().disk.unwrap().term_ends[..3], ends);
 }
 
 fn confirm_with(script: &mut Script, view: SignedView) {

@@ -9,12 +9,15 @@ use std::{
 
 use kedge_core::{
     ids::{Hash, IncarnationId, NodeId, Nonce},
-    log::{Head, Header},
+    log::{ERA_SHIFT, Head, Header},
     session::{DiskReport, Fenced, Stamp},
     view::{SignedView, SlotState, View, ViewSeal},
 };
 
-use super::Context;
+use super::{
+    Context,
+    chains::{Chain, Chains, Member},
+};
 use crate::{
     candidate::MAX_SLOTS,
     state::{Adoption, Command, Recovery, Resumption, keep_revocations},
@@ -124,15 +127,25 @@ impl Inquiry {
         let has_data = |it: &Witness| has_disk(it) && it.tip().is_some();
         let view = &cx.state().view;
         self.require_members(cx, recovery, view, "shown their data", has_disk, has_data)?;
-        let tip = self
-            .best_tip(view, has_disk)
-            .map_or_else(Header::genesis, Header::clone);
+        let chains = self.chains(view, has_disk);
+        let (tip, doubt) = (chains.choose()).map_or((Header::genesis(), None), |(tip, doubt)| {
+            (tip.clone(), doubt)
+        });
+        if let Some(anchored) = self.skipped_head(view, &chains, &tip) {
+            self.accept_loss(cx, recovery, format!(
+                "block {anchored} was anchored, but a later term has gone on without it: find out \
+                 who restored the registry's disks"
+            ))?;
+        }
         if let Some(lost) = self.missing_head(cx, recovery, &tip) {
             let (anchored, held) = (lost.height, tip.height);
             self.accept_loss(cx, recovery, format!(
                 "block {anchored} was anchored, but the best chain on the nodes that answer, which \
                  ends at block {held}, may lack it: bring back a node with a current disk"
             ))?;
+        }
+        if let Some(risk) = doubt {
+            self.accept_loss(cx, recovery, risk)?;
         }
         let stamps = || self.witnesses.values().filter_map(|it| it.stamp);
         let newest = self.newest.as_ref().map(|(_, view)| view).unwrap_or(view);
@@ -168,52 +181,35 @@ impl Inquiry {
         }
     }
 
-    /// The chain to resume from. The highest term does not always win: a registry that was rolled back
-    /// may have granted one from an old head.
-    fn best_tip(&self, view: &View, counts: impl Fn(&Witness) -> bool) -> Option<&Header> {
-        let disks = || {
-            let counted = self.witnesses.values().filter(|it| counts(it));
-            counted.filter_map(|it| Some((it.disk.as_ref()?.anchored, it.tip()?)))
+    fn chains(&self, view: &View, counts: impl Fn(&Witness) -> bool) -> Chains<'_> {
+        let member = |node| match self.witnesses.get(node).filter(|it| counts(it)) {
+            Some(witness) => witness.tip().map_or(Member::Empty, Member::At),
+            None => Member::Silent,
         };
-        let members = view
-            .slots
-            .values()
-            .filter(|slot| slot.state == SlotState::Member);
-        let terms: Vec<_> = members
-            .map(|slot| {
-                Some(
-                    self.witnesses
-                        .get(&slot.node)
-                        .filter(|it| counts(it))?
-                        .tip()?
-                        .term,
-                )
-            })
-            .collect();
-        // No write of a term was acknowledged unless a majority may have stored one of its blocks.
-        let may_be_stored = |tip: &&Header| {
-            2 * terms
-                .iter()
-                .filter(|term| term.is_none_or(|term| term >= tip.term))
-                .count()
-                > terms.len()
-        };
-        let rank = |tip: &&Header| (tip.term, tip.height);
-        let stored = disks()
-            .map(|(_, tip)| tip)
-            .filter(may_be_stored)
-            .max_by_key(rank);
+        let members = (view.slots.values()).filter(|slot| slot.state == SlotState::Member);
+        let counted = self.witnesses.values().filter(|it| counts(it));
+        Chains {
+            shown: counted.filter_map(Witness::chain).collect(),
+            members: members.map(|slot| member(&slot.node)).collect(),
+        }
+    }
 
-        // These chains are known to hold every applied block. So does any of their term or a later one.
-        let highest = disks().map(|(applied, _)| applied.height).max()?;
-        let sure = || {
-            disks()
-                .filter(move |(applied, _)| applied.height == highest)
-                .map(|(_, tip)| tip)
-        };
-        stored
-            .filter(|stored| sure().any(|tip| tip.term <= stored.term))
-            .or_else(|| sure().max_by_key(rank))
+    /// The height of a block that a node knows to be anchored, and that a later term has replaced.
+    fn skipped_head(&self, view: &View, chains: &Chains, tip: &Header) -> Option<u64> {
+        // What an earlier recovery gave up is not lost again.
+        let stamps = self.witnesses.values().filter_map(|it| it.stamp);
+        let heard = stamps.filter(|it| it.era == view.era);
+        let applied = (chains.shown.iter())
+            .filter(|it| it.tip.version >> ERA_SHIFT == u64::from(view.era))
+            .map(|it| (it.tip.term, it.applied));
+        (heard.map(|it| (it.term, it.head)).chain(applied))
+            .filter(|(term, head)| {
+                chains
+                    .end_of(*term, tip)
+                    .is_some_and(|end| end < head.height)
+            })
+            .map(|(_, head)| head.height)
+            .max()
     }
 
     fn has_new_revocations(&self, view: &View) -> bool {
@@ -296,6 +292,15 @@ impl Inquiry {
 impl Witness {
     fn tip(&self) -> Option<&Header> {
         self.disk.as_ref()?.tip.as_ref()
+    }
+
+    fn chain(&self) -> Option<Chain<'_>> {
+        let disk = self.disk.as_ref()?;
+        Some(Chain {
+            applied: disk.anchored,
+            tip: disk.tip.as_ref()?,
+            term_ends: &disk.term_ends,
+        })
     }
 }
 

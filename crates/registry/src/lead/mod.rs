@@ -1,5 +1,6 @@
 //! What the leader proposes, and when. It is forgotten when the leader changes.
 
+mod chains;
 mod genesis;
 mod inquiry;
 mod terms;

@@ -1,4 +1,4 @@
-use kedge_core::{log::Header, status::Refusal, trust::Endorsed};
+use kedge_core::{log::Header, session::TermEnd, status::Refusal, trust::Endorsed};
 use kedge_registry::admin::*;
 
 use crate::{
@@ -243,4 +243,95 @@ fn a_term_from_a_rolled_back_registry_does_not_outrank_the_true_chain() {
     let order = world.recovery(|_| {});
     await_done(&mut world, &order);
     assert_eq!(world.stamp().head, truth.head());
+}
+
+/// Five members that have applied the registry's head, and its block.
+fn at_rest() -> (World, Header) {
+    let mut world = World::serving(5);
+    world.script(0..5, |it| it.anchors = false);
+    world.run(1000);
+    let head = highest_tip(&world);
+    assert_eq!(world.stamp().head, head.head());
+    for node in &mut world.nodes {
+        (node.tip, node.applied) = (Some(head.clone()), Some(head.head()));
+    }
+    (world, head)
+}
+
+/// As after a rollback to `base`: the node has stored the first block of a later term.
+fn follow_false_term(world: &mut World, node: usize, base: &Header) -> Header {
+    let (term, height) = (base.term, base.height);
+    let tip = block(term + 5, height + 1);
+    world.nodes[node].tip = Some(tip.clone());
+    world.nodes[node].term_ends = vec![TermEnd { term, height }];
+    tip
+}
+
+#[test]
+fn a_write_that_only_a_silent_node_acknowledged_outlasts_a_false_term() {
+    let (mut world, base) = at_rest();
+    let write = block(base.term, base.height + 1);
+    follow_false_term(&mut world, 0, &base);
+    for node in &mut world.nodes[1..] {
+        node.applied = Some(block(base.term, base.height - 1).head());
+        node.tip = Some(write.clone());
+    }
+    world.stop_nodes([4]);
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    assert_eq!(world.stamp().head, write.head());
+}
+
+#[test]
+fn a_minoritys_term_is_taken_unasked_only_if_it_skips_no_possible_write() {
+    for holders in [0, 2] {
+        let (mut world, base) = at_rest();
+        let tip = follow_false_term(&mut world, 0, &base);
+        world.nodes[0].applied = Some(tip.head());
+        for node in &mut world.nodes[1..=holders] {
+            node.tip = Some(block(base.term, base.height + 1));
+        }
+        if holders > 0 {
+            let order = world.recovery(|_| {});
+            stays_pending(&mut world, &order, "may lack acknowledged writes of term");
+        }
+        let order = world.recovery(|it| it.accept_loss = holders > 0);
+        await_done(&mut world, &order);
+        assert_eq!(world.stamp().head, tip.head());
+    }
+}
+
+#[test]
+fn a_term_whose_majority_rests_on_silent_members_waits_for_them() {
+    let (mut world, base) = at_rest();
+    let write = block(base.term, base.height + 1);
+    follow_false_term(&mut world, 0, &base);
+    world.stop_nodes([3, 4]);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "only silent members have");
+    for node in [3, 4] {
+        world.nodes[node].tip = Some(write.clone());
+        world.reboot(node);
+    }
+    await_done(&mut world, &order);
+    assert_eq!(world.stamp().head, write.head());
+}
+
+#[test]
+fn an_applied_block_that_a_longer_chain_has_replaced_is_a_loss() {
+    let (mut world, base) = at_rest();
+    let (write, tip) = (
+        block(base.term, base.height + 1),
+        block(base.term + 5, base.height + 9),
+    );
+    for node in 0..4 {
+        follow_false_term(&mut world, node, &base);
+        (world.nodes[node].applied, world.nodes[node].tip) = (Some(tip.head()), Some(tip.clone()));
+    }
+    (world.nodes[4].applied, world.nodes[4].tip) = (Some(write.head()), Some(write));
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "a later term has gone on without it");
+    let order = world.recovery(|it| it.accept_loss = true);
+    await_done(&mut world, &order);
+    assert_eq!(world.stamp().head, tip.head());
 }

@@ -177,6 +177,8 @@ impl World {
             is_up: true,
             view: None,
             tip: Some(Header::genesis()),
+            term_ends: Vec::new(),
+            applied: None,
             script: Script::default(),
         });
         self.reboot(number);

@@ -25,6 +25,9 @@ pub struct Node {
     /// Kept across boots, as on a disk.
     pub view: Option<SignedView>,
     pub tip: Option<Header>,
+    pub term_ends: Vec<TermEnd>,
+    /// Reported in place of the last head that it has heard of.
+    pub applied: Option<Head>,
     pub script: Script,
 }
 
@@ -274,8 +277,9 @@ impl Node {
         };
         let anchored = self.boot.stamp.map(|it| it.head).filter(is_applied);
         let disk = DiskReport {
-            anchored: anchored.unwrap_or(Header::genesis().head()),
+            anchored: (self.applied.or(anchored)).unwrap_or(Header::genesis().head()),
             tip: self.tip.clone(),
+            term_ends: self.term_ends.clone(),
         };
         ToRegistry::Fenced(Box::new(Fenced {
             attempt,

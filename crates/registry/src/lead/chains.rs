@@ -1,0 +1,108 @@
+//! Which of the key nodes' chains a recovery resumes from, and whether that may lose a write.
+//!
+//! The highest term does not always win. A registry that was rolled back may have granted it from an
+//! old head, and then the term before has acknowledged writes that the new one lacks.
+
+use kedge_core::{
+    log::{Head, Header},
+    session::TermEnd,
+};
+
+/// What a fenced node with a verified state has shown.
+#[derive(Clone, Copy)]
+pub(super) struct Chain<'a> {
+    pub applied: Head,
+    pub tip: &'a Header,
+    pub term_ends: &'a [TermEnd],
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Member<'a> {
+    Silent,
+    /// It has answered, and has no verified state.
+    Empty,
+    At(&'a Header),
+}
+
+pub(super) struct Chains<'a> {
+    /// The joiners' too.
+    pub shown: Vec<Chain<'a>>,
+    pub members: Vec<Member<'a>>,
+}
+
+impl<'a> Chains<'a> {
+    /// The tip to resume from and, if it may lack an acknowledged write, why.
+    pub fn choose(&self) -> Option<(&'a Header, Option<String>)> {
+        let applied = self.shown.iter().map(|it| it.applied.height).max()?;
+        // These chains hold every applied block. So does any of their term or a later one.
+        let sure = || (self.shown.iter()).filter(|it| it.applied.height == applied);
+        let latest = sure().map(|it| it.tip).max_by_key(|tip| rank(tip))?;
+        // No write of a term was acknowledged unless a majority may have stored one of its blocks.
+        let stored = (self.shown.iter().map(|it| it.tip))
+            .filter(|tip| self.may_be_stored((tip.term, 0)))
+            .max_by_key(|tip| rank(tip));
+        let Some(stored) = stored else {
+            return Some((latest, None));
+        };
+        let (tip, fork) = if sure().any(|it| it.tip.term <= stored.term) {
+            (stored, None)
+        } else {
+            self.settle_fork(stored, latest, applied)
+        };
+        Some((tip, fork.or_else(|| self.doubt_term(stored.term))))
+    }
+
+    /// The height at which the chain of `tip` leaves `term` and all before it, if a node can tell.
+    pub fn end_of(&self, term: u64, tip: &Header) -> Option<u64> {
+        let same_chain = self.shown.iter().filter(|it| it.tip.term == tip.term);
+        let mut ends = same_chain.flat_map(|it| it.term_ends);
+        let end = ends.find(|end| end.term <= term && term < tip.term)?;
+        Some(end.height)
+    }
+
+    /// Only a minority has gone on to the term of `latest`, but they have applied the most.
+    fn settle_fork(
+        &self,
+        stored: &'a Header,
+        latest: &'a Header,
+        applied: u64,
+    ) -> (&'a Header, Option<String>) {
+        match self.end_of(stored.term, latest) {
+            Some(end) if !self.may_be_stored((stored.term, end + 1)) => (latest, None),
+            Some(end) if applied <= end => (stored, None),
+            _ => {
+                let (old, height, new) = (stored.term, stored.height, latest.term);
+                let risk = format!(
+                    "the chain of term {new} may lack acknowledged writes of term {old}, up to \
+                     block {height}: bring back any member that is silent"
+                );
+                (latest, Some(risk))
+            }
+        }
+    }
+
+    /// If the silent members never followed `term`, they may hold writes that it skipped.
+    fn doubt_term(&self, term: u64) -> Option<String> {
+        let is_behind = |it: &Member| matches!(it, Member::At(tip) if tip.term < term);
+        let is_past = |it: &Member| !is_behind(it) && !matches!(it, Member::Silent);
+        (self.members.iter().any(is_behind) && !self.is_majority(is_past)).then(|| {
+            format!(
+                "the chain of term {term} may lack acknowledged writes that only silent members \
+                 have: bring them back"
+            )
+        })
+    }
+
+    /// Whether a majority may have stored a block of this term and height, or a later term's.
+    fn may_be_stored(&self, least: (u64, u64)) -> bool {
+        self.is_majority(|it| !matches!(it, Member::At(tip) if rank(tip) < least))
+    }
+
+    fn is_majority(&self, counts: impl Fn(&Member) -> bool) -> bool {
+        2 * self.members.iter().filter(|it| counts(it)).count() > self.members.len()
+    }
+}
+
+fn rank(tip: &Header) -> (u64, u64) {
+    (tip.term, tip.height)
+}
