@@ -67,7 +67,6 @@ groups:
           summary: "{{ $labels.instance }} could not write all of its audit trail. Check its disk."
 
       - alert: KedgeServerUnreachable
-        # The only sign of a dead authority, without which no server can restart.
         expr: up{job="kedge"} == 0
         for: 15m
         labels: { severity: ticket }

@@ -9,8 +9,8 @@ use std::{
     process::Command,
 };
 
-use common::{Cluster, KEDGE, Run, Server, signal, wait_until};
-use kedge_server::config::{ConfigFile, NodeConfig};
+use common::{Cluster, KEDGE, Run, Running, Server, signal, wait_until};
+use kedge_server::config::{ConfigFile, NodeConfig, ReplicaConfig};
 use rustix::process::Signal;
 
 #[test]
@@ -112,6 +112,51 @@ fn a_planned_stop_gives_up_the_slot_only_with_leave_on_stop() {
     }
     assert_eq!(cluster.status()["margin"]["slots"], 4);
     cluster.curl("demo", 0).put("after", "the stops").ok();
+}
+
+#[test]
+fn status_is_not_safe_while_no_authority_attests() {
+    let cluster = Cluster::start();
+    cluster.await_safe();
+    let authority = &cluster.manifest.authority;
+    signal(authority.pid, Signal::KILL);
+    let status = cluster.admin(&["status", "--wait", "3s"]);
+    status.fails(5, "");
+    wait_until("the verdict", || {
+        let text = cluster.admin(&["status"]).text();
+        text.starts_with("AT RISK") && text.contains("no authority attests")
+    });
+    cluster.curl("demo", 0).put("still", "serving").ok();
+
+    let mut command = Command::new(&authority.command[0]);
+    command
+        .args(&authority.command[1..])
+        .arg("--stop-with-stdin");
+    let _authority = Running::start(&mut command, &cluster.path("authority.log"));
+    cluster.await_safe();
+}
+
+#[test]
+fn status_shows_a_clone_of_the_replica_that_answers() {
+    let cluster = Cluster::start();
+    cluster.await_safe();
+    let original = &cluster.manifest.registry[0];
+    let mut config = ReplicaConfig::load(&config_of(original)).unwrap();
+    config.listen.set_port(0);
+    (config.data, config.metrics) = (cluster.path("clone/data"), None);
+    fs::create_dir(cluster.path("clone")).unwrap();
+    config.save(&cluster.path("clone/server.toml")).unwrap();
+    let clone = Running::serve("registry", &cluster.path("clone"));
+
+    let mut page = Command::new("curl");
+    page.args(["-sf", "--noproxy", "*"]);
+    page.arg(format!("{}/status.json", original.metrics));
+    wait_until("the clone to be reported", || {
+        let texts = [page.run().text(), cluster.admin(&["status"]).text()];
+        (texts.iter()).all(|text| text.contains("registry slot 0 runs twice"))
+    });
+    drop(clone);
+    cluster.await_safe();
 }
 
 fn config_of(server: &Server) -> PathBuf {

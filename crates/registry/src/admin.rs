@@ -227,6 +227,17 @@ pub struct Status {
     pub removal: Option<Removal>,
     /// What a recovery under way waits for.
     pub recovery: Option<String>,
+    /// Those that this replica is configured with, and has tried.
+    pub authorities: Vec<AuthorityStatus>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuthorityStatus {
+    pub address: String,
+    /// Whether it attested the replica at the last try.
+    pub attests: bool,
+    /// Since that try ended.
+    pub age_ms: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use kedge_core::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    admin::Outsider,
+    admin::{Outsider, ReplicaStatus},
     candidate::Candidate,
     state::{Carry, SignedOrder},
 };
@@ -53,6 +53,8 @@ pub(crate) struct Gossip {
     pub outsiders: Vec<Outsider>,
     /// From the leader: what a recovery waits for.
     pub recovery: Option<String>,
+    /// The slots that run twice. Two processes of one slot have no link to each other.
+    pub cloned: Vec<ReplicaStatus>,
 }
 
 /// What only the leader can act on. Whoever asked repeats it, so it may be dropped.

@@ -1,7 +1,7 @@
 //! Routes a replica's inputs, and turns the consensus group's events into outputs.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -16,6 +16,7 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::{
     Clock, Config, Output, PeerMessage, StartError, Ticket,
+    admin::ReplicaProcess,
     census::Census,
     clock::Timer,
     desk::Desk,
@@ -57,6 +58,10 @@ pub struct Registry {
     pub(crate) news: Gossip,
     /// What the leader last said that a recovery waits for.
     pub(crate) recovery_note: Option<String>,
+    /// The processes of this slot, when another replica last saw several.
+    pub(crate) clones: Option<(Vec<ReplicaProcess>, Duration)>,
+    /// By address: whether it attested this process at the last try, and when that was.
+    pub(crate) authorities: BTreeMap<String, (bool, Duration)>,
     /// The driver empties it after each batch of inputs.
     pub(crate) outputs: VecDeque<Output>,
     log_file: LogFile,
@@ -106,6 +111,8 @@ impl Registry {
             unix_ms: 0,
             news: Gossip::default(),
             recovery_note: None,
+            clones: None,
+            authorities: BTreeMap::new(),
             outputs: VecDeque::new(),
             confirmed_at: None,
             tick_at: Duration::ZERO,
@@ -319,6 +326,7 @@ impl Registry {
             links.into_iter().for_each(|peer| self.greet(peer));
             self.shut_out_revoked();
             self.warn_if_unfit();
+            self.news.cloned = self.cloned_slots();
         }
         let news = &self.news;
         let is_quiet =
@@ -403,6 +411,9 @@ impl Registry {
         }
         for outsider in gossip.outsiders {
             self.census.record_outsider(outsider, now);
+        }
+        if let Some(own) = gossip.cloned.into_iter().find(|it| it.slot == self.me.slot) {
+            self.clones = Some((own.processes, now));
         }
         if self
             .group

@@ -10,11 +10,22 @@ use kedge_core::{
 
 use crate::{
     Registry,
-    admin::{Margin, NodeStatus, Outsider, Removal, ReplicaProcess, ReplicaStatus, Status},
+    admin::{
+        AuthorityStatus, Margin, NodeStatus, Outsider, Removal, ReplicaProcess, ReplicaStatus,
+        Status,
+    },
     census::Seated,
 };
 
+/// The other replicas repeat their word of a clone twice in this time.
+const CLONE_LAPSES: Duration = Duration::from_millis(1200);
+
 impl Registry {
+    /// Only a status shows it. `address` is one of those in the configuration.
+    pub fn tried_authority(&mut self, address: String, attests: bool) {
+        self.authorities.insert(address, (attests, self.now()));
+    }
+
     /// What this replica knows now, without a quorum round.
     pub fn status(&self) -> Status {
         self.status_as(self.is_ready())
@@ -47,7 +58,20 @@ impl Registry {
             margin: self.margin(),
             removal: self.removal(),
             recovery: self.recovery_progress(),
+            authorities: (self.authorities.iter())
+                .map(|(address, &(attests, at))| AuthorityStatus {
+                    address: address.clone(),
+                    attests,
+                    age_ms: self.age_ms(at),
+                })
+                .collect(),
         }
+    }
+
+    pub(crate) fn cloned_slots(&self) -> Vec<ReplicaStatus> {
+        let mut replicas = self.heard_replicas();
+        replicas.retain(|it| it.processes.len() > 1);
+        replicas
     }
 
     pub(crate) fn blocked(&self) -> Option<String> {
@@ -70,6 +94,19 @@ impl Registry {
     }
 
     fn replicas(&self) -> Vec<ReplicaStatus> {
+        let mut replicas = self.heard_replicas();
+        let own = replicas.get_mut(usize::from(self.me.slot));
+        if let Some((own, (clones, heard_at))) = own.zip(self.clones.as_ref())
+            && self.now() < *heard_at + CLONE_LAPSES
+        {
+            own.processes.retain(|it| it.incarnation == self.id);
+            let others = clones.iter().filter(|it| it.incarnation != self.id);
+            own.processes.extend(others.cloned());
+        }
+        replicas
+    }
+
+    fn heard_replicas(&self) -> Vec<ReplicaStatus> {
         let processes = self.group.status().processes;
         let slots = (0..).zip(&self.fellows.hello.pins.platforms);
         let replica = |(slot, &platform)| {

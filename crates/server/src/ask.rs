@@ -11,7 +11,7 @@ use tokio::{
 /// How long one server has before the next is asked too.
 const STAGGER: Duration = Duration::from_millis(250);
 /// A handshake and a quorum round over slow links.
-const PATIENCE: Duration = Duration::from_secs(5);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 
 /// What went wrong at each address.
 #[derive(Debug, Default)]

@@ -63,22 +63,11 @@ impl Boot {
         authorities: &[String],
         nonce: impl Fn() -> Nonce,
     ) -> Attestation {
-        let boot = BootKeys {
-            incarnation: self.tls_key.id(),
-            seal_key: self.unseal_key.public(),
-        };
         let mut authorities = authorities.to_vec();
         authorities.shuffle(&mut rand::rng());
         let (mut pause, mut logged) = (FIRST_RETRY, String::new());
         loop {
-            let nonce = nonce();
-            let question = Question {
-                endpoint: endpoint.clone(),
-                root: self.root.clone(),
-                incarnation: boot.incarnation,
-                nonce,
-                evidence: wire::encode(&self.enclave.evidence(boot, nonce)).into(),
-            };
+            let question = self.question(endpoint, nonce());
             let ask = |address: String| (address.clone(), question.clone().ask(address));
             let why = match ask_each(authorities.clone().into_iter().map(ask), |_| true).await {
                 Ok(attestation) => return attestation,
@@ -93,14 +82,29 @@ impl Boot {
             pause = MAX_RETRY.min(2 * pause);
         }
     }
+
+    pub(crate) fn question(&self, endpoint: &Endpoint, nonce: Nonce) -> Question {
+        let boot = BootKeys {
+            incarnation: self.tls_key.id(),
+            seal_key: self.unseal_key.public(),
+        };
+        Question {
+            endpoint: endpoint.clone(),
+            root: self.root.clone(),
+            incarnation: boot.incarnation,
+            nonce,
+            evidence: wire::encode(&self.enclave.evidence(boot, nonce)).into(),
+        }
+    }
 }
 
 pub(crate) fn fresh_seed() -> SecretKey {
     SecretKey::random(&mut rand::rng())
 }
 
+/// A request to be attested.
 #[derive(Clone)]
-struct Question {
+pub(crate) struct Question {
     endpoint: Endpoint,
     root: Arc<TrustRoot>,
     incarnation: IncarnationId,
@@ -110,7 +114,7 @@ struct Question {
 
 impl Question {
     /// Anyone can pose as an authority, so only the signature counts.
-    async fn ask(self, address: String) -> Result<Attestation> {
+    pub(crate) async fn ask(self, address: String) -> Result<Attestation> {
         let mut connection = Connection::open(&self.endpoint, &address).await?;
         let peer = connection.peer();
         ensure!(peer.role == Role::Authority, LinkError::Unexpected(peer));

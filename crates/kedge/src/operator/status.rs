@@ -9,7 +9,6 @@ use std::{
 use anyhow::Result;
 use clap::Args;
 use kedge_core::{ids::Hash, policy::ReleaseState};
-use kedge_registry::admin::NodeStatus;
 use kedge_server::overview::{Overview, Region, Release, findings::Health};
 
 use super::{Operator, Registry};
@@ -36,13 +35,14 @@ impl Status {
                 let overview = Overview::of(&status);
                 (status, overview)
             });
-            // A node that has just been stopped still looks well in its last report.
-            let is_news = |node: &NodeStatus| {
-                node.age_ms
-                    .is_some_and(|age| Duration::from_millis(age) + IN_TRANSIT < start.elapsed())
+            // A server that has just been stopped still looks well in its last report.
+            let is_news = |age_ms: Option<u64>| {
+                age_ms.is_some_and(|age| Duration::from_millis(age) + IN_TRANSIT < start.elapsed())
             };
             let safe = seen.as_ref().is_ok_and(|(status, overview)| {
-                overview.health == Health::Safe && status.nodes.iter().all(is_news)
+                overview.health == Health::Safe
+                    && status.nodes.iter().all(|it| is_news(it.age_ms))
+                    && (status.authorities.iter()).all(|it| is_news(Some(it.age_ms)))
             });
             if safe || self.wait.is_none_or(|wait| start.elapsed() >= wait) {
                 break seen?;

@@ -28,8 +28,15 @@ pub struct Manifest {
     pub ca: PathBuf,
     pub admin: PathBuf,
     pub apps: BTreeMap<String, App>,
+    pub authority: Authority,
     pub registry: Vec<Server>,
     pub nodes: Vec<Server>,
+}
+
+#[derive(Debug, Clone, Default, Deserialize)]
+pub struct Authority {
+    pub pid: u32,
+    pub command: Vec<String>,
 }
 
 #[derive(Debug, Clone, Deserialize)]

@@ -39,6 +39,7 @@ pub struct Finding {
 /// The worst first. Those of [`Health::Safe`] are only notes.
 pub fn all(status: &Status, nodes: &[Node]) -> Vec<Finding> {
     let mut findings = of_registry(status);
+    findings.extend(of_authorities(status));
     if status.confirmed {
         findings.extend(of_lost_state(status, nodes).or_else(|| of_majority(status, nodes)));
         findings.extend(status.removal.iter().map(|it| removal(it, status)));
@@ -121,6 +122,25 @@ fn of_registry(status: &Status) -> Vec<Finding> {
         ));
     }
     findings
+}
+
+fn of_authorities(status: &Status) -> Option<Finding> {
+    let failing = status.authorities.iter().filter(|it| !it.attests);
+    let failing: Vec<_> = failing.map(|it| it.address.as_str()).collect();
+    let (health, effect) = match failing.len() {
+        0 => return None,
+        all if all == status.authorities.len() => (
+            Health::AtRisk,
+            "no authority attests, so a server that stops can't start again",
+        ),
+        _ => (Health::Degraded, "not every authority attests"),
+    };
+    let (slot, failing) = (status.replica, failing.join(", "));
+    Some(finding(
+        health,
+        format!("{effect}: registry slot {slot} has tried {failing}"),
+        "start each, or mend its network; if one is gone for good, take it out of the replicas' `authorities`",
+    ))
 }
 
 fn of_registry_regions(status: &Status) -> Option<Finding> {

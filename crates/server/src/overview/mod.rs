@@ -12,7 +12,7 @@ use kedge_core::{
     ids::{Hash, NodeId},
     policy::ReleaseState,
 };
-use kedge_registry::admin::{Margin, Removal, ReplicaStatus, Status};
+use kedge_registry::admin::{AuthorityStatus, Margin, Removal, ReplicaStatus, Status};
 use serde::Serialize;
 
 use self::{
@@ -40,6 +40,7 @@ pub struct Overview {
     pub regions: BTreeMap<String, Region>,
     pub releases: BTreeMap<Hash, Release>,
     pub registry: Vec<ReplicaStatus>,
+    pub authorities: Vec<AuthorityStatus>,
     pub nodes: Vec<Node>,
 }
 
@@ -90,6 +91,7 @@ impl Overview {
             regions,
             releases,
             registry: status.replicas.clone(),
+            authorities: status.authorities.clone(),
             nodes,
         }
     }

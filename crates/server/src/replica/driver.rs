@@ -15,9 +15,12 @@ use serde::Serialize;
 use tokio::sync::mpsc;
 
 use super::{Health, QUEUE, STRANGER_MESSAGE_BYTES, log};
-use crate::{config::host_of, overview::page, process::Timer, x509::Ca};
+use crate::{
+    ask::PATIENCE, boot::Question, config::host_of, overview::page, process::Timer, x509::Ca,
+};
 
 const LINK_CHECK: Duration = Duration::from_millis(100);
+const AUTHORITY_CHECK: Duration = Duration::from_secs(1);
 
 pub(super) enum Input {
     Node(IncarnationId, ToRegistry, Charge),
@@ -26,6 +29,7 @@ pub(super) enum Input {
     ReplicaLinked(IncarnationId),
     Unlinked(IncarnationId),
     Stored(Result<Ticket>),
+    Authority { address: String, attests: bool },
     HandOver,
 }
 
@@ -103,6 +107,9 @@ impl Driver {
                 self.registry.stored(ticket?);
                 self.health.log_writes.inc();
             }
+            Input::Authority { address, attests } => {
+                self.registry.tried_authority(address, attests)
+            }
             Input::HandOver => self.registry.hand_over(),
         }
         Ok(())
@@ -167,6 +174,26 @@ pub(super) async fn keep_links(network: Network, own: u8, addresses: Vec<String>
             network.reach_slot(slot, address);
         }
         tokio::time::sleep(LINK_CHECK).await;
+    }
+}
+
+/// Only booting servers need an authority, so nothing else would notice that it is gone.
+pub(super) async fn watch_authority(
+    question: Question,
+    address: String,
+    inputs: mpsc::Sender<Input>,
+) {
+    let mut attested = true;
+    loop {
+        let ruling = tokio::time::timeout(PATIENCE, question.clone().ask(address.clone())).await;
+        let failure = ruling.map_or_else(|late| Some(late.into()), Result::err);
+        if let Some(why) = failure.as_ref().filter(|_| attested) {
+            tracing::warn!("the authority at {address} does not attest: {why}");
+        }
+        attested = failure.is_none();
+        let (address, attests) = (address.clone(), attested);
+        let _ = inputs.send(Input::Authority { address, attests }).await;
+        tokio::time::sleep(AUTHORITY_CHECK).await;
     }
 }
 

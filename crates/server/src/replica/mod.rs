@@ -83,6 +83,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
         attestation = boot.attest(&endpoint, &config.authorities, Nonce::default) => attestation,
         () = signals.next() => return Ok(()),
     };
+    let question = boot.question(&endpoint, Nonce::default());
     let ca = Ca::for_nodes(&root);
     let setup = Config {
         trust: (*boot.root).clone(),
@@ -98,6 +99,13 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
         .endpoint(Badge::Replica(registry.pass().clone()))
         .dialling_from(config.listen.ip());
     let (inputs, queue) = mpsc::channel(QUEUE);
+    for address in config.authorities {
+        background.spawn(driver::watch_authority(
+            question.clone(),
+            address,
+            inputs.clone(),
+        ));
+    }
     let network = Network::start(endpoint, listener, Inputs(inputs.clone()), background);
     let _ = health.network.set(network.clone());
     tokio::spawn(driver::keep_links(network.clone(), slot, config.registry));
