@@ -60,6 +60,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} got a reply that failed a check. A peer may be broken or tampered with."
 
+      - alert: KedgeDiskDamaged
+        expr: increase(kedge_disk_damage_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} found damaged data, which it repairs by itself. Check its disk and its host."
+
       - alert: KedgeAuditRecordsLost
         expr: increase(kedge_audit_records_lost_total[10m]) > 0
         labels: { severity: ticket }

@@ -58,6 +58,6 @@ under a revoked leader. Such a leader now hands over as soon as another release 
 ## Dependencies
 
 `./test` runs cargo-deny on licences, bans and sources. Advisories need the RustSec database, which comes over the
-network, so `./test` leaves them out. They were checked once, against a copy of 21 August 2026; anything later is
+network, so `./test` leaves them out. They were last checked on 5 January 2027, against a copy of 21 August 2026; anything later is
 unchecked. Three matched, and `deny.toml` gives the reason to accept each. The only vulnerability is in protobuf's
 parser, which `raft` calls only for proposal messages, and Kedge never passes it one.

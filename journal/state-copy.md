@@ -43,6 +43,20 @@ thread's profile is BLAKE3, most of it checking each value against its record. L
 be faster, but a bug on one node could then spread a wrong value for good, so it stays. If a network is faster than this,
 the next step is to check replies in a job.
 
+## Serving during a repair
+At first one damaged value made a node refuse everything until it had fetched that value. To see how long that was, I flipped ten
+random bytes, one at a time, in the log of one of three nodes on loopback, with 300 secrets of 8 KB. After each, one client read every
+secret from that node, while another asked it for keys without pause.
+
+| | Derives refused | Reads that failed, of 3,000 |
+|---|---|---|
+| Refuse until whole | 42 of 11,678, in bursts of up to 6 ms | 70 |
+| Serve while up to 256 values are missing | 0 of 12,081 | 9, one for each damaged value |
+
+So the outage was one fetch long. But a fetch waits for the source's confirm, and 5 s for a silent peer, and a rotten frame kept the
+node out until it had written a whole checkpoint; I measured neither. Nothing needs the refusal: the digest vouches for the index,
+and each read checks its value. A node must still have been whole once, so one that is finishing a copy does not start early.
+
 ## Can the tests fail?
 Each of these was removed in turn.
 

@@ -207,6 +207,11 @@ impl Node {
             node.pieces_fetched.load(Relaxed),
         )?;
         counter(
+            "disk_damage",
+            "Damaged values, frames and files found on this node's disk.",
+            node.damage_found.load(Relaxed),
+        )?;
+        counter(
             "blocks_carried",
             "Blocks given to the registry to carry.",
             node.blocks_carried.load(Relaxed),

@@ -62,6 +62,7 @@ pub struct Counters {
     pub blocks_carried: AtomicU64,
     pub blocks_fetched: AtomicU64,
     pub pieces_fetched: AtomicU64,
+    pub damage_found: AtomicU64,
 }
 
 pub struct Standing {

@@ -25,6 +25,8 @@ const MAX_PENDING_BLOCKS: usize = 4 * crate::sequencer::MAX_FLIGHT_BLOCKS;
 const MAX_KNOWN_HEADS: usize = 256;
 /// A recovery asks for an admin's word where these do not reach.
 const REPORTED_TERMS: usize = 8;
+/// A few bad sectors. Past this, so many reads might fail that clients are better off elsewhere.
+const MAX_MISSING_WHILE_SERVING: u64 = 256;
 const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
 const SYNC_RETRY: Duration = Duration::from_millis(500);
 
@@ -45,6 +47,8 @@ pub(crate) struct Ledger {
     anchored: BTreeMap<u64, Hash>,
     /// Whether `applied` is known to be anchored in this era. A disk's word is not enough.
     on_chain: bool,
+    /// Whether the store was whole, and has had only a little damage since.
+    is_readable: bool,
     /// What the running sync will allow this node to say.
     syncing: Option<Ack>,
     acked: Option<Ack>,
@@ -81,6 +85,7 @@ impl Ledger {
             tip: (0, applied),
             anchored: BTreeMap::new(),
             on_chain: false,
+            is_readable: false,
             syncing: None,
             acked: None,
             failure: None,
@@ -134,6 +139,16 @@ impl Ledger {
         let (term, Head { height, .. }) = self.tip;
         let ends = std::iter::successors(Some(TermEnd { term, height }), before);
         ends.skip(1).take(REPORTED_TERMS).collect()
+    }
+
+    /// A repair need not stop the service: every read checks its value, so only the damaged ones fail.
+    pub fn check_readable(&mut self) -> bool {
+        let store = &self.store;
+        self.is_readable = store.is_whole()
+            || (self.is_readable
+                && store.has_all_records()
+                && store.missing_values() <= MAX_MISSING_WHILE_SERVING);
+        self.is_readable
     }
 
     pub fn disk_error(&self) -> Option<&DiskError> {
@@ -270,7 +285,7 @@ impl Ledger {
     /// Jumps to an anchored block. The state is not whole again until it has been copied.
     pub fn begin_copy(&mut self, header: &Header) {
         self.store.begin_copy(header);
-        self.first_height = header.height;
+        (self.first_height, self.is_readable) = (header.height, false);
         self.reach(header.head());
     }
 
@@ -344,6 +359,14 @@ impl Ledger {
             || cx.every(&mut self.next_maintenance, MAINTENANCE_PERIOD);
         if is_due && let Some(job) = self.store.maintain() {
             cx.start(Work::Maintain(job));
+        }
+        if is_due {
+            let found = self.store.stats().damage_found;
+            if cx.gate.counters.damage_found.swap(found, Relaxed) == 0 && found > 0 {
+                tracing::warn!(
+                    "found damage in the data directory, and repairs it: check the disk"
+                );
+            }
         }
         cx.gate
             .counters

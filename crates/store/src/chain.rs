@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Tuning,
-    frame::{self, Change},
+    frame::{self, Change, Frame},
     index::Place,
     state::State,
 };
@@ -56,7 +56,27 @@ impl Chain {
         self.heads.iter().map(|head| &self.stored[&head.hash])
     }
 
-    pub fn insert(&mut self, head: Head, stored: Stored) {
+    /// Takes in a block's frame, which the log has at `extent` with its values at `places`.
+    pub fn add(&mut self, frame: Frame, extent: Extent, places: Vec<Place>, block: Option<Block>) {
+        if let Frame::Block {
+            header, changes, ..
+        } = frame
+        {
+            self.insert(Stored {
+                header,
+                changes,
+                places,
+                extent,
+                block,
+            });
+        }
+    }
+
+    pub fn insert(&mut self, stored: Stored) {
+        let head = stored
+            .block
+            .as_ref()
+            .map_or_else(|| stored.header.head(), Block::head);
         self.heads.insert(head);
         self.stored.insert(head.hash, stored);
     }

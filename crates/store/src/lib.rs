@@ -79,6 +79,8 @@ pub struct Stats {
     pub unsynced_bytes: u64,
     /// Values that must come from a peer.
     pub damaged_records: u64,
+    /// Values, frames and files that turned out not to be on disk as they were written.
+    pub damage_found: u64,
     pub copied_bytes: u64,
     pub compacted_bytes: u64,
 }

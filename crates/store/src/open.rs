@@ -15,7 +15,7 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::{
     Disk, DiskError, Store, Tuning,
-    chain::{Chain, Extent, Stored},
+    chain::{Chain, Extent},
     copy::Copy,
     file::{DataFile, Found, Kind, TAG_BYTES},
     frame::{self, Frame},
@@ -85,8 +85,8 @@ impl Store {
         });
         for mut stored in chain.take_all() {
             stored.block = shared.read_block(stored.extent.place);
-            if let Some(block) = &stored.block {
-                chain.insert(block.head(), stored);
+            if stored.block.is_some() {
+                chain.insert(stored);
             }
         }
         let mut rng = ChaCha20Rng::from_seed(*seed.subkey("store", &[]).expose());
@@ -176,26 +176,15 @@ impl<'a> Recovery<'a> {
         self.replay.weight += found.frame.weight();
         let state = &mut self.state;
         match found.frame {
-            Frame::Block {
-                header, changes, ..
-            } => {
-                let head = header.head();
+            Frame::Block { ref header, .. } => {
                 // A block that is written again may be torn where the first copy is whole.
-                if self.chain.get(&head.hash).is_none() || !places.contains(&Place::MISSING) {
+                let is_new = self.chain.get(&header.head().hash).is_none();
+                if is_new || !places.contains(&Place::MISSING) {
                     let extent = Extent {
                         place: file.place(found.offset),
                         len: (found.end - found.offset) as u32,
                     };
-                    self.chain.insert(
-                        head,
-                        Stored {
-                            header,
-                            changes,
-                            places,
-                            extent,
-                            block: None,
-                        },
-                    );
+                    self.chain.add(found.frame, extent, places, None);
                 }
             }
             Frame::Applied(header) => drop(self.chain.advance(state, &header, self.tuning)),

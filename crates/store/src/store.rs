@@ -60,6 +60,11 @@ impl Store {
         self.shared.state.read().is_verified()
     }
 
+    /// How many values must come from a peer, as far as it knows.
+    pub fn missing_values(&self) -> u64 {
+        self.shared.state.read().index.totals().missing_values
+    }
+
     /// Of the blocks that are stored but not applied, lowest first.
     pub fn stored_headers(&self) -> Vec<Header> {
         self.chain
@@ -86,21 +91,7 @@ impl Store {
         });
         let frame = Frame::of_block(block);
         let (extent, places) = self.log.append(&frame, values);
-        if let Frame::Block {
-            header, changes, ..
-        } = frame
-        {
-            self.chain.insert(
-                head,
-                Stored {
-                    header,
-                    changes,
-                    places,
-                    extent,
-                    block: Some(block.clone()),
-                },
-            );
-        }
+        self.chain.add(frame, extent, places, Some(block.clone()));
     }
 
     /// `None` while a sync is running, or if [`Self::is_synced`]. Merges and maintenance need

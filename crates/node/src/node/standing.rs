@@ -134,7 +134,7 @@ impl Node {
 
         let secret = self.secret.as_ref().ok_or(Refusal::Registering)?;
         secret.deriver(&self.cx.view.secret)?;
-        let ledger = match (&self.ledger, &self.opening) {
+        let ledger = match (&mut self.ledger, &self.opening) {
             (Some(ledger), _) => ledger,
             (None, Opening::Failed(error, _)) => return failed(error),
             (None, _) => return secret.disk_error().map_or(Err(Refusal::Opening), failed),
@@ -148,7 +148,7 @@ impl Node {
             !self.fetcher.is_data_missing(self.cx.now),
             Refusal::DataMissing,
         )?;
-        require(ledger.store.is_whole(), Refusal::Copying)?;
+        require(ledger.check_readable(), Refusal::Copying)?;
         require(is_caught_up, Refusal::CatchingUp)?;
         require(
             self.knowledge.sees_majority(&mut self.cx),

@@ -8,7 +8,7 @@ use kedge_core::{
     session::ToNode,
     write::{Action, Condition, Outcome, Receipt, Write, WriteId},
 };
-use kedge_node::{Event, Message, Reply, Request};
+use kedge_node::{Ask, Event, Message, Reply, Request};
 
 use crate::script::*;
 
@@ -176,6 +176,37 @@ fn an_id_is_not_called_too_old_once_it_has_gone_to_a_later_term() {
 }
 
 /// The node is the sequencer, and has stored this block of its own client's write.
+#[test]
+fn a_node_serves_but_does_not_sequence_while_it_fetches_a_damaged_value() {
+    let (mut script, block) = written();
+    script.anchor(&block);
+    script.confirm();
+    for name in script
+        .disk
+        .contents()
+        .keys()
+        .filter(|it| it.starts_with("log"))
+    {
+        script.disk.edit(name, |bytes| bytes.fill(0));
+    }
+    let gate = script.node.gate().clone();
+    script.begin_term(OTHER);
+    for _ in 0..15 {
+        script.commit();
+        script.confirm();
+        script.pass(SECOND);
+    }
+    assert!(gate.counters.damage_found.load(Relaxed) > 0);
+    let asks_for_it = |(_, message): (_, &Message)| matches!(message, Message::Ask { ask, .. } if matches!(ask, Ask::Piece { .. }));
+    assert!(script.sent().any(asks_for_it));
+    assert_eq!(script.refusal(), None);
+
+    script.outputs.clear();
+    script.begin_term(ME);
+    script.pass(SECOND);
+    assert!(script.last_block().is_none());
+}
+
 fn written() -> (Script, Block) {
     let mut script = Script::sequencing();
     request_write(&mut script);

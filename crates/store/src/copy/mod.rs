@@ -149,7 +149,7 @@ impl Store {
                 .fold(0, |sum, count| count.saturating_add(sum));
             return Some(share_done(left, comparison.total, RECORDS_SHARE) as u16);
         }
-        let missing = self.shared.state.read().index.totals().missing_values;
+        let missing = self.missing_values();
         (missing > 0).then(|| {
             (RECORDS_SHARE + share_done(missing, self.copy.most_missing, 1000 - RECORDS_SHARE))
                 as u16

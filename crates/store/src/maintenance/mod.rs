@@ -31,6 +31,7 @@ pub(crate) struct Maintenance {
     scrub: Scrub,
     /// Segments that are no longer on disk as they were written. What can still be read is moved.
     lost: BTreeSet<u32>,
+    damage_found: u64,
     trash: (Vec<String>, Vec<Arc<DataFile>>),
     /// The store's only measure of time: the calls of `maintain` that did not follow a `finish`.
     ticks: u64,
@@ -60,6 +61,7 @@ impl Maintenance {
                 .committed
                 .as_ref()
                 .map_or(0, |file| file.durable()),
+            damage_found: self.damage_found,
             compacted_bytes: self.compaction.moved_bytes,
             ..Stats::default()
         }
@@ -124,7 +126,7 @@ impl Store {
             // A sync can report a segment that an audit reported first, and that is gone by now.
             if self.shared.state.read().segments.contains_key(&id) {
                 self.log.abandon(id);
-                self.maintenance.lost.insert(id);
+                self.maintenance.damage_found += u64::from(self.maintenance.lost.insert(id));
             }
         }
         self.rewrite();
@@ -140,9 +142,12 @@ impl Store {
             // Damage seldom comes alone.
             self.maintenance.scrub.due = 0;
             let mut state = self.shared.state.write();
+            let known = state.index.totals().missing_values;
             damaged
                 .iter()
                 .for_each(|(key, place)| state.index.forget(key, *place));
+            // Several readers may have reported one value.
+            self.maintenance.damage_found += state.index.totals().missing_values - known;
         }
     }
 
@@ -171,6 +176,8 @@ impl Store {
 
     fn audited(&mut self, lost: &[Arc<DataFile>], names: Vec<String>) {
         if !lost.is_empty() {
+            let checkpoints = lost.iter().filter(|file| file.kind == Kind::Checkpoint);
+            self.maintenance.damage_found += checkpoints.count() as u64;
             self.segments_lost(
                 lost.iter()
                     .filter(|file| file.kind == Kind::Segment)

@@ -66,6 +66,7 @@ impl Store {
 
     pub(super) fn frames_scrubbed(&mut self, file: &DataFile, next: Option<u64>) {
         let Some(next) = next else {
+            self.maintenance.damage_found += 1;
             return self.rewrite();
         };
         if let Step::Frames(files, offset) = &mut self.maintenance.scrub.step {

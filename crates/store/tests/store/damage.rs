@@ -72,9 +72,11 @@ fn a_read_of_a_damaged_value_fails_and_fetches_only_that_value() {
     let (source, mut node) = (Node::with(1, &truth), Node::with(2, &truth));
     node.disk.corrupt(&node.files("log")[0], 1500);
     assert_eq!(node.check(&truth), 1);
+    assert_eq!(node.check(&truth), 1);
     assert!(!node.store.is_whole());
     node.copy_from(&source);
-    assert_eq!(node.store.stats().copied_bytes, 100);
+    let stats = node.store.stats();
+    assert_eq!((stats.copied_bytes, stats.damage_found), (100, 1));
     node.crash();
     node.follow(&truth);
     node.assert_holds(&truth);
@@ -88,6 +90,7 @@ fn two_damaged_nodes_repair_each_other() {
         node.disk.corrupt(&node.files("log")[0], offset);
         node.settle();
         assert_eq!(node.store.stats().damaged_records, 1, "the scrub finds it");
+        assert_eq!(node.store.stats().damage_found, 1);
         node
     });
     a.copy_from(&b);
@@ -101,6 +104,7 @@ fn the_scrub_replaces_a_rotten_checkpoint_without_any_peer() {
     let mut node = Node::with(1, &truth);
     node.disk.corrupt(&node.files("index")[0], 5000);
     node.settle();
+    assert_eq!(node.store.stats().damage_found, 1);
     node.crash();
     node.assert_holds(&truth);
 }
