@@ -40,6 +40,8 @@ pub enum Stage {
     Measured,
     /// Measured, and the client had to connect first.
     Connecting,
+    /// Measured like any other, but made while its client's first request was still open.
+    Starting,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

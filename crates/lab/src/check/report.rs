@@ -69,6 +69,8 @@ pub struct ClassSummary {
     pub requests: u64,
     pub answered: u64,
     pub on_time: u64,
+    /// Of those not on time, the ones made before their client's first answer.
+    pub late_starting: u64,
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
     pub p999_ms: Option<f64>,
@@ -149,6 +151,7 @@ impl ClassSummary {
             requests,
             answered,
             on_time,
+            late_starting: tally.late_starting,
             p50_ms,
             p99_ms,
             p999_ms,
@@ -184,6 +187,15 @@ impl fmt::Display for Report {
             write_classes(f, &window.classes)?;
         }
         write_classes(f, self.classes.iter().chain([&self.without_majority]))?;
+        for row in self.classes.iter().filter(|row| row.late_starting > 0) {
+            writeln!(
+                f,
+                "Of {} late {}s, {} were made before their client's first answer.",
+                row.requests - row.on_time,
+                row.class,
+                row.late_starting
+            )?;
+        }
         writeln!(
             f,
             "The load generator was at most {:.1} ms late.\n",

@@ -28,6 +28,8 @@ pub enum Class {
 pub struct Tally {
     pub requests: u64,
     pub on_time: u64,
+    /// Of those not on time, the ones made before their client's first answer.
+    pub late_starting: u64,
     /// The most by which the load itself sent one late.
     pub worst_lag: Micros,
     /// The waits of answered requests, to three digits.
@@ -84,6 +86,8 @@ impl Waits {
             .entry((record.due / SECOND, class))
             .or_default();
         tally.add(wait, deadline);
+        let is_late = wait.is_none_or(|wait| wait > deadline);
+        tally.late_starting += u64::from(is_late && record.stage == Stage::Starting);
         tally.worst_lag = tally.worst_lag.max(record.lag.into());
         if record.request.is_write() {
             self.writes
@@ -167,7 +171,7 @@ impl Waits {
     pub fn csv(&self) -> String {
         let first = self.first_second().unwrap_or(0) / SECOND;
         let mut csv = String::from(
-            "second,class,requests,answered,on_time,p50_ms,p99_ms,max_ms,send_lag_ms\n",
+            "second,class,requests,answered,on_time,p50_ms,p99_ms,max_ms,send_lag_ms,late_starting\n",
         );
         for ((second, class), tally) in &self.by_second {
             let [p50, p99, max] = [0.5, 0.99, 1.0].map(|q| {
@@ -178,10 +182,11 @@ impl Waits {
             let counts = format!("{},{},{}", tally.requests, tally.answered(), tally.on_time);
             _ = writeln!(
                 csv,
-                "{},{},{counts},{p50},{p99},{max},{}",
+                "{},{},{counts},{p50},{p99},{max},{},{}",
                 second - first,
                 class.name(),
-                tally.worst_lag as f64 / 1000.0
+                tally.worst_lag as f64 / 1000.0,
+                tally.late_starting
             );
         }
         csv
@@ -201,6 +206,7 @@ impl Tally {
     pub fn merge(&mut self, other: &Self) {
         self.requests += other.requests;
         self.on_time += other.on_time;
+        self.late_starting += other.late_starting;
         self.worst_lag = self.worst_lag.max(other.worst_lag);
         self.waits
             .add(&other.waits)
@@ -233,6 +239,7 @@ impl Default for Tally {
         Self {
             requests: 0,
             on_time: 0,
+            late_starting: 0,
             worst_lag: 0,
             waits: Histogram::new(3).expect("three digits are supported"),
         }

@@ -43,6 +43,8 @@ struct Member {
     config: Option<Config>,
     /// `None` until a library client starts.
     caller: Option<Caller>,
+    /// Its first requests that are still open: one for each time that it started afresh.
+    starts: u32,
 }
 
 /// Writes in flight over all shards while loading: 50,000 a second at 160 ms each.
@@ -157,16 +159,15 @@ impl Worker {
                 let due = start + scheduled.at.as_micros() as Micros;
                 pacer.sleep_until(due).await?;
                 let (app, caller) = self.caller(scheduled.client, scheduled.afresh);
-                let stage = if scheduled.afresh {
-                    Stage::Connecting
-                } else {
-                    Stage::Measured
-                };
+                let stage = self.stage(scheduled.client, scheduled.afresh);
                 let worker = self.clone();
                 requests.spawn_local(async move {
                     worker
                         .perform(&caller, app, scheduled.intent, stage, due)
-                        .await
+                        .await;
+                    if scheduled.afresh {
+                        worker.clients.borrow_mut()[scheduled.client].starts -= 1;
+                    }
                 });
                 while let Some(ended) = requests.try_join_next() {
                     ended?;
@@ -355,6 +356,7 @@ impl Worker {
                 app,
                 config: None,
                 caller: Some(plain.into()),
+                starts: 0,
             });
         }
         let config = Config {
@@ -365,6 +367,7 @@ impl Worker {
             app,
             config: Some(config),
             caller: None,
+            starts: 0,
         })
     }
 
@@ -378,12 +381,23 @@ impl Worker {
             .instance(&value::app_name(app), number, (region, name))
     }
 
+    fn stage(&self, position: usize, afresh: bool) -> Stage {
+        let starts = &mut self.clients.borrow_mut()[position].starts;
+        *starts += u32::from(afresh);
+        match (afresh, *starts) {
+            (true, _) => Stage::Connecting,
+            (false, 0) => Stage::Measured,
+            (false, _) => Stage::Starting,
+        }
+    }
+
     /// A client and its app. Afresh, it has no connection and no lease.
     fn caller(&self, position: usize, afresh: bool) -> (u32, Caller) {
         let Member {
             app,
             config,
             caller,
+            ..
         } = &mut self.clients.borrow_mut()[position];
         let next = match (caller.take(), config) {
             (Some(caller), _) if !afresh => caller,
