@@ -7,7 +7,6 @@ use std::{
 };
 
 use kedge_core::{
-    frames,
     ids::{ClusterId, Hash, PublicKey},
     lease::Roster,
     trust::TrustRoot,
@@ -74,7 +73,6 @@ impl Trust {
             .dangerous()
             .with_custom_certificate_verifier(self.nodes.clone())
             .with_client_cert_resolver(Arc::new(identity));
-        config.alpn_protocols = vec![frames::ALPN.to_vec()];
         // A node is known by its key, so each connection must prove that key afresh.
         config.resumption = Resumption::disabled();
         Arc::new(config)

@@ -20,6 +20,11 @@ use crate::{
 };
 
 pub const ALPN: &[u8] = b"kedge/1";
+/// A new client also offers this as a protocol, followed by the nonce of its first lease. It is never
+/// chosen. The node fetches that lease during the handshake, and opens with [`Reply::Directions`].
+pub const NONCE_ALPN_PREFIX: &[u8] = b"kedge/1 nonce ";
+/// The most addresses in [`Reply::Directions`].
+pub const MAX_DIRECTIONS: usize = 3;
 /// Holds the largest batch: 1,000 paths and contexts of 1 KiB each.
 pub const MAX_FRAME_BYTES: usize = 2 << 20;
 /// A client sends something at least this often, so a node may close a connection that is silent
@@ -112,6 +117,9 @@ pub enum Reply<'a> {
     Pong,
     /// Unasked, with id 0: the node will stop soon. It still answers, but the client should move.
     GoingAway,
+    /// Unasked, with id 0: where else to ask for a first lease, one address for each region. Like
+    /// seeds, they are only places to dial, and earn no trust.
+    Directions(Vec<String>),
 }
 
 /// One page of a listing, in name order.

@@ -178,7 +178,11 @@ impl Lane {
             return;
         };
         self.counts.handshakes.fetch_add(1, Relaxed);
-        let Accepted { stream, caller } = accepted;
+        let Accepted {
+            stream,
+            caller,
+            leasing,
+        } = accepted;
         let Some(task) = self.handshakes.lock().remove(&id) else {
             return;
         };
@@ -196,7 +200,7 @@ impl Lane {
         self.clients.lock().insert(id, entry);
         // Each protocol's state is boxed, so that a connection pays only for its own.
         match stream.get_ref().1.alpn_protocol() {
-            Some(frames::ALPN) => Box::pin(framed::serve(stream, client)).await,
+            Some(frames::ALPN) => Box::pin(framed::serve(stream, client, leasing)).await,
             Some(http::ALPN_2) => Box::pin(http::serve_2(stream, client)).await,
             _ => Box::pin(http::serve_1(stream, client)).await,
         }
@@ -205,7 +209,11 @@ impl Lane {
     async fn handshake(&self, stream: TcpStream) -> io::Result<Accepted> {
         let from = stream.peer_addr()?.ip();
         let stream = tokio::net::TcpStream::from_std(stream)?;
-        let accepted = self.shared.tls.accept(stream, &self.shared.gate).await;
+        let accepted = self
+            .shared
+            .tls
+            .accept(stream, &self.shared.gate, &self.rounds)
+            .await;
         accepted.inspect_err(|error| {
             let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
             if let Some(rustls::Error::InvalidCertificate(why)) = cause {

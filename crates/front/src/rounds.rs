@@ -62,6 +62,13 @@ pub struct Rounds {
 /// A request's place in a round.
 pub struct Ticket(Arc<SetOnce<Result<Confirmed, Error>>>);
 
+/// A nonce's place in a round.
+pub struct Leasing {
+    pub nonce: Nonce,
+    ticket: Ticket,
+    leaf: usize,
+}
+
 struct Confirmed {
     permit: Permit,
     nonces: Option<MerkleTree>,
@@ -134,13 +141,21 @@ impl Rounds {
         self.join(need, None).0
     }
 
+    pub fn begin_lease(&self, nonce: Nonce) -> Leasing {
+        let (ticket, leaf) = self.join(Need::View, Some(nonce_leaf(&nonce)));
+        Leasing {
+            nonce,
+            ticket,
+            leaf,
+        }
+    }
+
     /// The roster comes as changes from the one that the client holds, if that is still known.
     pub async fn lease(
         &self,
-        nonce: &Nonce,
+        Leasing { ticket, leaf, .. }: Leasing,
         held: Option<Hash>,
     ) -> Result<(Lease, RosterUpdate), Error> {
-        let (ticket, leaf) = self.join(Need::View, Some(nonce_leaf(nonce)));
         let confirmed = ticket.confirmed().await?;
         let (Some((lease, roster)), Some(nonces)) = (&confirmed.permit.lease, &confirmed.nonces)
         else {

@@ -8,6 +8,7 @@ use std::{
 use arc_swap::ArcSwapOption;
 use kedge_core::{
     frames,
+    ids::Nonce,
     policy::{Caller, Policy},
     trust::TrustRoot,
 };
@@ -18,15 +19,18 @@ use rustls::{
     crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature},
     pki_types::{CertificateDer, UnixTime},
     server::{
-        NoServerSessionStorage,
+        Acceptor, ClientHello, NoServerSessionStorage,
         danger::{ClientCertVerified, ClientCertVerifier},
     },
     sign::{CertifiedKey, SigningKey, SingleCertAndKey},
 };
 use tokio::net::TcpStream;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 
-use crate::{http, identity};
+use crate::{
+    http, identity,
+    rounds::{Leasing, Rounds},
+};
 
 pub type Stream = tokio_rustls::server::TlsStream<TcpStream>;
 
@@ -41,6 +45,8 @@ pub struct Tls {
 pub struct Accepted {
     pub stream: Box<Stream>,
     pub caller: Caller,
+    /// A new library client's first lease, begun when its hello arrived.
+    pub leasing: Option<Leasing>,
 }
 
 impl Tls {
@@ -58,11 +64,19 @@ impl Tls {
         self.certificate.store(Some(Arc::new(certified.into())));
     }
 
-    pub async fn accept(&self, stream: TcpStream, gate: &Gate) -> io::Result<Accepted> {
+    pub async fn accept(
+        &self,
+        stream: TcpStream,
+        gate: &Gate,
+        rounds: &Rounds,
+    ) -> io::Result<Accepted> {
         let certificate = self
             .certificate
             .load_full()
             .ok_or(io::ErrorKind::NotConnected)?;
+        let start = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+        // Anyone can ask. It adds one leaf to a shared round, and only a client gets the result.
+        let leasing = offered_nonce(&start.client_hello()).map(|nonce| rounds.begin_lease(nonce));
         let policy = gate
             .standing()
             .view
@@ -86,14 +100,28 @@ impl Tls {
         // A resumed session would skip the verifier.
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        let stream = Box::new(TlsAcceptor::from(Arc::new(config)).accept(stream).await?);
+        let stream = Box::new(start.into_stream(Arc::new(config)).await?);
         let caller = verifier
             .caller
             .get()
             .cloned()
             .ok_or(io::ErrorKind::PermissionDenied)?;
-        Ok(Accepted { stream, caller })
+        Ok(Accepted {
+            stream,
+            caller,
+            leasing,
+        })
     }
+}
+
+fn offered_nonce(hello: &ClientHello<'_>) -> Option<Nonce> {
+    let nonce = |offer: &[u8]| {
+        offer
+            .strip_prefix(frames::NONCE_ALPN_PREFIX)?
+            .try_into()
+            .ok()
+    };
+    hello.alpn()?.find_map(nonce).map(Nonce)
 }
 
 struct Verifier {

@@ -85,6 +85,11 @@ impl Atlas {
         })
     }
 
+    /// True until the first lease.
+    pub fn is_blank(&self) -> bool {
+        self.roster.0.is_empty()
+    }
+
     pub fn home(&self) -> Option<usize> {
         self.home
     }

@@ -88,13 +88,17 @@ impl Call {
             until
         } else if let Some((link, patience)) = pool.choose(pace, now, untried) {
             let epoch = lease.epoch();
-            link.ask(id, epoch, self.operation.request(link.id, lease), pace, now);
+            let request = self.operation.request(link, lease);
+            link.ask(id, epoch, request, pace, now);
             self.attempts.push(Attempt {
                 link: link.id,
                 open: true,
             });
             self.starved = false;
-            now + pace.wait_after(open, patience)
+            match pool.has_offer() {
+                true => now,
+                false => now + pace.wait_after(open, patience),
+            }
         } else if open > 0 && now < self.started + DIAL_AFTER {
             self.started + DIAL_AFTER
         } else {

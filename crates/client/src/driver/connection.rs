@@ -9,11 +9,16 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{error::Code, frames, ids::IncarnationId};
+use kedge_core::{
+    error::Code,
+    frames,
+    ids::{IncarnationId, Nonce},
+};
 use rustls::{AlertDescription as Alert, ClientConfig, server::ParsedCertificate};
 use tokio::{
     io::{AsyncBufRead, AsyncWrite},
     net::{TcpSocket, TcpStream},
+    time::Instant,
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
@@ -29,24 +34,35 @@ const IDLE_BYTES: usize = 512;
 pub(super) struct Connection {
     stream: TlsStream<TcpStream>,
     pub incarnation: IncarnationId,
+    /// How long the dial took.
+    pub handshake: Duration,
     pub inbox: Vec<u8>,
     pub outbox: Vec<u8>,
     written: usize,
 }
 
 impl Connection {
+    /// With the nonce of a first lease, the node fetches that lease while the handshake goes on.
     pub async fn dial(
         address: String,
         source: Option<IpAddr>,
         tls: Arc<ClientConfig>,
+        nonce: Option<Nonce>,
     ) -> Result<Box<Self>, Error> {
+        let offer = nonce.map(|nonce| [frames::NONCE_ALPN_PREFIX, &nonce.0].concat());
+        let protocols = [frames::ALPN.to_vec()].into_iter().chain(offer).collect();
+        let began = Instant::now();
         let dial = async {
             let tcp = connect(&address, source).await?;
             tcp.set_nodelay(true)?;
             let name = tcp.peer_addr()?.ip().into();
-            let stream = TlsConnector::from(tls).connect(name, tcp).await?;
+            let stream = TlsConnector::from(tls)
+                .with_alpn(protocols)
+                .connect(name, tcp)
+                .await?;
             Ok(Box::new(Self {
                 incarnation: identify(stream.get_ref().1)?,
+                handshake: began.elapsed(),
                 stream,
                 inbox: Vec::new(),
                 outbox: Vec::new(),

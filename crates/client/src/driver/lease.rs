@@ -11,7 +11,10 @@ use kedge_core::{
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
-use super::{jittered, link::LinkId};
+use super::{
+    jittered,
+    link::{Link, LinkId},
+};
 use crate::{Error, Trust};
 
 /// The pause after a renewal has failed at every node.
@@ -24,9 +27,25 @@ pub(super) struct Leaseholder {
     /// `None` while a renewal is under way.
     renew_at: Option<Instant>,
     /// That renewal's nonces. Each attempt has its own, so a late success is still a long lease.
-    asked: Vec<(LinkId, Nonce, Duration)>,
+    asked: Vec<(LinkId, Challenge)>,
     /// Why the last attempt failed.
     pub trouble: Option<Error>,
+}
+
+/// A nonce, and when it was made. Its lease runs from then.
+#[derive(Clone, Copy)]
+pub(super) struct Challenge {
+    pub nonce: Nonce,
+    made: Duration,
+}
+
+impl Challenge {
+    pub fn new() -> Self {
+        Self {
+            made: uptime(),
+            nonce: Nonce::random(&mut rand::rng()),
+        }
+    }
 }
 
 struct Held {
@@ -82,10 +101,11 @@ impl Leaseholder {
         self.renew_at = Some(now + jittered(RETRY));
     }
 
-    pub fn request(&mut self, link: LinkId) -> Request<'static> {
-        let nonce = Nonce::random(&mut rand::rng());
-        self.asked.retain(|(asked, ..)| *asked != link);
-        self.asked.push((link, nonce, uptime()));
+    pub fn request(&mut self, link: &mut Link) -> Request<'static> {
+        let challenge = link.offered.take().unwrap_or_else(Challenge::new);
+        self.asked.retain(|(asked, _)| *asked != link.id);
+        self.asked.push((link.id, challenge));
+        let nonce = challenge.nonce;
         let roster = self.held.as_ref().map(|held| held.terms.roster);
         Request::Lease { nonce, roster }
     }
@@ -102,7 +122,7 @@ impl Leaseholder {
         let forged =
             || refuse("a node sent a lease that the registry did not sign for this client");
         let asked = self.asked.iter().find(|(asked, ..)| *asked == link);
-        let &(_, nonce, made) = asked.ok_or_else(forged)?;
+        let &(_, Challenge { nonce, made }) = asked.ok_or_else(forged)?;
         let terms = lease.verify(&nonce, &self.trust.registry, &self.trust.cluster);
         let terms = terms.map_err(|_| forged())?.clone();
         let held = self.held.as_ref();

@@ -9,7 +9,7 @@ use kedge_core::{
 };
 use tokio::time::Instant;
 
-use super::connection::Connection;
+use super::{connection::Connection, lease::Challenge};
 use crate::Error;
 
 pub(super) type LinkId = u32;
@@ -88,6 +88,8 @@ pub(super) struct Link {
     pub address: String,
     pub connection: Box<Connection>,
     pub member: Option<Member>,
+    /// The nonce that went with the handshake, until its lease is asked for or another has come.
+    pub offered: Option<Challenge>,
     pub health: Health,
     /// Since when it has had this health.
     pub since: Instant,
@@ -117,6 +119,7 @@ impl Link {
             address,
             connection,
             member: None,
+            offered: None,
             health: Health::Untried,
             since: now,
             outdated: false,
@@ -158,7 +161,14 @@ impl Link {
         let stalled = matches!(pace, Pace::Read | Pace::Write) && now < self.stalled_until;
         let rank = self.member.map_or((Duration::MAX, 0), |member| member.rank);
         let refuses = self.health >= Health::Refusing;
-        (refuses, stalled, self.health, self.outdated, rank)
+        (
+            self.offered.is_none(),
+            refuses,
+            stalled,
+            self.health,
+            self.outdated,
+            rank,
+        )
     }
 
     pub fn ask(&mut self, id: u64, epoch: u64, request: Request<'_>, pace: Pace, now: Instant) {

@@ -147,7 +147,9 @@ impl Driver {
 
     /// A new link or lease may be what some calls were waiting for.
     fn wake_starved(&mut self, now: Instant) {
-        for call in self.calls.values_mut().filter(|call| call.starved) {
+        let has_offer = self.pool.has_offer();
+        let waits = |call: &&mut Call| call.starved || (has_offer && call.caller.is_none());
+        for call in self.calls.values_mut().filter(waits) {
             call.due = now;
         }
         self.wake_by(now);

@@ -12,7 +12,7 @@ use zeroize::Zeroizing;
 
 use super::{
     lease::Leaseholder,
-    link::{LinkId, Pace},
+    link::{Link, Pace},
 };
 use crate::{Changes, Error, Key, Listing, Secret, Status, Written};
 
@@ -98,7 +98,7 @@ impl Operation {
         }
     }
 
-    pub(super) fn request(&mut self, link: LinkId, lease: &mut Leaseholder) -> Request<'_> {
+    pub(super) fn request(&mut self, link: &mut Link, lease: &mut Leaseholder) -> Request<'_> {
         match self {
             Self::Derive(derive) => Request::Derive(derive.request()),
             Self::Batch(batch) => Request::Batch(batch.iter().map(Derive::request).collect()),

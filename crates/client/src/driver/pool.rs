@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{error::Code, ids::IncarnationId, lease::Roster};
+use kedge_core::{error::Code, frames::MAX_DIRECTIONS, ids::IncarnationId, lease::Roster};
 use rustls::ClientConfig;
 use tokio::time::Instant;
 
@@ -21,6 +21,7 @@ use super::{
     atlas::Atlas,
     connection::{Connection, explain},
     jittered,
+    lease::Challenge,
     link::{Health, Link, LinkId, Pace},
 };
 use crate::{Config, Credential, Error, Trust};
@@ -35,6 +36,9 @@ const PROBATION: Duration = Duration::from_secs(1);
 const DIAL_PATIENCE: Duration = Duration::from_millis(400);
 /// With no link or no lease, dials overlap sooner, so that a dead or far seed costs little.
 const FIRST_DIAL_PATIENCE: Duration = Duration::from_millis(80);
+/// A little over a confirm across regions. A node that was slow to shake hands gets longer, so that a
+/// rush of new clients does not dial more.
+const FIRST_LEASE_PATIENCE: Duration = Duration::from_millis(110);
 const UPKEEP_BUSY: Duration = Duration::from_millis(250);
 /// Long enough that a fleet's cold start is over first, and that a dead region is seldom dialled.
 const REFUGE_INTERVAL: Duration = Duration::from_secs(8);
@@ -53,6 +57,8 @@ pub(super) struct Pool {
     source: Option<IpAddr>,
     seeds: Arc<[String]>,
     next_seed: usize,
+    /// The first that a node gave. They are followed once, so that no node can keep the client from its seeds.
+    directions: Option<Vec<String>>,
     last_id: LinkId,
     /// Connections that have failed since a node last answered a ping, in steps of the back-off.
     failures: u32,
@@ -69,6 +75,7 @@ struct Dial {
     address: String,
     /// The node that should be there, and its region. Unknown for a seed.
     target: Option<(IncarnationId, usize)>,
+    offered: Option<Challenge>,
     future: Pin<Box<dyn Future<Output = Result<Box<Connection>, Error>> + Send>>,
 }
 
@@ -83,6 +90,7 @@ impl Pool {
             trust: config.trust,
             source: config.source,
             next_seed: 0,
+            directions: None,
             seeds: config.seeds,
             last_id: 0,
             failures: 0,
@@ -109,8 +117,24 @@ impl Pool {
         let peers = usable().filter(|(_, link)| link.health <= best.health);
         let usual = peers.filter_map(|(_, link)| link.usual_wait(pace)).min();
         let (least, most) = pace.patience();
-        let patience = usual.unwrap_or(most / 2).clamp(least, most);
+        let patience = match self.atlas.is_blank() {
+            true => (FIRST_LEASE_PATIENCE + 2 * best.connection.handshake).min(most),
+            false => usual.unwrap_or(most / 2).clamp(least, most),
+        };
         Some((&mut self.links[index], patience))
+    }
+
+    /// Whether some node is fetching a first lease that it has not been asked for.
+    pub fn has_offer(&self) -> bool {
+        let mut usable = self.links.iter().filter(|link| link.can_take(Pace::Lease));
+        usable.any(|link| link.offered.is_some())
+    }
+
+    pub fn directed(&mut self, mut addresses: Vec<String>) {
+        addresses.truncate(MAX_DIRECTIONS);
+        if self.atlas.is_blank() && !addresses.is_empty() {
+            self.directions.get_or_insert(addresses);
+        }
     }
 
     pub fn index_of(&self, id: LinkId) -> Option<usize> {
@@ -119,6 +143,12 @@ impl Pool {
 
     /// Opens one more link, for a request that has tried them all. Returns when to ask again.
     pub fn reach_further(&mut self, leased: bool, now: Instant) -> Instant {
+        // Requests are piling up behind the first lease, so all regions race for it.
+        let directions = self.directions.as_mut().map(std::mem::take);
+        for address in directions.into_iter().flatten() {
+            self.dial(address, None);
+            self.reach_at = now + DIAL_PATIENCE;
+        }
         if now < self.reach_at {
             return self.reach_at;
         }
@@ -132,7 +162,7 @@ impl Pool {
             return self.reach_at;
         }
         // The whole roster may have been replaced since a lease last held.
-        if !leased && (self.atlas.any().is_none() || rand::random()) && self.dial_seed() {
+        if !leased && (self.atlas.is_blank() || rand::random()) && self.dial_seed() {
             return self.reach_at;
         }
         match self.least_tried_region(now) {
@@ -157,6 +187,8 @@ impl Pool {
 
     /// Links to nodes that are not in the roster are closed.
     pub fn set_roster(&mut self, roster: Arc<Roster>, now: Instant) {
+        self.directions = None;
+        self.links.iter_mut().for_each(|link| link.offered = None);
         if self.atlas.set_roster(roster) {
             self.rank_links();
             self.upkeep_by(now + jittered(UPKEEP_BUSY));
@@ -222,7 +254,7 @@ impl Pool {
                 self.atlas.shun(expected, now);
             }
             match result {
-                Ok(connection) => self.add_link(dial.address, connection, epoch, now),
+                Ok(connection) => self.add_link(dial, connection, epoch, now),
                 Err(error) if dial.target.is_some() => self.failed(error, 1, now),
                 Err(error) => self.failed(error, STEPS_A_DOUBLING, now),
             }
@@ -329,27 +361,33 @@ impl Pool {
     }
 
     fn dial(&mut self, address: String, target: Option<(IncarnationId, usize)>) {
-        let future = Connection::dial(address.clone(), self.source, self.tls.clone());
+        let offered = self.atlas.is_blank().then(Challenge::new);
+        let nonce = offered.map(|offered| offered.nonce);
+        let future = Connection::dial(address.clone(), self.source, self.tls.clone(), nonce);
         self.dials.push(Dial {
             address,
             target,
+            offered,
             future: Box::pin(future),
         });
         self.unpolled = true;
     }
 
-    fn add_link(&mut self, address: String, connection: Box<Connection>, epoch: u64, now: Instant) {
+    fn add_link(&mut self, dial: Dial, connection: Box<Connection>, epoch: u64, now: Instant) {
         let node = connection.incarnation;
         if self.links.iter().any(|link| link.is_current_to(node)) {
             return;
         }
         self.last_id = self.last_id.wrapping_add(1);
-        let mut link = Link::new(self.last_id, address, connection, now);
+        let mut link = Link::new(self.last_id, dial.address, connection, now);
+        link.offered = dial.offered.filter(|_| self.atlas.is_blank());
         link.member = self.atlas.member(node);
         link.ping(epoch, now);
         self.links.push(link);
         // If this node refuses at once, the next need not wait for a dial that has already ended.
-        self.reach_at = self.reach_at.min(now + self.backoff());
+        if self.dials.is_empty() || !self.atlas.is_blank() {
+            self.reach_at = self.reach_at.min(now + self.backoff());
+        }
     }
 
     fn failed(&mut self, error: Error, steps: u32, now: Instant) {

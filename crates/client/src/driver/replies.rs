@@ -92,6 +92,7 @@ impl Driver {
         let link = link.id;
         match reply {
             Reply::GoingAway => return self.pool.going_away(index, now),
+            Reply::Directions(addresses) => return self.pool.directed(addresses),
             _ if id == PING_ID => return self.pool.ponged(index, reply == Reply::Pong, now),
             _ => {}
         }

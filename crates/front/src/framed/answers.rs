@@ -1,6 +1,10 @@
 //! What each frame is answered with, at once or when its round has come.
 
-use std::{collections::HashMap, sync::Arc, time::SystemTime};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::SystemTime,
+};
 
 use bytes::Bytes;
 use futures_util::{
@@ -14,16 +18,18 @@ use kedge_core::{
     frames::{self, Change, Reply, ReplyFrame, Request, RequestFrame},
     limits,
     status::Refusal,
+    view::{SlotState, View},
     write::Action,
 };
 use kedge_node::Keys;
+use rand::seq::SliceRandom as _;
 use tokio::time::Instant;
 
 use crate::{
     api::DEADLINE,
     client::{Client, check_lease},
     metrics::Op,
-    rounds::Need,
+    rounds::{Leasing, Need},
     shares::Held,
     watch::Watch,
 };
@@ -38,6 +44,8 @@ pub struct Answers<'a> {
     client: &'a Arc<Client>,
     watches: HashMap<u64, AbortHandle>,
     keys: Vec<u8>,
+    /// Begun during the handshake, and not yet asked for.
+    leasing: Option<Leasing>,
 }
 
 /// Leave to derive a few more keys, for the frames of one read.
@@ -66,14 +74,19 @@ enum Later {
 }
 
 impl<'a> Answers<'a> {
-    pub fn new(client: &'a Arc<Client>) -> Self {
-        Self {
+    pub fn new(client: &'a Arc<Client>, leasing: Option<Leasing>) -> Self {
+        let mut answers = Self {
             out: Vec::new(),
             pending: FuturesUnordered::new(),
             client,
             watches: HashMap::new(),
             keys: Vec::new(),
+            leasing,
+        };
+        if answers.leasing.is_some() {
+            answers.reply(0, Reply::Directions(directions(client)));
         }
+        answers
     }
 
     /// `bytes` is the frame as it came. Without a turn, only what keeps the client alive is answered.
@@ -261,16 +274,20 @@ impl<'a> Answers<'a> {
                     .await?;
                 Ok(boxed(Reply::Written(outcome)))
             }),
-            Request::Lease { nonce, roster } => self.push(id, op, async move {
-                let _held = held;
-                // A new client can do nothing until it has a lease, so it had better try elsewhere.
-                if roster.is_none() && client.lane.shared.gate.is_out_of_touch() {
-                    return Err(Refusal::NoRegistry.into());
-                }
-                let (lease, roster) = client.lane.rounds.lease(&nonce, roster).await?;
-                client.lane.shared.gate.authorize(&client.caller)?;
-                Ok(boxed(Reply::Lease { lease, roster }))
-            }),
+            Request::Lease { nonce, roster } => {
+                let begun = self.leasing.take().filter(|begun| begun.nonce == nonce);
+                self.push(id, op, async move {
+                    let (_held, lane) = (held, &client.lane);
+                    // A new client can do nothing until it has a lease, so it had better try elsewhere.
+                    if roster.is_none() && lane.shared.gate.is_out_of_touch() {
+                        return Err(Refusal::NoRegistry.into());
+                    }
+                    let leasing = begun.unwrap_or_else(|| lane.rounds.begin_lease(nonce));
+                    let (lease, roster) = lane.rounds.lease(leasing, roster).await?;
+                    lane.shared.gate.authorize(&client.caller)?;
+                    Ok(boxed(Reply::Lease { lease, roster }))
+                });
+            }
             Request::Watch { prefix, after } => {
                 client.answered(op, None);
                 let start = Watch::start(client.clone(), prefix.to_owned(), after);
@@ -353,6 +370,28 @@ async fn derive_confirmed(
         &mut keys,
     )?;
     Ok(keys)
+}
+
+/// Another member of each region, at random. A node that refuses all else still gives these.
+fn directions(client: &Client) -> Vec<String> {
+    let gate = &client.lane.shared.gate;
+    let standing = gate.standing();
+    let may_ask = |view: &&View| {
+        view.policy
+            .authorize(&client.caller, gate.time_ms())
+            .is_ok()
+    };
+    let view = standing.view.as_deref().filter(may_ask);
+    let mut others: Vec<_> = (view.into_iter().flat_map(View::incarnations))
+        .filter(|(_, slot, _)| slot.state == SlotState::Member && slot.node != gate.node)
+        .collect();
+    others.shuffle(&mut rand::rng());
+    let mut regions = HashSet::new();
+    others.retain(|(_, slot, _)| regions.insert(&slot.region));
+    let others = others.iter().take(frames::MAX_DIRECTIONS);
+    others
+        .map(|(.., node)| node.client_address.clone())
+        .collect()
 }
 
 fn check_view(client: &Client, leased_epoch: u64) -> Result<(), Error> {

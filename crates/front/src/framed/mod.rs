@@ -21,6 +21,7 @@ use crate::{
     api::{DEADLINE, listen},
     client::{Client, Order, STALL_TIMEOUT},
     metrics::Op,
+    rounds::Leasing,
     shares::Held,
     tls::Stream,
 };
@@ -32,11 +33,11 @@ const IDLE_BUFFER_BYTES: usize = 2 << 10;
 const TURN_BYTES: usize = 32 << 10;
 const PREFIX_BYTES: usize = size_of::<u32>();
 
-pub async fn serve(stream: Box<Stream>, client: Arc<Client>) {
+pub async fn serve(stream: Box<Stream>, client: Arc<Client>, leasing: Option<Leasing>) {
     let mut connection = Connection {
         stream,
         input: Vec::new(),
-        answers: Answers::new(&client),
+        answers: Answers::new(&client, leasing),
         client: &client,
     };
     if connection.run().await.is_ok() {

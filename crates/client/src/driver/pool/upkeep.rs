@@ -129,7 +129,7 @@ impl Pool {
 
     /// Without a region in its configuration, a client finds the nearest by pinging one node of each.
     fn survey(&mut self, now: Instant) {
-        if self.survey_at <= now && self.atlas.any().is_some() {
+        if self.survey_at <= now && !self.atlas.is_blank() {
             self.survey_at = now + jittered(SURVEY_INTERVAL);
             for region in self.atlas.regions() {
                 if self.atlas.may_be_far_from_home() && self.presence(region) == 0 {
