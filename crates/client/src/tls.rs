@@ -28,8 +28,13 @@ use zeroize::Zeroizing;
 /// Clients renew within seconds of each other, so they ask for only the newest few.
 const SHARED_ROSTERS: usize = 8;
 
-static PROVIDER: LazyLock<Arc<CryptoProvider>> =
-    LazyLock::new(|| Arc::new(aws_lc_rs::default_provider()));
+/// Every node has this key exchange. With others listed, each dial would also make a P-384 key that none uses.
+static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    Arc::new(CryptoProvider {
+        kx_groups: vec![aws_lc_rs::kx_group::X25519MLKEM768],
+        ..aws_lc_rs::default_provider()
+    })
+});
 
 /// A cluster's trust root, ready for use by any number of clients.
 #[derive(Debug)]
