@@ -318,6 +318,10 @@ impl Pool {
 
     /// Makes room to try another node, slowly enough that an outage brings no storm of handshakes.
     fn give_up_on_one(&mut self, now: Instant) {
+        // While new nodes are as silent as the old, the old links are the quickest way back.
+        if !self.dials.is_empty() {
+            return;
+        }
         let worst = self
             .links
             .iter_mut()

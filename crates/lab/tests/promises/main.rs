@@ -8,4 +8,5 @@ mod network;
 mod registry;
 mod revocation;
 mod scene;
+mod storms;
 mod upgrade;
