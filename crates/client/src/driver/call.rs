@@ -22,6 +22,8 @@ const MAX_OPEN_ATTEMPTS: usize = 4;
 const DIAL_AFTER: Duration = Duration::from_millis(30);
 /// The pause after every node has refused. It doubles each time, up to 16 times this.
 const RETRY: Duration = Duration::from_millis(20);
+/// Before a write that found one node full asks another. All nodes queue for the same sequencer.
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(40);
 
 pub(super) struct Call {
     pub operation: Operation,
@@ -159,8 +161,11 @@ impl Call {
                 return Some(error);
             }
         }
+        self.due = match (error.code, self.operation.pace()) {
+            (Code::Overloaded, Pace::Write) => self.deadline.min(now + jittered(OVERLOAD_PAUSE)),
+            _ => now,
+        };
         self.trouble = Some(Box::new(error));
-        self.due = now;
         None
     }
 

@@ -12,6 +12,7 @@ mod link;
 mod operation;
 mod pool;
 mod replies;
+mod throttle;
 
 use std::{
     future::poll_fn,
@@ -20,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::lease::LEASE_LIFETIME;
+use kedge_core::{error::Code, lease::LEASE_LIFETIME};
 pub(crate) use operation::{Answer, Derive, Operation};
 use rustc_hash::FxHashMap;
 use tokio::{
@@ -31,8 +32,9 @@ use tokio::{
 use self::{
     call::{Call, Caller},
     lease::Leaseholder,
-    link::LinkId,
+    link::{LinkId, Pace},
     pool::Pool,
+    throttle::{Throttle, Turn},
 };
 use crate::{Changes, Config, Credential, Error};
 
@@ -61,6 +63,7 @@ pub(crate) fn spawn(config: Config) -> mpsc::Sender<Command> {
         lease: Leaseholder::new(config.trust.clone(), now),
         pool: Pool::new(config, now),
         calls: FxHashMap::default(),
+        throttle: Throttle::default(),
         watches: FxHashMap::default(),
         last_id: 0,
         next_call: None,
@@ -79,6 +82,7 @@ struct Driver {
     lease: Leaseholder,
     pool: Pool,
     calls: FxHashMap<u64, Call>,
+    throttle: Throttle,
     watches: FxHashMap<(LinkId, u64), mpsc::Sender<Changes>>,
     last_id: u64,
     /// No call is due before this.
@@ -94,7 +98,7 @@ impl Driver {
     ) -> Poll<()> {
         // Replies come first, so that a stall of this process does not look like a slow node.
         let mut again = self.receive(cx);
-        let room = MAX_CALLS.saturating_sub(self.calls.len()).min(BURST);
+        let room = self.room().min(BURST);
         if room > 0 {
             match self.commands.poll_recv_many(cx, burst, room) {
                 Poll::Ready(0) => return Poll::Ready(()),
@@ -110,7 +114,11 @@ impl Driver {
             match command {
                 Command::Call(operation, caller, at) => {
                     let deadline = at + self.timeout;
-                    self.start(Call::new(operation, Some(caller), now, deadline), now);
+                    let call = Call::new(operation, Some(caller), now, deadline);
+                    match call.operation.pace() {
+                        Pace::Write => self.throttle.push(call, now),
+                        _ => self.start(call, now),
+                    }
                 }
                 Command::Credential(credential) => {
                     self.pool.set_credential(&credential, now);
@@ -119,9 +127,10 @@ impl Driver {
             }
         }
         self.run_timers(now);
-        again |= self.pool.flush(cx);
+        self.release_writes(now);
+        again |= self.pool.flush(cx) || (room == 0 && self.room() > 0);
 
-        let due = [self.next_call, self.lease.renew_at()]
+        let due = [self.next_call, self.throttle.due(), self.lease.renew_at()]
             .into_iter()
             .flatten();
         let due = due.fold(self.pool.upkeep_at(), Instant::min);
@@ -132,6 +141,22 @@ impl Driver {
             cx.waker().wake_by_ref();
         }
         Poll::Pending
+    }
+
+    fn room(&self) -> usize {
+        MAX_CALLS.saturating_sub(self.calls.len() + self.throttle.held())
+    }
+
+    fn release_writes(&mut self, now: Instant) {
+        while let Some(turn) = self.throttle.pop(now) {
+            match turn {
+                Turn::Go(write) => self.start(write, now),
+                Turn::Refused(Call { caller, .. }) => {
+                    let why = "the cluster is overloaded, so this write was not sent; slow down and try again";
+                    caller.map(|caller| caller.send(Err(Error::new(Code::Overloaded, why))));
+                }
+            }
+        }
     }
 
     fn start(&mut self, mut call: Call, now: Instant) {

@@ -38,6 +38,8 @@ pub struct State {
     pub changes: Vec<Change>,
     /// Write ids born below this height are too old to check.
     pub receipts_from: u64,
+    /// What nodes tell a client that has no lease.
+    pub directions: Vec<String>,
     receipts: HashMap<Nonce, u64>,
     registry: SigningKey,
 }
@@ -68,6 +70,7 @@ impl Cluster {
             roster: Roster::default(),
             changes: vec![],
             receipts_from: 0,
+            directions: vec![],
             receipts: HashMap::new(),
             registry,
         };

@@ -202,6 +202,10 @@ impl Node {
             Request::Lease { .. } => self.seen.lock().leases += 1,
             _ => self.seen.lock().requests += 1,
         }
+        if matches!(frame.request, Request::Lease { roster: None, .. }) {
+            let reply = Reply::Directions(state.directions.clone());
+            frames::encode(&ReplyFrame { id: 0, reply }, output);
+        }
         let key;
         let reply = match (frame.request, mood) {
             (_, Mood::Refusing(code)) => Reply::Error(Error::new(code, "as told")),

@@ -1,0 +1,86 @@
+//! How soon the library dials, and how hard it asks, when nodes can't serve it.
+
+#[allow(dead_code)]
+mod fake;
+
+use std::time::Duration;
+
+use fake::{Cluster, Mood, until};
+use kedge_client::Code;
+use tokio::{task::JoinSet, time::sleep};
+
+#[tokio::test]
+async fn a_new_client_follows_directions_for_a_lease_and_for_nothing_else() {
+    for mood in [Mood::CutOff, Mood::Refusing(Code::Unavailable)] {
+        let cluster = Cluster::start(&["a", "a", "b"]).await;
+        let [seed, revoked, member] = &cluster.nodes[..] else {
+            unreachable!()
+        };
+        seed.set(mood);
+        cluster.revoke(revoked);
+        cluster.state.lock().directions = vec![revoked.entry.address.clone()];
+        let client = cluster.client();
+        client.put("name", "value").await.unwrap();
+        seed.set(Mood::Dead);
+        let written = client.put("name", "value").await.unwrap();
+        assert_eq!(written.node, member.entry.node);
+        let seen = revoked.seen.lock();
+        assert!(seen.leases > 0 && seen.requests == 0);
+    }
+}
+
+#[tokio::test]
+async fn a_stall_of_the_whole_cluster_costs_no_connection() {
+    // On a busy machine the stall may outlast the 3 s after which a silent node is replaced.
+    until("a stall has cost none", async || {
+        let cluster = Cluster::start(&["a"; 12]).await;
+        let client = cluster.client();
+        until("it is warm", async || cluster.connections() >= 2).await;
+        sleep(Duration::from_secs(3)).await;
+        let old = cluster.nodes.iter().filter(|node| node.connections() > 0);
+        let old: Vec<_> = old.collect();
+        let set = |mood| cluster.nodes.iter().for_each(|node| node.set(mood));
+        set(Mood::Paused);
+        let resume = async {
+            sleep(Duration::from_millis(2500)).await;
+            set(Mood::Well);
+        };
+        let (key, ()) = tokio::join!(client.derive("path", "context", 16), resume);
+        sleep(Duration::from_millis(100)).await;
+        let kept = old.iter().filter(|node| node.connections() > 0).count();
+        key.is_ok() && kept == old.len()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn callers_that_retry_an_overloaded_write_at_once_are_kept_from_the_nodes() {
+    const CALLERS: usize = 200;
+    const TRIES: usize = 20;
+    let cluster = Cluster::start(&["a", "a"]).await;
+    let client = cluster.client();
+    client.ready().await.unwrap();
+    let set = |mood| cluster.nodes.iter().for_each(|node| node.set(mood));
+    let flood = async |tries| {
+        let mut callers = JoinSet::new();
+        for client in vec![client.clone(); CALLERS] {
+            callers.spawn(async move {
+                let mut codes = Vec::new();
+                for _ in 0..tries {
+                    codes.extend(client.put("name", "value").await.err().map(|it| it.code));
+                }
+                codes
+            });
+        }
+        callers.join_all().await.concat()
+    };
+
+    set(Mood::Refusing(Code::Overloaded));
+    assert_eq!(flood(TRIES).await, [Code::Overloaded; CALLERS * TRIES]);
+    let asked = cluster.nodes.iter().map(|node| node.seen.lock().requests);
+    assert!(asked.sum::<usize>() < CALLERS * TRIES / 2);
+
+    set(Mood::Well);
+    client.put("name", "value").await.unwrap();
+    until("none is held back", async || flood(1).await.is_empty()).await;
+}
