@@ -14,6 +14,9 @@ use std::{
 };
 
 use kedge_core::{
+    frames,
+    ids::Nonce,
+    lease::nonce_leaf,
     log::{Block, Effect, Header, Key},
     policy::{ClientCa, PolicyChange, UriScheme},
 };
@@ -46,6 +49,16 @@ fn a_plain_write_is_confirmed_before_it_is_taken() {
     let _writer = port.ask("PUT /v1/secrets/a");
     port.grant_confirm();
     assert!(matches!(port.next_request(), Request::Write { .. }));
+}
+
+#[test]
+fn a_nonce_in_the_hello_goes_to_the_registry_before_the_handshake_ends() {
+    let (port, nonce) = (Port::start(), Nonce([7; 16]));
+    let offer = [frames::NONCE_ALPN_PREFIX, &nonce.0].concat();
+    let mut stream = port.connect(vec![frames::ALPN.into(), offer]);
+    stream.conn.write_tls(&mut stream.sock).unwrap();
+    let leaf = Some(nonce_leaf(&nonce));
+    assert!(matches!(port.next_request(), Request::Confirm { nonces, .. } if nonces == leaf));
 }
 
 #[test]
@@ -136,8 +149,8 @@ impl Port {
         }
     }
 
-    /// The lines of the answer, on a new connection.
-    fn ask(&self, request: &str) -> impl Iterator<Item = String> + use<> {
+    /// Nothing is sent yet.
+    fn connect(&self, protocols: Vec<Vec<u8>>) -> StreamOwned<ClientConnection, TcpStream> {
         let mut roots = RootCertStore::empty();
         roots.add(self.ca.der().clone()).unwrap();
         let config = ClientConfig::builder_with_provider(default_provider().into())
@@ -145,10 +158,16 @@ impl Port {
             .unwrap()
             .with_root_certificates(roots)
             .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(self.credential.clone())));
-        let tls = ClientConnection::new(config.into(), "localhost".try_into().unwrap()).unwrap();
+        let name = "localhost".try_into().unwrap();
+        let tls = ClientConnection::new_with_alpn(config.into(), name, protocols).unwrap();
         let socket = TcpStream::connect(self.address).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
-        let mut stream = StreamOwned::new(tls, socket);
+        StreamOwned::new(tls, socket)
+    }
+
+    /// The lines of the answer, on a new connection.
+    fn ask(&self, request: &str) -> impl Iterator<Item = String> + use<> {
+        let mut stream = self.connect(Vec::new());
         let head = format!("{request} HTTP/1.1\r\nHost: kedge\r\nContent-Length: 0\r\n\r\n");
         // A refused client may hear so here, or when it reads.
         let _ = stream.write_all(head.as_bytes());

@@ -1,7 +1,9 @@
 //! Partitions, and a sequencer whose host lets through only what keeps it in office.
 
 use anyhow::{Result, ensure};
+use kedge_client::{Client, Config};
 use kedge_core::status::Refusal;
+use kedge_lab::caller::Caller;
 use kedge_lab::cluster::Id;
 use kedge_lab::host::network::Harm;
 use kedge_lab::wait;
@@ -31,6 +33,22 @@ fn a_minority_partition_refuses_and_then_heals() -> Result<()> {
     for client in [&held, &scene.plain(inside[1])?] {
         expect(client, "meanwhile", Some("library"))?;
     }
+    scene.finish().map(drop)
+}
+
+#[test]
+fn a_new_client_whose_only_seed_is_cut_off_is_directed_to_another_region() -> Result<()> {
+    let mut scene = Scene::start(three_regions(3))?;
+    let seed = Id::Node(0);
+    let config = Config {
+        seeds: [scene.cluster.key_node(seed)?.site.address.clone()].into(),
+        ..scene.cluster.access.library(&scene.app.instance)?
+    };
+    let partition = scene.cluster.partition(&scene.cluster.region(0))?;
+    let client = scene.cluster.block_on(async { Client::new(config) });
+    let client = scene.cluster.blocking(Caller::Library(client));
+    expect(&client, "rotated", Some("new"))?;
+    scene.cluster.mend(partition)?;
     scene.finish().map(drop)
 }
 

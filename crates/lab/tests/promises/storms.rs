@@ -70,15 +70,7 @@ fn a_crowd_that_redials_on_time_out_drives_no_client_away_and_leaves_nothing_beh
     })?;
 
     scene.cluster[node].resume();
-    let began = std::time::Instant::now();
     expect(&scene.plain(node)?, "rotated", Some("new"))?;
-    eprintln!(
-        "NEW {:?} timeouts {:?} hs {:?} failed {:?}",
-        began.elapsed(),
-        time_outs,
-        scene.cluster[node].metric("kedge_handshakes_total"),
-        scene.cluster[node].metric("kedge_handshakes_failed")
-    );
     wait::for_ok("the crowd's connections are gone", || {
         let open = scene.cluster[node].metric("kedge_connections ")?;
         ensure!(open < f64::from(CROWD / 10), "{open} are open");

@@ -32,6 +32,24 @@ fn a_window_counts_only_its_own_requests_and_outage() {
 }
 
 #[test]
+fn a_starting_clients_derive_has_the_usual_deadline_and_is_counted_apart_too() {
+    let derive = |(stage, wait_ms)| {
+        let (path, context) = (0, 0);
+        let record = at(
+            0,
+            wait_ms,
+            Request::Derive { path, context },
+            Answer::Key([0; 8]),
+        );
+        Record { stage, ..record }
+    };
+    let stages = [Stage::Measured, Stage::Starting];
+    let records = stages.into_iter().flat_map(|it| [(it, 250), (it, 251)]);
+    let row = &report(records.map(derive), &Timeline::default(), &[]).classes[0];
+    assert_eq!((row.requests, row.on_time, row.late_starting), (4, 2, 1));
+}
+
+#[test]
 fn an_outage_misses_expectations_unless_the_majority_was_down() {
     let answer = |turn| {
         if (100..150).contains(&turn) {
@@ -60,7 +78,7 @@ fn an_outage_misses_expectations_unless_the_majority_was_down() {
         (Some(5.05), Some(0.25))
     );
     assert!(
-        plain.waits_csv.contains("\n10,put,10,0,0,,,,0\n"),
+        plain.waits_csv.contains("\n10,put,10,0,0,,,,0,0\n"),
         "{}",
         plain.waits_csv
     );
