@@ -30,6 +30,8 @@ const MAX_PAUSE: Duration = Duration::from_millis(300);
 const MAX_PIECES: usize = 8;
 /// Refusals in a row after which other regions and joiners are asked too.
 const NEAR_TRIES: u32 = 2;
+/// In blocks: what a link loses while it is dialled again.
+const SHORT_GAP: u64 = 128;
 const MISSING_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -40,7 +42,7 @@ pub(crate) struct Fetcher {
     early_pieces: Vec<(CopyRequest, CopyReply)>,
     /// The tip at which a gap was first seen, and when.
     stuck: Option<(Head, Duration)>,
-    /// Who last sent blocks for this gap. Those nearer may all lack them, and its link is warm.
+    /// Who showed this gap, or last sent blocks for it. Those nearer may all lack them, and its link is warm.
     supplier: Option<IncarnationId>,
     failures: u32,
     /// Since when peers have only said that they lack the data.
@@ -69,6 +71,14 @@ impl Fetcher {
     pub fn turns_to_registry(&mut self, cx: &mut Context) -> bool {
         let is_overdue = self.stuck.is_some_and(|(_, since)| cx.due(since + HEDGE));
         (self.failures > 0 || is_overdue) && cx.every(&mut self.next_registry_ask, HEDGE)
+    }
+
+    /// The parent has sent a block that does not chain, so a message was probably lost on the way.
+    pub fn on_gap(&mut self, parent: IncarnationId, missed: u64) {
+        // A long way back is a peer's job, since the parent may be the sequencer.
+        if self.stuck.is_none() && missed <= SHORT_GAP {
+            self.supplier = Some(parent);
+        }
     }
 
     /// Forgets every question, since the answers could belong to another state.
@@ -105,7 +115,10 @@ impl Fetcher {
         match (asked.ask, answer, ledger) {
             (Ask::Secret { nonce }, Answer::Secret(sealed), _)
                 if secret.receive(&sealed, &from, nonce, unseal_key, cx) => {}
-            (Ask::Blocks { .. }, Answer::Blocks { blocks, anchored }, Some(ledger)) => {
+            // A peer that is further behind answers with what this node has. Asking it again would never end.
+            (Ask::Blocks { tip, .. }, Answer::Blocks { blocks, anchored }, Some(ledger))
+                if tip != ledger.tip() || ledger.is_news(&blocks, anchored) =>
+            {
                 cx.count(|counters| &counters.blocks_fetched, blocks.len() as u64);
                 blocks.into_iter().for_each(|block| ledger.add(block));
                 ledger.learn(anchored);
@@ -173,8 +186,11 @@ impl Fetcher {
         };
         self.fetch_blocks(ledger, cx);
         self.fetch_pieces(ledger, cx);
-        if !ledger.has_gap() && ledger.store.is_whole() {
-            (self.failures, self.lacking_since) = (0, None);
+        if !ledger.lacks_anchored() && ledger.store.is_whole() {
+            self.lacking_since = None;
+            if !ledger.has_gap() {
+                self.failures = 0;
+            }
         }
     }
 
@@ -182,7 +198,7 @@ impl Fetcher {
         let (applied, tip) = (ledger.applied(), ledger.tip());
         // An unchecked disk may be ahead of the registry, and a copy would give that up.
         if !ledger.has_gap() || !ledger.is_checked {
-            (self.stuck, self.supplier) = (None, None);
+            (self.stuck, self.supplier, self.next_ask) = (None, None, Duration::ZERO);
             return;
         }
         let (_, since) = *self.stuck.insert(
@@ -194,7 +210,7 @@ impl Fetcher {
         let open = self
             .asked
             .values()
-            .filter(|asked| matches!(asked.ask, Ask::Blocks { .. }))
+            .filter(|asked| matches!(asked.ask, Ask::Blocks { tip: then, .. } if then == tip))
             .count();
         if (ledger.height().is_none() || cx.due(since + GRACE))
             && cx.every(&mut self.next_ask, HEDGE * (1 << open.min(3)))

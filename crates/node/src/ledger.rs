@@ -176,7 +176,18 @@ impl Ledger {
         let stranded = |(head, pending): (&Head, &Pending)| {
             !pending.chained && (pending.block.header().term, *head) > self.tip
         };
-        !self.anchored.is_empty() || self.pending.last_key_value().is_some_and(stranded)
+        self.lacks_anchored() || self.pending.last_key_value().is_some_and(stranded)
+    }
+
+    pub fn lacks_anchored(&self) -> bool {
+        !self.anchored.is_empty()
+    }
+
+    /// Whether these blocks, or knowing that this head is anchored, would take this node further.
+    pub fn is_news(&self, blocks: &[Block], anchored: Head) -> bool {
+        let is_new =
+            |head: Head| head.height > self.applied.height && !self.pending.contains_key(&head);
+        self.height() < Some(anchored.height) || blocks.iter().map(Block::head).any(is_new)
     }
 
     /// The unapplied blocks that lead to `head`, lowest first.

@@ -116,7 +116,11 @@ impl Node {
         self.hear_of_term(spread.term);
         self.relay.spread(parent, &spread, &mut self.cx);
         if let Some((ledger, block)) = self.ledger.as_mut().zip(spread.block) {
+            let height = block.head().height;
             ledger.add(block);
+            if let Some(parent) = parent.filter(|_| height > ledger.tip().height) {
+                self.fetcher.on_gap(parent, height - ledger.tip().height);
+            }
         }
         self.on_anchored(spread.anchored);
         self.knowledge.on_stored(spread.term, spread.stored);

@@ -5,6 +5,7 @@
 
 mod acks;
 mod exchange;
+mod gaps;
 mod quotas;
 mod registry;
 mod script;

@@ -23,6 +23,8 @@ const SLOW_FOR: Duration = Duration::from_millis(1400);
 /// sequencer is no better, the cause is load, and takeovers add to it.
 const STEADY_AFTER: Duration = Duration::from_secs(5);
 const MAX_DOUBLINGS: u32 = 4;
+/// No one term may use up the 8 s for which nodes serve without an anchor.
+const MAX_SLOW_FOR: Duration = Duration::from_secs(6);
 /// For the sequencer to find a new leader.
 const NEW_LEADER_GRACE: Duration = Duration::from_millis(300);
 /// A working sequencer moves to the leader's region once both have been in place this long.
@@ -141,7 +143,7 @@ impl Terms {
         } else if cx.since(self.troubled_at) >= STEADY_AFTER {
             self.failures = 0;
         }
-        let slow_for = SLOW_FOR * (1 << self.failures);
+        let slow_for = MAX_SLOW_FOR.min(SLOW_FOR * (1 << self.failures));
         // Two machines often die together, so the first failure does not slow this.
         let is_unlinked = self.unlinked_at.is_some_and(|at| cx.since(at) < SILENT_FOR);
         let silent_for = if is_unlinked {

@@ -169,3 +169,13 @@ fn patience_grows_while_takeovers_do_not_help_and_returns_with_steady_anchors() 
     world.run(7000);
     assert!(lose_sequencer(&mut world) < 1000);
 }
+
+#[test]
+fn no_stuck_term_lasts_as_long_as_nodes_serve_without_an_anchor() {
+    let mut world = World::serving(9);
+    world.script(0..9, |it| it.anchors = false);
+    for _ in 0..8 {
+        let term = world.stamp().term;
+        world.until(7000, |it| it.stamp().term > term);
+    }
+}
