@@ -21,6 +21,7 @@ pub(crate) struct Context<M: StateMachine> {
     pub disk: Disk,
     pub peers: Peers,
     pub retiring: bool,
+    pub has_bad_links: bool,
     /// Each input adds a bounded number, and the caller drains them after each batch.
     pub events: VecDeque<Event<M::Output>>,
     /// Messages to this very process, drained within a poll.
@@ -33,7 +34,10 @@ impl<M: StateMachine> Context<M> {
     }
 
     pub fn fit_to_lead(&self) -> bool {
-        !self.retiring && !self.clock.is_frozen() && !self.disk.is_stalled(self.now())
+        !self.retiring
+            && !self.has_bad_links
+            && !self.clock.is_frozen()
+            && !self.disk.is_stalled(self.now())
     }
 
     /// A random wait shorter than `limit`.

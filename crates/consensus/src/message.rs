@@ -52,7 +52,7 @@ pub(crate) struct Report {
     pub promised: u64,
     /// It is running a cold start, or has just taken part in one.
     pub starting_cold: bool,
-    /// Its clock and disk work, and it is not about to stop.
+    /// Its clock, disk and links work, and it is not about to stop.
     pub fit_to_lead: bool,
     pub round_trips: [Option<Duration>; MAX_SLOTS],
     /// From a leader: who should try to follow it, in order.

@@ -73,6 +73,7 @@ impl<M: StateMachine> Replica<M> {
                 disk,
                 peers: Peers::default(),
                 retiring: false,
+                has_bad_links: false,
                 events: VecDeque::new(),
                 loopback: VecDeque::new(),
             },
@@ -165,6 +166,20 @@ impl<M: StateMachine> Replica<M> {
     /// Gives up leading, for good. Stop the process once `leader` names another, or after a second.
     pub fn hand_over(&mut self) {
         self.cx.retiring = true;
+    }
+
+    /// The last link to a process has broken. Only a hint.
+    pub fn unlinked(&mut self, peer: Peer) {
+        if let Some(group) = &mut self.group
+            && group.leader(self.cx.me) == Some(peer)
+        {
+            group.lost_link_to_leader(self.cx.now());
+        }
+    }
+
+    /// While this is set, another voter leads if one is fit to.
+    pub fn set_bad_links(&mut self, has_bad_links: bool) {
+        self.cx.has_bad_links = has_bad_links;
     }
 
     /// The state as of `applied`.

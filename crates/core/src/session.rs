@@ -127,7 +127,7 @@ pub struct TermEnd {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum ToNode {
     /// `nonce` stays the same for one node and one boot of the replica. `ready` is false while the
-    /// replica cannot confirm.
+    /// replica cannot confirm, or its links keep breaking.
     Pong {
         id: u64,
         nonce: Nonce,

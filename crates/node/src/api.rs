@@ -54,6 +54,10 @@ pub enum Event {
         slot: u8,
         message: ToNode,
     },
+    /// The last link to a process of this slot has broken. Only a hint.
+    ReplicaUnlinked {
+        slot: u8,
+    },
     Attested(Box<Attestation>),
     Done(Done),
     Request(Request),

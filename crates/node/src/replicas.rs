@@ -73,6 +73,13 @@ impl Replicas {
         }
     }
 
+    /// It answered before any that was asked in its place, so giving up on it was a mistake.
+    pub fn forgive(&mut self, slot: u8) {
+        if let Some(replica) = self.slots.get_mut(usize::from(slot)) {
+            replica.ready |= replica.failed.take().is_some();
+        }
+    }
+
     pub fn on_pong(&mut self, slot: u8, id: u64, nonce: Nonce, ready: bool, now: Duration) {
         if let Some(replica) = self.slots.get_mut(usize::from(slot)) {
             let took = now.saturating_sub(Duration::from_micros(id));

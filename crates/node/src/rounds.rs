@@ -17,7 +17,8 @@ const IDLE_PERIOD: Duration = Duration::from_millis(400);
 const REPORT_PERIOD: Duration = Duration::from_millis(250);
 /// Overlapping rounds start at least this far apart, or a sixteenth of a round if that is more.
 const MIN_SPACING: Duration = Duration::from_millis(1);
-const MIN_PATIENCE: Duration = Duration::from_millis(150);
+/// Short enough that a second round, at another replica, still ends within a derive's 250 ms.
+const MIN_PATIENCE: Duration = Duration::from_millis(90);
 const MAX_PATIENCE: Duration = Duration::from_secs(1);
 /// Far more than can start within [`MAX_PATIENCE`] at the usual spacing.
 const MAX_OPEN: usize = 256;
@@ -28,15 +29,17 @@ pub(crate) struct Rounds {
     wanted: bool,
     open: VecDeque<Round>,
     started_at: Duration,
-    /// The replica in use, and since when it has owed an answer.
-    waiting: Option<(u8, Duration)>,
     usual: Duration,
+    /// How far rounds usually are from `usual`.
+    jitter: Duration,
     reported_at: Duration,
 }
 
 pub(crate) struct Round {
     pub id: u64,
     pub started_at: Duration,
+    /// The replica that was asked, until it has been given up on. Its answer still counts then.
+    awaited: Option<u8>,
     /// What this node knew, from memory and from its disk, when the round started. The answer
     /// cannot be behind either.
     pub known: [Option<Stamp>; 2],
@@ -50,8 +53,8 @@ impl Rounds {
             wanted: false,
             open: VecDeque::new(),
             started_at: Duration::ZERO,
-            waiting: None,
             usual: Duration::from_millis(50),
+            jitter: Duration::from_millis(25),
             reported_at: Duration::ZERO,
         }
     }
@@ -77,16 +80,27 @@ impl Rounds {
     }
 
     pub fn is_due(&mut self, replicas: &mut Replicas, cx: &mut Context) -> bool {
-        let patience = (3 * self.usual).clamp(MIN_PATIENCE, MAX_PATIENCE);
-        match self.waiting {
-            Some((slot, since)) if cx.due(since + patience) => {
-                replicas.failed(slot, cx.now);
-                self.waiting = None;
+        let awaited = |round: &Round| Some((round.awaited?, round.started_at));
+        match self.open.iter().find_map(awaited) {
+            Some((slot, since)) if cx.due(since + self.patience()) => {
+                self.give_up_on(slot, replicas, cx.now);
                 true
             }
             Some(_) => self.wanted && cx.due(self.started_at + MIN_SPACING.max(self.usual / 16)),
             None => self.wanted || cx.due(self.started_at + IDLE_PERIOD),
         }
+    }
+
+    /// Passes over a replica, and asks another what it was asked.
+    pub fn give_up_on(&mut self, slot: u8, replicas: &mut Replicas, now: Duration) {
+        replicas.failed(slot, now);
+        for round in &mut self.open {
+            self.wanted |= round.awaited.take_if(|asked| *asked == slot).is_some();
+        }
+    }
+
+    fn patience(&self) -> Duration {
+        (self.usual + self.usual / 4 + 4 * self.jitter).clamp(MIN_PATIENCE, MAX_PATIENCE)
     }
 
     pub fn is_report_due(&self, now: Duration) -> bool {
@@ -102,7 +116,7 @@ impl Rounds {
         replicas: &Replicas,
         cx: &mut Context,
     ) {
-        let (slot, _) = *self.waiting.get_or_insert((replicas.best(cx.now), cx.now));
+        let slot = replicas.best(cx.now);
         if report.is_some() {
             self.reported_at = cx.now;
         }
@@ -113,6 +127,7 @@ impl Rounds {
         self.open.push_back(Round {
             id,
             started_at: cx.now,
+            awaited: Some(slot),
             known,
         });
         (self.next, self.wanted, self.started_at) = (id + 1, false, cx.now);
@@ -129,11 +144,12 @@ impl Rounds {
     }
 
     /// Takes the round that a replica has answered, unless a later one was answered first.
-    pub fn close(&mut self, id: u64, replicas: &Replicas, now: Duration) -> Option<Round> {
+    pub fn close(&mut self, id: u64, now: Duration) -> Option<Round> {
         let position = self.open.iter().position(|round| round.id == id)?;
         let round = self.open.drain(..=position).next_back()?;
-        self.usual = (7 * self.usual + (now - round.started_at).min(MAX_PATIENCE)) / 8;
-        self.waiting = self.open.front().map(|_| (replicas.best(now), now));
+        let took = (now - round.started_at).min(MAX_PATIENCE);
+        self.jitter = (7 * self.jitter + took.abs_diff(self.usual)) / 8;
+        self.usual = (7 * self.usual + took) / 8;
         Some(round)
     }
 

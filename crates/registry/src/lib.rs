@@ -9,6 +9,7 @@
 
 pub mod admin;
 mod api;
+mod breaks;
 mod candidate;
 mod census;
 mod clock;

@@ -82,7 +82,8 @@ impl Registry {
         match message {
             ToRegistry::Confirm(confirm) => self.confirm(from, is_seated, confirm),
             ToRegistry::Ping { id } => {
-                let (nonce, ready) = (self.nodes.nonce(&from), self.is_ready());
+                let nonce = self.nodes.nonce(&from);
+                let ready = self.is_ready() && !self.breaks.are_own_fault(self.now());
                 self.tell(from, ToNode::Pong { id, nonce, ready });
             }
             ToRegistry::Register(registration) => self.register(from, is_seated, registration),

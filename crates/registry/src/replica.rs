@@ -17,6 +17,7 @@ use rand_chacha::ChaCha20Rng;
 use crate::{
     Clock, Config, Output, PeerMessage, StartError, Ticket,
     admin::ReplicaProcess,
+    breaks::Breaks,
     census::Census,
     clock::Timer,
     desk::Desk,
@@ -53,6 +54,7 @@ pub struct Registry {
     pub(crate) desk: Desk,
     pub(crate) leader: Option<Leader>,
     pub(crate) timer: Timer,
+    pub(crate) breaks: Breaks,
     pub(crate) unix_ms: u64,
     /// To tell the other replicas.
     pub(crate) news: Gossip,
@@ -108,6 +110,7 @@ impl Registry {
             rounds: Rounds::default(),
             leader: None,
             timer: Timer::default(),
+            breaks: Breaks::default(),
             unix_ms: 0,
             news: Gossip::default(),
             recovery_note: None,
@@ -142,6 +145,13 @@ impl Registry {
 
     /// The last link to a process, of any kind, is gone.
     pub fn disconnected(&mut self, peer: IncarnationId) {
+        if let Some(&Fellow { slot, .. }) = self.fellows.get(&peer) {
+            let incarnation = peer.0;
+            self.group
+                .unlinked(kedge_consensus::Peer { slot, incarnation });
+            self.breaks
+                .record(slot, self.trust.replicas.len(), self.timer.now());
+        }
         self.fellows.disconnected(&peer);
         self.nodes.disconnected(&peer);
         if let Some(leader) = &mut self.leader {
@@ -240,6 +250,7 @@ impl Registry {
         let now = self.now();
         if now >= self.tick_at {
             self.tick_at = now + TICK;
+            self.group.set_bad_links(self.breaks.are_own_fault(now));
             self.tick(now);
         }
         self.serve_admins();

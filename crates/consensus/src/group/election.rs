@@ -25,6 +25,9 @@ const STAGGER: Duration = Duration::from_millis(100);
 /// A member that heard its leader this recently ignores pre-votes, so that one bad link or clock deposes nobody.
 const LOYAL_FOR: Duration = Duration::from_millis(200);
 
+/// After the leader's link breaks: time for the others to notice the same, so that they are no longer loyal.
+const UNLINKED_TIME_OUT: Duration = Duration::from_millis(20);
+
 /// Each term that a member starts, after the first, doubles its time-outs, so that slow machines finish an election.
 const MAX_DOUBLINGS: u32 = 4;
 
@@ -102,6 +105,13 @@ impl Election {
 impl Group {
     pub fn campaign_soon(&mut self) {
         self.election.campaign_at = Duration::ZERO;
+    }
+
+    /// A dead process's links close at once. If only this link broke, the others' loyalty keeps the leader.
+    pub fn lost_link_to_leader(&mut self, now: Duration) {
+        let election = &mut self.election;
+        let soon = now + UNLINKED_TIME_OUT + STAGGER * election.place;
+        (election.loyal_until, election.campaign_at) = (now, election.campaign_at.min(soon));
     }
 
     pub(super) fn campaign_if_due<M: StateMachine>(&mut self, cx: &mut Context<M>) {

@@ -67,6 +67,24 @@ fn a_sequencer_that_keeps_anchoring_and_drops_one_regions_forwards_is_replaced()
     })
 }
 
+#[test]
+fn a_registry_leader_whose_host_alters_its_traffic_gives_way() -> Result<()> {
+    let mut scene = Scene::start(three_regions(6))?;
+    let leader = scene.cluster.registry_leader()?;
+    let others = without(&scene.cluster.replicas(), &[leader]);
+    // Rare enough that it goes on hearing a quorum, and so that Raft alone would keep it.
+    let flips = scene.cluster.rule(&[leader], &others, Harm::FlipBit(0.02));
+    scene.cluster.harm(flips.both_ways())?;
+    wait::for_ok("the leader blames its own links, and gives way", || {
+        ensure!(registry_logged(&scene.cluster, "links to most other replicas") > 0);
+        ensure!(scene.cluster.registry_leader()? != leader);
+        Ok(())
+    })?;
+    scene.expect_service()?;
+    scene.cluster.mend_network()?;
+    scene.finish().map(drop)
+}
+
 /// The sequencer's host drops all that comes from the `unheard`, and nothing else.
 fn replaced_for(reasons: &[&str], unheard: impl Fn(&Scene, Id) -> Vec<Id>) -> Result<()> {
     let mut scene = Scene::start(three_regions(6))?;

@@ -59,7 +59,7 @@ impl Node {
                 self.rounds.want();
             }
             ToNode::Denied(refusal) => self.enrolment.on_denied(refusal),
-            ToNode::Confirmed(confirmed) => self.on_confirmed(*confirmed),
+            ToNode::Confirmed(confirmed) => self.on_confirmed(slot, *confirmed),
             ToNode::Notice(stamp) => {
                 if stamp.epoch > self.cx.view.epoch {
                     self.rounds.want();
@@ -98,6 +98,7 @@ impl Node {
 
     fn on_confirmed(
         &mut self,
+        slot: u8,
         Confirmed {
             id,
             stamp,
@@ -105,9 +106,10 @@ impl Node {
             lease,
         }: Confirmed,
     ) {
-        let Some(round) = self.rounds.close(id, &self.replicas, self.cx.now) else {
+        let Some(round) = self.rounds.close(id, self.cx.now) else {
             return;
         };
+        self.replicas.forgive(slot);
         if !self.knowledge.check(&stamp, &round.known) {
             self.sequencer = None;
             return;

@@ -130,6 +130,10 @@ impl Node {
             _ if self.enrolment.is_over() => {}
             Event::Peer { from, envelope } => self.on_envelope(from, envelope),
             Event::Registry { slot, message } => self.on_registry(slot, message),
+            Event::ReplicaUnlinked { slot } => {
+                self.rounds
+                    .give_up_on(slot, &mut self.replicas, self.cx.now)
+            }
             Event::Attested(attestation) => self.enrolment.on_attested(*attestation),
             Event::Done(done) => self.on_finished(done.0),
         }

@@ -8,6 +8,7 @@ mod exchange;
 mod gaps;
 mod quotas;
 mod registry;
+mod replicas;
 mod script;
 mod serving;
 mod writes;

@@ -60,7 +60,7 @@ pub fn root() -> TrustRoot {
         authority: PublicKey::default(),
         registry: SigningKey::from_seed(&key(2)).public(),
         node_ca: Vec::new(),
-        replicas: vec![NodeId::default()],
+        replicas: vec![NodeId::default(); 3],
         client_ca: Vec::new(),
         min_nodes: 3,
     }

@@ -179,3 +179,21 @@ fn no_stuck_term_lasts_as_long_as_nodes_serve_without_an_anchor() {
         world.until(7000, |it| it.stamp().term > term);
     }
 }
+
+#[test]
+fn a_leader_whose_links_keep_breaking_stands_aside_until_they_hold() {
+    let mut world = World::serving(9);
+    let leader = world.leader().unwrap();
+    world.break_links(leader, 2);
+    world.run(3000);
+    assert_eq!(world.leader(), Some(leader));
+
+    for _ in 0..20 {
+        world.break_links(leader, 3);
+        world.run(1000);
+        assert!(world.leader().is_some_and(|it| it != leader));
+    }
+    let other = world.leader().unwrap();
+    world.kill_replica(other);
+    world.until(20_000, |it| it.leader() == Some(leader));
+}

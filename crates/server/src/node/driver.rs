@@ -161,4 +161,11 @@ impl Inbox for Events {
             Err(error) => tracing::debug!("dropped a message from {role:?} {id:?}: {error}"),
         }
     }
+
+    async fn unlinked(&self, peer: Peer) {
+        if let Role::Replica { slot } = peer.role {
+            let event = Event::ReplicaUnlinked { slot };
+            _ = self.0.send((event, Charge::default())).await;
+        }
+    }
 }

@@ -156,6 +156,9 @@ impl World {
             Input::Attempt(attempt) => {
                 return Ok(self.admit(pid, attempt)?.map(NodeEvent::Request));
             }
+            Input::Unlinked(replica) => NodeEvent::ReplicaUnlinked {
+                slot: self.processes[replica].machine as u8,
+            },
             Input::Request(request) => NodeEvent::Request(*request),
             Input::Attested(attestation) => NodeEvent::Attested(attestation),
             Input::Done(done) => NodeEvent::Done(*done),

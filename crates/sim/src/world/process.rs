@@ -71,7 +71,7 @@ pub(crate) enum Input {
 
     FromAdmin(Vec<u8>),
     Linked(IncarnationId),
-    Unlinked(IncarnationId),
+    Unlinked(Pid),
     Stored,
 }
 
@@ -127,7 +127,7 @@ impl World {
 
     pub fn end(&mut self, pid: Pid, ending: Ending) {
         let process = &mut self.processes[pid];
-        let (mount, id) = (process.mount.clone(), process.id);
+        let (mount, machine) = (process.mount.clone(), process.machine);
         process.backlog = None;
         tracing::info!("{} ends: {ending:?}", process.name);
         (self.machines[process.machine].running).retain(|running| *running != pid);
@@ -144,9 +144,13 @@ impl World {
                 Duration::from_secs(5)
             }
         };
-        for replica in self.running_replicas() {
+        let mut noticing = self.running_replicas();
+        if self.replicas().contains(&machine) {
+            noticing.extend(self.running_nodes());
+        }
+        for other in noticing {
             let delay = self.up_to(noticed_within);
-            self.after(delay, Event::Input(replica, Input::Unlinked(id)));
+            self.after(delay, Event::Input(other, Input::Unlinked(pid)));
         }
     }
 

@@ -110,7 +110,7 @@ impl World {
     pub(super) fn step_replica(&mut self, pid: Pid, input: Input) -> Checked {
         let clock = self.read_clocks(pid);
         let sender = match &input {
-            Input::Message { from, .. } => Some(&self.processes[*from]),
+            Input::Message { from, .. } | Input::Unlinked(from) => Some(&self.processes[*from]),
             _ => None,
         };
         let sender = sender.map(|it| (it.id, self.replicas().contains(&it.machine)));
@@ -130,7 +130,7 @@ impl World {
                 registry.receive_admin(clock, self.admin.link, decode(&bytes));
             }
             (Input::Linked(peer), _) => registry.replica_connected(peer),
-            (Input::Unlinked(peer), _) => registry.disconnected(peer),
+            (Input::Unlinked(_), Some((peer, _))) => registry.disconnected(peer),
             (Input::Stop { .. }, _) => registry.hand_over(),
             (Input::Stored, _) => {
                 let store = replica.storing.take().expect("one was started");

@@ -152,6 +152,22 @@ impl World {
         processes.for_each(|(_, process)| process.disconnected(id));
     }
 
+    /// Breaks a replica's links to `count` others, and makes them again.
+    pub fn break_links(&mut self, slot: usize, count: usize) {
+        let id_of = |it: &Replica| it.process.as_ref().unwrap().0;
+        for other in (0..self.replicas.len())
+            .filter(|&it| it != slot)
+            .take(count)
+        {
+            for (here, there) in [(slot, other), (other, slot)] {
+                let id = id_of(&self.replicas[there]);
+                let (_, process) = self.replicas[here].process.as_mut().unwrap();
+                process.disconnected(id);
+                process.replica_connected(id);
+            }
+        }
+    }
+
     fn rehome(&mut self) {
         for (number, node) in self.nodes.iter_mut().enumerate() {
             let up = (0..self.replicas.len()).filter(|&it| self.replicas[it].process.is_some());

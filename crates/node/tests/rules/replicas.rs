@@ -1,0 +1,63 @@
+//! Which replica a node confirms at.
+
+use kedge_core::{
+    ids::Nonce,
+    session::{ToNode, ToRegistry},
+};
+use kedge_node::{Event, Output};
+
+use crate::script::*;
+
+const NEAR: u8 = 1;
+const FAR: u8 = 2;
+
+#[test]
+fn a_broken_link_sends_the_round_elsewhere_at_once() {
+    let mut script = awaiting_the_near_replica();
+    script.handle(Event::ReplicaUnlinked { slot: NEAR });
+    assert_eq!(last_round(&script).0, FAR);
+}
+
+#[test]
+fn a_late_replica_is_passed_over_unless_it_still_answers_first() {
+    for (first, next) in [(NEAR, NEAR), (FAR, FAR)] {
+        let mut script = awaiting_the_near_replica();
+        let late = last_round(&script);
+        script.await_round();
+        let hedge = last_round(&script);
+        assert_eq!(hedge.0, FAR);
+
+        let (slot, id) = if first == NEAR { late } else { hedge };
+        let message = ToNode::Confirmed(Box::new(script.confirmed(id)));
+        script.handle(Event::Registry { slot, message });
+        script.await_round();
+        assert_eq!(last_round(&script).0, next);
+    }
+}
+
+fn awaiting_the_near_replica() -> Script {
+    let mut script = Script::serving();
+    // Closes the round that serving began.
+    script.confirm();
+    let id = script.clock().since_boot.as_micros() as u64;
+    for slot in [NEAR, FAR] {
+        let (nonce, ready) = (Nonce::default(), true);
+        let message = ToNode::Pong { id, nonce, ready };
+        script.handle(Event::Registry { slot, message });
+        script.pass(2 * MOMENT);
+    }
+    script.await_round();
+    assert_eq!(last_round(&script).0, NEAR);
+    script
+}
+
+fn last_round(script: &Script) -> (u8, u64) {
+    let round = |output: &Output| match output {
+        Output::Registry {
+            slot,
+            message: ToRegistry::Confirm(confirm),
+        } => Some((*slot, confirm.id)),
+        _ => None,
+    };
+    script.outputs.iter().rev().find_map(round).unwrap()
+}
