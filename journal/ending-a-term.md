@@ -21,7 +21,8 @@ it because their replicas never fall behind.
 - The clock counts as frozen only after four batches with one reading.
 - Silence counts only while most other members are heard. Otherwise it is the leader that hears late.
 - Every failed term doubles the limits, up to 16 times, until anchors have been steady for 5 s. The limit for silence
-  starts doubling one failure later, since machines often die in pairs.
+  starts doubling one failure later, since machines often die in pairs. No limit passes 6 s, for the reason in
+  [links that keep breaking](links-that-keep-breaking.md).
 
 The first and last have tests that failed before the change. The run with 200 nodes was not repeated for this entry.
 

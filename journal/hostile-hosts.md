@@ -89,8 +89,8 @@ storm was not separated.
 The soak thus no longer makes an unbounded storm of reconnections, which needs a test of its own. Two runs of 10 minutes followed,
 with 48 faults each and no broken promise. Seed 1 answered 99.6% on time. Seed 2 answered 95.9%, and that one is Kedge's fault: while
 traffic in us-east was being altered, four terms ended in 8 s, the registry's patience doubled each time, and the fifth sequencer was
-left for 23 s without an anchor. Nodes refused until 20 s after the fault had ended. Why that term made no progress is not yet known.
-To see it: `kedge-lab run workloads/soak.toml --seed 2 --seconds 600`, from 222 s.
+left for 23 s without an anchor. Nodes refused until 20 s after the fault had ended. That back-off was only a part of it:
+see [links that keep breaking](links-that-keep-breaking.md).
 
 ## Checking an hour
 

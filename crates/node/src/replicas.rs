@@ -76,7 +76,7 @@ impl Replicas {
     /// It answered before any that was asked in its place, so giving up on it was a mistake.
     pub fn forgive(&mut self, slot: u8) {
         if let Some(replica) = self.slots.get_mut(usize::from(slot)) {
-            replica.ready |= replica.failed.take().is_some();
+            replica.ready |= replica.failed.take().and(replica.round_trip).is_some();
         }
     }
 

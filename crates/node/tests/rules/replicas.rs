@@ -27,9 +27,7 @@ fn a_late_replica_is_passed_over_unless_it_still_answers_first() {
         let hedge = last_round(&script);
         assert_eq!(hedge.0, FAR);
 
-        let (slot, id) = if first == NEAR { late } else { hedge };
-        let message = ToNode::Confirmed(Box::new(script.confirmed(id)));
-        script.handle(Event::Registry { slot, message });
+        answer(&mut script, if first == NEAR { late } else { hedge });
         script.await_round();
         assert_eq!(last_round(&script).0, next);
     }
@@ -37,8 +35,7 @@ fn a_late_replica_is_passed_over_unless_it_still_answers_first() {
 
 fn awaiting_the_near_replica() -> Script {
     let mut script = Script::serving();
-    // Closes the round that serving began.
-    script.confirm();
+
     let id = script.clock().since_boot.as_micros() as u64;
     for slot in [NEAR, FAR] {
         let (nonce, ready) = (Nonce::default(), true);
@@ -46,9 +43,18 @@ fn awaiting_the_near_replica() -> Script {
         script.handle(Event::Registry { slot, message });
         script.pass(2 * MOMENT);
     }
+    for slot in [FAR, NEAR, NEAR] {
+        let id = script.await_round();
+        answer(&mut script, (slot, id));
+    }
     script.await_round();
     assert_eq!(last_round(&script).0, NEAR);
     script
+}
+
+fn answer(script: &mut Script, (slot, id): (u8, u64)) {
+    let message = ToNode::Confirmed(Box::new(script.confirmed(id)));
+    script.handle(Event::Registry { slot, message });
 }
 
 fn last_round(script: &Script) -> (u8, u64) {
