@@ -26,7 +26,7 @@ use crate::{
     audit::Event,
     lane::{App, Lane},
     metrics::Op,
-    rounds::{Forward, Need},
+    rounds::{Booked, Forward, Need},
     shares::Held,
 };
 
@@ -89,9 +89,8 @@ impl Client {
         deadline: Instant,
     ) -> Result<(u64, Bytes), Error> {
         limits::check_name(name)?;
-        let round = self.lane.rounds.confirm(Need::Head);
-        let permit = round.permit().await?;
-        self.turn(4, deadline).await?;
+        let mut round = self.confirmed_turn(Need::Head, 4);
+        let permit = round.permit_by(deadline).await?;
         let found = permit.get(&self.caller, name, which);
         let version = found
             .as_ref()
@@ -115,9 +114,8 @@ impl Client {
         if !(1..=limits::MAX_PAGE).contains(&(limit as usize)) {
             return Err(Error::new(Code::Invalid, "a page holds 1 to 1,000 names"));
         }
-        let round = self.lane.rounds.confirm(Need::Head);
-        let permit = round.permit().await?;
-        self.turn(4 + u64::from(limit) / 4, deadline).await?;
+        let mut round = self.confirmed_turn(Need::Head, 4 + u64::from(limit) / 4);
+        let permit = round.permit_by(deadline).await?;
         let page = permit.list(&self.caller, prefix, after, limit as usize)?;
         self.lane
             .audit
@@ -244,11 +242,15 @@ impl Client {
         self.app.line.charge(micros);
     }
 
-    /// Waits until the app may do about this many microseconds of work. Take it just before the
-    /// work, not before a confirm, or a round would still release a whole storm at once.
+    /// Waits until the app may do about this many microseconds of work.
     pub async fn turn(&self, micros: u64, deadline: Instant) -> Result<(), Error> {
         let taken = self.lane.turns.take(&self.app.line, micros, deadline).await;
         taken.then_some(()).ok_or_else(overloaded)
+    }
+
+    /// A confirm, and then a turn.
+    pub fn confirmed_turn(&self, need: Need, micros: u64) -> Booked {
+        (self.lane.rounds).confirm_and_book(need, &self.app.line, micros)
     }
 
     pub fn touch(&self) {
@@ -290,7 +292,7 @@ impl Drop for Client {
 /// How long a client may leave its answers unread, or a frame half sent.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
-fn overloaded() -> Error {
+pub fn overloaded() -> Error {
     let why = "this app is using more than its share of this node; slow down, or try another node";
     Error::new(Code::Overloaded, why)
 }

@@ -135,9 +135,8 @@ impl Exchange {
         let _held = client.hold(body.most_bytes())?;
         let body = body.finish(self.deadline).await?;
         let request = api::parse_derive(&body)?;
-        let round = client.lane.rounds.confirm(Need::View);
+        let mut round = client.confirmed_turn(Need::View, REQUEST_MICROS);
         let permit = round.permit_by(self.deadline).await?;
-        client.turn(REQUEST_MICROS, self.deadline).await?;
         let (keys, mut key) = (permit.keys(&client.caller, 1)?, Vec::new());
         client.derive(&keys, [request.request()].into_iter(), &mut key)?;
         Ok(render::key(&request, &key))
@@ -174,9 +173,8 @@ impl Exchange {
             Route::Derive => self.derive().await,
             Route::Batch => {
                 let body = body.finish(deadline).await?;
-                let round = client.lane.rounds.confirm(Need::View);
+                let mut round = client.confirmed_turn(Need::View, body.len() as u64 / 64);
                 let permit = round.permit_by(deadline).await?;
-                client.turn(body.len() as u64 / 64, deadline).await?;
                 let requests = api::parse_batch(&body)?;
                 let (keys, mut out) = (permit.keys(&client.caller, requests.len())?, Vec::new());
                 client.derive(&keys, requests.iter().map(DeriveJson::request), &mut out)?;

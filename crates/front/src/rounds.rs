@@ -27,9 +27,10 @@ use tokio::{
 
 use crate::{
     audit::{Event, Log},
+    client::overloaded,
     port::Shared,
     shares::Held,
-    turns::Turns,
+    turns::{self, Booking, Line, Turns},
 };
 
 /// A token's low byte names its lane.
@@ -40,7 +41,9 @@ const OVERLAP: Duration = Duration::from_millis(2);
 /// With this many requests waiting for their turn, the lane has work for longer than a round is held.
 const BACKLOG: usize = 96;
 /// The node answers sooner, unless its thread is stuck.
-const PATIENCE: Duration = Duration::from_millis(3500);
+const PATIENCE: Duration = Duration::from_millis(3300);
+/// For a round and then a turn.
+const LONGEST_WAIT: Duration = (OVERLAP.saturating_add(PATIENCE)).saturating_add(turns::MAX_WAIT);
 /// Clients renew every 2 s, so few hold an older one.
 const ROSTERS_KEPT: usize = 16;
 
@@ -69,6 +72,12 @@ pub struct Leasing {
     leaf: usize,
 }
 
+/// A request's place in a round, and then in its app's line.
+pub struct Booked {
+    ticket: Ticket,
+    turn: oneshot::Receiver<()>,
+}
+
 struct Confirmed {
     permit: Permit,
     nonces: Option<MerkleTree>,
@@ -77,11 +86,13 @@ struct Confirmed {
 struct Open {
     ticket: Ticket,
     nonces: Vec<Hash>,
+    bookings: Vec<Booking>,
 }
 
 struct Sent {
     ticket: Ticket,
     nonces: Option<MerkleTree>,
+    bookings: Vec<Booking>,
     need: Need,
     at: Instant,
 }
@@ -138,11 +149,21 @@ impl Rounds {
     }
 
     pub fn confirm(&self, need: Need) -> Ticket {
-        self.join(need, None).0
+        self.join(need, |_| ()).0
+    }
+
+    /// The turn comes after the confirm, or a round would release a whole storm at once.
+    pub fn confirm_and_book(&self, need: Need, line: &Arc<Line>, cost: u64) -> Booked {
+        let (booking, turn) = line.book(cost);
+        let (ticket, ()) = self.join(need, |round| round.bookings.push(booking));
+        Booked { ticket, turn }
     }
 
     pub fn begin_lease(&self, nonce: Nonce) -> Leasing {
-        let (ticket, leaf) = self.join(Need::View, Some(nonce_leaf(&nonce)));
+        let (ticket, leaf) = self.join(Need::View, |round| {
+            round.nonces.push(nonce_leaf(&nonce));
+            round.nonces.len() - 1
+        });
         Leasing {
             nonce,
             ticket,
@@ -194,19 +215,17 @@ impl Rounds {
         let _ = self.inbox.send(Message::Reply(Box::new(reply)));
     }
 
-    /// Also returns the nonce's place in the round's tree.
-    fn join(&self, need: Need, nonce: Option<Hash>) -> (Ticket, usize) {
+    fn join<T>(&self, need: Need, add: impl FnOnce(&mut Open) -> T) -> (Ticket, T) {
         let mut open = self.open.lock();
         let round = open[need as usize].get_or_insert_with(|| {
             let _ = self.inbox.send(Message::Opened);
             Open {
                 ticket: Ticket(Arc::default()),
                 nonces: Vec::new(),
+                bookings: Vec::new(),
             }
         });
-        let leaf = round.nonces.len();
-        round.nonces.extend(nonce);
-        (Ticket(round.ticket.0.clone()), leaf)
+        (Ticket(round.ticket.0.clone()), add(round))
     }
 }
 
@@ -215,20 +234,29 @@ impl Ticket {
         Ok(&self.confirmed().await?.permit)
     }
 
-    /// For a request that may have used up its time already. Otherwise it needs no timer of its own.
-    pub async fn permit_by(&self, deadline: Instant) -> Result<&Permit, Error> {
-        if Instant::now() + PATIENCE + OVERLAP <= deadline {
-            return self.permit().await;
-        }
-        let permit = Box::pin(timeout_at(deadline, self.permit())).await;
-        permit.unwrap_or_else(|_| {
-            let why = "the request's body arrived too slowly to be answered in time; try again";
-            Err(Error::new(Code::Unavailable, why))
-        })
-    }
-
     async fn confirmed(&self) -> Result<&Confirmed, Error> {
         self.0.wait().await.as_ref().map_err(Error::clone)
+    }
+}
+
+impl Booked {
+    /// Only a request that has used up some of its time needs a timer.
+    pub async fn permit_by(&mut self, deadline: Instant) -> Result<&Permit, Error> {
+        let has_turn = if Instant::now() + LONGEST_WAIT <= deadline {
+            (&mut self.turn).await.is_ok()
+        } else {
+            let turn = Box::pin(timeout_at(deadline, &mut self.turn));
+            matches!(turn.await, Ok(Ok(())))
+        };
+        match self.ticket.0.get() {
+            Some(Ok(confirmed)) if has_turn => Ok(&confirmed.permit),
+            Some(Ok(_)) => Err(overloaded()),
+            Some(Err(error)) => Err(error.clone()),
+            None => {
+                let why = "the request arrived too slowly to be answered in time; try again";
+                Err(Error::new(Code::Unavailable, why))
+            }
+        }
     }
 }
 
@@ -317,7 +345,12 @@ impl Courier {
     }
 
     fn send(&mut self, need: Need) {
-        let Some(Open { ticket, nonces }) = self.open.lock()[need as usize].take() else {
+        let Some(Open {
+            ticket,
+            nonces,
+            bookings,
+        }) = self.open.lock()[need as usize].take()
+        else {
             return;
         };
         self.sent_at[need as usize] = Instant::now();
@@ -328,6 +361,7 @@ impl Courier {
             Sent {
                 ticket,
                 nonces,
+                bookings,
                 need,
                 at: Instant::now(),
             },
@@ -344,7 +378,11 @@ impl Courier {
         if let Some((
             _,
             Sent {
-                ticket, nonces, at, ..
+                ticket,
+                nonces,
+                bookings,
+                at,
+                ..
             },
         )) = place.ok().and_then(|place| self.sent.remove(place))
         {
@@ -352,8 +390,12 @@ impl Courier {
                 .timings
                 .confirm
                 .observe(at.elapsed().as_secs_f64());
+            let is_granted = result.is_ok();
             let confirmed = result.map(|permit| Confirmed { permit, nonces });
             let _ = ticket.0.set(confirmed.map_err(Error::from));
+            if is_granted {
+                self.turns.admit(bookings, Instant::now());
+            }
         }
     }
 

@@ -26,7 +26,7 @@ const QUANTUM: i64 = 1000;
 const MAX_DEBT: i64 = 32 * QUANTUM;
 /// Longer than a line of small requests can get within the app's memory. They are better kept
 /// waiting, since refusing one costs as much as answering it.
-const MAX_WAIT: Duration = Duration::from_secs(1);
+pub const MAX_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Turns {
@@ -43,6 +43,13 @@ pub struct Line {
     waiters: Mutex<VecDeque<Waiter>>,
 }
 
+/// A turn that a request asked for when it joined a round, so that it is woken once for both.
+pub struct Booking {
+    line: Arc<Line>,
+    cost: u64,
+    go: oneshot::Sender<()>,
+}
+
 struct Waiter {
     cost: u64,
     since: Instant,
@@ -54,32 +61,48 @@ impl Line {
     pub fn charge(&self, cost: u64) {
         self.credit.fetch_sub(cost as i64, Relaxed);
     }
+
+    /// The receiver fails if the booking is dropped, or if its turn would take too long.
+    pub fn book(self: &Arc<Self>, cost: u64) -> (Booking, oneshot::Receiver<()>) {
+        let (line, (go, turn)) = (self.clone(), oneshot::channel());
+        (Booking { line, cost, go }, turn)
+    }
+
+    /// Takes a turn at once, unless others wait or the credit is spent.
+    fn try_take(&self, cost: u64) -> bool {
+        let is_free = self.waiters.lock().is_empty() && self.credit.load(Relaxed) > 0;
+        if is_free {
+            self.charge(cost);
+        }
+        is_free
+    }
 }
 
 impl Turns {
     /// Waits until the app may start work of about this cost. False if that would take too long, or
     /// last beyond the request's deadline.
     pub async fn take(&self, line: &Arc<Line>, cost: u64, deadline: Instant) -> bool {
-        let turn = {
-            let mut waiters = line.waiters.lock();
-            if waiters.is_empty() {
-                if line.credit.load(Relaxed) > 0 {
-                    line.charge(cost);
-                    return true;
-                }
-                self.busy.lock().push(line.clone());
-                self.became_busy.notify_one();
-            }
-            let ((go, turn), since) = (oneshot::channel(), Instant::now());
-            waiters.push_back(Waiter { cost, since, go });
-            self.waiting.fetch_add(1, Relaxed);
-            turn
-        };
-        if Instant::now() + MAX_WAIT <= deadline {
+        if line.try_take(cost) {
+            return true;
+        }
+        let ((booking, turn), now) = (line.book(cost), Instant::now());
+        self.queue(booking, now);
+        if now + MAX_WAIT <= deadline {
             return turn.await.is_ok();
         }
         // Boxed, so that only a request that is short of time carries a timer.
         matches!(Box::pin(timeout_at(deadline, turn)).await, Ok(Ok(())))
+    }
+
+    /// Gives each its turn, or its place in line.
+    pub fn admit(&self, bookings: Vec<Booking>, now: Instant) {
+        for booking in bookings {
+            if booking.line.try_take(booking.cost) {
+                let _ = booking.go.send(());
+            } else {
+                self.queue(booking, now);
+            }
+        }
     }
 
     pub fn waiting(&self) -> usize {
@@ -94,6 +117,16 @@ impl Turns {
                 task::yield_now().await;
             }
         }
+    }
+
+    fn queue(&self, Booking { line, cost, go }: Booking, since: Instant) {
+        let mut waiters = line.waiters.lock();
+        if waiters.is_empty() {
+            self.busy.lock().push(line.clone());
+            self.became_busy.notify_one();
+        }
+        waiters.push_back(Waiter { cost, since, go });
+        self.waiting.fetch_add(1, Relaxed);
     }
 
     /// Returns whether any line had waiters.

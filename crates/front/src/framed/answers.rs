@@ -353,9 +353,8 @@ async fn derive_confirmed(
     bytes: &[u8],
     deadline: Instant,
 ) -> Result<Vec<u8>, Error> {
-    let round = client.lane.rounds.confirm(Need::View);
-    let permit = round.permit().await?;
-    client.turn(1 + bytes.len() as u64 / 64, deadline).await?;
+    let mut round = client.confirmed_turn(Need::View, 1 + bytes.len() as u64 / 64);
+    let permit = round.permit_by(deadline).await?;
     let frame = frames::decode::<RequestFrame>(bytes).ok().flatten();
     let (epoch, requests) = match frame.map(|(frame, _)| (frame.epoch, frame.request)) {
         Some((epoch, Request::Derive(request))) => (epoch, vec![request]),
