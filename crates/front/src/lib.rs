@@ -7,6 +7,7 @@ pub mod api;
 pub mod audit;
 mod client;
 mod framed;
+mod gather;
 mod history;
 mod http;
 pub mod identity;

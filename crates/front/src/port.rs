@@ -28,6 +28,7 @@ use crate::{
     api::{DEADLINE, listen},
     audit::Trail,
     client::Order,
+    gather::Gather,
     history::History,
     lane::Lane,
     metrics, rounds,
@@ -67,6 +68,7 @@ pub struct Front {
 pub(crate) struct Shared {
     pub gate: Arc<Gate>,
     pub to_node: Box<dyn Fn(Request) + Send + Sync>,
+    pub gather: Gather,
     pub tls: Tls,
     pub history: History,
     pub trail: Trail,
@@ -84,6 +86,7 @@ impl Front {
         let handshakes = files / 8;
         let shared = Arc::new(Shared {
             tls: Tls::new(setup.tls_key, &setup.root),
+            gather: Gather::new(threads),
             history: History::default(),
             trail: Trail::start(setup.audit, setup.gate.clone(), threads)?,
             connections: Pool::new(files - handshakes),

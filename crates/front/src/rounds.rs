@@ -1,6 +1,4 @@
 //! One lane's requests to the node: confirms, which all waiting requests share, and writes.
-//!
-//! † A request joins only a round that has not been sent, so its confirm starts after it arrived.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -18,7 +16,7 @@ use kedge_core::{
     write::{Action, Outcome, WriteId},
 };
 use kedge_node::{Permit, Reply, Request, TakenWrite};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::{
     sync::{SetOnce, mpsc, oneshot},
     task,
@@ -28,16 +26,14 @@ use tokio::{
 use crate::{
     audit::{Event, Log},
     client::overloaded,
+    gather::{OVERLAP, Open, Part},
     port::Shared,
     shares::Held,
-    turns::{self, Booking, Line, Turns},
+    turns::{self, Line, Turns},
 };
 
 /// A token's low byte names its lane.
 pub const MAX_LANES: usize = 256;
-/// While a round is out, the next waits this long at most. Nearby, rounds then follow one another
-/// and grow with the load; over a long round trip they overlap.
-const OVERLAP: Duration = Duration::from_millis(2);
 /// With this many requests waiting for their turn, the lane has work for longer than a round is held.
 const BACKLOG: usize = 96;
 /// The node answers sooner, unless its thread is stuck.
@@ -56,13 +52,15 @@ pub enum Need {
 }
 
 pub struct Rounds {
-    open: Arc<Mutex<[Option<Open>; 2]>>,
+    lane: usize,
+    shared: Arc<Shared>,
     /// Bounded by the memory that each request holds until it is answered.
     inbox: mpsc::UnboundedSender<Message>,
     rosters: Mutex<VecDeque<(Hash, Arc<Roster>)>>,
 }
 
 /// A request's place in a round.
+#[derive(Clone, Default)]
 pub struct Ticket(Arc<SetOnce<Result<Confirmed, Error>>>);
 
 /// A nonce's place in a round.
@@ -81,20 +79,6 @@ pub struct Booked {
 struct Confirmed {
     permit: Permit,
     nonces: Option<MerkleTree>,
-}
-
-struct Open {
-    ticket: Ticket,
-    nonces: Vec<Hash>,
-    bookings: Vec<Booking>,
-}
-
-struct Sent {
-    ticket: Ticket,
-    nonces: Option<MerkleTree>,
-    bookings: Vec<Booking>,
-    need: Need,
-    at: Instant,
 }
 
 pub struct Forward {
@@ -129,20 +113,18 @@ pub fn lane_of(reply: &Reply) -> usize {
 impl Rounds {
     pub fn start(lane: usize, shared: Arc<Shared>, audit: Arc<Log>, turns: Arc<Turns>) -> Self {
         let (inbox, messages) = mpsc::unbounded_channel();
-        let open = Arc::<Mutex<_>>::default();
         let courier = Courier {
-            shared,
+            lane,
+            shared: shared.clone(),
             audit,
             turns,
-            sent_at: [Instant::now(); 2],
-            open: Arc::clone(&open),
             token: lane as u64,
-            sent: VecDeque::new(),
             writes: HashMap::new(),
         };
         tokio::spawn(courier.run(messages));
         Self {
-            open,
+            lane,
+            shared,
             inbox,
             rosters: Mutex::default(),
         }
@@ -216,16 +198,9 @@ impl Rounds {
     }
 
     fn join<T>(&self, need: Need, add: impl FnOnce(&mut Open) -> T) -> (Ticket, T) {
-        let mut open = self.open.lock();
-        let round = open[need as usize].get_or_insert_with(|| {
-            let _ = self.inbox.send(Message::Opened);
-            Open {
-                ticket: Ticket(Arc::default()),
-                nonces: Vec::new(),
-                bookings: Vec::new(),
-            }
-        });
-        (Ticket(round.ticket.0.clone()), add(round))
+        let mut part = self.shared.gather.part(self.lane);
+        let round = part.join(need, || _ = self.inbox.send(Message::Opened));
+        (round.ticket.clone(), add(round))
     }
 }
 
@@ -262,14 +237,11 @@ impl Booked {
 
 /// Carries a lane's requests to the node, and wakes those who wait from the lane's own thread.
 struct Courier {
+    lane: usize,
     shared: Arc<Shared>,
     audit: Arc<Log>,
     turns: Arc<Turns>,
-    sent_at: [Instant; 2],
-    open: Arc<Mutex<[Option<Open>; 2]>>,
     token: u64,
-    /// Oldest first.
-    sent: VecDeque<(u64, Sent)>,
     writes: HashMap<u64, Forwarded>,
 }
 
@@ -284,22 +256,25 @@ impl Courier {
                 () = &mut timer, if wake.is_some() => wake = None,
                 else => return,
             }
-            if [Need::View, Need::Head]
-                .iter()
-                .any(|&need| self.is_due(need))
-            {
-                // Lets every connection with input join first.
+            // Lets every connection with input join first, for as long as more keep coming.
+            let mut joined = 0;
+            while self.is_gathering(&mut joined) {
                 task::yield_now().await;
+                self.handle_all(&mut inbox);
             }
-            while let Ok(message) = inbox.try_recv() {
-                self.handle(message);
-            }
+            self.handle_all(&mut inbox);
             let next = self.advance();
             // An early timer costs one idle wake, which is less than setting it for every round.
             if let Some(next) = next.filter(|&next| wake.is_none_or(|wake| next < wake)) {
                 timer.as_mut().reset(next);
                 wake = Some(next);
             }
+        }
+    }
+
+    fn handle_all(&mut self, inbox: &mut mpsc::UnboundedReceiver<Message>) {
+        while let Ok(message) = inbox.try_recv() {
+            self.handle(message);
         }
     }
 
@@ -314,88 +289,53 @@ impl Courier {
         }
     }
 
-    /// Sends the rounds that are due and fails those that are overdue. Returns when to come back.
-    fn advance(&mut self) -> Option<Instant> {
-        while let Some((token, oldest)) = self.sent.front()
-            && oldest.at.elapsed() >= PATIENCE
-        {
-            self.confirmed(*token, Err(Refusal::NoRegistry));
+    /// `joined` is how many requests it had last time.
+    fn is_gathering(&self, joined: &mut usize) -> bool {
+        let (part, now) = (self.part(), Instant::now());
+        let before = std::mem::replace(joined, part.requests());
+        let is_growing = || *joined > before && part.waits_until(now).is_some();
+        self.due_at(&part).is_some_and(|due| due <= now) && (before == 0 || is_growing())
+    }
+
+    /// Sends a round if one is due, and fails those that are overdue. Returns when to come back.
+    fn advance(&self) -> Option<Instant> {
+        let now = Instant::now();
+        let expiry = || (self.part().oldest_sent()).map(|sent| (sent.token, sent.at + PATIENCE));
+        while let Some((token, _)) = expiry().filter(|(_, at)| *at <= now) {
+            self.confirmed(token, Err(Refusal::NoRegistry));
         }
-        let mut next = None;
-        for need in [Need::View, Need::Head] {
-            if self.is_due(need) {
-                self.send(need);
-            } else if self.open.lock()[need as usize].is_some() {
-                next = next.into_iter().chain(self.held_until(need)).min();
-            }
+        let due = self.due_at(&self.part());
+        match due {
+            Some(due) if due > now => return Some(due),
+            Some(_) => match self.shared.gather.leave(self.lane, now) {
+                Ok(requests) => requests.into_iter().for_each(&self.shared.to_node),
+                Err(until) => return Some(until),
+            },
+            None => {}
         }
-        next.or(self.sent.front().map(|(_, oldest)| oldest.at + PATIENCE))
+        expiry().map(|(_, at)| at)
     }
 
-    fn is_due(&self, need: Need) -> bool {
-        self.open.lock()[need as usize].is_some()
-            && self
-                .held_until(need)
-                .is_none_or(|until| until <= Instant::now())
+    fn due_at(&self, part: &Part) -> Option<Instant> {
+        part.due_at(self.turns.waiting() >= BACKLOG)
     }
 
-    fn held_until(&self, need: Need) -> Option<Instant> {
-        let is_out = self.sent.iter().any(|(_, sent)| sent.need == need);
-        (is_out || self.turns.waiting() >= BACKLOG).then(|| self.sent_at[need as usize] + OVERLAP)
+    fn part(&self) -> MutexGuard<'_, Part> {
+        self.shared.gather.part(self.lane)
     }
 
-    fn send(&mut self, need: Need) {
-        let Some(Open {
-            ticket,
-            nonces,
-            bookings,
-        }) = self.open.lock()[need as usize].take()
-        else {
+    fn confirmed(&self, token: u64, result: Result<Permit, Refusal>) {
+        let now = Instant::now();
+        let Some(sent) = self.part().answered(token, now) else {
             return;
         };
-        self.sent_at[need as usize] = Instant::now();
-        let (token, nonces) = (self.next_token(), MerkleTree::new(nonces));
-        let (read, root) = (need == Need::Head, nonces.as_ref().map(MerkleTree::root));
-        self.sent.push_back((
-            token,
-            Sent {
-                ticket,
-                nonces,
-                bookings,
-                need,
-                at: Instant::now(),
-            },
-        ));
-        (self.shared.to_node)(Request::Confirm {
-            token,
-            read,
-            nonces: root,
-        });
-    }
-
-    fn confirmed(&mut self, token: u64, result: Result<Permit, Refusal>) {
-        let place = self.sent.binary_search_by_key(&token, |(token, _)| *token);
-        if let Some((
-            _,
-            Sent {
-                ticket,
-                nonces,
-                bookings,
-                at,
-                ..
-            },
-        )) = place.ok().and_then(|place| self.sent.remove(place))
-        {
-            self.shared
-                .timings
-                .confirm
-                .observe(at.elapsed().as_secs_f64());
-            let is_granted = result.is_ok();
-            let confirmed = result.map(|permit| Confirmed { permit, nonces });
-            let _ = ticket.0.set(confirmed.map_err(Error::from));
-            if is_granted {
-                self.turns.admit(bookings, Instant::now());
-            }
+        let waited = now - sent.at;
+        self.shared.timings.confirm.observe(waited.as_secs_f64());
+        let (is_granted, nonces) = (result.is_ok(), sent.nonces);
+        let confirmed = result.map(|permit| Confirmed { permit, nonces });
+        let _ = sent.ticket.0.set(confirmed.map_err(Error::from));
+        if is_granted {
+            self.turns.admit(sent.bookings, now);
         }
     }
 
