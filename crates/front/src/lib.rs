@@ -16,6 +16,7 @@ mod metrics;
 pub mod monitor;
 mod port;
 mod rounds;
+mod settle;
 mod shares;
 mod tls;
 mod turns;
