@@ -1,25 +1,24 @@
 //! Drives closed loops against any system, and measures their rate, their waits and the servers' CPU time.
 
-use std::cell::RefCell;
 use std::num::NonZeroUsize;
 use std::ops::Range;
-use std::rc::Rc;
-use std::sync::{Barrier, OnceLock};
+use std::sync::{Arc, Barrier, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use rustix::thread::{CpuSet, sched_setaffinity};
 use serde::Serialize;
-use tokio::task::{JoinSet, LocalSet};
+use tokio::task::JoinSet;
 
 use crate::check::{DEADLINE, Tally};
 
 /// One closed loop: it has one request in flight.
-pub trait Lane: 'static {
+pub trait Lane: Send + 'static {
     /// True if it was answered, and false if it was refused. A wrong answer is an error.
-    async fn perform(&mut self) -> Result<bool>;
+    fn perform(&mut self) -> impl Future<Output = Result<bool>> + Send;
 
     /// Checks what can be checked only afterwards.
     async fn finish(&mut self) -> Result<()> {
@@ -82,7 +81,7 @@ impl Loops {
             });
             let timed = timed();
             let (clients, runtime) = started?;
-            LocalSet::new().block_on(&runtime, drive(clients, timed))
+            runtime.block_on(drive(clients, timed))
         };
         let cpu_at = |time: Instant| {
             std::thread::sleep(time.saturating_duration_since(Instant::now()));
@@ -144,8 +143,10 @@ impl Counts {
 }
 
 /// Runs one thread's clients, and counts the requests that end inside `timed`.
+///
+/// Lanes are ordinary tasks. A `LocalSet` would stop them every 61 polls, which cuts the library's writes short.
 async fn drive<L: Lane>(clients: Vec<Vec<L>>, timed: Range<Instant>) -> Result<Counts> {
-    let counts = Rc::new(RefCell::new(Counts {
+    let counts = Arc::new(Mutex::new(Counts {
         by_client: vec![0; clients.len()],
         ..Counts::default()
     }));
@@ -153,13 +154,13 @@ async fn drive<L: Lane>(clients: Vec<Vec<L>>, timed: Range<Instant>) -> Result<C
     for (client, lanes) in clients.into_iter().enumerate() {
         for mut lane in lanes {
             let (counts, timed) = (counts.clone(), timed.clone());
-            running.spawn_local(async move {
+            running.spawn(async move {
                 let mut began = Instant::now();
                 while began < timed.end {
                     let answered = lane.perform().await?;
                     let ended = Instant::now();
                     if timed.contains(&ended) {
-                        let counts = &mut *counts.borrow_mut();
+                        let counts = &mut *counts.lock();
                         counts.by_client[client] += u64::from(answered);
                         let tally = match answered {
                             true => &mut counts.answers,
@@ -179,5 +180,5 @@ async fn drive<L: Lane>(clients: Vec<Vec<L>>, timed: Range<Instant>) -> Result<C
     for lanes in lanes.chunks_mut(64) {
         try_join_all(lanes.iter_mut().map(L::finish)).await?;
     }
-    Ok(counts.take())
+    Ok(std::mem::take(&mut counts.lock()))
 }
