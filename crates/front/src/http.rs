@@ -30,7 +30,6 @@ use crate::{
     client::{Client, Order, STALL_TIMEOUT},
     metrics::Op,
     rounds::Need,
-    settle::settled,
     shares::Held,
     tls::Stream,
     watch::Watch,
@@ -56,7 +55,7 @@ pub async fn serve_1(stream: Box<Stream>, client: Arc<Client>) {
     // Closing an idle connection could cross a request, so until the end a drain only marks answers.
     tokio::select! {
         biased;
-        _ = settled(|cx| connection.poll_without_shutdown(cx)) => {}
+        _ = std::future::poll_fn(|cx| connection.poll_without_shutdown(cx)) => {}
         () = client.ordered(Order::Close) => {
             std::pin::Pin::new(&mut connection).graceful_shutdown();
             let _ = std::future::poll_fn(|cx| connection.poll_without_shutdown(cx)).await;

@@ -16,7 +16,6 @@ mod metrics;
 pub mod monitor;
 mod port;
 mod rounds;
-mod settle;
 mod shares;
 mod tls;
 mod turns;
