@@ -84,9 +84,9 @@ nothing at a different moment, and stayed there for up to 11 minutes. Stopping t
 profile showed its one thread full of TLS handshakes, with 2,900 sockets open. A plain client dialled once for each waiting request.
 With a backlog, every dial outlasted its 900 ms, and was made again. A plain client now dials two at a time, and waits still run from
 the scheduled send. After the same 3 s stop, it was back in 9 s on a busy machine. Whether the library's own dials add to such a
-storm was not separated.
+storm was [tested later](storms-from-the-library.md).
 
-The soak thus no longer makes an unbounded storm of reconnections, which needs a test of its own. Two runs of 10 minutes followed,
+The soak thus no longer makes an unbounded storm of reconnections, which now has a test of its own. Two runs of 10 minutes followed,
 with 48 faults each and no broken promise. Seed 1 answered 99.6% on time. Seed 2 answered 95.9%, and that one is Kedge's fault: while
 traffic in us-east was being altered, four terms ended in 8 s, the registry's patience doubled each time, and the fifth sequencer was
 left for 23 s without an anchor. Nodes refused until 20 s after the fault had ended. That back-off was only a part of it:

@@ -1,0 +1,52 @@
+# Storms from the library
+
+## Handshakes after a stall
+
+The lab's plain client once [fell into a storm of handshakes](hostile-hosts.md#the-loads-own-collapse). To see whether the library
+can, I stopped processes under a load of library clients on one thread, with 9 nodes, all on 4 cores.
+
+| Stopped | Clients | Version | Derives late afterwards, for |
+|---|---|---|---|
+| The clients, 3 s | 3,000 | Before | 2 s |
+| The clients, 9 s | 3,000 | Before | 7 s |
+| Every node, 3 s | 3,000 | Before | 14 s |
+| The same | 3,000 | After | 9 s |
+| The same | 2,000 | Before | 8 s |
+| The same | 2,000 | After | 2 s |
+| Every node, 9 s | 3,000 | Before | Over 18 s, until the run ended |
+
+I expected the clients' own stall to do it, and it does not: a client reads its replies before it looks at its timers, so it
+made no new connections. A stall of the nodes did. A request that had tried every link dialled more, and at five the client
+closed an old link every 400 ms to make room. When the nodes woke, it had handshakes to finish and nothing else.
+
+Now it closes a link for room only when no dial is pending. The price is that a client whose five nodes have all vanished
+without a reset tries a sixth after 3 or 4 s, instead of within a second or two. A stall still costs each client two
+handshakes, and one that outlasts the 3 s of silence still costs the old links. The 9 s stall was not run again.
+
+## A crowd of plain clients
+
+`storms.rs` has 1,500 plain clients redial a node, slowed tenfold, whenever 300 ms pass. The node needed no change. In one
+run the crowd timed out 10,915 times and only about 200 handshakes ended, so newcomers get almost nothing in such a storm. The
+connections from before it were kept and answered, and a new client had its answer 1 s after it.
+
+## P-384
+
+Nothing in Kedge has a P-384 key. It was rustls: with its default groups, a client sends a P-384 key share beside the hybrid one,
+and the node never picks it. That was about 2% of the load's profile in a storm. The library now offers only the hybrid exchange.
+The lab's plain client keeps the defaults, as a user's would.
+
+## Writes past saturation
+
+A caller that retries `Overloaded` at once made two more refusals each time, and a flood cut useful writes to 71% of their peak.
+A pause alone can't mend that: 61,000 callers that each wait 100 ms still make 600,000 requests a second. So after a refusal the client
+limits its writes in flight, and refuses the excess itself (`driver/throttle.rs`).
+
+Four cores could not show the gain, since the callers' own loops took the servers' time. With the first rule for the limit, two runs each:
+
+| 240 clients with 256 callers each | Writes a second | For each CPU-second of the servers |
+|---|---|---|
+| Before | 40,700 and 37,400 | 15,300 and 14,600 |
+| After | 42,500 and 34,300 | 18,600 and 16,500 |
+
+That rule raised the limit by one for each round trip, and was unfair: a client refused in the first burst stayed near one write
+in flight, and got 2 to 4% of the mean rate. [Performance](../docs/performance.md) has the present figures.
