@@ -56,7 +56,7 @@ impl Replicas {
             let replica = &self.slots[slot];
             match is_near(replica) {
                 true => None,
-                false => Some((replica.failed, replica.nonce.is_none())),
+                false => Some((replica.failed, replica.nonce.is_none(), replica.round_trip)),
             }
         });
         best.unwrap_or(0) as u8

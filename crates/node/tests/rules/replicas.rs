@@ -33,16 +33,23 @@ fn a_late_replica_is_passed_over_unless_it_still_answers_first() {
     }
 }
 
+#[test]
+fn the_nearest_is_asked_while_all_blame_their_own_links() {
+    for slots in [[0, 1, 2], [1, 2, 0], [2, 0, 1]] {
+        let mut script = Script::serving();
+        for slot in slots {
+            let id = script.await_round();
+            answer(&mut script, (slot, id));
+        }
+        pongs(&mut script, &slots, false);
+        script.await_round();
+        assert_eq!(last_round(&script).0, slots[0]);
+    }
+}
+
 fn awaiting_the_near_replica() -> Script {
     let mut script = Script::serving();
-
-    let id = script.clock().since_boot.as_micros() as u64;
-    for slot in [NEAR, FAR] {
-        let (nonce, ready) = (Nonce::default(), true);
-        let message = ToNode::Pong { id, nonce, ready };
-        script.handle(Event::Registry { slot, message });
-        script.pass(2 * MOMENT);
-    }
+    pongs(&mut script, &[NEAR, FAR], true);
     for slot in [FAR, NEAR, NEAR] {
         let id = script.await_round();
         answer(&mut script, (slot, id));
@@ -50,6 +57,19 @@ fn awaiting_the_near_replica() -> Script {
     script.await_round();
     assert_eq!(last_round(&script).0, NEAR);
     script
+}
+
+/// Nearest first.
+fn pongs(script: &mut Script, slots: &[u8], ready: bool) {
+    let (id, nonce) = (
+        script.clock().since_boot.as_micros() as u64,
+        Nonce::default(),
+    );
+    for &slot in slots {
+        let message = ToNode::Pong { id, nonce, ready };
+        script.handle(Event::Registry { slot, message });
+        script.pass(2 * MOMENT);
+    }
 }
 
 fn answer(script: &mut Script, (slot, id): (u8, u64)) {
