@@ -175,7 +175,6 @@ fn an_id_is_not_called_too_old_once_it_has_gone_to_a_later_term() {
     }
 }
 
-/// The node is the sequencer, and has stored this block of its own client's write.
 #[test]
 fn a_node_serves_but_does_not_sequence_while_it_fetches_a_damaged_value() {
     let (mut script, block) = written();
@@ -207,6 +206,7 @@ fn a_node_serves_but_does_not_sequence_while_it_fetches_a_damaged_value() {
     assert!(script.last_block().is_none());
 }
 
+/// The node is the sequencer, and has stored this block of its own client's write.
 fn written() -> (Script, Block) {
     let mut script = Script::sequencing();
     request_write(&mut script);
