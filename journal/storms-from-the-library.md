@@ -48,5 +48,11 @@ Four cores could not show the gain, since the callers' own loops took the server
 | Before | 40,700 and 37,400 | 15,300 and 14,600 |
 | After | 42,500 and 34,300 | 18,600 and 16,500 |
 
-That rule raised the limit by one for each round trip, and was unfair: a client refused in the first burst stayed near one write
-in flight, and got 2 to 4% of the mean rate. [Performance](../docs/performance.md) has the present figures.
+That rule raised the limit by one for each round trip, down to a floor of one. On 32 quiet cores it kept the rate, but was unfair:
+a client refused in the first burst never caught up. Three runs of `put_flood` each, against 92,000 to 102,000 for `put_4k`:
+
+| Rule | Thousands of writes a second | The slowest client, over the mean |
+|---|---|---|
+| The first | 79, 86, 88 | 0.01 to 0.03 |
+| With a share for each instance at the node | 83, 82, 84 | 0.12 to 0.32 |
+| Also a floor of 32, and a rise of a quarter with each success (kept) | 89, 82, 82 | 0.58 to 0.68 |
