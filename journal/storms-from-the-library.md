@@ -55,4 +55,6 @@ a client refused in the first burst never caught up. Three runs of `put_flood` e
 |---|---|---|
 | The first | 79, 86, 88 | 0.01 to 0.03 |
 | With a share for each instance at the node | 83, 82, 84 | 0.12 to 0.32 |
-| Also a floor of 32, and a rise of a quarter with each success (kept) | 89, 82, 82 | 0.58 to 0.68 |
+| Also a floor of 32, and a rise of a quarter with each success | 89, 82, 82 | 0.58 to 0.68 |
+
+The last was kept, except that the floor holds only after a write that got in, so that a cluster which takes nothing is hardly asked.

@@ -13,15 +13,15 @@ use super::call::Call;
 const HOLD: Duration = Duration::from_millis(100);
 /// The limit is lifted this long after the last refusal. Nodes tell HTTP clients the same.
 const CALM: Duration = Duration::from_secs(1);
-/// With less, a client that was refused at the start of a flood would never catch up with the others.
-const MIN_LIMIT: f32 = 32.0;
-/// So that about one write in five is refused by a node, where a caller would retry without end.
-const RISE: f32 = 0.25;
+/// The least after a write that got in, or a client that lost a flood's first burst would starve for seconds.
+const RESUMED_LIMIT: f32 = 32.0;
+const GROWTH: f32 = 0.25;
 
 #[derive(Default)]
 pub(super) struct Throttle {
     out: usize,
-    /// Falls by one with each refusal, and rises with each other result.
+    /// Falls by one with each refusal, and rises by [`GROWTH`] with each other result. Nodes refuse
+    /// their greediest clients first, which evens the limits out.
     limit: f32,
     until: Option<Instant>,
     /// Oldest first, each with the end of its wait. They count towards the driver's bound on calls.
@@ -56,9 +56,9 @@ impl Throttle {
                 true => self.limit - 1.0,
                 false => self.out as f32,
             };
-            (self.limit, self.until) = (lower.max(MIN_LIMIT), Some(now + CALM));
+            (self.limit, self.until) = (lower.max(1.0), Some(now + CALM));
         } else if self.is_limited(now) {
-            self.limit += RISE;
+            self.limit = RESUMED_LIMIT.max(self.limit + GROWTH);
         }
     }
 
