@@ -55,8 +55,8 @@ async fn a_stall_of_the_whole_cluster_costs_no_connection() {
 
 #[tokio::test]
 async fn callers_that_retry_an_overloaded_write_at_once_are_kept_from_the_nodes() {
-    const CALLERS: usize = 1000;
-    const TRIES: usize = 10;
+    const CALLERS: usize = 200;
+    const TRIES: usize = 20;
     let cluster = Cluster::start(&["a", "a"]).await;
     let client = cluster.client();
     client.ready().await.unwrap();
@@ -78,8 +78,7 @@ async fn callers_that_retry_an_overloaded_write_at_once_are_kept_from_the_nodes(
     set(Mood::Refusing(Code::Overloaded));
     assert_eq!(flood(TRIES).await, [Code::Overloaded; CALLERS * TRIES]);
     let asked = cluster.nodes.iter().map(|node| node.seen.lock().requests);
-    // Unpaced, each try would ask both nodes.
-    assert!(asked.sum::<usize>() < CALLERS * TRIES);
+    assert!(asked.sum::<usize>() < CALLERS * TRIES / 2);
 
     set(Mood::Well);
     client.put("name", "value").await.unwrap();
