@@ -6,6 +6,7 @@ use kedge_core::{
     ids::{Hash, Nonce},
     log::{Block, Head},
     session::ToNode,
+    status::Refusal,
     write::{Action, Condition, Outcome, Receipt, Write, WriteId},
 };
 use kedge_node::{Ask, Event, Message, Reply, Request};
@@ -180,21 +181,8 @@ fn a_node_serves_but_does_not_sequence_while_it_fetches_a_damaged_value() {
     let (mut script, block) = written();
     script.anchor(&block);
     script.confirm();
-    for name in script
-        .disk
-        .contents()
-        .keys()
-        .filter(|it| it.starts_with("log"))
-    {
-        script.disk.edit(name, |bytes| bytes.fill(0));
-    }
-    let gate = script.node.gate().clone();
-    script.begin_term(OTHER);
-    for _ in 0..15 {
-        script.commit();
-        script.confirm();
-        script.pass(SECOND);
-    }
+    zero_the_log(&mut script);
+    let gate = script.node.gate();
     assert!(gate.counters.damage_found.load(Relaxed) > 0);
     let asks_for_it = |(_, message): (_, &Message)| matches!(message, Message::Ask { ask, .. } if matches!(ask, Ask::Piece { .. }));
     assert!(script.sent().any(asks_for_it));
@@ -204,6 +192,31 @@ fn a_node_serves_but_does_not_sequence_while_it_fetches_a_damaged_value() {
     script.begin_term(ME);
     script.pass(SECOND);
     assert!(script.last_block().is_none());
+}
+
+#[test]
+fn a_node_with_many_damaged_values_refuses() {
+    let mut script = Script::sequencing();
+    (0..300).for_each(|number| request_write_of(&mut script, &number.to_string(), number));
+    script.pass(MOMENT);
+    script.anchor(&script.last_block().unwrap());
+    script.confirm();
+    zero_the_log(&mut script);
+    assert_eq!(script.refusal(), Some(Refusal::Copying));
+}
+
+/// Then follows another sequencer until the scrub has been round.
+fn zero_the_log(script: &mut Script) {
+    let files = script.disk.contents();
+    for name in files.keys().filter(|it| it.starts_with("log")) {
+        script.disk.edit(name, |bytes| bytes.fill(0));
+    }
+    script.begin_term(OTHER);
+    for _ in 0..15 {
+        script.commit();
+        script.confirm();
+        script.pass(SECOND);
+    }
 }
 
 /// The node is the sequencer, and has stored this block of its own client's write.
@@ -217,14 +230,18 @@ fn written() -> (Script, Block) {
 }
 
 fn request_write(script: &mut Script) {
-    let write = Write::new("name", Action::put("value"), Condition::Always);
+    request_write_of(script, "name", 0);
+}
+
+fn request_write_of(script: &mut Script, name: &str, nonce: u128) {
+    let write = Write::new(name, Action::put("value"), Condition::Always);
     script.handle(Event::Request(Request::Write {
         token: 0,
         caller: Arc::new(caller()),
         floor: script.view.epoch,
         id: Some(WriteId {
             birth: script.stamp.head.height,
-            nonce: Nonce::default(),
+            nonce: Nonce(nonce.to_le_bytes()),
         }),
         write: script.node.gate().take_write(&caller(), write).unwrap(),
     }));
