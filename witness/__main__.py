@@ -12,7 +12,8 @@ from pathlib import Path
 from time import monotonic
 
 from .check import EXPIRY_PATIENCE, check
-from .cluster import ROOT, Cluster, Stuck
+from .cluster import NODE_REGIONS, ROOT, Cluster, Stuck
+from .crowd import grow
 from .faults import FAULTS, Hosts
 from .load import LONGEST_TTL, MARK, Load
 from .record import Record
@@ -30,16 +31,24 @@ def main() -> int:
     add(
         "--seconds",
         type=float,
-        default=240,
+        default=0,
         help="go on with faults for at least this long",
     )
     add(
         "--faults",
-        nargs="+",
+        nargs="*",
         choices=FAULTS,
         default=list(FAULTS),
         metavar="NAME",
         help=", ".join(FAULTS),
+    )
+    add(
+        "--crowd",
+        nargs="*",
+        type=int,
+        default=[15, 50],
+        metavar="NODES",
+        help="after the faults, grow to each of these sizes (up to 200) at once, and measure the traffic",
     )
     add(
         "--rate",
@@ -53,6 +62,7 @@ def main() -> int:
         default=random.randrange(10**6),
         help="decides the faults' order and targets",
     )
+    add("--one-region", action="store_true", help="no distance between the servers")
     add("--out", type=Path, help="use and keep this new folder")
     add("--recheck", type=Path, metavar="RECORD", help="only check a record.json")
     options = parser.parse_args()
@@ -64,6 +74,9 @@ def main() -> int:
         parser.error(
             f"{options.kedge} is missing; run `cargo build --release -p kedge`"
         )
+    sizes = [len(NODE_REGIONS), *options.crowd]
+    if sizes != sorted(set(sizes)) or sizes[-1] > 200:
+        parser.error(f"--crowd takes rising sizes from {sizes[0] + 1} to 200")
     if options.out and options.out.exists():
         parser.error(f"{options.out} exists; name a new folder")
 
@@ -73,7 +86,9 @@ def main() -> int:
     record = Record()
     # A copy, since a build during the run would change the servers' measurement.
     kedge = Path(shutil.copy(options.kedge, folder / "kedge"))
-    asyncio.run(run(Cluster(kedge, folder, record), record, options))
+    asyncio.run(
+        run(Cluster(kedge, folder, record, options.one_region), record, options)
+    )
     record.leaks += leaks(folder / "cluster", record)
     record.save(folder / "record.json")
     verdict = check(record)
@@ -86,25 +101,25 @@ def main() -> int:
 async def run(cluster: Cluster, record: Record, options: argparse.Namespace) -> None:
     # Full collections of a growing record would stall the clients.
     gc.set_threshold(10_000, 10, 10**9)
-    load = Load(cluster, record, random.Random(options.seed + 1))
+    load = Load(cluster, record, random.Random(options.seed + 1), options.rate)
     hosts = Hosts(cluster, load, record, random.Random(options.seed))
     try:
         await cluster.start()
         await load.start()
-        sending = asyncio.create_task(load.run(options.rate))
-        load.background.add(sending)
         await asyncio.sleep(2)
         end, deck = monotonic() + options.seconds, list[str]()
-        while len(record.faults) < len(options.faults) or monotonic() < end:
+        while options.faults and (
+            len(record.faults) < len(options.faults) or monotonic() < end
+        ):
             if not deck:
                 await hosts.save_disks()
                 await asyncio.sleep(2)
                 deck = hosts.rng.sample(options.faults, len(options.faults))
             await hosts.strike(deck.pop())
             await asyncio.sleep(hosts.rng.uniform(0.5, 2))
-        sending.cancel()
-        while load.requests:
-            await asyncio.wait(load.requests)
+        for size in options.crowd:
+            await grow(cluster, load, record, size)
+        await load.finish_requests()
         await asyncio.sleep(LONGEST_TTL + EXPIRY_PATIENCE)
         before = len(record.calls)
         await load.read_back()
@@ -113,7 +128,7 @@ async def run(cluster: Cluster, record: Record, options: argparse.Namespace) -> 
     except Stuck as stuck:
         record.troubles.append(str(stuck))
     finally:
-        tasks = load.background | load.requests
+        tasks = load.background | load.steady | load.requests
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)

@@ -5,14 +5,20 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import accumulate, pairwise
 from math import inf
+from statistics import mean
 
 from .history import Gap, History
-from .record import INFORMATIVE, NO_ANSWER, NOT_SENT, Call, Record, Silence
+from .record import INFORMATIVE, NO_ANSWER, NOT_SENT, Call, Crowd, Duty, Record, Silence
 from .verdict import Verdict
 
 LONGEST_WAIT = 5.0
 # How long after its end a secret may linger in a healthy cluster.
 EXPIRY_PATIENCE = 8.0
+CROWD_JOINS_IN = 60
+# Chance alone gives some holder this many of a small crowd.
+FEW_SEALS = 6
+# Routes and acks carry a few bits a node. Anything sent to each node would at least double.
+MOST_GROWTH = 1.5
 CODES = {
     403: {"forbidden"},
     404: {"not_found"},
@@ -40,6 +46,15 @@ def check(record: Record) -> Verdict:
     _expiries(record, history, verdict)
     for silence in record.silences:
         _silence(record, silence, verdict)
+    for duty in record.duties:
+        _duty(record, duty, verdict)
+    for figure in record.figures:
+        within = figure.least <= figure.value <= figure.most
+        verdict.require(figure.promise, within, figure)
+        verdict.notes.append(f"{figure.what}: {figure.value:.3g}")
+    for crowd in record.crowds:
+        _crowd(crowd, verdict)
+    _flat(record, verdict)
     hashes = [sample.secret_hash for sample in record.samples if sample.secret_hash]
     for each in hashes:
         verdict.require("P5", each == hashes[0], each, "is not", hashes[0])
@@ -179,6 +194,49 @@ def _expiries(record: Record, history: History, verdict: Verdict) -> None:
         if write and write.asked.ttl and write.answers:
             due = max(calm, write.answers[0].ended) + write.asked.ttl + EXPIRY_PATIENCE
             verdict.require("timely", call.sent < due, call, "outlived", write.asked)
+
+
+def _duty(record: Record, duty: Duty, verdict: Verdict) -> None:
+    calls = [
+        call
+        for call in record.calls
+        if duty.start <= call.sent < duty.end
+        and call.via in duty.vias
+        and call.op in duty.ops
+        and not call.must_refuse
+    ]
+    good = [min(call.ended, duty.end) for call in calls if call.status in INFORMATIVE]
+    gap = max(b - a for a, b in pairwise([duty.start, *sorted(good), duty.end]))
+    what = f"{duty.why} {len(good)} of {len(calls)} {'/'.join(duty.ops)} answered, longest gap {gap:.2f} s"
+    holds = gap <= duty.longest_gap and len(good) >= duty.least_share * len(calls)
+    verdict.require(duty.promise, holds, what)
+    verdict.notes.append(what)
+
+
+def _crowd(crowd: Crowd, verdict: Verdict) -> None:
+    most, total = max(crowd.seals), sum(crowd.seals)
+    what = f"{crowd.joiners} joiners served after {crowd.seconds:.1f} s; one holder made {most} of {total} seals"
+    # A holder that sealed for all the joiners of its region would have a third.
+    spread = most <= max(FEW_SEALS, crowd.joiners / 4)
+    verdict.require("P6", spread and total >= crowd.joiners, what)
+    verdict.require("P6 pace", crowd.seconds <= CROWD_JOINS_IN, what)
+    verdict.notes.append(what)
+
+
+def _flat(record: Record, verdict: Verdict) -> None:
+    """Compares the least of each size's measurements, since a hiccup's resends and repairs only ever add."""
+    for what in dict.fromkeys(each.what for each in record.traffic):
+        taken = [each.nodes for each in record.traffic if each.what == what]
+        sizes = sorted({len(nodes) for nodes in taken})
+        for small, large in pairwise(sizes):
+            for who, figure in (("mean", mean), ("busiest", max)):
+                before, after = (
+                    min(figure(nodes) for nodes in taken if len(nodes) == size)
+                    for size in (small, large)
+                )
+                text = f"bytes {what}, {who} node: {before:.0f} of {small} nodes, {after:.0f} of {large}"
+                verdict.require("P7", 0 < after <= MOST_GROWTH * before, text)
+                verdict.notes.append(text)
 
 
 def _silence(record: Record, silence: Silence, verdict: Verdict) -> None:

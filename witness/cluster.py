@@ -3,10 +3,12 @@
 import asyncio
 import json
 import random
+import re
 import socket
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
@@ -27,8 +29,13 @@ class Stuck(Exception):
 
 
 class Cluster:
-    def __init__(self, kedge: Path, folder: Path, record: Record) -> None:
+    def __init__(
+        self, kedge: Path, folder: Path, record: Record, one_region: bool
+    ) -> None:
         self.kedge, self.folder, self.record = kedge, folder / "cluster", record
+        # In one region, the three groups of hosts share a name and have no delay between them.
+        self.one_region = one_region
+        self.regions = REGIONS[:1] * len(REGIONS) if one_region else REGIONS
         self.shim = folder / "shim.so"
         self.claim, self.subnet = _claim_subnet()
         self.authority = self._host("authority", 0, 1, 0)
@@ -38,7 +45,7 @@ class Cluster:
         ]
         self.nodes: list[Host] = []
         self.revoked: list[Host] = []
-        self.agents: list[subprocess.Popen[bytes]] = []
+        self.agents: dict[str, subprocess.Popen[bytes]] = {}
         self.proxies: list[subprocess.Popen[bytes]] = []
 
     @property
@@ -50,7 +57,10 @@ class Cluster:
         await _run("cc", "-shared", "-fPIC", "-O2", "-o", self.shim, source, "-ldl")
         init = ["--authority", f"{self.authority.ip}:{PORT}"]
         for replica in self.replicas:
-            init += ["--registry", f"{REGIONS[replica.region]}={replica.ip}:{PORT}"]
+            init += [
+                "--registry",
+                f"{self.regions[replica.region]}={replica.ip}:{PORT}",
+            ]
         for number in range(len(NODE_REGIONS)):
             init += ["--seed", f"{self.subnet}.{FIRST_NODE_IP + number}:{PORT}"]
         await _run(self.kedge, "init", self.folder, *init)
@@ -66,7 +76,7 @@ class Cluster:
     def stop(self) -> None:
         for host in (self.authority, *self.servers, *self.revoked):
             host.kill()
-        for process in self.agents + self.proxies:
+        for process in (*self.agents.values(), *self.proxies):
             process.kill()
             process.communicate()
         self.claim.close()
@@ -80,7 +90,7 @@ class Cluster:
             if f"{self.subnet}.{last}" not in taken
         )
         node = self._host("node", len(taken), last, region)
-        place = "--region", REGIONS[region], "--address", f"{node.ip}:{PORT}"
+        place = "--region", self.regions[region], "--address", f"{node.ip}:{PORT}"
         issued = await self.admin("platform", "issue", *place, "--out", node.folder)
         node.id = json.loads(issued)["id"]
         node.install(self.kedge, self.shim, self.record)
@@ -95,12 +105,17 @@ class Cluster:
         )
         return profile
 
-    async def start_agent(self, profile: Path, region: int) -> Path:
-        profile.write_text(f'region = "{REGIONS[region]}"\n{profile.read_text()}')
+    async def start_agent(self, profile: Path, region: int, seed: Host | None) -> Path:
+        text = f'region = "{self.regions[region]}"\n{profile.read_text()}'
+        if seed:
+            only = f'seeds = ["{seed.ip}:{PORT}"]'
+            text, found = re.subn(r"(?m)^seeds = \[[^]]*\]", only, text)
+            assert found == 1
+        profile.write_text(text)
         path = profile.with_suffix(".sock")
         command = self.kedge, "--profile", profile, "agent", "--socket", path
         agent = start_tied(command, profile.with_suffix(".log"))
-        self.agents.append(agent)
+        self.agents[profile.stem] = agent
         while not path.exists():
             if agent.poll() is not None:
                 raise Stuck(f"the agent for {profile} did not start")
@@ -111,6 +126,13 @@ class Cluster:
         return await _run(
             self.kedge, "--json", "--profile", self.folder / "admin.toml", *words
         )
+
+    async def status(self) -> dict[str, Any]:
+        """Empty if the cluster is down."""
+        try:
+            return dict(json.loads(await self.admin("status")))
+        except Stuck:
+            return {}
 
     async def wait_safe(self) -> None:
         """Also learns who the sequencer and the registry's leader are."""
@@ -131,7 +153,15 @@ class Cluster:
 
     async def cut(self, pairs: Iterable[tuple[Host, Host]]) -> None:
         """Replaces the cuts. A pair stops the bytes from its first host to its second."""
-        await self._tell_proxies([[(a.ip, b.ip) for a, b in pairs]] * len(REGIONS))
+        await self._order({"cut": [(a.ip, b.ip) for a, b in pairs]})
+
+    async def break_links(self, pairs: Iterable[tuple[Host, Host]]) -> None:
+        await self._order({"break": [(a.ip, b.ip) for a, b in pairs]})
+
+    async def bytes_sent(self) -> list[int]:
+        """By each key node to other nodes and to the registry, so far, with TLS's overhead."""
+        sent = await self._order({})
+        return [sent[node.ip] for node in self.nodes]
 
     async def isolate(self, hosts: list[Host]) -> None:
         others = [host for host in self.servers if host not in hosts]
@@ -167,19 +197,26 @@ class Cluster:
             )
             own = [ip for ip in regions if regions[ip] == region]
             routes = [(ip, ports[ip], HIDDEN_PORT) for ip in own]
-            setups.append({"routes": routes, "regions": regions})
+            setups.append(
+                {"routes": routes, "regions": {} if self.one_region else regions}
+            )
         await self._tell_proxies(setups)
 
-    async def _tell_proxies(self, orders: Iterable[object]) -> None:
-        def tell(proxy: subprocess.Popen[bytes], order: object) -> None:
+    async def _order(self, order: object) -> Counter[str]:
+        return await self._tell_proxies([order] * len(REGIONS))
+
+    async def _tell_proxies(self, orders: Iterable[object]) -> Counter[str]:
+        def tell(proxy: subprocess.Popen[bytes], order: object) -> Counter[str]:
             assert proxy.stdin and proxy.stdout
             proxy.stdin.write(json.dumps(order).encode() + b"\n")
             proxy.stdin.flush()
-            if not proxy.stdout.readline():
+            if not (answer := proxy.stdout.readline()):
                 raise Stuck("a proxy has ended")
+            return Counter(json.loads(answer))
 
         told = zip(self.proxies, orders)
-        await asyncio.gather(*(asyncio.to_thread(tell, *each) for each in told))
+        sent = await asyncio.gather(*(asyncio.to_thread(tell, *each) for each in told))
+        return sum(sent, Counter())
 
 
 def _claim_subnet() -> tuple[socket.socket, str]:

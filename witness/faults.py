@@ -10,12 +10,14 @@ from time import monotonic
 
 from .cluster import REGIONS, Cluster
 from .host import Host
-from .load import APPS, Load
-from .record import WRITES, Record, Silence, Span
+from .load import APPS, MARK, Load
+from .record import WRITES, Duty, Figure, Record, Silence, Span
 
 REVOCATION, LEASE = 10, 8
 # A node that has seen no anchor for 8 s stops. The rest is for anchors that were under way, on a busy machine.
 WITHOUT_ANCHORS = 10
+BIG_VALUE = 60_000
+FRAIL = [f"frail/{MARK}{number}" for number in range(6)]
 
 Fault = Callable[["Hosts"], Awaitable[None]]
 FAULTS: dict[str, Fault] = {}
@@ -78,6 +80,37 @@ class Hosts:
         await sleep(seconds)
         vias = [host.name for host in hosts]
         self.record.silences.append(Silence(promise, why, start, monotonic(), vias))
+
+    def measured(
+        self, promise: str, what: str, value: float, least: float = 0, most: float = inf
+    ) -> None:
+        self.record.figures.append(Figure(promise, what, value, least, most))
+
+    async def damage_fresh_values(self, victims: list[Host]) -> None:
+        """Each has a previous value, which a node could give out in its place."""
+        load, route = self.load, self.load.route("red-plain", self.cluster.sequencer)
+        for _ in range(2):
+            before = [node.stored() for node in victims]
+            await asyncio.gather(*(load.put(route, name, BIG_VALUE) for name in FRAIL))
+            everywhere = (load.route("red-plain", node) for node in self.cluster.nodes)
+            await asyncio.gather(
+                *(load.read(each, "get", FRAIL[0]) for each in everywhere)
+            )
+            # A node may apply a block a moment before it has written it.
+            await sleep(0.3)
+        for node, since in zip(victims, before):
+            node.damage(since, BIG_VALUE)
+
+    async def read_frail(self, nodes: list[Host]) -> int:
+        """Returns how many reads failed."""
+        routes = [self.load.route("red-plain", node) for node in nodes]
+        reads = (
+            self.load.read(route, op, name)
+            for route in routes
+            for name in FRAIL
+            for op in ("get", "previous")
+        )
+        return sum(call.status != 200 for call in await asyncio.gather(*reads))
 
 
 @fault
@@ -208,8 +241,15 @@ async def pause_the_registry(hosts: Hosts) -> None:
         *(each.pause() for each in hosts.rng.sample(cluster.replicas, 3))
     )
     start, why = monotonic(), "the registry has no quorum:"
+    new = await hosts.load.newcomer(hosts.rng.choice(cluster.nodes))
     await hosts.silent("P4", why, cluster.nodes, LEASE + 2)
-    hosts.record.silences.append(Silence("P4", why, start + LEASE, monotonic()))
+    hosts.record.silences += [
+        Silence("P4", why, start + LEASE, monotonic()),
+        Silence(
+            "P4", "no first lease without a quorum:", start, monotonic(), [new.via]
+        ),
+    ]
+    hosts.load.forget([new.client])
 
 
 @fault
@@ -237,7 +277,9 @@ async def set_clocks_ahead(hosts: Hosts) -> None:
 async def revoke_a_frozen_node_and_its_clients(hosts: Hosts) -> None:
     cluster, load, rng = hosts.cluster, hosts.load, hosts.rng
     victim = rng.choice([cluster.sequencer, rng.choice(cluster.nodes)])
-    clients = [f"thief-{len(cluster.revoked)}-{way}" for way in ("plain", "agent")]
+    clients = [
+        f"thief-{len(cluster.revoked)}-{way}" for way in ("plain", "agent", "late")
+    ]
     routes = await load.add_client(APPS[0], clients[0], True)
     routes += await load.add_client(APPS[0], clients[1], True, victim.region)
     for route in [*routes, load.route("blue-plain", victim)]:
@@ -263,6 +305,10 @@ async def revoke_a_frozen_node_and_its_clients(hosts: Hosts) -> None:
     joiner.start()
     load.add_node(joiner)
     await sleep(now + REVOCATION - monotonic())
+    # First leases: for an honest client that knows only the revoked node, and for a revoked one that starts only now.
+    new = await load.newcomer(victim)
+    late = await load.add_client(APPS[0], clients[2], True, victim.region, victim)
+    load.spawn(load.press([new, *late], 4), load.requests)
     # Two pairs of samples: between them the network delivers, late, what it held from before the revocation.
     for _ in range(2):
         await load.sample(victim)
@@ -272,5 +318,127 @@ async def revoke_a_frozen_node_and_its_clients(hosts: Hosts) -> None:
         victim.mend()
         await sleep(1)
     victim.kill()
-    load.forget([victim.name, *clients])
-    cluster.agents[-1].terminate()
+    load.forget([victim.name, *clients, new.client])
+
+
+@fault
+async def deliver_old_confirms(hosts: Hosts) -> None:
+    """Busy nodes get the answers to earlier rounds, but can start no new one. Those answers must serve no new request."""
+    cluster, load = hosts.cluster, hosts.load
+    for _ in range(3):
+        victims = hosts.rng.sample(cluster.nodes, 2)
+        for node in victims * 2:
+            load.spawn(load.volleys(load.route("blue-plain", node), 1.5), load.requests)
+        load.spawn(load.press(load.at(victims), 2), load.requests)
+        await sleep(0.5)
+        await cluster.cut((a, b) for a in cluster.servers for b in victims)
+        await sleep(hosts.rng.uniform(0.1, 0.6))
+        await cluster.cut((a, b) for a in victims for b in cluster.replicas)
+        await hosts.silent("P4", "it hears only old confirms:", victims, 1)
+        await cluster.cut([])
+        await sleep(1)
+
+
+@fault
+async def break_links_at_random(hosts: Hosts) -> None:
+    """Forwards, acks and confirms are lost under way and sent again, and new clients start meanwhile."""
+    cluster, load = hosts.cluster, hosts.load
+    pairs = [(a, b) for a in cluster.nodes for b in cluster.servers]
+    for _ in range(4):
+        new = await load.newcomer(hosts.rng.choice(cluster.nodes))
+        load.spawn(load.press([new], 1), load.requests)
+        for _ in range(4):
+            await cluster.break_links(hosts.rng.sample(pairs, len(pairs) // 4))
+            await sleep(hosts.rng.uniform(0.1, 0.6))
+        load.forget([new.client])
+
+
+@fault
+async def keep_breaking_the_leaders_links(hosts: Hosts) -> None:
+    cluster, leader = hosts.cluster, hosts.cluster.leader
+    start, gave_way = monotonic(), inf
+    while monotonic() < start + 8:
+        await cluster.break_links((leader, other) for other in cluster.servers)
+        await sleep(hosts.rng.uniform(0.2, 0.6))
+        for replica in cluster.replicas:
+            if replica is not leader and await replica.metric("registry_leading"):
+                gave_way = min(gave_way, monotonic() - start)
+    why = "the leader's links keep breaking:"
+    hosts.measured("fail-over", f"{why} seconds until another led", gave_way, most=4)
+    vias = [node.name for node in cluster.nodes]
+    hosts.record.duties += [
+        Duty("fail-over", why, start, monotonic(), vias, ops, 2)
+        for ops in (["get"], list(WRITES))
+    ]
+
+
+@fault
+async def damage_a_few_values(hosts: Hosts) -> None:
+    load, victims = hosts.load, hosts.minority_of_nodes()
+    before = [await node.metric("disk_damage_total") for node in victims]
+    await hosts.damage_fresh_values(victims)
+    start, why = monotonic(), "a few values are damaged:"
+    load.spawn(load.press(load.at(victims), 3), load.requests)
+    for _ in range(6):
+        failed = await hosts.read_frail(victims)
+        await sleep(0.4)
+    hosts.measured("damage", f"{why} reads that still fail", failed, most=0)
+    found = [await n.metric("disk_damage_total") - b for n, b in zip(victims, before)]
+    hosts.measured("damage", f"{why} the least count at a node", min(found), least=1)
+    vias = [node.name for node in victims]
+    duty = Duty("damage", why, start, monotonic(), vias, ["derive"], 2, 1)
+    hosts.record.duties.append(duty)
+
+
+@fault
+async def damage_every_running_copy(hosts: Hosts) -> None:
+    """No repair can succeed until the nodes with the good copies are back."""
+    nodes = hosts.cluster.nodes
+    good = hosts.rng.sample(nodes, 2)
+    victims = [node for node in nodes if node not in good]
+    await hosts.damage_fresh_values(victims)
+    for node in good:
+        node.kill()
+    route = hosts.load.route("red-plain", victims[0])
+    for name in FRAIL[:4]:
+        await hosts.read_frail(victims)
+        hosts.load.spawn(hosts.load.put(route, name, 20), hosts.load.requests)
+        await sleep(1)
+
+
+@fault
+async def flood_with_writes(hosts: Hosts) -> None:
+    """Each has a name of its own, so that no other write can explain one that was refused and applied."""
+    load, sequencer = hosts.load, hosts.cluster.sequencer
+    routes = [r for r in load.routes if r.client in ("red-east", "blue-eu")]
+    routes.append(load.route("red-plain", hosts.rng.choice(hosts.cluster.nodes)))
+    start, puts = monotonic(), []
+    await sequencer.pause()
+    for wave in range(12):
+        for route in routes * (120 if wave == 0 else 10):
+            name = f"flood/{MARK}{next(load.numbers)}"
+            puts.append(
+                (
+                    route,
+                    name,
+                    load.spawn(load.put(route, name, BIG_VALUE), load.requests),
+                )
+            )
+        await sleep(0.25)
+        if wave == 2:
+            sequencer.mend()
+    await asyncio.wait([task for _, _, task in puts])
+    refused = sum(c.status == 429 for c in hosts.record.calls if c.sent >= start)
+    hosts.measured("errors", "requests refused in a flood", refused)
+    # What stays would only slow the later faults.
+    await asyncio.gather(*(load.delete(route, name) for route, name, _ in puts))
+
+
+@fault
+async def kill_the_authority(hosts: Hosts) -> None:
+    cluster = hosts.cluster
+    cluster.authority.kill()
+    await sleep(5)
+    safe = [(await cluster.status()).get("health") == "safe" for _ in range(5)]
+    hosts.measured("status", "SAFE verdicts without an authority", sum(safe), most=0)
+    cluster.authority.start()

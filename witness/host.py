@@ -3,6 +3,7 @@
 import asyncio
 import mmap
 import os
+import re
 import shutil
 import signal
 import struct
@@ -12,6 +13,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from .record import Record, Span
+from .wire import Route
 
 PORT, METRICS_PORT, PEER_PORT, HIDDEN_PORT = 7300, 7301, 7302, 7303
 # The settings of the lab's preloaded library: two anchors, a rate, the wall clock's offset, a full disk.
@@ -34,7 +36,9 @@ class Host:
             port = PEER_PORT if self.role == "node" else PORT
             hidden = f'listen = "{self.ip}:{HIDDEN_PORT}"'
             text = text.replace(f'listen = "{self.ip}:{port}"', hidden)
-            text = text if "threads" in text else "threads = 1\n" + text
+            # Every other node has two threads for clients, which must share their confirms.
+            threads = 1 + (self.role == "node" and int(self.name[-1]) % 2)
+            text = f"threads = {threads}\n{text}"
         config.write_text(text)
         control = self.folder / "clocks"
         control.write_bytes(bytes(8 + 2 * SETTINGS.size))
@@ -106,6 +110,23 @@ class Host:
 
     async def restore_disk(self, name: str) -> None:
         await asyncio.to_thread(_copy, self.folder / name, self.data)
+
+    def stored(self) -> dict[Path, int]:
+        """The length of each segment of its log."""
+        return {path: path.stat().st_size for path in self.data.rglob("log-v1-*")}
+
+    def damage(self, since: dict[Path, int], step: int) -> None:
+        """Flips a byte at each step through what the log has gained."""
+        for path, size in self.stored().items():
+            with path.open("r+b", buffering=0) as file:
+                for at in range(since.get(path, 0) + step // 2, size, step):
+                    (byte,) = os.pread(file.fileno(), 1, at)
+                    os.pwrite(file.fileno(), bytes([byte ^ 1]), at)
+
+    async def metric(self, name: str) -> int:
+        page = await Route("", "", "", (self.ip, METRICS_PORT)).fetch("/metrics")
+        (value,) = re.findall(rf"(?m)^kedge_{name} (\d+)", page.decode())
+        return int(value)
 
     def wipe(self) -> None:
         self.kill()

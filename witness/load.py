@@ -7,8 +7,10 @@ import asyncio
 import json
 import random
 import re
+import signal
 import ssl
-from collections.abc import Coroutine
+from collections.abc import AsyncIterator, Coroutine, Sequence
+from contextlib import asynccontextmanager
 from dataclasses import replace
 from itertools import count
 from time import monotonic
@@ -28,8 +30,10 @@ LONGEST_TTL = 4
 
 
 class Load:
-    def __init__(self, cluster: Cluster, record: Record, rng: random.Random) -> None:
-        self.cluster, self.record, self.rng = cluster, record, rng
+    def __init__(
+        self, cluster: Cluster, record: Record, rng: random.Random, rate: float
+    ) -> None:
+        self.cluster, self.record, self.rng, self.rate = cluster, record, rng, rate
         self.plain: dict[str, tuple[str, ssl.SSLContext]] = {}
         self.routes: list[Route] = []
         self.writers: set[str] = set()
@@ -38,6 +42,7 @@ class Load:
         self.numbers = count()
         self.requests: set[asyncio.Task[object]] = set()
         self.background: set[asyncio.Task[object]] = set()
+        self.steady: set[asyncio.Task[object]] = set()
         self.failures: list[BaseException] = []
 
     async def start(self) -> None:
@@ -48,13 +53,40 @@ class Load:
                 await self.add_client(app, f"{app}-{name}", True, region)
         await self.add_client(APPS[0], "reader-plain", False)
         await self.add_client(APPS[0], "reader-agent", False, 1)
+        self.spawn(self.measure_own_delays(), self.background)
+        self.resume()
+
+    def resume(self) -> None:
+        self.sending = self.spawn(self.run(), self.steady)
         for app in APPS:
             for prefix in ("", "", "", "hot/"):
-                self.spawn(self.follow(app, prefix), self.background)
-        self.spawn(self.measure_own_delays(), self.background)
+                self.spawn(self.follow(app, prefix), self.steady)
+
+    async def finish_requests(self) -> None:
+        self.sending.cancel()
+        while self.requests:
+            await asyncio.wait(self.requests)
+
+    @asynccontextmanager
+    async def quiet(self) -> AsyncIterator[None]:
+        """No requests, no watches, and no agent that renews its lease."""
+        await self.finish_requests()
+        for task in self.steady:
+            task.cancel()
+        for agent in self.cluster.agents.values():
+            agent.send_signal(signal.SIGSTOP)
+        yield
+        for agent in self.cluster.agents.values():
+            agent.send_signal(signal.SIGCONT)
+        self.resume()
 
     async def add_client(
-        self, app: str, client: str, may_write: bool, agent_in: int | None = None
+        self,
+        app: str,
+        client: str,
+        may_write: bool,
+        agent_in: int | None = None,
+        seed: Host | None = None,
     ) -> list[Route]:
         profile = await self.cluster.issue(app, client, may_write)
         if may_write:
@@ -65,7 +97,7 @@ class Load:
             self.plain[client] = app, tls
             routes = [self.route(client, node) for node in self.cluster.nodes]
         else:
-            path = await self.cluster.start_agent(profile, agent_in)
+            path = await self.cluster.start_agent(profile, agent_in, seed)
             routes = [Route(app, client, f"agent-{client}", path)]
         self.routes += routes
         return routes
@@ -77,6 +109,8 @@ class Load:
         """Stops using these nodes and clients."""
         self.plain = {c: each for c, each in self.plain.items() if c not in names}
         self.routes = [r for r in self.routes if not {r.via, r.client} & set(names)]
+        for name in self.cluster.agents.keys() & names:
+            self.cluster.agents[name].terminate()
 
     def route(self, client: str, node: Host) -> Route:
         app, tls = self.plain[client]
@@ -84,7 +118,7 @@ class Load:
 
     def spawn(
         self, work: Coroutine[None, None, object], group: set[asyncio.Task[object]]
-    ) -> None:
+    ) -> asyncio.Task[object]:
         def done(task: asyncio.Task[object]) -> None:
             group.discard(task)
             if not task.cancelled() and (failure := task.exception()):
@@ -93,15 +127,43 @@ class Load:
         task = asyncio.create_task(work)
         group.add(task)
         task.add_done_callback(done)
+        return task
 
-    async def run(self, rate: float) -> None:
+    async def run(self) -> None:
         due = monotonic()
         while True:
-            due = max(due, monotonic() - 0.1) + self.rng.expovariate(rate)
+            due = max(due, monotonic() - 0.1) + self.rng.expovariate(self.rate)
             await asyncio.sleep(due - monotonic())
             route = self.rng.choice(self.routes)
             if route.busy < MOST_IN_FLIGHT:
                 self.spawn(self.act(route), self.requests)
+
+    async def press(self, routes: Sequence[Route], seconds: float) -> None:
+        """Many more requests on these routes, so that no short moment passes without one."""
+        end = monotonic() + seconds
+        while monotonic() < end:
+            route = self.rng.choice(routes)
+            if route.busy < 4 * MOST_IN_FLIGHT:
+                self.spawn(self.act(route), self.requests)
+            await asyncio.sleep(self.rng.expovariate(self.rate))
+
+    async def volleys(self, route: Route, seconds: float) -> None:
+        """A write elsewhere, then so many reads of it at once that the node's threads gather them into shared rounds."""
+        end, name = monotonic() + seconds, f"volley/{MARK}/{route.via}"
+        while monotonic() < end:
+            await self.put(self.other(route), name, 20)
+            await asyncio.gather(*(self.read(route, "get", name) for _ in range(40)))
+
+    async def newcomer(self, seed: Host) -> Route:
+        """A new agent, which knows only this node."""
+        client = f"newcomer-{next(self.numbers)}"
+        region = self.rng.randrange(len(REGIONS))
+        (route,) = await self.add_client(APPS[0], client, True, region, seed)
+        return route
+
+    def at(self, nodes: Sequence[Host]) -> Sequence[Route]:
+        names = {node.name for node in nodes}
+        return [route for route in self.routes if route.via in names]
 
     async def act(self, route: Route) -> None:
         rng, app = self.rng, route.app
@@ -157,14 +219,26 @@ class Load:
             page = Call("list", route.app, prefix, after=page.next or "")
         return page
 
+    async def put(self, route: Route, name: str, size: int) -> Call:
+        """One attempt, and nothing after it."""
+        call = Call("put", route.app, name, write=f"w{next(self.numbers)}")
+        return await send(self.record, route, call, self.fill(call, size))
+
+    async def delete(self, route: Route, name: str) -> Call:
+        call = Call("delete", route.app, name, write=f"w{next(self.numbers)}")
+        return await send(self.record, route, call)
+
+    def fill(self, put: Call, size: int) -> bytes:
+        self.names.add((put.app, put.name))
+        body = f"{MARK} {put.write}\r\n".encode() + self.rng.randbytes(size)
+        put.value = digest(body)
+        return body
+
     async def write(self, route: Route, asked: Call, size: int = 0) -> None:
         rng, asked.write = self.rng, f"w{next(self.numbers)}"
-        self.names.add((asked.app, asked.name))
         body = b""
         if asked.op == "put":
-            size = size or rng.choice((60_000, *[20, 1000] * 40))
-            body = f"{MARK} {asked.write}\r\n".encode() + rng.randbytes(size)
-            asked.value = digest(body)
+            body = self.fill(asked, size or rng.choice((60_000, *[20, 1000] * 40)))
         if route.client not in self.writers:
             asked.must_refuse = 403
         elif rng.random() < 0.5:
@@ -210,7 +284,8 @@ class Load:
 
     async def follow(self, app: str, prefix: str) -> None:
         """Lists, then watches from there, moving from node to node and through agents."""
-        after, too_old = 0, 0
+        earlier = (s for s in self.record.streams if (s.app, s.prefix) == (app, prefix))
+        after, too_old = max((stream.reached for stream in earlier), default=0), 0
         while True:
             route = self.rng.choice([r for r in self.routes if r.app == app])
             if too_old > 20:

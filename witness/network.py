@@ -1,13 +1,14 @@
 """A proxy process that delays the links between regions, and cuts links.
 
-Its first input line is {"routes": [[ip, port, hidden port]], "regions": {ip: index}}. Each further line lists the
-[from, to] pairs that are cut, and is answered once it holds. A cut keeps bytes back, as TCP does, until it heals.
+Its first input line is {"routes": [[ip, port, hidden port]], "regions": {ip: index}}. Each further line may have
+"cut" and "break", as lists of [from, to] pairs. A cut keeps bytes back, as TCP does, until the next list leaves it out.
+A break closes the connections and loses what was under way. The answer is the bytes that each address has sent so far.
 """
 
 import asyncio
 import json
 import sys
-from collections import deque
+from collections import Counter, deque
 from functools import partial
 
 ROUND_TRIP_MS = [[0, 65, 80], [65, 0, 140], [80, 140, 0]]
@@ -20,6 +21,7 @@ class Network:
         self.regions = regions
         self.cuts: set[tuple[str, str]] = set()
         self.ends: set[End] = set()
+        self.sent: Counter[str] = Counter()
 
     def delay(self, a: str, b: str) -> float:
         if a in self.regions and b in self.regions:
@@ -45,6 +47,7 @@ class End(asyncio.Protocol):
         self.network.ends.add(self)
 
     def data_received(self, data: bytes) -> None:
+        self.network.sent[self.way[0]] += len(data)
         self.held.append((self.loop.time() + self.network.delay(*self.way), data))
         if len(self.held) > MOST_CHUNKS_HELD and self.transport:
             self.transport.pause_reading()
@@ -53,6 +56,12 @@ class End(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.data_received(b"")
+
+    def snap(self) -> None:
+        for end in (self, self.other):
+            if end and end.transport:
+                end.held.clear()
+                end.transport.abort()
 
     def pass_on(self) -> None:
         if self.timer:
@@ -107,12 +116,16 @@ async def main() -> None:
     network = Network(setup["regions"])
     for ip, port, hidden in setup["routes"]:
         await loop.create_server(partial(Accepted, network, ip, hidden), ip, port)
-    print(flush=True)
+    print("{}", flush=True)
     while line := await orders.readline():
-        network.cuts = {(a, b) for a, b in json.loads(line)}
+        order = json.loads(line)
+        network.cuts = {(a, b) for a, b in order.get("cut", network.cuts)}
+        broken = {(a, b) for a, b in order.get("break", ())}
         for end in list(network.ends):
+            if end.way in broken:
+                end.snap()
             end.pass_on()
-        print(flush=True)
+        print(json.dumps(network.sent), flush=True)
 
 
 if __name__ == "__main__":

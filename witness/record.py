@@ -2,6 +2,7 @@
 
 import json
 from dataclasses import asdict, dataclass, field
+from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -80,6 +81,48 @@ class Silence:
 
 
 @dataclass
+class Duty:
+    """A time in which some requests must go on being answered."""
+
+    promise: str
+    why: str
+    start: float
+    end: float
+    vias: list[str]
+    ops: list[str]
+    longest_gap: float
+    least_share: float = 0
+
+
+@dataclass
+class Figure:
+    """Something that a fault measured, and the range that the documents allow."""
+
+    promise: str
+    what: str
+    value: float
+    least: float = 0
+    most: float = inf
+
+
+@dataclass
+class Crowd:
+    """Nodes that joined at once, and how often each node sealed the secret meanwhile."""
+
+    joiners: int
+    seconds: float
+    seals: list[int]
+
+
+@dataclass
+class Traffic:
+    """What each node sent in one idle second, or sent or stored for one write."""
+
+    what: str
+    nodes: list[float]
+
+
+@dataclass
 class Span:
     what: str
     start: float
@@ -108,9 +151,13 @@ class Record:
     stalls: list[Span] = field(default_factory=list)
     leaks: list[str] = field(default_factory=list)
     troubles: list[str] = field(default_factory=list)
+    duties: list[Duty] = field(default_factory=list)
+    figures: list[Figure] = field(default_factory=list)
+    crowds: list[Crowd] = field(default_factory=list)
+    traffic: list[Traffic] = field(default_factory=list)
 
     def save(self, path: Path) -> None:
-        path.write_text(json.dumps({"format": 1, **asdict(self)}))
+        path.write_text(json.dumps({"format": 2, **asdict(self)}))
 
     @staticmethod
     def load(path: Path) -> "Record":
@@ -124,4 +171,8 @@ class Record:
             stalls=[Span(**each) for each in saved["stalls"]],
             leaks=saved["leaks"],
             troubles=saved["troubles"],
+            duties=[Duty(**each) for each in saved["duties"]],
+            figures=[Figure(**each) for each in saved["figures"]],
+            crowds=[Crowd(**each) for each in saved["crowds"]],
+            traffic=[Traffic(**each) for each in saved["traffic"]],
         )

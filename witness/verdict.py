@@ -8,6 +8,8 @@ PROMISES = {
     "P3": "revoked nodes and clients are cut off within 10 s",
     "P4": "a node without a majority refuses",
     "P5": "every node holds the same secret",
+    "P6": "no holder seals the secret to a large share of a crowd",
+    "P7": "a node's bytes, idle and for a write, don't grow with the cluster",
     "errors": "only documented errors; a refused write never applies",
     "conditions": "a write applies exactly if its condition holds",
     "idempotency": "a repeat applies at most once, and gets the first answer",
@@ -19,8 +21,14 @@ PROMISES = {
     "watch": "every change, once and in order, across nodes",
     "lifetimes": "no secret expires early",
     "sealed": "no name, value or key on a disk, in a log or in metrics",
+    "status": "not SAFE without an authority",
+    "P6 pace": "a crowd joins within a minute, while writes and derives go on",
+    "damage": "a node serves on through a little damage, counts it and repairs it",
+    "fail-over": "a leader whose links keep breaking gives way",
     "timely": "an answer within 5 s; lifetimes end; service returns",
 }
+# A machine that is too busy can break these by itself.
+OF_TIME = {"P6 pace", "damage", "fail-over", "timely"}
 
 
 class Verdict:
@@ -37,7 +45,7 @@ class Verdict:
 
     def exit_code(self) -> int:
         """1 for a wrong answer; 2 for a late one."""
-        if self.broken.keys() - {"timely"}:
+        if self.broken.keys() - OF_TIME:
             return 1
         return 2 if self.broken else 0
 

@@ -7,7 +7,18 @@ import pytest
 from witness.__main__ import leaks
 from witness.check import check
 from witness.load import MARK
-from witness.record import Call, Record, Sample, Silence, Span, Stream
+from witness.record import (
+    Call,
+    Crowd,
+    Duty,
+    Figure,
+    Record,
+    Sample,
+    Silence,
+    Span,
+    Stream,
+    Traffic,
+)
 
 CODES = {
     403: "forbidden",
@@ -76,6 +87,22 @@ def right():
             Silence("P2", "no majority", 50, 55, ops=["put", "delete"]),
         ],
         samples=[Sample("node-1", at, "hash", 9, "get=9") for at in (30, 31)],
+        duties=[
+            Duty("P6 pace", "a crowd", 0.5, 3, ["node-0"], ["put"], 1.5),
+            Duty("damage", "damage", 16, 18, ["node-0"], ["derive"], 2, 1),
+            Duty("fail-over", "bad links", 6, 8, ["node-0"], ["get"], 1.2),
+        ],
+        figures=[
+            Figure("status", "SAFE verdicts", 0, most=0),
+            Figure("damage", "counted", 3, least=1),
+            Figure("fail-over", "seconds", 1, most=4),
+        ],
+        crowds=[Crowd(35, 9, [7, 4, 4, *[2] * 10, *[0] * 37])],
+        traffic=[
+            Traffic(what, [5000, *[each] * (size - 1)])
+            for what in ("idle", "for a write")
+            for size, each in ((15, 1000), (50, 1100))
+        ],
     )
     return calls, record
 
@@ -96,6 +123,13 @@ def test_a_right_record_passes_also_after_saving(tmp_path):
 WRONG_ANSWERS = {
     "a stale read": ("P2", "read", {"version": 1, "value": "a"}),
     "a lost write": ("P2", "read", {"status": 404, "code": "not_found"}),
+    "the previous value for a damaged one": ("P2", "read", {"value": "a"}),
+    "a paced write that applied": (
+        "errors",
+        "unknown",
+        {"status": 429, "code": "overloaded"},
+    ),
+    "a write that applied twice": ("idempotency", "repeat", {"version": 8}),
     "a value that nobody wrote": ("P2", "read", {"value": "?"}),
     "a read from the future": (
         "P2",
@@ -182,15 +216,62 @@ WRONG_RECORDS = {
     "a block at a revoked node": ("P3", lambda r: setattr(r.samples[1], "height", 10)),
     "two secrets": ("P5", lambda r: setattr(r.samples[1], "secret_hash", "other")),
     "a leak": ("sealed", lambda r: r.leaks.append("server.log")),
+    "one holder for a region": (
+        "P6",
+        lambda r: setattr(r.crowds[0], "seals", [12, 12, 11]),
+    ),
+    "joiners that nobody sealed for": ("P6", lambda r: r.crowds[0].seals.pop(0)),
+    "a slow crowd": ("P6 pace", lambda r: setattr(r.crowds[0], "seconds", 61)),
+    "a pause in writes": ("P6 pace", lambda r: setattr(r.duties[0], "start", -1)),
+    "a sequencer that sends to all": (
+        "P7",
+        lambda r: setattr(r.traffic[3], "nodes", [16000, *[1100] * 49]),
+    ),
+    "idle gossip among all": (
+        "P7",
+        lambda r: setattr(r.traffic[1], "nodes", [3300] * 50),
+    ),
+    "traffic that went uncounted": (
+        "P7",
+        lambda r: setattr(r.traffic[1], "nodes", [0] * 50),
+    ),
+    "SAFE without an authority": (
+        "status",
+        lambda r: setattr(r.figures[0], "value", 1),
+    ),
+    "uncounted damage": ("damage", lambda r: setattr(r.figures[1], "value", 0)),
+    "a leader that stays": (
+        "fail-over",
+        lambda r: setattr(r.figures[2], "value", float("inf")),
+    ),
 }
 
 
 @pytest.mark.parametrize("case", WRONG_RECORDS)
-def test_a_wrong_watch_or_sample_fails(case):
+def test_a_wrong_watch_sample_or_measurement_fails(case):
     promise, doctor = WRONG_RECORDS[case]
     calls, record = right()
     doctor(record)
     assert promise in judged(calls, record).broken
+
+
+@pytest.mark.parametrize(
+    ("promise", "which"), [("damage", "same key"), ("fail-over", "not yet")]
+)
+def test_a_refusal_where_service_must_go_on_fails(promise, which):
+    calls, record = right()
+    calls[which] = replace(
+        calls[which], status=503, code="unavailable", version=0, value=""
+    )
+    verdict = judged(calls, record)
+    assert list(verdict.broken) == [promise]
+    assert verdict.exit_code() == 2
+
+
+def test_one_noisy_measurement_of_traffic_is_no_growth():
+    calls, record = right()
+    record.traffic.append(Traffic("idle", [9000] * 50))
+    assert not judged(calls, record).broken
 
 
 def test_a_read_may_not_go_back_behind_another_while_the_write_is_open():

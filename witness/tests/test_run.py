@@ -14,12 +14,26 @@ FAULTS = [
     "cut_off_and_freeze_the_old_leaders",
     "strand_writes_on_a_minority",
     "revoke_a_frozen_node_and_its_clients",
+    "deliver_old_confirms",
+    "damage_a_few_values",
+    "keep_breaking_the_leaders_links",
+    "kill_the_authority",
 ]
 
 
 def test_no_answer_is_wrong_and_service_returns(tmp_path_factory):
     out = tmp_path_factory.mktemp("witness") / "run"
-    options = ["--seconds", "0", "--rate", "100", "--seed", "1", "--faults", *FAULTS]
+    options = [
+        "--rate",
+        "100",
+        "--seed",
+        "1",
+        "--crowd",
+        "12",
+        "24",
+        "--faults",
+        *FAULTS,
+    ]
     command = [
         sys.executable,
         "-m",
