@@ -53,3 +53,32 @@ hold cluster time back, which the trust model states.
 
 **5.5 s.** A slow body, or a stalled confirm, could be followed by a second in a saturated app's line. That came from
 reading, since this load saturates nothing. The line now ends at the request's deadline. The longest wait recorded was 4.83 s.
+
+## Crowds, traffic and later changes
+
+A second reader, who had written none of Kedge either, added P6 and P7, and a fault for each change since.
+
+**Counting bytes.** The proxies count them, so the figure does not rest on a server's own word. Writes go one at a time,
+since batching would hide what a block costs. My first figure for a write was 1,874 bytes at 12 nodes and 1,529 at 24. I
+put that down to empty blocks between slow writes, so the idle rate is now taken off. The least of three measurements counts.
+The sizes start at 15, because below that the sequencer may have fewer than its four children, and would seem to grow.
+Only the count of seals is the servers' own. It must add up to at least one for each joiner.
+
+**One region.** Client threads wait for each other only while confirm rounds are quick, which they never are across
+regions. Hence `--one-region`, two threads at every other node, and volleys of 40 reads after a write.
+
+I ran it on a build with four faults at once.
+
+| Fault put into Kedge | Reported as | Without it |
+|---|---|---|
+| Blocks go to a whole region directly | P7: the busiest node sent 9,720 bytes a write at 15 nodes, and 23,915 at 50 | 7,070 and 7,189, idle traffic included |
+| Joiners ask the first holder | P6: one holder made 12 of 35 seals | 6 of 41 |
+| Any damage makes a node refuse | Damage: 128 of 170 derives answered | 145 of 145 |
+| A request joins a round that has left | P2, 4 stale reads. The versions and lifetimes checks fired too. | None |
+
+The fault that I had made for the last of these missed it: it let the old confirms through in the same instant as it
+stopped new ones, before any request was waiting. With 0.2 s between the two it reported P4, but only once in nine tries,
+since the next request starts a round of its own. The stale reads are the surer sign.
+
+That build also refused 7 to 11% of requests while the first crowd joined. I did not trace why. The same seed on the
+unchanged build refused none.

@@ -46,21 +46,27 @@ async def _join(cluster: Cluster, load: Load, record: Record, size: int) -> None
 
 
 async def _measure(cluster: Cluster, load: Load, record: Record) -> None:
-    def note(what: str, before: list[int], after: list[int], each: float) -> None:
-        grown = [(now - then) / each for now, then in zip(after, before)]
-        record.traffic.append(Traffic(what, grown))
+    async def totals() -> tuple[float, dict[str, list[int]]]:
+        stored = [sum(node.stored().values()) for node in cluster.nodes]
+        return monotonic(), {"sent": await cluster.bytes_sent(), "stored": stored}
 
-    def stored() -> list[int]:
-        return [sum(node.stored().values()) for node in cluster.nodes]
-
-    start, first = monotonic(), await cluster.bytes_sent()
+    start, first = await totals()
     await asyncio.sleep(IDLE_SECONDS)
-    idle, on_disk = await cluster.bytes_sent(), stored()
-    note("sent in an idle second", first, idle, monotonic() - start)
+    middle, second = await totals()
     # One at a time, so that each has a block of its own and no batching hides what a block costs.
     route = load.route("red-plain", cluster.sequencer)
     for number in range(LONE_WRITES):
         await load.put(route, f"cold/{MARK}{number}", 1000)
     await asyncio.sleep(0.2)
-    note("sent for a write", idle, await cluster.bytes_sent(), LONE_WRITES)
-    note("stored for a write", on_disk, stored(), LONE_WRITES)
+    end, third = await totals()
+    for what in first:
+        idle = [(b - a) / (middle - start) for a, b in zip(first[what], second[what])]
+        # Less what it would have done anyway, or a slow machine would seem to need more for a write.
+        writes = [
+            (c - b - rate * (end - middle)) / LONE_WRITES
+            for b, c, rate in zip(second[what], third[what], idle)
+        ]
+        record.traffic += [
+            Traffic(f"{what} in an idle second", idle),
+            Traffic(f"{what} for a write", writes),
+        ]

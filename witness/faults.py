@@ -331,10 +331,19 @@ async def deliver_old_confirms(hosts: Hosts) -> None:
             load.spawn(load.volleys(load.route("blue-plain", node), 1.5), load.requests)
         load.spawn(load.press(load.at(victims), 2), load.requests)
         await sleep(0.5)
-        await cluster.cut((a, b) for a in cluster.servers for b in victims)
-        await sleep(hosts.rng.uniform(0.1, 0.6))
-        await cluster.cut((a, b) for a in victims for b in cluster.replicas)
-        await hosts.silent("P4", "it hears only old confirms:", victims, 1)
+        inward = [(a, b) for a in cluster.servers for b in victims]
+        outward = [(a, b) for a in victims for b in cluster.replicas]
+        await cluster.cut(inward)
+        await sleep(hosts.rng.uniform(0, 0.3))
+        await cluster.cut(inward + outward)
+        why = "it hears only old confirms:"
+        silent = load.spawn(hosts.silent("P4", why, victims, 1.2), load.requests)
+        for route in load.at(victims):
+            load.spawn(load.act(route), load.requests)
+        # The new requests are waiting by the time that the old answers arrive.
+        await sleep(0.2)
+        await cluster.cut(outward)
+        await silent
         await cluster.cut([])
         await sleep(1)
 

@@ -116,7 +116,7 @@ class Crowd:
 
 @dataclass
 class Traffic:
-    """What each node sent in one idle second, or sent or stored for one write."""
+    """What each node sent or stored, in one idle second or for one write."""
 
     what: str
     nodes: list[float]
