@@ -24,7 +24,10 @@ use rustls::{
     sign::{CertifiedKey, SigningKey},
 };
 use serde::{Deserialize, Serialize};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::{
+    io::BufReader,
+    net::{TcpSocket, TcpStream, lookup_host},
+};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use x509_parser::{extensions::GeneralName, parse_x509_certificate};
 
@@ -32,7 +35,9 @@ use crate::tls;
 
 const BADGE_URI: &str = "kedge-badge:";
 
-pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
+pub(crate) type Stream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
+/// Rustls would ask the kernel for 4 KiB at a time.
+const READ_BYTES: usize = 32 << 10;
 
 /// The P-256 key that a process makes when it boots, and never stores.
 pub struct BootKey(KeyPair);
@@ -175,6 +180,7 @@ impl Endpoint {
             Lane::Bulk => &self.bulk,
         };
         let name = socket.peer_addr()?.ip().into();
+        let socket = BufReader::with_capacity(READ_BYTES, socket);
         let stream = Stream::from(connector.connect(name, socket).await?);
         let (peer, _) = self.identify(stream.get_ref().1)?;
         Ok((stream, peer))
@@ -185,9 +191,10 @@ impl Endpoint {
         socket: TcpStream,
     ) -> Result<(Stream, Peer, Lane), LinkError> {
         socket.set_nodelay(true)?;
+        let socket = BufReader::with_capacity(READ_BYTES, socket);
         let stream = Stream::from(self.acceptor.accept(socket).await?);
         let (peer, lane) = self.identify(stream.get_ref().1)?;
-        avoid_bbr(stream.get_ref().0, lane);
+        avoid_bbr(stream.get_ref().0.get_ref(), lane);
         Ok((stream, peer, lane))
     }
 

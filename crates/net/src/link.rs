@@ -3,11 +3,17 @@
 //! A sender that hears nothing pings, and a receiver answers without consulting its clock. So an idle link carries
 //! nothing, and a peer whose clock is frozen still looks alive. Time is counted in ticks, not read from a clock, so a
 //! pause of this process does not make every peer look silent.
+//!
+//! A link has two writers, which take turns at one queue. Small messages leave from the link's own thread, which saves
+//! a wake-up. Large ones leave from another, since encrypting and sending them would hold up the protocol.
 
 use std::{
     collections::VecDeque,
     io,
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -15,9 +21,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter},
-    sync::Notify,
+    sync::{Mutex as AsyncMutex, Notify},
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     Charge, Inbox, Peer,
@@ -38,6 +44,8 @@ const IDLE_TICKS: u32 = 1200;
 const PROGRESS_BYTES: usize = 128 << 10;
 /// What a link that carries blocks keeps of its buffer, so that it need not grow again for each.
 const KEPT_BYTES: usize = 256 << 10;
+/// Sending this much takes about as long as waking another thread.
+const MUCH_BYTES: usize = 16 << 10;
 /// What a queued message costs beyond its bytes.
 const MESSAGE_OVERHEAD: usize = 64;
 
@@ -45,6 +53,9 @@ const MESSAGE_OVERHEAD: usize = 64;
 pub(crate) struct Link {
     queue: Mutex<Queue>,
     queued: Notify,
+    queued_much: Notify,
+    /// Whether anything was sent since the last read. That reports progress as well as a pong would.
+    has_sent: AtomicBool,
     pub(crate) closed: CancellationToken,
     /// Ticks, from 1, since the oldest message that nothing has come back after. 0 if there is none.
     unanswered: AtomicU32,
@@ -59,6 +70,7 @@ struct Queue {
     bytes: usize,
     ping: bool,
     pong: bool,
+    has_second_writer: bool,
 }
 
 impl Link {
@@ -81,7 +93,11 @@ impl Link {
     }
 
     pub(crate) fn discard_queue(&self) {
-        *self.queue.lock() = Queue::default();
+        let mut queue = self.queue.lock();
+        *queue = Queue {
+            has_second_writer: queue.has_second_writer,
+            ..Queue::default()
+        };
     }
 
     pub(crate) fn is_sending(&self) -> bool {
@@ -121,38 +137,55 @@ impl Link {
 
     /// Moves frames until the link fails or is closed.
     pub(crate) async fn run(
-        &self,
+        self: &Arc<Self>,
         stream: Stream,
         peer: Peer,
-        shared: &Shared,
+        shared: &Arc<Shared>,
         inbox: &impl Inbox,
     ) -> io::Result<()> {
         let (reader, writer) = tokio::io::split(stream);
+        let writer = Arc::new(AsyncMutex::new(BufWriter::with_capacity(
+            RECORD_BYTES,
+            writer,
+        )));
+        let second_writer = async {
+            let Some(senders) = shared.senders.get() else {
+                return std::future::pending().await;
+            };
+            self.queue.lock().has_second_writer = true;
+            let (link, writer, shared) = (self.clone(), writer.clone(), shared.clone());
+            let write = async move { link.write_frames(&link.queued_much, &writer, &shared).await };
+            AbortOnDropHandle::new(senders.spawn(write)).await?
+        };
         tokio::select! {
-            biased;
-            () = self.closed.cancelled() => Ok(()),
-            ended = self.write_frames(writer, shared) => ended,
-            ended = self.read_frames(reader, peer, shared, inbox) => ended,
-        }
+                   biased;
+                   () = self.closed.cancelled() => Ok(()),
+                   ended = self.write_frames(&self.queued, &writer, shared) => ended,
+        ended = second_writer => ended,
+                   ended = self.read_frames(reader, peer, shared, inbox) => ended,
+               }
     }
 
     async fn write_frames(
         &self,
-        writer: impl AsyncWrite + Unpin,
+        wanted: &Notify,
+        writer: &AsyncMutex<impl AsyncWrite + Unpin>,
         shared: &Shared,
     ) -> io::Result<()> {
-        let mut writer = BufWriter::with_capacity(RECORD_BYTES, writer);
         loop {
-            self.until_queued().await;
+            let mut writer = writer.lock().await;
             while let Some(frame) = self.pop() {
-                frame.write(&mut writer).await?;
+                frame.write(&mut *writer).await?;
                 let body = match &frame {
                     Frame::Message(body) => body.len(),
                     Frame::Ping | Frame::Pong => 0,
                 };
                 shared.count_sent(HEADER_BYTES + body);
+                self.has_sent.store(true, Relaxed);
             }
             writer.flush().await?;
+            drop(writer);
+            wanted.notified().await;
         }
     }
 
@@ -208,6 +241,9 @@ impl Link {
     fn heard(&self, bytes: usize, unreported: &mut usize, shared: &Shared) {
         self.unanswered.store(0, Relaxed);
         shared.count_received(bytes);
+        if self.has_sent.swap(false, Relaxed) {
+            *unreported = 0;
+        }
         *unreported += bytes;
         if *unreported >= PROGRESS_BYTES {
             *unreported = 0;
@@ -220,8 +256,14 @@ impl Link {
     }
 
     fn enqueue<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> T {
-        let outcome = change(&mut self.queue.lock());
-        self.queued.notify_one();
+        let mut queue = self.queue.lock();
+        let outcome = change(&mut queue);
+        let wanted = match queue.has_second_writer && queue.bytes >= MUCH_BYTES {
+            true => &self.queued_much,
+            false => &self.queued,
+        };
+        drop(queue);
+        wanted.notify_one();
         outcome
     }
 

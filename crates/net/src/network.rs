@@ -3,7 +3,7 @@
 use std::{
     collections::{HashSet, VecDeque},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -85,6 +85,7 @@ pub(crate) struct Shared {
     endpoint: Endpoint,
     table: Mutex<Table>,
     pub(crate) strangers: Strangers,
+    pub(crate) senders: OnceLock<Handle>,
     sent: AtomicU64,
     received: AtomicU64,
     dropped: AtomicU64,
@@ -110,6 +111,7 @@ impl Network {
             endpoint,
             table: Mutex::default(),
             strangers: Strangers::new(),
+            senders: OnceLock::new(),
             sent: AtomicU64::new(0),
             received: AtomicU64::new(0),
             dropped: AtomicU64::new(0),
@@ -131,6 +133,12 @@ impl Network {
             dials,
             _stop: Arc::new(stop.drop_guard()),
         }
+    }
+
+    /// Links that come up from now on encrypt and send their large messages on `senders`.
+    pub fn with_senders(self, senders: Handle) -> Self {
+        self.shared.senders.get_or_init(|| senders);
+        self
     }
 
     /// Sends to exactly this process, dialling `address` if no link to it is healthy.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | main | the protocol and its fast links |
 //! | its blocking pool | urgent jobs, such as fsync; each gets a thread at once |
+//! | senders | encrypting and sending large messages, such as blocks |
 //! | background | handshakes, bulk links and the metrics port |
 //! | its blocking pool | other jobs, a few at a time |
 //! | the front's | clients |
@@ -35,6 +36,8 @@ use crate::{
 
 /// A few messages from each neighbour in the relay tree. Beyond this, links wait.
 const LINK_QUEUE: usize = 256;
+/// One for each child in the relay tree.
+const MAX_SENDERS: usize = 4;
 /// Beyond the front's own limit, so that it ends a drain and this only backs it up.
 const DRAIN_LIMIT: Duration = Duration::from_secs(10);
 /// A hand-over takes a few round trips, unless the registry is stopping too.
@@ -80,7 +83,12 @@ async fn serve(config: NodeConfig) -> Result<()> {
         peers,
         Events(from_links),
         background.clone(),
-    );
+    )
+    .with_senders(process::threads(
+        "sender",
+        threads.get().min(MAX_SENDERS),
+        1,
+    )?);
 
     // The front bounds its requests, and the node its jobs.
     let (events, local_queue) = mpsc::unbounded_channel();
