@@ -91,6 +91,8 @@ pub enum Output {
     Reply(Reply),
     /// An anchored block that readers now see. After a state copy, it does not follow the last one.
     Applied(Block),
+    /// Let the messages so far leave before polling again, since long work follows.
+    Flush,
     Stopped,
 }
 

@@ -159,6 +159,10 @@ impl Node {
         if self.enrolment.is_over() {
             return self.wind_up();
         }
+        if self.announce() {
+            self.stirred = true;
+            return;
+        }
         self.replicas.advance(&mut self.cx);
         self.enrolment
             .advance(&self.setup, &mut self.replicas, &mut self.cx);

@@ -37,6 +37,17 @@ impl Stop {
 }
 
 impl Node {
+    /// Tells of a new anchor before this node applies its blocks, since other nodes' clients wait for that word.
+    pub(super) fn announce(&mut self) -> bool {
+        let head = self.knowledge.stamp.head;
+        let Some(spread) = self.sequencer.as_mut().and_then(|it| it.announce(head)) else {
+            return false;
+        };
+        self.on_spread(None, spread);
+        self.cx.outputs.push_back(Output::Flush);
+        true
+    }
+
     pub(super) fn sequence(&mut self) {
         let stamp = self.knowledge.stamp;
         if stamp.sequencer != Some(self.cx.me) || stamp.term < self.relay.term() {

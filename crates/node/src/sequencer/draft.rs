@@ -10,7 +10,7 @@ use kedge_core::{
     ids::{AppId, Hash, Nonce},
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
     log::{Block, DigestKey, ERA_SHIFT, Effect, Header, Key, Record, Space, ValueRef},
-    policy::{Policy, Quota},
+    policy::{App, Policy, Quota},
     session::MAX_LIFETIME_LAG_MS,
     wire,
     write::{Action, Outcome, Receipt},
@@ -89,14 +89,19 @@ impl Draft {
             outcome: Outcome::IdTooOld,
         };
         if let Some(job) = &forwarded.job {
-            receipt.write = write_key(job.caller.app.id(), job.id.nonce);
+            let app = facts
+                .policy
+                .authorize_write(&job.caller, facts.time_ms)
+                .ok();
+            let app_id = app.map_or_else(|| job.caller.app.id(), |app| app.id);
+            receipt.write = write_key(app_id, job.id.nonce);
             receipt.request = job.hashed.request_hash;
             receipt.outcome = match self.decided.get(&receipt.write) {
                 Some(&(request, outcome)) if request == receipt.request => outcome,
                 Some(_) => Outcome::IdReused,
                 None if job.id.birth < facts.receipts_since => Outcome::IdTooOld,
                 None => {
-                    let Some(outcome) = self.decide(job, receipt.request, facts) else {
+                    let Some(outcome) = self.decide(job, app, facts) else {
                         return;
                     };
                     outcome
@@ -160,12 +165,13 @@ impl Draft {
     fn decide(
         &mut self,
         job: &ClientWrite,
-        request: [u8; 16],
+        authorized: Option<&App>,
         facts: &Facts<'_>,
     ) -> Option<Outcome> {
-        let Ok(app) = facts.policy.authorize_write(&job.caller, facts.time_ms) else {
+        let Some(app) = authorized else {
             return Some(Outcome::Forbidden);
         };
+        let request = job.hashed.request_hash;
         let Some(name) = &job.hashed.write.idempotency_key else {
             return self.write(app.id, app.quota, &job.hashed, facts);
         };

@@ -46,7 +46,9 @@ pub(crate) struct Sequencer {
     /// The blocks that are not yet both anchored and recorded as stored.
     flight: VecDeque<Block>,
     window: Window,
+    /// The newest of its blocks that is anchored, and the height of the newest that this node has applied.
     anchored: Head,
+    applied: u64,
     /// The heights of blocks whose results some node waits to hear of.
     awaited: VecDeque<u64>,
     made_at: Option<Duration>,
@@ -74,6 +76,7 @@ impl Sequencer {
             flight: VecDeque::new(),
             window: Window::default(),
             anchored: base.head(),
+            applied: base.height,
             awaited: VecDeque::new(),
             made_at: None,
             next_expiry: Duration::ZERO,
@@ -95,7 +98,7 @@ impl Sequencer {
 
     pub fn on_applied(&mut self, block: &Block) {
         self.draft.on_applied(block);
-        self.anchored = block.head();
+        (self.anchored, self.applied) = (self.anchored.max(block.head()), block.head().height);
         self.anchoring
             .lifetimes
             .pop_front_if(|(height, _)| *height == block.head().height);
@@ -105,6 +108,15 @@ impl Sequencer {
         self.draft.forget(receipt);
     }
 
+    /// Word that `head` is anchored, if some node waits for it.
+    pub fn announce(&mut self, head: Head) -> Option<Spread> {
+        if head <= self.anchored || !self.flight.iter().any(|block| block.head() == head) {
+            return None;
+        }
+        self.anchored = head;
+        self.spread(None)
+    }
+
     /// The next thing to send down the tree. Without an inbox, it only finishes what it began.
     pub fn next_spread(
         &mut self,
@@ -112,7 +124,7 @@ impl Sequencer {
         facts: &Facts<'_>,
         cx: &mut Context,
     ) -> Option<Spread> {
-        let landed = self.anchoring.recorded.min(self.anchored.height);
+        let landed = self.anchoring.recorded.min(self.applied);
         while let Some(block) = self
             .flight
             .pop_front_if(|block| block.head().height <= landed)
@@ -134,6 +146,10 @@ impl Sequencer {
         if block.is_some() {
             self.stirred_at = cx.now;
         }
+        self.spread(block)
+    }
+
+    fn spread(&mut self, block: Option<Block>) -> Option<Spread> {
         let has_news = self.has_news();
         let settled = self.settled();
         self.awaited.retain(|&height| height > settled);

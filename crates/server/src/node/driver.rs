@@ -62,10 +62,11 @@ impl Driver {
                 self.node.handle(clock, event);
             }
             while let Some(output) = self.node.poll(clock) {
-                if let Output::Stopped = output {
-                    return;
+                match output {
+                    Output::Stopped => return,
+                    Output::Flush => tokio::task::yield_now().await,
+                    output => self.outlets.act(output),
                 }
-                self.outlets.act(output);
             }
             self.follow_standing(clock.since_boot);
             tokio::select! {
@@ -118,7 +119,7 @@ impl Outlets {
             Output::Disconnect(peer) => self.network.close(peer),
             Output::Reply(reply) => self.front.reply(reply),
             Output::Applied(block) => self.front.applied(&block),
-            Output::Stopped => {}
+            Output::Flush | Output::Stopped => {}
         }
     }
 

@@ -192,6 +192,7 @@ impl World {
             }
             Output::Reply(reply) => self.on_reply(pid, reply)?,
             Output::Applied(block) => self.see_applied(pid, &block)?,
+            Output::Flush => {}
             Output::Stopped => self.end(pid, Ending::Kill),
             // A host can hold back what is already queued, so closing a link may not matter.
             Output::Disconnect(_) | Output::Certificate(_) => {}
