@@ -171,9 +171,10 @@ impl Client {
         held: Held,
         deadline: Instant,
     ) -> Result<Outcome, Error> {
-        write.check()?;
-        self.turn(4 + write.weight() as u64 / 256, deadline).await?;
+        let micros = 4 + write.weight() as u64 / 256;
+        // Room comes first, so that the excess of a flood never stands in line.
         let write = self.lane.shared.gate.take_write(&self.caller, write)?;
+        self.turn(micros, deadline).await?;
         let forward = Forward {
             caller: self.caller.clone(),
             floor,

@@ -34,6 +34,9 @@ const QUEUED_STALL: Duration = Duration::from_secs(3);
 /// A forward that waits this long shrinks the node's room for more, for [`CONGESTED_FOR`].
 const CONGESTED_AFTER: Duration = Duration::from_millis(350);
 const CONGESTED_FOR: Duration = Duration::from_secs(2);
+/// The nodes together then hold what the cluster cleared in this long. With much less it would idle between
+/// far regions, and with much more every write would be answered after its client had given up.
+const CONGESTED_WAIT: Duration = Duration::from_millis(750);
 const SUSPICION_PAUSE: Duration = Duration::from_secs(2);
 const SUSPICION_FANOUT: usize = 6;
 const SWEEP_PERIOD: Duration = Duration::from_millis(50);
@@ -53,6 +56,8 @@ pub(crate) struct Forwards {
     stalled: bool,
     decided_at: Duration,
     congested_until: Duration,
+    /// When each block of the last [`CONGESTED_WAIT`] was applied, and its size.
+    cleared: VecDeque<(Duration, usize)>,
     next_suspicion: Duration,
 }
 
@@ -105,6 +110,7 @@ impl Forwards {
             stalled: false,
             decided_at: Duration::ZERO,
             congested_until: Duration::ZERO,
+            cleared: VecDeque::new(),
             next_suspicion: Duration::ZERO,
         }
     }
@@ -192,6 +198,8 @@ impl Forwards {
 
     /// † The only source of a write's result, a failed condition's too.
     pub fn on_applied(&mut self, block: &Block, cx: &mut Context) {
+        self.forget_cleared(cx.now);
+        self.cleared.push_back((cx.now, block.bytes().len()));
         for receipt in block.receipts() {
             let Some(waiting) = self
                 .waiting
@@ -343,10 +351,22 @@ impl Forwards {
                 self.overdue.push_back((rounds.want(), ticket));
             }
         }
-        cx.gate.intake.set_congested(cx.now < self.congested_until);
+        self.forget_cleared(cx.now);
+        let cleared = || self.cleared.iter().map(|(_, bytes)| bytes).sum();
+        cx.gate
+            .intake
+            .set_congestion((cx.now < self.congested_until).then(cleared));
         if self.stalled {
             self.spread_suspicion(cx);
         }
+    }
+
+    fn forget_cleared(&mut self, now: Duration) {
+        while self
+            .cleared
+            .pop_front_if(|(at, _)| now > *at + CONGESTED_WAIT)
+            .is_some()
+        {}
     }
 
     fn time_out(&mut self, now: Duration, cx: &mut Context) {

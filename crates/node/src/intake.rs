@@ -5,7 +5,10 @@
 
 use std::{
     collections::HashMap,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use kedge_core::{
@@ -20,9 +23,8 @@ use serde::{Deserialize, Serialize};
 /// Shared among the nodes. Each may hold more than its share, since one client's burst goes through one node.
 const CLUSTER_BYTES: usize = 32 << 20;
 const MIN_NODE_BYTES: usize = 2 << 20;
-/// Once writes queue, the nodes together hold what three distant regions clear in half a second. With
-/// more, every write would be answered after its client had given up.
-const CONGESTED_CLUSTER_BYTES: usize = 12 << 20;
+/// Room for the writes that come during a pause, when nothing is cleared.
+const MIN_CONGESTED_CLUSTER_BYTES: usize = 12 << 20;
 const MIN_CONGESTED_NODE_BYTES: usize = 128 << 10;
 
 /// A write within the limits, for which the node has room. Only [`crate::Gate::take_write`] makes one.
@@ -41,23 +43,36 @@ pub struct HashedWrite {
     pub value_hash: [u8; 16],
 }
 
-/// The bytes of the writes that wait for their results.
-#[derive(Debug, Default)]
-pub(crate) struct Intake(Arc<Mutex<Waiting>>);
+/// The bytes of the writes that wait for their results. The protocol's thread takes no lock here.
+#[derive(Debug)]
+pub(crate) struct Intake {
+    /// For the whole cluster, while writes queue.
+    congested_bytes: AtomicUsize,
+    bytes: Arc<AtomicUsize>,
+    by_app: Mutex<HashMap<AppName, Arc<Share>>>,
+}
 
 /// Given back when dropped.
 #[derive(Debug)]
 pub(crate) struct Room {
-    waiting: Arc<Mutex<Waiting>>,
-    app: AppName,
+    share: Arc<Share>,
     bytes: usize,
 }
 
-#[derive(Debug, Default)]
-struct Waiting {
-    is_congested: bool,
-    bytes: usize,
-    by_app: HashMap<AppName, usize>,
+#[derive(Debug)]
+struct Share {
+    bytes: AtomicUsize,
+    of_all: Arc<AtomicUsize>,
+}
+
+impl Default for Intake {
+    fn default() -> Self {
+        Self {
+            congested_bytes: AtomicUsize::new(usize::MAX),
+            bytes: Arc::default(),
+            by_app: Mutex::default(),
+        }
+    }
 }
 
 impl Intake {
@@ -69,10 +84,7 @@ impl Intake {
         key: &DigestKey,
     ) -> Result<TakenWrite, Error> {
         write.check()?;
-        let room = self.reserve(app, write.weight(), nodes).ok_or_else(|| {
-            let why = "too many writes are waiting; slow down and try again";
-            Error::new(Code::Overloaded, why)
-        })?;
+        let room = self.reserve(app, write.weight(), nodes)?;
         let encoded = wire::encode_onto(&write, Vec::with_capacity(write.weight()));
         let write = Arc::new(HashedWrite {
             request_hash: key.value_hash(&encoded),
@@ -85,27 +97,35 @@ impl Intake {
         Ok(TakenWrite { write, room })
     }
 
-    pub fn set_congested(&self, is_congested: bool) {
-        self.0.lock().expect("no holder panics").is_congested = is_congested;
+    /// While writes queue, `cleared` is how many bytes the cluster gets through in the time that one may wait.
+    pub fn set_congestion(&self, cleared: Option<usize>) {
+        let bytes = cleared.map_or(usize::MAX, |cleared| {
+            cleared.max(MIN_CONGESTED_CLUSTER_BYTES)
+        });
+        self.congested_bytes.store(bytes, Relaxed);
     }
 
-    fn reserve(&self, app: &AppName, bytes: usize, nodes: usize) -> Option<Room> {
-        let waiting = &mut *self.0.lock().expect("no holder panics");
-        let capacity = match waiting.is_congested {
-            true => (CONGESTED_CLUSTER_BYTES / nodes.max(1)).max(MIN_CONGESTED_NODE_BYTES),
-            false => (CLUSTER_BYTES / nodes.max(1)).max(MIN_NODE_BYTES),
-        };
-        let free = capacity.saturating_sub(waiting.bytes);
-        let share = waiting.by_app.entry(app.clone()).or_default();
+    fn reserve(&self, app: &AppName, bytes: usize, nodes: usize) -> Result<Room, Error> {
+        let nodes = nodes.max(1);
+        let congested = (self.congested_bytes.load(Relaxed) / nodes).max(MIN_CONGESTED_NODE_BYTES);
+        let capacity = (CLUSTER_BYTES / nodes).max(MIN_NODE_BYTES).min(congested);
+        let mut by_app = self.by_app.lock().expect("no holder panics");
+        let share = by_app.entry(app.clone()).or_insert_with(|| {
+            Arc::new(Share {
+                bytes: AtomicUsize::new(0),
+                of_all: self.bytes.clone(),
+            })
+        });
+        let free = capacity.saturating_sub(self.bytes.load(Relaxed));
         // No app holds more than twice what is left for the others.
-        if bytes > free || *share > 2 * free {
-            return None;
+        if bytes > free || share.bytes.load(Relaxed) > 2 * free {
+            let why = "too many writes are waiting; slow down and try again";
+            return Err(Error::new(Code::Overloaded, why));
         }
-        *share += bytes;
-        waiting.bytes += bytes;
-        Some(Room {
-            waiting: self.0.clone(),
-            app: app.clone(),
+        share.bytes.fetch_add(bytes, Relaxed);
+        self.bytes.fetch_add(bytes, Relaxed);
+        Ok(Room {
+            share: share.clone(),
             bytes,
         })
     }
@@ -119,11 +139,8 @@ impl TakenWrite {
 
 impl Drop for Room {
     fn drop(&mut self) {
-        let waiting = &mut *self.waiting.lock().expect("no holder panics");
-        waiting.bytes -= self.bytes;
-        if let Some(share) = waiting.by_app.get_mut(&self.app) {
-            *share -= self.bytes;
-        }
+        self.share.bytes.fetch_sub(self.bytes, Relaxed);
+        self.share.of_all.fetch_sub(self.bytes, Relaxed);
     }
 }
 
@@ -136,13 +153,16 @@ mod tests {
         let intake = Intake::default();
         let fill = |app: &str| {
             let app = app.parse().unwrap();
-            std::iter::from_fn(|| intake.reserve(&app, MIN_NODE_BYTES / 90, 60)).collect::<Vec<_>>()
+            std::iter::from_fn(|| intake.reserve(&app, MIN_NODE_BYTES / 90, 60).ok())
+                .collect::<Vec<_>>()
         };
         let (flood, other) = (fill("a"), fill("b"));
         assert_eq!((flood.len(), other.len()), (61, 20));
         drop((flood, other));
         assert_eq!(fill("a").len(), 61);
-        intake.set_congested(true);
-        assert_eq!(fill("a").len(), 7);
+        for (cleared, taken) in [(0, 7), (60 << 20, 31), (usize::MAX, 61)] {
+            intake.set_congestion(Some(cleared));
+            assert_eq!(fill("a").len(), taken);
+        }
     }
 }
