@@ -74,7 +74,7 @@ impl Sequencer {
             tally: Tally::new(prompt, cx),
             anchoring: Anchoring::new(stamp, secret.carry_key()),
             flight: VecDeque::new(),
-            window: Window::default(),
+            window: Window::new(cx.now),
             anchored: base.head(),
             applied: base.height,
             awaited: VecDeque::new(),

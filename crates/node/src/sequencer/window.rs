@@ -1,7 +1,7 @@
 //! How many bytes of blocks may be on their way.
 //!
 //! A backlog sent all at once can take longer to store than the registry waits for an anchor. The
-//! next sequencer would then send it again, for ever. So the window starts small and follows the wait.
+//! next sequencer would then send it again, for ever. So blocks start small, and the window follows the wait.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -9,6 +9,10 @@ use std::{collections::VecDeque, time::Duration};
 pub(crate) const MAX_FLIGHT_BYTES: usize = 32 << 20;
 /// A wait can also be long for distance and cold links. This still carries 1,000 writes a second then.
 const MIN_BYTES: usize = 1 << 20;
+/// A term's first window holds the backlog of the pause before it.
+const FIRST_BYTES: usize = 4 << 20;
+/// For this long, a term's waits come from its cold links, and say nothing of the load.
+const WARM_UP: Duration = Duration::from_secs(2);
 /// Small enough that no block holds up a link for long.
 const MAX_BLOCK_BYTES: usize = 1 << 20;
 /// Above two of the longest round trips, and below the registry's patience.
@@ -18,27 +22,28 @@ pub(super) struct Window {
     size: usize,
     used: usize,
     sent_at: VecDeque<Duration>,
+    /// A block sent before this does not shrink the window.
     shrunk_at: Duration,
-}
-
-impl Default for Window {
-    fn default() -> Self {
-        Self {
-            size: MIN_BYTES,
-            used: 0,
-            sent_at: VecDeque::new(),
-            shrunk_at: Duration::ZERO,
-        }
-    }
+    block_bytes: usize,
 }
 
 impl Window {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            size: FIRST_BYTES,
+            used: 0,
+            sent_at: VecDeque::new(),
+            shrunk_at: now + WARM_UP,
+            block_bytes: MIN_BYTES / 4,
+        }
+    }
+
     pub fn is_full(&self) -> bool {
         self.used >= self.size
     }
 
     pub fn block_bytes(&self) -> usize {
-        (self.size / 4).min(MAX_BLOCK_BYTES)
+        self.block_bytes
     }
 
     pub fn on_sent(&mut self, bytes: usize, now: Duration) {
@@ -53,9 +58,11 @@ impl Window {
             self.size = (self.size + bytes)
                 .min(self.size.max(2 * self.used))
                 .min(MAX_FLIGHT_BYTES);
+            self.block_bytes += bytes / 4;
         } else if sent_at >= self.shrunk_at {
             (self.size, self.shrunk_at) = ((self.size / 2).max(MIN_BYTES), now);
         }
+        self.block_bytes = self.block_bytes.min(self.size / 4).min(MAX_BLOCK_BYTES);
         self.used -= bytes;
     }
 }
