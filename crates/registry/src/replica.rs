@@ -305,7 +305,17 @@ impl Registry {
                 }
                 if let Some(Decided { from, storers }) = output {
                     self.nodes.anchor_decided(from);
-                    storers.inspect(|storers| self.census.record_anchor(storers, now));
+                    let is_inherited = proposal.is_none()
+                        && self
+                            .group
+                            .leader()
+                            .is_some_and(|it| it.incarnation == self.id.0);
+                    match storers {
+                        // Its acks are from before the election, so they show nobody to be alive.
+                        Some(_) if is_inherited => self.census.anchored_at = Some(now),
+                        Some(storers) => self.census.record_anchor(&storers, now),
+                        None => {}
+                    }
                 }
             }
             Event::Confirmed(confirmed) => self.rounds.confirmed(&confirmed),

@@ -94,7 +94,7 @@ impl Terms {
             None => Reason::Vacant,
             Some(_) if self.resigned == Some(self.term) => Reason::Resigned,
             Some(_) if cx.since(leading_since) < NEW_LEADER_GRACE => return None,
-            Some(current) => self.complaint(cx, current)?,
+            Some(current) => self.complaint(cx, current, leading_since)?,
         };
         if let Some(current) = current.filter(|_| reason != Reason::FarFromLeader) {
             self.failed_at.insert(current.slot.node, cx.now);
@@ -121,7 +121,12 @@ impl Terms {
         })
     }
 
-    fn complaint(&mut self, cx: &Context, current: &Seated) -> Option<Reason> {
+    fn complaint(
+        &mut self,
+        cx: &Context,
+        current: &Seated,
+        leading_since: Duration,
+    ) -> Option<Reason> {
         let (state, census) = (cx.state(), cx.census);
         let quiet = cx.since(self.excused_at.max(census.anchored_at.unwrap_or_default()));
         let silence = current.silence(cx.now);
@@ -157,7 +162,15 @@ impl Terms {
             .members()
             .filter(|(_, it)| it.silence(cx.now) < SILENT_FOR);
         let age = cx.since(self.began_at);
-        if quiet.min(silence) >= silent_for && 2 * heard.count() > members {
+        // An inherited term's last anchors are applied only once the election is over.
+        let is_inherited =
+            (census.anchored_at).is_some_and(|at| at.max(self.began_at) <= leading_since);
+        let unheard = if is_inherited {
+            silence
+        } else {
+            quiet.min(silence)
+        };
+        if unheard >= silent_for && 2 * heard.count() > members {
             Some(Reason::Silent)
         } else if quiet >= slow_for {
             Some(Reason::Slow)

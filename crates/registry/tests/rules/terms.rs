@@ -129,6 +129,20 @@ fn a_lost_leader_or_region_pauses_anchors_briefly_and_the_sequencer_follows_the_
 }
 
 #[test]
+fn anchors_that_a_new_leader_inherits_do_not_keep_a_sequencer_that_was_cut_off() {
+    for offset in (0..200).step_by(20) {
+        let mut world = World::serving(9);
+        world.run(offset);
+        let term = world.stamp().term;
+        for slot in [0, 3] {
+            world.replicas[slot].is_cut_off = true;
+        }
+        world.stop_nodes([0, 3, 6]);
+        world.until(1500, |it| it.stamp().term > term);
+    }
+}
+
+#[test]
 fn a_backlog_of_reports_does_not_hurry_the_leaders_timers() {
     let mut world = World::serving(9);
     let (leader, term) = (world.leader().unwrap(), world.stamp().term);
