@@ -13,8 +13,11 @@ use super::tally::Tally;
 use crate::{context::Context, replicas::Replicas};
 
 const RETRY: Duration = Duration::from_millis(200);
-/// Where a quorum is quicker than this, carrying would cost the registry more than it saves.
-const WORTH_CARRYING: Duration = Duration::from_millis(15);
+/// Where a quorum is quicker than this, only a few writes at a time are worth the registry's disks.
+const FAR: Duration = Duration::from_millis(15);
+const MAX_NEAR_BYTES: usize = 4 << 10;
+/// How long the anchor of a carried block waits to share the registry's sync with the next block.
+const HOLD: Duration = Duration::from_millis(3);
 
 pub(super) struct Anchoring {
     term: u64,
@@ -28,6 +31,8 @@ pub(super) struct Anchoring {
     requested: Option<(u64, Duration)>,
     /// The height last sent to be carried, and when this run of carried blocks began.
     carried: (u64, Duration),
+    /// An anchor that no client waits for, with its deadline.
+    held: Option<(ToRegistry, Duration)>,
     /// The height of each unanchored block that has lifetimes, and the time from which they count.
     pub lifetimes: VecDeque<(u64, u64)>,
 }
@@ -41,6 +46,7 @@ impl Anchoring {
             recorded: stamp.stored,
             stored: stamp.stored,
             requested: None,
+            held: None,
             lifetimes: VecDeque::new(),
             carried: (stamp.head.height, Duration::ZERO),
         }
@@ -62,6 +68,9 @@ impl Anchoring {
     }
 
     pub fn anchor(&mut self, tally: &mut Tally, leader: u8, replicas: &Replicas, cx: &mut Context) {
+        if let Some((anchor, _)) = self.held.take_if(|(_, until)| cx.due(*until)) {
+            cx.tell_registry(leader, anchor);
+        }
         let is_retry = self
             .requested
             .take_if(|(_, since)| cx.due(*since + RETRY))
@@ -82,6 +91,13 @@ impl Anchoring {
             storers,
             lifetimes_from_ms: self.lifetimes_from_ms(head.height),
         });
+        let held = self.held.take();
+        if !is_retry && head.height <= self.carried.0 && !is_far(tally, cx) {
+            let until = held.map_or(cx.now + HOLD, |(_, until)| until);
+            cx.due(until);
+            self.held = Some((anchor, until));
+            return;
+        }
         let nearest = replicas.best(cx.now);
         if is_retry && nearest != leader {
             cx.tell_registry(nearest, anchor.clone());
@@ -95,15 +111,21 @@ impl Anchoring {
             flight.range(flight.partition_point(|block| block.head().height <= height)..)
         };
         let unsent = above(self.carried.0.max(self.stored));
-        if tally.quorum_wait() < WORTH_CARRYING || unsent.clone().all(Block::is_empty) {
+        if unsent.clone().all(Block::is_empty) {
             return;
         }
         // Half, since the registry lets go of blocks a little after this node does.
         let bytes: usize = above(self.stored).map(|block| block.bytes().len()).sum();
-        if bytes > MAX_CARRIED_BYTES / 2
-            || cx.view.slots.values().all(|slot| slot.region == cx.region)
-        {
+        let limit = if is_far(tally, cx) {
+            MAX_CARRIED_BYTES / 2
+        } else {
+            MAX_NEAR_BYTES
+        };
+        if bytes > limit {
             return;
+        }
+        if let Some((anchor, _)) = self.held.take() {
+            cx.tell_registry(leader, anchor);
         }
         let blocks: Vec<_> = unsent.map(|block| self.key.seal(block)).collect();
         self.carried.0 = blocks
@@ -127,4 +149,8 @@ impl Anchoring {
             .take_while(|(height, _)| *height <= through);
         covered.map(|&(_, from_ms)| from_ms).min()
     }
+}
+
+fn is_far(tally: &Tally, cx: &Context) -> bool {
+    tally.quorum_wait() >= FAR && cx.view.slots.values().any(|slot| slot.region != cx.region)
 }

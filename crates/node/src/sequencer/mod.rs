@@ -194,7 +194,10 @@ impl Sequencer {
             spacing = spacing.max(BUSY_SPACING);
         }
         let is_work_due = inbox.has(self.term)
-            && (self.flight.is_empty()
+            && (self
+                .flight
+                .back()
+                .is_none_or(|it| it.head().height <= self.settled())
                 || inbox.bytes() >= self.window.block_bytes()
                 || self.made_at.is_none_or(|at| cx.due(at + spacing)));
         if !is_beat_due && !is_work_due {
