@@ -164,7 +164,7 @@ impl Gate {
     pub fn take_write(&self, caller: &Caller, write: Write) -> Result<TakenWrite, Error> {
         let standing = self.standing();
         let (serving, view) = standing.open()?;
-        (self.intake).take(&caller.app, write, view.slots.len(), &serving.digest_key)
+        (self.intake).take(caller, write, view.slots.len(), &serving.digest_key)
     }
 
     /// The newest, once the node is admitted.

@@ -15,6 +15,7 @@ use kedge_core::{
     error::{Code, Error},
     ids::AppName,
     log::DigestKey,
+    policy::Caller,
     wire,
     write::{Action, Write},
 };
@@ -26,6 +27,8 @@ const MIN_NODE_BYTES: usize = 2 << 20;
 /// Room for the writes that come during a pause, when nothing is cleared.
 const MIN_CONGESTED_CLUSTER_BYTES: usize = 12 << 20;
 const MIN_CONGESTED_NODE_BYTES: usize = 128 << 10;
+/// An instance counts as greedy once it holds this fraction of the free room.
+const GREED_WEIGHT: usize = 32;
 
 /// A write within the limits, for which the node has room. Only [`crate::Gate::take_write`] makes one.
 #[derive(Debug)]
@@ -48,8 +51,8 @@ pub struct HashedWrite {
 pub(crate) struct Intake {
     /// For the whole cluster, while writes queue.
     congested_bytes: AtomicUsize,
-    bytes: Arc<AtomicUsize>,
-    by_app: Mutex<HashMap<AppName, Arc<Share>>>,
+    all: Arc<Share>,
+    by_app: Mutex<HashMap<AppName, AppShares>>,
 }
 
 /// Given back when dropped.
@@ -60,16 +63,23 @@ pub(crate) struct Room {
 }
 
 #[derive(Debug)]
+struct AppShares {
+    all: Arc<Share>,
+    by_instance: HashMap<String, Arc<Share>>,
+}
+
+/// The bytes of an instance, which count towards its app's, which count towards the node's.
+#[derive(Debug, Default)]
 struct Share {
     bytes: AtomicUsize,
-    of_all: Arc<AtomicUsize>,
+    within: Option<Arc<Share>>,
 }
 
 impl Default for Intake {
     fn default() -> Self {
         Self {
             congested_bytes: AtomicUsize::new(usize::MAX),
-            bytes: Arc::default(),
+            all: Arc::default(),
             by_app: Mutex::default(),
         }
     }
@@ -78,13 +88,13 @@ impl Default for Intake {
 impl Intake {
     pub fn take(
         &self,
-        app: &AppName,
+        caller: &Caller,
         write: Write,
         nodes: usize,
         key: &DigestKey,
     ) -> Result<TakenWrite, Error> {
         write.check()?;
-        let room = self.reserve(app, write.weight(), nodes)?;
+        let room = self.reserve(caller, write.weight(), nodes)?;
         let encoded = wire::encode_onto(&write, Vec::with_capacity(write.weight()));
         let write = Arc::new(HashedWrite {
             request_hash: key.value_hash(&encoded),
@@ -105,29 +115,61 @@ impl Intake {
         self.congested_bytes.store(bytes, Relaxed);
     }
 
-    fn reserve(&self, app: &AppName, bytes: usize, nodes: usize) -> Result<Room, Error> {
+    fn reserve(&self, caller: &Caller, bytes: usize, nodes: usize) -> Result<Room, Error> {
         let nodes = nodes.max(1);
         let congested = (self.congested_bytes.load(Relaxed) / nodes).max(MIN_CONGESTED_NODE_BYTES);
         let capacity = (CLUSTER_BYTES / nodes).max(MIN_NODE_BYTES).min(congested);
         let mut by_app = self.by_app.lock().expect("no holder panics");
-        let share = by_app.entry(app.clone()).or_insert_with(|| {
-            Arc::new(Share {
-                bytes: AtomicUsize::new(0),
-                of_all: self.bytes.clone(),
-            })
-        });
-        let free = capacity.saturating_sub(self.bytes.load(Relaxed));
-        // No app holds more than twice what is left for the others.
-        if bytes > free || share.bytes.load(Relaxed) > 2 * free {
+        let app = by_app
+            .entry(caller.app.clone())
+            .or_insert_with(|| AppShares {
+                all: self.all.part(),
+                by_instance: HashMap::new(),
+            });
+        let known = app.by_instance.get(&caller.instance);
+        let free = capacity.saturating_sub(self.all.get());
+        // No app holds more than twice what is left for the others, or three times for the sake of its
+        // modest instances. So the greedy ones are refused first, and a late one gets in.
+        let greed = known
+            .map_or(0, |share| GREED_WEIGHT * share.get())
+            .min(free);
+        if bytes > free || app.all.get() + greed > 3 * free {
             let why = "too many writes are waiting; slow down and try again";
             return Err(Error::new(Code::Overloaded, why));
         }
-        share.bytes.fetch_add(bytes, Relaxed);
-        self.bytes.fetch_add(bytes, Relaxed);
-        Ok(Room {
-            share: share.clone(),
-            bytes,
+        let share = known.cloned().unwrap_or_else(|| app.add(&caller.instance));
+        for share in share.and_above() {
+            share.bytes.fetch_add(bytes, Relaxed);
+        }
+        Ok(Room { share, bytes })
+    }
+}
+
+impl AppShares {
+    fn add(&mut self, instance: &str) -> Arc<Share> {
+        if self.by_instance.len() == self.by_instance.capacity() {
+            self.by_instance.retain(|_, share| share.get() > 0);
+        }
+        let share = self.all.part();
+        self.by_instance.insert(instance.into(), share.clone());
+        share
+    }
+}
+
+impl Share {
+    fn part(self: &Arc<Self>) -> Arc<Self> {
+        Arc::new(Self {
+            bytes: AtomicUsize::new(0),
+            within: Some(self.clone()),
         })
+    }
+
+    fn get(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
+
+    fn and_above(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |share| share.within.as_deref())
     }
 }
 
@@ -139,8 +181,9 @@ impl TakenWrite {
 
 impl Drop for Room {
     fn drop(&mut self) {
-        self.share.bytes.fetch_sub(self.bytes, Relaxed);
-        self.share.of_all.fetch_sub(self.bytes, Relaxed);
+        for share in self.share.and_above() {
+            share.bytes.fetch_sub(self.bytes, Relaxed);
+        }
     }
 }
 
@@ -148,14 +191,21 @@ impl Drop for Room {
 mod tests {
     use super::*;
 
+    fn fill(intake: &Intake, app: &str, instance: &str, bytes: usize) -> Vec<Room> {
+        let caller = Caller {
+            app: app.parse().unwrap(),
+            instance: instance.into(),
+            may_write: true,
+            ca: Default::default(),
+            expires_ms: 0,
+        };
+        std::iter::from_fn(|| intake.reserve(&caller, bytes, 60).ok()).collect()
+    }
+
     #[test]
     fn a_flooding_app_leaves_room_for_others_and_gets_its_own_back() {
         let intake = Intake::default();
-        let fill = |app: &str| {
-            let app = app.parse().unwrap();
-            std::iter::from_fn(|| intake.reserve(&app, MIN_NODE_BYTES / 90, 60).ok())
-                .collect::<Vec<_>>()
-        };
+        let fill = |app| fill(&intake, app, "one", MIN_NODE_BYTES / 90);
         let (flood, other) = (fill("a"), fill("b"));
         assert_eq!((flood.len(), other.len()), (61, 20));
         drop((flood, other));
@@ -164,5 +214,16 @@ mod tests {
             intake.set_congestion(Some(cleared));
             assert_eq!(fill("a").len(), taken);
         }
+    }
+
+    #[test]
+    fn instances_that_join_their_apps_flood_late_still_get_in() {
+        let intake = Intake::default();
+        let rooms =
+            ["first", "second", "third", "fourth"].map(|name| fill(&intake, "a", name, 1000));
+        assert!(rooms[0].len() > 1000);
+        assert!(rooms[1..].iter().all(|late| late.len() >= 15));
+        assert!(fill(&intake, "a", "first", 1000).is_empty());
+        assert!(fill(&intake, "b", "first", 1000).len() > 400);
     }
 }
