@@ -51,6 +51,25 @@ async fn messages_arrive_whole_and_in_order_and_are_answered_on_the_same_link() 
 }
 
 #[tokio::test]
+async fn messages_keep_their_order_when_the_large_ones_leave_from_other_threads() {
+    let senders = tokio::runtime::Runtime::new().unwrap();
+    let (mut a, mut b) = (Server::node().await, Server::node().await);
+    a.network = a.network.with_senders(senders.handle().clone());
+    b.know(&a);
+    let body = |number: usize| vec![number as u8; [10, 200_000, 20, 30_000, 5000][number % 5]];
+    for burst in (0..600).collect::<Vec<_>>().chunks(3) {
+        for &number in burst {
+            a.send(&b, Lane::Fast, body(number));
+            tokio::task::yield_now().await;
+        }
+        for &number in burst {
+            assert!(b.receive().await.1 == body(number));
+        }
+    }
+    senders.shutdown_background();
+}
+
+#[tokio::test]
 async fn a_strangers_large_message_is_skipped_and_its_next_arrives() {
     let (a, mut b) = (Server::node().await, Server::node().await);
     a.send(&b, Lane::Fast, vec![0; STRANGER_LIMIT + 1]);

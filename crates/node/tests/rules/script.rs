@@ -422,7 +422,9 @@ impl Script {
         self.outputs.iter().any(is_it)
     }
 
-    pub fn has_asked_to_anchor(&self) -> bool {
+    /// Waits a moment first, since the anchor of a carried block is held back.
+    pub fn has_asked_to_anchor(&mut self) -> bool {
+        self.pass(MOMENT);
         self.outputs.iter().any(|output| match output {
             Output::Registry { message, .. } => matches!(message, ToRegistry::Anchor(_)),
             _ => false,

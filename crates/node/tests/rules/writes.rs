@@ -5,11 +5,11 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use kedge_core::{
     ids::{Hash, Nonce},
     log::{Block, Head},
-    session::ToNode,
+    session::{ToNode, ToRegistry},
     status::Refusal,
     write::{Action, Condition, Outcome, Receipt, Write, WriteId},
 };
-use kedge_node::{Ask, Event, Message, Reply, Request};
+use kedge_node::{Ask, Event, Message, Output, Reply, Request};
 
 use crate::script::*;
 
@@ -55,6 +55,29 @@ fn a_result_waits_for_its_anchor_although_a_majority_has_stored_it() {
     script.anchor(&block);
     script.confirm();
     assert!(has_result(&script));
+}
+
+#[test]
+fn a_lone_write_is_carried_before_anyone_has_stored_it() {
+    let (mut script, block) = written();
+    assert!(script.outputs.iter().any(|output| matches!(
+        output,
+        Output::Registry { message: ToRegistry::Carry { blocks, .. }, .. } if blocks.iter().any(|it| it.head == block.head())
+    )));
+    assert!(!script.has_asked_to_anchor());
+}
+
+#[test]
+fn others_are_told_of_an_anchor_before_the_sequencer_applies_its_block() {
+    let (mut script, block) = written();
+    script.hear(script.process(OTHER), script.ack_of(OTHER, block.head()));
+    script.anchor(&block);
+    script.confirm();
+    let tells = |output: &Output| matches!(output, Output::Peer { envelope, .. } if matches!(&envelope.message, Message::Spread(it) if it.anchored == block.head()));
+    let mut outputs = script.outputs.iter();
+    assert!(outputs.any(tells));
+    assert!(outputs.any(|it| matches!(it, Output::Flush)));
+    assert!(outputs.any(|it| matches!(it, Output::Applied(it) if it.head() == block.head())));
 }
 
 #[test]
