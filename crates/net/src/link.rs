@@ -158,12 +158,12 @@ impl Link {
             AbortOnDropHandle::new(senders.spawn(write)).await?
         };
         tokio::select! {
-                   biased;
-                   () = self.closed.cancelled() => Ok(()),
-                   ended = self.write_frames(&self.queued, &writer, shared) => ended,
-        ended = second_writer => ended,
-                   ended = self.read_frames(reader, peer, shared, inbox) => ended,
-               }
+            biased;
+            () = self.closed.cancelled() => Ok(()),
+            ended = self.write_frames(&self.queued, &writer, shared) => ended,
+            ended = second_writer => ended,
+            ended = self.read_frames(reader, peer, shared, inbox) => ended,
+        }
     }
 
     async fn write_frames(

@@ -1,5 +1,5 @@
-//! Telling the registry of this term's blocks: who has stored them, and across regions the blocks
-//! themselves, which saves a write one round trip.
+//! Telling the registry of this term's blocks: who has stored them, and while they are few the blocks
+//! themselves, which saves a write one round trip and one sync.
 
 use std::{collections::VecDeque, time::Duration};
 
