@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// How long a relay keeps acks back for the rest of its subtree.
-const HOLD: Duration = Duration::ZERO;
+const HOLD: Duration = Duration::from_millis(5);
 
 /// "I durably hold every block through `head`", and with `whole`, the state that they start from.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

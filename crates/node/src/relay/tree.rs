@@ -10,7 +10,7 @@ use kedge_core::{
 use crate::message::Route;
 
 /// No node sends a block more often than this while all are prompt, whatever the cluster's size.
-const FANOUT: usize = 2;
+const FANOUT: usize = 4;
 
 /// Returns each child with the seats below it. A block enters each other region once. A seat that
 /// is not prompt is always a leaf, so nobody waits behind it.
