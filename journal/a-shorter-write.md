@@ -57,3 +57,22 @@ that the nodes' sync and the registry's run at once. The anchor that follows wou
 it is held for up to 3 ms, and leaves with the next block. A lone write took 1.72, 2.03 and 1.91 ms, against 2.12, 2.35 and 2.30.
 The answer still waits for a majority of nodes. Carrying under load would put 50 MB/s through five more disks, and was not tried.
 
+## Result
+Old (823be1b) and new alternately, three runs each. etcd ran just before the new build's rows, and not before the old one's.
+
+| Row | Old | New | etcd | New over etcd |
+|---|---|---|---|---|
+| 5 nodes, 384 in flight | 42.4, 43.1, 41.9 | 45.0, 46.4, 45.0 | 26.5, 26.6, 24.1 | **1.70** |
+| its p99, ms | 35, 20, 22 | 20, 19, 19 | 34, 35, 40 | |
+| 5 nodes, 4,096 in flight | 76, 69, 61 | 88, 89, 88 | 39, 38, 38 | 2.3 |
+| 15 nodes, 384 in flight | 30.6, 27.8, 26.3 | 28.1, 31.1, 30.5 | 13.2, 13.4, 14.8 | 2.3 |
+| A lone write's p50, ms | 2.35, 2.93, 2.82 | 2.04, 2.25, 2.32 | 1.92, 2.12, 2.21 | |
+| its p99, ms | 4.3, 4.4, 6.5 | 6.2, 6.4, 6.0 | 4.5, 5.1, 6.1 | |
+
+So the peak gained 28%, and 384 in flight only 6%, less than the screenings promised. Twice etcd is still missed there. I did not find
+out whether the lone write's worse p99 is real.
+
+That row is bound by its wait, and no one cost is left to remove. Of about 7.7 ms, 3.4 pass until a majority has stored the block, and 1.9
+until it is anchored. On a RAM disk those were still 2.4 and 1.4, with a dozen thread wake-ups on the way. The sequencer's thread is
+about 73% busy at 13 µs a write: a quarter deciding, a sixth storing and applying, a sixth reading, and much of each in cache misses.
+A further step would split deciding from storing and applying, across threads. That was not built.

@@ -46,3 +46,4 @@ while two wait to be stored"). These variants were switches in a scratch build.
 The last comparison showed less than the steps promised: 43 against 40 for `first-working`, and 66 against 63 at the peak,
 with ranges that overlap. Other changes landed in between, and the peak's row now ran after the 64 KiB writes; I did not
 separate those causes. The flood gained clearly, and no longer starves a client. Twice etcd on 5 nodes is not reached.
+[A shorter write](a-shorter-write.md) is the next round.

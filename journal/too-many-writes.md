@@ -45,3 +45,26 @@ The logs also showed the term ending 707 ms after the new leader's election, alt
 anchors only then, and took them for a sign of life from the dead sequencer. In the registry's test world, that made 4 of 10
 timings take 1,640 to 1,800 ms instead of about 1,260; now the worst takes 1,400.
 
+| | Refused writes | Longest pause | Median wait in the second and third second after the cut, ms |
+|---|---|---|---|
+| Before | 621 | 2.38 s | 1,188 and 541 |
+| The larger first window | 563 | 2.38 s | 1,079 and 293 |
+| Both, and [quicker turns to another replica](links-that-keep-breaking.md) | 133 | 1.83 s | 670 and 215 |
+
+The rest were sent in the first moments, and the pause itself used up their 2 s: about 0.9 s for the election, 0.3 of grace, and 0.7 to commit the
+term, dial and store. Warm links would save about 0.3 s, but nodes can't know the next sequencer unless the registry gives up choosing the
+freshest. That was not built. The lab adds its delays outside TCP, so it shows no slow start.
+
+## Result
+Old (823be1b) and new alternately on a quiet machine, three runs each:
+
+| | Old | New |
+|---|---|---|
+| `put_flood`, thousands a second | 48, 50, 47 | 77, 75, 68 |
+| `put_4k` | 76, 69, 61 | 88, 89, 88 |
+| The one over the other, by medians | 69% | **85%** |
+| The slowest client, over the mean | 0.43, 0.33, 0.42 | 0.57, 0.58, 0.63 |
+
+90% is still missed. The flood writes 61,440 names and `put_4k` 4,096. In the flood's profile, compaction took 10 to 14% of the sequencer's
+thread, which may be the whole gap; a row with equal names would tell. The rule for just past saturation has only a unit test and the
+simulator behind it. It has not run on separate machines, and neither has the larger window.
