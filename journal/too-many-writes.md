@@ -35,6 +35,9 @@ A congested node held its share of a fixed 12 MiB. By the numbers that is under 
 node's write takes under load, so the pipeline ran part empty. Every node sees every block, and so knows the cluster's rate. The nodes
 together now hold what was applied in the last 750 ms, and never less than before.
 
+`write-flood.toml` on one machine (`--nodes 9 --secrets 5000 --clients 300 --scale 0.5 --seconds 30`) offers 40,000 writes a second for 10 s.
+In one run each, the old build answered 31,000 to 38,000 in each second, and the new one 36,000 to 40,000. Of all requests, 2.4% and 0.25% were refused.
+
 ## A lost region
 `workloads/lost-region.toml`: 30 nodes and 1,000 writes a second on 12 cores, one run each. The recorded waits from separate machines stay
 near 1.6 s for seconds while writes flow, which points at a queue behind a small window. Cold links make every wait long, so the window
@@ -66,5 +69,5 @@ Old (823be1b) and new alternately on a quiet machine, three runs each:
 | The slowest client, over the mean | 0.43, 0.33, 0.42 | 0.57, 0.58, 0.63 |
 
 90% is still missed. The flood writes 61,440 names and `put_4k` 4,096. In the flood's profile, compaction took 10 to 14% of the sequencer's
-thread, which may be the whole gap; a row with equal names would tell. The rule for just past saturation has only a unit test and the
-simulator behind it. It has not run on separate machines, and neither has the larger window.
+thread, which may be the whole gap; a row with equal names would tell. Neither the rule for just past saturation nor the larger
+window has run on separate machines.
