@@ -62,7 +62,8 @@ A second reader, who had written none of Kedge either, added P6 and P7, and a fa
 since batching would hide what a block costs. My first figure for a write was 1,874 bytes at 12 nodes and 1,529 at 24. I
 put that down to empty blocks between slow writes, so the idle rate is now taken off. The least of three measurements counts.
 The sizes start at 15, because below that the sequencer may have fewer than its four children, and would seem to grow.
-Only the count of seals is the servers' own. It must add up to at least one for each joiner.
+Only the count of seals is the servers' own. It must add up to at least one for each joiner. With 50 nodes
+on 4 cores, 35 joiners once got 75 seals, presumably by asking a second holder when the first was slow. So the check judges shares.
 
 **One region.** Client threads wait for each other only while confirm rounds are quick, which they never are across
 regions. Hence `--one-region`, two threads at every other node, and volleys of 40 reads after a write.

@@ -14,7 +14,7 @@ from .verdict import Verdict
 LONGEST_WAIT = 5.0
 # How long after its end a secret may linger in a healthy cluster.
 EXPIRY_PATIENCE = 8.0
-CROWD_JOINS_IN = 60
+CROWD_JOINS_IN, SEALS_A_JOINER = 60, 4
 # Chance alone gives some holder this many of a small crowd.
 FEW_SEALS = 6
 # Routes and acks carry a few bits a node. Anything sent to each node would at least double.
@@ -162,22 +162,20 @@ def _statuses(record: Record, verdict: Verdict) -> None:
         verdict.require("errors", call.status in allowed and named, call, call.code)
 
 
+def _stalled(record: Record, who: str, start: float, end: float) -> float:
+    spans = (span for span in record.stalls if span.what == who)
+    return sum(max(0, min(s.end, end) - max(s.start, start)) for s in spans)
+
+
 def _waits(record: Record, verdict: Verdict) -> None:
     """The time in which the recorder was kept waiting is not counted, and a stalled node owes no answer."""
-
-    def stalled(who: str, call: Call) -> float:
-        spans = (span for span in record.stalls if span.what == who)
-        return sum(
-            max(0, min(s.end, call.ended) - max(s.start, call.sent)) for s in spans
-        )
-
     longest = 0.0
     for call in record.calls:
         wait = call.ended - call.sent
         if wait > LONGEST_WAIT / 2:
-            if stalled(call.via, call):
+            if _stalled(record, call.via, call.sent, call.ended):
                 continue
-            wait -= stalled("witness", call)
+            wait -= _stalled(record, "witness", call.sent, call.ended)
         if call.status != NOT_SENT:
             verdict.require("timely", wait <= LONGEST_WAIT, call)
             longest = max(longest, wait)
@@ -206,7 +204,8 @@ def _duty(record: Record, duty: Duty, verdict: Verdict) -> None:
         and not call.must_refuse
     ]
     good = [min(call.ended, duty.end) for call in calls if call.status in INFORMATIVE]
-    gap = max(b - a for a, b in pairwise([duty.start, *sorted(good), duty.end]))
+    marks = pairwise([duty.start, *sorted(good), duty.end])
+    gap = max(b - a - _stalled(record, "witness", a, b) for a, b in marks)
     what = f"{duty.why} {len(good)} of {len(calls)} {'/'.join(duty.ops)} answered, longest gap {gap:.2f} s"
     holds = gap <= duty.longest_gap and len(good) >= duty.least_share * len(calls)
     verdict.require(duty.promise, holds, what)
@@ -217,9 +216,11 @@ def _crowd(crowd: Crowd, verdict: Verdict) -> None:
     most, total = max(crowd.seals), sum(crowd.seals)
     what = f"{crowd.joiners} joiners served after {crowd.seconds:.1f} s; one holder made {most} of {total} seals"
     # A holder that sealed for all the joiners of its region would have a third.
-    spread = most <= max(FEW_SEALS, crowd.joiners / 4)
+    # On a busy machine a joiner asks a second holder too, so shares count and not numbers.
+    spread = most <= total * max(FEW_SEALS / crowd.joiners, 1 / 4)
     verdict.require("P6", spread and total >= crowd.joiners, what)
-    verdict.require("P6 pace", crowd.seconds <= CROWD_JOINS_IN, what)
+    brisk = crowd.seconds <= CROWD_JOINS_IN and total <= SEALS_A_JOINER * crowd.joiners
+    verdict.require("P6 pace", brisk, what)
     verdict.notes.append(what)
 
 

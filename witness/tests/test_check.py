@@ -221,6 +221,10 @@ WRONG_RECORDS = {
         lambda r: setattr(r.crowds[0], "seals", [12, 12, 11]),
     ),
     "joiners that nobody sealed for": ("P6", lambda r: r.crowds[0].seals.pop(0)),
+    "a storm of repeats": (
+        "P6 pace",
+        lambda r: setattr(r.crowds[0], "seals", [3] * 50),
+    ),
     "a slow crowd": ("P6 pace", lambda r: setattr(r.crowds[0], "seconds", 61)),
     "a pause in writes": ("P6 pace", lambda r: setattr(r.duties[0], "start", -1)),
     "a sequencer that sends to all": (
