@@ -8,7 +8,7 @@ from math import inf
 from statistics import mean
 
 from .history import Gap, History
-from .record import INFORMATIVE, NO_ANSWER, NOT_SENT, Call, Crowd, Duty, Record, Silence
+from .record import INFORMATIVE, NO_ANSWER, NOT_SENT, Crowd, Duty, Record, Silence
 from .verdict import Verdict
 
 LONGEST_WAIT = 5.0
