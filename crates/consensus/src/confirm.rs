@@ -14,9 +14,11 @@ use crate::{
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
-/// For this long after asking everyone, a round that overlaps no other asks only the last quorum. That happens only
-/// where rounds are short and frequent, and saves about a third of their messages.
-const THRIFTY_FOR: Duration = Duration::from_millis(5);
+/// A round that overlaps no other, and starts this soon after the last, asks only the last quorum. That happens only
+/// where rounds are short and frequent, and saves about a third of their messages. After as long it asks everyone.
+const QUICK: Duration = Duration::from_millis(5);
+/// Everyone is asked this often, so that a faster quorum is found.
+const THRIFTY_FOR: Duration = Duration::from_millis(50);
 
 /// Enough for a new round every 0.15 ms over the longest link. Beyond it, confirms wait to share a round.
 const MAX_ROUNDS: usize = 1024;
@@ -30,6 +32,7 @@ pub(crate) struct Confirms {
     started: u64,
     answered: u64,
     next_round: u64,
+    started_at: Duration,
     retry_at: Duration,
     rounds: BTreeMap<u64, Round>,
     /// The slots that answered the last round first, and until when they alone may be asked.
@@ -55,6 +58,7 @@ impl Confirms {
             started: 0,
             answered: 0,
             next_round: random >> 1,
+            started_at: Duration::ZERO,
             retry_at: Duration::ZERO,
             rounds: BTreeMap::new(),
             quorum: EVERYONE,
@@ -79,8 +83,9 @@ impl Confirms {
             self.rounds.pop_first();
         }
         self.started = self.asked;
-        let whom = if self.rounds.is_empty() && now < self.thrifty_until {
-            self.retry_at = self.thrifty_until;
+        let is_quick = now < std::mem::replace(&mut self.started_at, now) + QUICK;
+        let whom = if self.rounds.is_empty() && is_quick && now < self.thrifty_until {
+            self.retry_at = now + QUICK;
             self.quorum
         } else {
             (self.retry_at, self.thrifty_until) = (now + RETRY_AFTER, now + THRIFTY_FOR);
@@ -188,7 +193,7 @@ mod tests {
         let (_, whom) = confirms.start_round(ms(1)).unwrap();
         let asked = |id| whom[usize::from(slot_of(id))];
         assert_eq!([1, 2, 3].map(asked), [true, false, true]);
-        assert_eq!(confirms.start_round(THRIFTY_FOR).unwrap().1, EVERYONE);
+        assert_eq!(confirms.start_round(ms(1) + QUICK).unwrap().1, EVERYONE);
     }
 
     #[test]
