@@ -1,10 +1,13 @@
 //! One connected client, and its requests in the form that HTTP and frames share.
 
 use std::{
+    future::poll_fn,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU8, AtomicU64, Ordering::Relaxed},
     },
+    task::{Poll, Waker},
     time::Duration,
 };
 
@@ -275,11 +278,24 @@ impl Client {
 
     pub async fn ordered(&self, order: Order) {
         loop {
-            let changed = self.ordered.notified();
-            if self.has_order(order) {
+            let mut changed = pin!(self.ordered.notified());
+            let seen = self.order.load(Relaxed);
+            if seen >= order as u8 {
                 return;
             }
-            changed.await;
+            // A connection polls this with every request, and polling `changed` takes a lock.
+            let mut known: Option<Waker> = None;
+            poll_fn(|cx| {
+                let is_known = known.as_ref().is_some_and(|it| it.will_wake(cx.waker()));
+                if self.order.load(Relaxed) != seen {
+                    return Poll::Ready(());
+                } else if is_known {
+                    return Poll::Pending;
+                }
+                known = Some(cx.waker().clone());
+                changed.as_mut().poll(cx)
+            })
+            .await;
         }
     }
 }

@@ -17,6 +17,7 @@ pub mod monitor;
 mod port;
 mod rounds;
 mod shares;
+mod socket;
 mod tls;
 mod turns;
 mod watch;

@@ -30,9 +30,10 @@ use tokio_rustls::LazyConfigAcceptor;
 use crate::{
     http, identity,
     rounds::{Leasing, Rounds},
+    socket::Socket,
 };
 
-pub type Stream = tokio_rustls::server::TlsStream<TcpStream>;
+pub type Stream = tokio_rustls::server::TlsStream<Socket>;
 
 pub struct Tls {
     provider: Arc<CryptoProvider>,
@@ -74,7 +75,7 @@ impl Tls {
             .certificate
             .load_full()
             .ok_or(io::ErrorKind::NotConnected)?;
-        let start = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+        let start = LazyConfigAcceptor::new(Acceptor::default(), Socket(stream)).await?;
         // Anyone can ask. It adds one leaf to a shared round, and only a client gets the result.
         let leasing = offered_nonce(&start.client_hello()).map(|nonce| rounds.begin_lease(nonce));
         let policy = gate
