@@ -289,18 +289,12 @@ impl Courier {
         }
     }
 
-    /// Whether to look again after a pass over the run queue. `joined` is how many had joined last time.
+    /// `joined` is how many requests it had last time.
     fn is_gathering(&self, joined: &mut usize) -> bool {
         let (part, now) = (self.part(), Instant::now());
-        match self.due_at(&part) {
-            None => false,
-            // Nothing else would say when the backlog is gone.
-            Some(due) if due > now => self.has_backlog(),
-            Some(_) => {
-                let before = std::mem::replace(joined, part.requests());
-                before == 0 || (*joined > before && part.waits_until(now).is_some())
-            }
-        }
+        let before = std::mem::replace(joined, part.requests());
+        let is_growing = || *joined > before && part.waits_until(now).is_some();
+        self.due_at(&part).is_some_and(|due| due <= now) && (before == 0 || is_growing())
     }
 
     /// Sends a round if one is due, and fails those that are overdue. Returns when to come back.
@@ -323,11 +317,7 @@ impl Courier {
     }
 
     fn due_at(&self, part: &Part) -> Option<Instant> {
-        part.due_at(self.has_backlog())
-    }
-
-    fn has_backlog(&self) -> bool {
-        self.turns.waiting() >= BACKLOG
+        part.due_at(self.turns.waiting() >= BACKLOG)
     }
 
     fn part(&self) -> MutexGuard<'_, Part> {
