@@ -151,7 +151,8 @@ impl Part {
     pub fn answered(&mut self, token: u64, now: Instant) -> Option<Sent> {
         let place = self.sent.binary_search_by_key(&token, |sent| sent.token);
         let sent = self.sent.remove(place.ok()?)?;
-        if sent.requests >= BUSY && now < sent.at + OVERLAP {
+        // A frozen clock makes every round look quick, and would never end the wait for this lane.
+        if sent.requests >= BUSY && sent.at < now && now < sent.at + OVERLAP {
             self.expected_by = Some(now + OVERLAP);
         }
         Some(sent)
@@ -184,6 +185,8 @@ impl Part {
 mod tests {
     use super::*;
 
+    const QUICK: Duration = Duration::from_micros(300);
+
     fn join(gather: &Gather, lane: usize, requests: usize) {
         for _ in 0..requests {
             gather.part(lane).join(Need::View, || ());
@@ -209,24 +212,24 @@ mod tests {
 
     #[test]
     fn busy_lanes_leave_together() {
-        let (gather, now) = after_a_round(Duration::ZERO);
+        let (gather, now) = after_a_round(QUICK);
         (0..2).for_each(|lane| join(&gather, lane, BUSY));
-        assert_eq!(leave(&gather, 0, now), Err(now + OVERLAP));
+        assert!(leave(&gather, 0, now).is_err_and(|until| until <= now + OVERLAP));
         assert_eq!(leave(&gather, 1, now), Ok(2));
     }
 
     #[test]
     fn a_lane_that_has_gone_quiet_is_not_waited_for_long() {
-        let (gather, now) = after_a_round(Duration::ZERO);
+        let (gather, now) = after_a_round(QUICK);
         join(&gather, 0, BUSY);
         let until = leave(&gather, 0, now).unwrap_err();
         assert_eq!(leave(&gather, 0, until), Ok(1));
     }
 
     #[test]
-    fn a_lone_request_a_full_round_and_a_distant_registry_wait_for_nobody() {
-        let quick = Duration::ZERO;
-        for (requests, took) in [(1, quick), (FULL, quick), (BUSY, OVERLAP)] {
+    fn nobody_is_waited_for_when_alone_full_far_from_the_registry_or_on_a_frozen_clock() {
+        let frozen = Duration::ZERO;
+        for (requests, took) in [(1, QUICK), (FULL, QUICK), (BUSY, OVERLAP), (BUSY, frozen)] {
             let (gather, now) = after_a_round(took);
             join(&gather, 0, requests);
             assert_eq!(leave(&gather, 0, now), Ok(1));

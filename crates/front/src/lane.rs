@@ -1,6 +1,6 @@
 //! One thread's connections: handshakes, and closing those that are idle or may no longer stay.
 //!
-//! A connection never changes lane, so a request touches no lock that another lane wants.
+//! A connection never changes lane, so lanes meet only when a confirm round leaves.
 
 use std::{
     collections::{BTreeMap, HashMap},

@@ -228,7 +228,7 @@ impl Booked {
             Some(Ok(_)) => Err(overloaded()),
             Some(Err(error)) => Err(error.clone()),
             None => {
-                let why = "the request arrived too slowly to be answered in time; try again";
+                let why = "the request ran out of time before the registry confirmed this node; try again";
                 Err(Error::new(Code::Unavailable, why))
             }
         }
