@@ -1,10 +1,10 @@
-//! A client's socket, which sends one buffer with `send`. rustls always asks for `writev`, whose way
-//! through the kernel's file layer is longer.
+//! A client's socket, with two savings in the kernel for each request.
 
 use std::{
     io::{self, IoSlice},
     pin::Pin,
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
+    time::{Duration, Instant},
 };
 
 use tokio::{
@@ -12,7 +12,34 @@ use tokio::{
     net::TcpStream,
 };
 
-pub struct Socket(pub TcpStream);
+/// After an answer as late as this, Linux sends the next request's ack in a packet of its own.
+const LATE: Duration = Duration::from_millis(30);
+
+pub struct Socket {
+    stream: TcpStream,
+    unanswered_since: Option<Instant>,
+}
+
+impl Socket {
+    pub fn new(stream: TcpStream) -> Self {
+        Self {
+            stream,
+            unanswered_since: None,
+        }
+    }
+
+    /// Past saturation every answer is late, and those acks would take a seventh of the thread.
+    fn keep_acks_delayed(&mut self) {
+        if self
+            .unanswered_since
+            .take()
+            .is_some_and(|since| since.elapsed() >= LATE)
+        {
+            #[cfg(target_os = "linux")]
+            let _ = self.stream.set_quickack(false);
+        }
+    }
+}
 
 impl AsyncRead for Socket {
     fn poll_read(
@@ -20,7 +47,9 @@ impl AsyncRead for Socket {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(cx, buffer)
+        ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
+        self.unanswered_since = Some(Instant::now());
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -30,7 +59,8 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(cx, bytes)
+        self.keep_acks_delayed();
+        Pin::new(&mut self.stream).poll_write(cx, bytes)
     }
 
     fn poll_write_vectored(
@@ -39,8 +69,9 @@ impl AsyncWrite for Socket {
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         match buffers {
+            // rustls always asks for `writev`, whose way through the kernel is longer than `send`'s.
             [bytes] => self.poll_write(cx, bytes),
-            _ => Pin::new(&mut self.0).poll_write_vectored(cx, buffers),
+            _ => Pin::new(&mut self.stream).poll_write_vectored(cx, buffers),
         }
     }
 
@@ -49,10 +80,10 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(cx)
+        Pin::new(&mut self.stream).poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(cx)
+        Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }

@@ -75,7 +75,7 @@ impl Tls {
             .certificate
             .load_full()
             .ok_or(io::ErrorKind::NotConnected)?;
-        let start = LazyConfigAcceptor::new(Acceptor::default(), Socket(stream)).await?;
+        let start = LazyConfigAcceptor::new(Acceptor::default(), Socket::new(stream)).await?;
         // Anyone can ask. It adds one leaf to a shared round, and only a client gets the result.
         let leasing = offered_nonce(&start.client_hello()).map(|nonce| rounds.begin_lease(nonce));
         let policy = gate
