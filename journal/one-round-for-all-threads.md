@@ -44,10 +44,48 @@ A second change wakes a request once, when both its round and its app's turn hav
 | HTTP/2's rate | 526, 498, 526 | 450, 397, 541 | 921, 1,051, 1,126 |
 
 In a later series, with the bare server at 44.9, 43.3 and 42.6, Kedge had 38.8, 36.5 and 36.2. With 2,048 connections it had 32.9,
-31.1 and 32.9, against 41.0, 40.2 and 37.8. So the share of bare is 76% on a fast host and 85% on a slow one.
+31.1 and 32.9, against 41.0, 40.2 and 37.8. The share of bare is higher when the host is slow.
 
 A review found a hang in the first version. On a frozen clock every round looks quick, so threads would have waited for ever
 for one that had gone quiet. A round that took no time now makes nobody wait.
+
+## Past saturation
+The loss at 16,384 connections had been put down to cold caches. A profile showed that reading cost 8.0 µs there, against
+2.0 at 2,048 and 2.7 for the bare server, and that 62% of it was spent sending acks. When answers are late, Linux stops holding an
+ack back for the answer, and sends it during the read. The socket now asks for delayed acks again after a late answer, and
+reading took 1.6 µs in the next profile. An ack that waits 40 ms is still sent, by a timer, so some of that work has only left
+the client thread, and the servers' CPU time may no longer count it.
+
+Three small changes were measured with it: `send` for `writev`, a wait for orders that takes no lock, and asking all replicas
+every 50 ms in place of 5. They are kept since they only leave work out, but their gain is within the noise.
+
+| Thousands | Before | After | Bare |
+|---|---|---|---|
+| 256 connections, per CPU-second | 39.9, 42.3, 39.5 | 42.3, 42.4, 40.7 | 58.0, 58.3, 62.0 |
+| 2,048, per CPU-second | 42.6, 47.7, 41.5 | 41.0, 49.8, 42.5 | 61.5, 53.5, 56.0 |
+| 2,048, a second | 268, 298, 260 | 257, 309, 266 | 369, 321, 336 |
+| 16,384, a second | 218, 199, 206 | 257, 244, 240 | 276, 275, 264 |
+| Its slowest client, over the mean | 0.90, 0.90, 0.96 | 0.86, 0.84, 0.89 | 0.89, 0.83, 0.93 |
+
+On 8 cores of a busy machine, with one node, 5,461 connections showed no gain: 77, 76 and 69 thousand a second before, and
+66, 76 and 61 after, while 683 connections swung between 63 and 93.
+
+## The floor
+Sixteen times Vault allows 14 µs for a request. Profiles of one server with 85 connections, in µs:
+
+| | Kernel | TLS | HKDF | All else | Sum |
+|---|---|---|---|---|---|
+| Bare | 11.4 | 1.0 | 0.2 | 3.6 | 16.2 |
+| Kedge's client threads, in a slower minute | 15.7 | 2.4 | 0.2 | 7.8 | 26.1 |
+
+With three servers on a faster day, bare took 11.1 µs, of which the kernel had 7.5 and TLS 0.8. So kernel, TLS and HKDF are about
+77% of the bare server, which took 21 µs beside the Vault of that target: 16 µs, with no HTTP and no confirm. Sending is most
+of it, since on loopback the sender also runs the receiver's TCP and wakes it. Only many requests in one system call get under that.
+
+What is left of the gap to bare is mostly the round: a fifth of Kedge's CPU time at 256 connections, though each round now
+holds nearly every connection. Not tried: letting client threads talk to a replica themselves, or asking a quorum directly.
+Either would save one or two of its wake-ups, and put the checks of a confirm in a second place. HTTP/2 pays for waiting too:
+before these changes, hyper and tokio took 4.2 µs a derive against bare's 2.8, and Kedge's own code 0.8.
 
 ## What lost
 - "Try polling a plain connection again at once when it wakes itself". hyper wakes its own task for each body, and that

@@ -14,7 +14,8 @@ tasks and then lets the library's driver write, so the server got more and small
 of its 1 µs is the kernel's, which is paid for each read and write, so the size of a batch decides the figure.
 
 "Run the benchmark's lanes as ordinary tasks again" restores the earlier load, for every system alike. No server got faster by it,
-and `bench` or `compare` figures from the commits in between don't compare with others.
+and `bench` or `compare` figures from the commits in between don't compare with others. Afterwards, on 8 cores, the tag gave 1,145, 1,148
+and 1,081; the lab with the `LocalSet` 1,025, 1,021 and 966; and the mended one 1,098, 1,150 and 1,254.
 
 It also explains the loss past saturation. With the `LocalSet`, 61,440 requests in flight used all 12 of the load's cores, and
 left the servers a fifth idle or so. These are separate series on a machine that ran nothing else, with the same client port:
