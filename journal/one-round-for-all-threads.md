@@ -56,6 +56,10 @@ ack back for the answer, and sends it during the read. The socket now asks for d
 reading took 1.6 µs in the next profile. An ack that waits 40 ms is still sent, by a timer, so some of that work has only left
 the client thread, and the servers' CPU time may no longer count it.
 
+A review saw who pays. Across regions every plain answer is late, and a client with Nagle's algorithm that writes head and body
+apart waits for that ack. Two bare sockets with a 65 ms answer showed it: 65 ms a request without the delay, and 108 with it. So
+a connection that pauses inside a request gets no more delayed acks, and such a client pays the 40 ms once.
+
 Three small changes were measured with it: `send` for `writev`, a wait for orders that takes no lock, and asking all replicas
 every 50 ms in place of 5. They are kept since they only leave work out, but their gain is within the noise.
 
