@@ -85,6 +85,8 @@ pub struct Anchor {
     /// The head that came with the term. The term's blocks are one chain from it.
     pub base: Head,
     pub head: Head,
+    /// The height that the sequencer knows to be anchored already.
+    pub known_height: u64,
     pub storers: Storers,
     /// The earliest cluster time from which a lifetime counts, in the blocks that this would anchor.
     pub lifetimes_from_ms: Option<u64>,

@@ -36,6 +36,8 @@ pub(crate) struct Knowledge {
     pub first_height: Option<u64>,
     /// The registry's epoch when this node first heard of its term.
     pub term_epoch: u64,
+    /// No lower than the term of the head's block. The tree can bring a head before the registry's news of its term.
+    head_term: u64,
     /// When the last answered round started.
     pub confirmed_at: Option<Duration>,
     /// The newest term heard of, and the height in its chain that a majority has stored.
@@ -58,6 +60,7 @@ impl Knowledge {
             rolled_back: None,
             first_height: None,
             term_epoch: 0,
+            head_term: 0,
             confirmed_at: None,
             stored: (0, 0),
             stored_at: None,
@@ -172,7 +175,7 @@ impl Knowledge {
             // It may have happened at any time since the last round, which did not yet show it.
             (self.stamp.stored, self.stored_at) = (news.stored, self.confirmed_at);
         }
-        self.on_anchored(news.head);
+        self.on_anchored(news.term, news.head);
         self.on_stored(news.term, news.stored);
     }
 
@@ -183,8 +186,16 @@ impl Knowledge {
         }
     }
 
-    pub fn on_anchored(&mut self, head: Head) {
-        self.stamp.head = self.stamp.head.max(head);
+    pub fn on_anchored(&mut self, term: u64, head: Head) {
+        if head > self.stamp.head {
+            (self.head_term, self.stamp.head) = (term, head);
+        }
+    }
+
+    /// For a recovery, which judges the head by its term. `None` before the first confirm.
+    pub fn testimony(&self) -> Option<Stamp> {
+        let term = self.stamp.term.max(self.head_term);
+        self.first_height.map(|_| Stamp { term, ..self.stamp })
     }
 
     pub fn on_stored(&mut self, term: u64, height: u64) {

@@ -186,7 +186,8 @@ impl Registry {
             }
             None => return Err("this recovery's challenge is stale: run it again".into()),
         };
-        if self.group.group() <= leave.group_above {
+        // The group that this order formed may have died before it had recorded anything.
+        if self.group.group() <= leave.group_above || self.blocked().is_some() {
             (self.group.authorise(leave.clone())).map_err(|error| error.to_string())?;
         }
         if recover.challenge == self.desk.challenge {

@@ -197,6 +197,7 @@ fn anchor(state: &mut State, height: u64, seats: &[Seat], epoch: u64) {
 fn first_terms_anchor(height: u64, seats: &[Seat], epoch: u64) -> Anchor {
     Anchor {
         lifetimes_from_ms: None,
+        known_height: 0,
         term: 1,
         base: Header::genesis().head(),
         head: Head {

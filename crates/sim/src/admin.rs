@@ -16,18 +16,24 @@ use crate::{
 };
 
 const RETRY: Duration = Duration::from_millis(250);
+/// An interrupted change of term can look just like one after a rollback, even with every member back.
+const FORK_DOUBT: &str = "may lack acknowledged writes of term";
+/// Longer than any fault during a recovery, so that no member is silent by then.
+const DOUBT_FOR: Duration = Duration::from_secs(10);
 
 pub(crate) struct Admin {
     pub link: IncarnationId,
     session: Session,
     /// By request id; `None` once decided.
     errands: Vec<Option<Errand>>,
+    pub doubts_overruled: u64,
 }
 
 struct Errand {
     action: Action,
     /// With the replica whose status it was made from.
     order: Option<(u8, Endorsed<Order>)>,
+    doubted_since: Option<Duration>,
 }
 
 impl Admin {
@@ -37,6 +43,7 @@ impl Admin {
             link,
             session: Session::new(&keys.admin, &keys.cluster, link, Vec::new()),
             errands: Vec::new(),
+            doubts_overruled: 0,
         }
     }
 
@@ -51,8 +58,11 @@ impl World {
         if self.admin.pending().is_none() {
             self.after(Duration::ZERO, Event::AdminTick);
         }
-        let order = None;
-        self.admin.errands.push(Some(Errand { action, order }));
+        self.admin.errands.push(Some(Errand {
+            action,
+            order: None,
+            doubted_since: None,
+        }));
     }
 
     pub fn revoke_node(&mut self, machine: MachineId) {
@@ -118,6 +128,16 @@ impl World {
                     }
                 }
                 *place = None;
+            }
+            // As the recovery tells it to. The invariants still allow no loss.
+            (Answer::Pending(why), Action::Recover(recover))
+                if why.contains(FORK_DOUBT)
+                    && !recover.accept_loss
+                    && self.now >= *errand.doubted_since.get_or_insert(self.now) + DOUBT_FOR =>
+            {
+                tracing::info!("the admin overrules a doubt: {why}");
+                self.admin.doubts_overruled += 1;
+                (recover.accept_loss, errand.order) = (true, None);
             }
             (Answer::Pending(why), action) => tracing::debug!("{action} waits: {why}"),
             _ => {}

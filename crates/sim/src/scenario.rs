@@ -69,6 +69,7 @@ pub fn run(seed: u64) -> Report {
     );
     counts.insert("answers".to_owned(), answers.count() as u64);
     counts.insert("blocks".to_owned(), world.oracle.history.head.height);
+    counts.insert("doubts overruled".to_owned(), world.admin.doubts_overruled);
     counts.insert("events".to_owned(), world.queue.pushed);
     counts.insert(
         "forged secrets".to_owned(),

@@ -122,7 +122,7 @@ impl Node {
                 self.fetcher.on_gap(parent, height - ledger.tip().height);
             }
         }
-        self.on_anchored(spread.anchored);
+        self.on_anchored(spread.term, spread.anchored);
         self.knowledge.on_stored(spread.term, spread.stored);
         if self.published.refusal == Some(Refusal::NoMajority)
             && spread.stored > self.knowledge.stamp.stored

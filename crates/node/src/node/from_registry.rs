@@ -197,7 +197,7 @@ impl Node {
         }
         let old = self.knowledge.stamp;
         self.knowledge.merge(stamp, self.cx.now);
-        self.on_anchored(stamp.head);
+        self.on_anchored(stamp.term, stamp.head);
         if let Some(sequencer) = &mut self.sequencer {
             sequencer.on_stamp(stamp, self.cx.now);
         }
@@ -228,7 +228,7 @@ impl Node {
         if !self.cx.every(&mut fence.next_report, FENCE_RETRY) {
             return;
         }
-        let stamp = self.knowledge.first_height.map(|_| self.knowledge.stamp);
+        let stamp = self.knowledge.testimony();
         let disk = match &self.ledger {
             Some(ledger) => {
                 fence.term_ends.take_if(|(tip, _)| *tip != ledger.tip());

@@ -332,9 +332,9 @@ impl Node {
         }
     }
 
-    /// `head` is anchored in the view's era.
-    fn on_anchored(&mut self, head: Head) {
-        self.knowledge.on_anchored(head);
+    /// `head` is anchored in the view's era, in `term` or before.
+    fn on_anchored(&mut self, term: u64, head: Head) {
+        self.knowledge.on_anchored(term, head);
         if let Some(ledger) = self.ledger.as_mut().filter(|ledger| ledger.is_checked) {
             ledger.learn(head);
         }

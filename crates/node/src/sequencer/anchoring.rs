@@ -67,7 +67,14 @@ impl Anchoring {
         }
     }
 
-    pub fn anchor(&mut self, tally: &mut Tally, leader: u8, replicas: &Replicas, cx: &mut Context) {
+    pub fn anchor(
+        &mut self,
+        tally: &mut Tally,
+        stamp: &Stamp,
+        replicas: &Replicas,
+        cx: &mut Context,
+    ) {
+        let leader = stamp.leader;
         if let Some((anchor, _)) = self.held.take_if(|(_, until)| cx.due(*until)) {
             cx.tell_registry(leader, anchor);
         }
@@ -88,6 +95,7 @@ impl Anchoring {
             term: self.term,
             base: self.base,
             head,
+            known_height: stamp.head.height,
             storers,
             lifetimes_from_ms: self.lifetimes_from_ms(head.height),
         });

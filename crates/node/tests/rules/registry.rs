@@ -163,3 +163,17 @@ fn confirm_with(script: &mut Script, view: SignedView) {
         ..script.confirmed(round)
     });
 }
+
+#[test]
+fn a_head_from_a_term_that_only_the_tree_has_told_of_is_reported_with_that_term() {
+    let mut script = Script::serving();
+    script.stamp.term += 1;
+    let next = block(Header {
+        term: script.stamp.term,
+        ..child_of(&script.header).header().clone()
+    });
+    script.anchor(&next);
+    script.spread(&next);
+    let stamp = script.fence().stamp.unwrap();
+    assert_eq!((stamp.term, stamp.head), (script.stamp.term, next.head()));
+}

@@ -27,6 +27,8 @@ impl State {
         self.is_sequencer(from, anchor.term)
             && anchor.base == self.base
             && anchor.head.height > self.stored()
+            // † An anchor must not lift a registry that was rolled back to where nodes can't tell.
+            && anchor.known_height <= self.head.height
     }
 
     pub(super) fn carry(&mut self, Carry { from, term, blocks }: Carry) {

@@ -36,12 +36,13 @@ fn only_the_terms_sequencer_extends_the_terms_chain() {
     let mut world = World::serving(5);
     let (sequencer, good) = next_anchor(&mut world);
     assert!(!is_anchored(&mut world, (sequencer + 1) % 5, &good));
-    let edits: [fn(&mut Anchor); 5] = [
+    let edits: [fn(&mut Anchor); 6] = [
         |it| it.term -= 1,
         |it| it.term += 1,
         |it| it.base = block(99, it.base.height).head(),
         |it| it.head = block(99, it.head.height - 1).head(),
         |it| it.storers.epoch += 1,
+        |it| it.known_height = it.head.height,
     ];
     for edit in edits {
         let mut bad = good.clone();

@@ -440,6 +440,7 @@ impl World {
             term: stamp.term,
             base: stamp.head,
             head: stamp.head,
+            known_height: stamp.head.height,
             storers: Storers::default(),
         };
         let (anchor, due) = node.boot.chain.get_or_insert((first, now));
