@@ -5,22 +5,26 @@ hardware and today's figures. Each version below ran once, so small differences 
 
 ## Harborline, run by run
 
-| Figure | Bound | First | Second | Third |
-|---|---|---|---|---|
-| On time | 99.99% | **99.983%** | 99.9965% | 99.998% |
-| Late derives | | 4,965 | 1,111 | 637 |
-| Derive p99, ms | 80 | 67 | 67 | 66 |
-| Read p99, ms | 200 | **307** | **204** | 160 |
-| Write p99, ms | 350 | **558** | 267 | 225 |
-| Connect p99, ms | 800 | **1,164** | 594 | 564 |
-| Refused | | 400 | 14 | 4 |
-| Longest pause in writes, s | 2.5 | 0.58 | 0.58 | 0.60 |
-| Join, s (the first from the logs, as my probe was broken) | 120 | 51 | 52 | 60 |
-| Recovery, s (the same) | 30 | 18 | 19 | 20 |
+| Figure | Bound | First | Second | Third | Fourth |
+|---|---|---|---|---|---|
+| On time | 99.99% | **99.983%** | 99.9965% | 99.998% | 99.9997% |
+| Late derives | | 4,965 | 1,111 | 637 | 89 |
+| Derive p99, ms | 80 | 67 | 67 | 66 | 67 |
+| Read p99, ms | 200 | **307** | **204** | 160 | 157 |
+| Write p99, ms | 350 | **558** | 267 | 225 | 216 |
+| Connect p99, ms | 800 | **1,164** | 594 | 564 | 299 |
+| Refused | | 400 | 14 | 4 | 8 |
+| Longest pause in writes, s | 2.5 | 0.58 | 0.58 | 0.60 | 0.63 |
+| Revocation, s | 10 | | | 0.06 | 0.03 |
+| Join, s (the first from the logs, as my probe was broken) | 120 | 51 | 52 | 60 | 65 |
+| Recovery, s (the same) | 30 | 18 | 19 | 20 | 21 |
 
 The first was built before the registry carried blocks. The second has carried blocks, "Keep a warm connection in the next
 nearest region" and "Refuse early around a partition, and keep terms through a queue". The third has every change
-below, and 36 load machines instead of 12. So no column shows one change alone.
+below, and 36 load machines instead of 12. The fourth is [the release candidate](#the-release-candidate). So no column shows one change alone.
+
+In the first three, loading took 202 to 218 s, and restarts 3.2 and 4.8 s. Just after the first loading, nodes held 500 MB at the median and
+**779 MB** at worst, against a target of 750; that was never traced. In the third they held 360 to 480 MB, and 650 MB as the sequencer of a flood.
 
 ## A partition sent clients the long way round
 Nearly all of the first run's late requests fell in the partition of us-west, or just after it.
@@ -107,3 +111,44 @@ values as they lie on disk, and disks have different keys.
 With 12 load machines in a network of 218, quiet derive p99 was 20 ms, against 3.8 ms in a network of 84. A tenth of the load gave
 3.6 ms in the large network, so I put it down to the load machines' tunnels. But with 36 load machines it was 6 ms in one run and 13 ms in
 another, with up to 0.7 of a core stolen from some nodes. These VMs cannot settle a target of 2 ms.
+
+## The release candidate
+Four workloads ran again, once each, on "Say that a node's threads share each confirm round". It has
+[a quicker first answer](a-new-clients-first-answer.md), [a shorter write](a-shorter-write.md), [a new write queue](too-many-writes.md) and
+[shared rounds](one-round-for-all-threads.md). The records now mark requests made before a client's first answer. That confirmed the guess
+about Harborline for this build: all 89 late derives are of that kind.
+
+This time a bare TCP echo ran beside the load, on the same machines. Inside a region its p99 was 10 ms in Harborline's quiet seconds, and 12 ms
+in those of `one-at-a-time`. Derives had 10 and 13 ms. It was 7 to 14 ms in the seconds before a load began, so most of this noise is the hosts'.
+The earlier VMs had shown 1 ms, and up to 2.7 ms, when idle. So the tails below say little about the builds.
+
+| `one-at-a-time`, before → after | Pause in writes, s | Derive p99.9, ms | Late derives | Writes refused |
+|---|---|---|---|---|
+| One node killed | 0.02 → 0.01 | 10.6 → 38 | 0 → 0 | 0 → 0 |
+| One node paused | 0.01 → 0.01 | 10.7 → 39 | 0 → 0 | 0 → 0 |
+| One node slowed | 0.01 → 0.01 | 12.1 → 47 | 0 → 0 | 0 → 0 |
+| Sequencer killed | 0.49 → 0.67 | 31 → 31 | 0 → 0 | 0 → 0 |
+| Leader killed | 0.37 → 0.16 | 21 → 37 | 43 → 3 | 0 → 0 |
+| Sequencer stopped | 0.37 → 0.40 | 17 → 35 | 0 → 0 | 0 → 0 |
+| Leader stopped | 0.16 → 0.14 | 9 → 47 | 0 → 0 | 0 → 0 |
+| us-east cut off (twice before) | 1.37, 1.58 → 1.21 | 80, 80 → 159 | 559, 620 → 444 | 5,195, 2,416 → 854 |
+| us-east killed | 1.42 → 0.75 | 80 → 176 | 513 → 1,472 | 1,771 → 154 |
+
+No term ended on a stall any more, and refusals after a region's loss lasted 2 s instead of 5, but for three writes. The last row's derives got worse,
+and the run missed its on-time share, 99.989% against 99.99%. Here the guess about new clients does not hold: 1,142 of those
+1,472 came from us-east's clients that had leases. The load itself sent some of them up to 100 ms late. I did not run the old build on these hosts, so I
+cannot say whether the library or the hosts did it.
+
+| No faults, before: p50 / p99 in ms | Derive | Read | Write |
+|---|---|---|---|
+| us-east | 1.3 / 4.1 | 70.5 / 84 | 79 / 101 |
+| us-west | 1.4 / 7.0 | 71.4 / 94 | 143 / 170 |
+| eu-west | 1.3 / 6.9 | 86.6 / 100 | 158 / 180 |
+
+Median reads are now 2 to 6 ms slower than that, and median writes 15 to 19 ms. In Harborline's quiet seconds, on the same VMs, writes were 9 to 10 ms slower.
+A write crosses many tunnels, each now slower, but that too is a guess. The surge's derive p99 went from 12 to 46 ms, and its median node from 0.4 to 0.5 cores.
+
+The flood answered 20,200 and 21,100 writes a second, against 18,000 and 23,700, and refused 59 afterwards, against 14. Write p99 rose from about 1 s to 1.4 s,
+and read p99 from 700 to 820 ms. The earlier flood had 65 nodes and 5 million secrets. The dip just past saturation is smaller, but both
+rates are below the peak, and single seconds range from 7,300 to 31,800. The busiest node averaged 0.96 of its 3 cores. I did not trace the swings: the
+queue's control, the sequencer's thread and a relay on a starved host are all candidates.
