@@ -67,7 +67,23 @@ I weighed asking for `--accept-loss` whenever a member is silent. It would not c
 disk in both runs, and it would make the flag routine in a large cluster, where it also waives the checks that mean something.
 
 The new doubts can be false, after an honest change of term that the recovery interrupted. With every run forced to end in a
-recovery, 8,000 seeds passed, and the simulator's admin never accepts a loss, so none stayed in doubt.
+recovery, 8,000 seeds passed, and the simulator's admin did not then accept a loss, so none stayed in doubt.
+
+## A doubt that stays with every member back
+One seed in a later 100,000 did stay in doubt (25667). Both of its two members stored blocks 36 to 41 of term 1, while the registry
+had no leader. The sequencer lost power. The other member began term 2 from block 35, and applied blocks that the registry
+carried. Then `recover` fenced both, and waited for ever.
+
+Now let the registry anchor block 36, the sequencer acknowledge it and lose power before its lazy mark is on disk, and the registry
+go back whole. The same disks and processes answer the fence, and a write is lost. To tell the runs apart, the sequencer would have
+to sync a mark before each acknowledgement, and its host could still roll that back. So the simulator was wrong to demand
+that every recovery end unasked, and `a_minoritys_term_is_taken_unasked_only_if_it_skips_no_possible_write` already demanded the opposite.
+
+Its admin now passes `--accept-loss` after 10 s of that one doubt. A second reader checked what this gives up.
+
+- No invariant reads the flag, and the 40 s for progress stand. `a_loss_breaks_a_promise_even_if_the_admin_has_accepted_it` shows it.
+- A registry edited to doubt every recovery broke no invariant in 300 seeds. Now those seeds allow no such doubt, as before, and a longer
+  run allows one seed in 20,000 and names it.
 
 ## Replay
 Other orders name an era and a count of actions, and the registry remembers them. A rollback erases exactly that memory,

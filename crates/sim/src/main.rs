@@ -15,6 +15,9 @@ use tracing::Level;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// About one seed in 100,000 ends in a doubt that only an admin can settle. Many more mean false doubts.
+const SEEDS_A_DOUBT: u64 = 20_000;
+
 /// A seeded simulator that attacks Kedge's protocol code
 #[derive(Parser)]
 struct Arguments {
@@ -93,9 +96,13 @@ fn main() -> ExitCode {
 
 fn seeds(seeds: std::ops::Range<u64>, threads: usize) -> ExitCode {
     let (mut counts, mut simulated) = (BTreeMap::<String, u64>::new(), Duration::ZERO);
-    let mut failed = 0;
+    let (mut failed, mut doubted) = (0, 0);
     run_many(seeds.clone(), threads, |report| {
         simulated += report.simulated;
+        if report.counts["doubts overruled"] > 0 {
+            say(format!("seed {}: the admin overruled a doubt", report.seed));
+            doubted += 1;
+        }
         for (name, count) in report.counts {
             *counts.entry(name).or_default() += count;
         }
@@ -111,7 +118,13 @@ fn seeds(seeds: std::ops::Range<u64>, threads: usize) -> ExitCode {
     say(format!(
         "seeds {seeds:?}: {failed} failed, in {hours:.1} simulated hours"
     ));
-    ExitCode::from(u8::from(failed > 0))
+    let allowed = (seeds.end - seeds.start).div_ceil(SEEDS_A_DOUBT);
+    if doubted > allowed {
+        say(format!(
+            "{doubted} seeds needed --accept-loss, and at most {allowed} may: replay them"
+        ));
+    }
+    ExitCode::from(u8::from(failed > 0 || doubted > allowed))
 }
 
 fn show(outcome: Result<impl Display, Violation>) -> ExitCode {

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use kedge_core::status::Refusal;
-use kedge_registry::admin::{Action, Revocation};
+use kedge_core::{ids::Nonce, status::Refusal};
+use kedge_registry::admin::{Action, Recover, Revocation};
 use kedge_store::{MemDisk, Tuning};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
+    Promise,
     clients::Load,
     disasters::{copy_disks, order_recovery, restart_from, revoke_a_client},
     oracle::Checked,
@@ -97,6 +98,27 @@ fn reboots_do_not_hide_a_rolled_back_registry() -> Checked {
         world.demand_progress(PATIENCE)?;
         world.run_for(SECOND)?;
     }
+    Ok(())
+}
+
+/// The admin may overrule a doubt only because the invariants take no notice of the flag.
+#[test]
+fn a_loss_breaks_a_promise_even_if_the_admin_has_accepted_it() -> Checked {
+    let mut world = cluster(3, 0)?;
+    let old = copy_disks(&world, world.nodes());
+    world.run_for(2 * SECOND)?;
+    for (machine, disk) in old {
+        restart_from(&mut world, machine, &disk);
+    }
+    world.order(Action::Recover(Recover {
+        challenge: Nonce::default(),
+        clock_ms: 0,
+        dead: Vec::new(),
+        accept_empty: false,
+        accept_loss: true,
+    }));
+    let violation = world.demand_progress(PATIENCE).unwrap_err();
+    assert_eq!(violation.promise, Promise::P2Saved, "{violation}");
     Ok(())
 }
 

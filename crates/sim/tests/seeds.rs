@@ -25,6 +25,10 @@ fn no_seed_breaks_a_promise_and_every_fault_strikes() {
     assert_eq!((kinds("fault"), kinds("disaster")), (29, 5), "{counts:#?}");
     assert!(counts["answers"] > 30_000, "{counts:#?}");
     assert!(counts["forged secrets"] > 0 && counts["revocations"] > 0);
+    assert_eq!(
+        counts["doubts overruled"], 0,
+        "a recovery asked for --accept-loss, which about one seed in 100,000 has reason to"
+    );
 }
 
 #[test]

@@ -124,6 +124,43 @@ fn empty_disks_need_leave_and_never_pass_for_a_new_cluster() {
 }
 
 #[test]
+fn a_recovery_from_empty_disks_outlasts_a_group_that_dies_before_storing_anything() {
+    let mut world = World::serving(3);
+    let secret = world.view().secret;
+    restart_from(&mut world, vec![Vec::new(); 5]);
+    let order = world.recovery(|it| it.accept_empty = true);
+    let session = world.session(&world.keys.admins[0]);
+    world.begin_call(session, Call::Order(Box::new(order.clone())));
+    let admins_replica = |it: &World| it.replicas[4].process.as_ref().unwrap().1.status();
+    world.until(5000, |it| {
+        admins_replica(it).replicas[4].processes[0].role != "outside"
+    });
+    // These are in other regions, so the first log has not reached them.
+    for slot in [0, 2, 3] {
+        world.start_replica(slot);
+    }
+    world.until(5000, |it| {
+        (admins_replica(it).blocked).is_some_and(|why| why.contains("[0, 2, 3] have no stored log"))
+    });
+    await_done(&mut world, &order);
+    world.await_anchors(5000);
+    assert_eq!((world.stamp().era, world.view().secret), (1, secret));
+}
+
+#[test]
+fn a_recorded_recovery_gives_no_leave_for_the_next_empty_disks() {
+    let mut world = World::serving(3);
+    restart_from(&mut world, vec![Vec::new(); 5]);
+    let order = world.recovery(|it| it.accept_empty = true);
+    await_done(&mut world, &order);
+    for slot in [0, 2, 3] {
+        world.replicas[slot].disk.clear();
+        world.start_replica(slot);
+    }
+    stays_pending(&mut world, &order, "[0, 2, 3] have no stored log");
+}
+
+#[test]
 fn replaced_admins_cannot_recover_a_registry_that_has_forgotten_their_heirs() {
     let mut world = World::serving(3);
     let (old, admins) = (disks(&world), world.keys.admins.clone());

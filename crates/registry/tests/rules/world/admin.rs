@@ -21,8 +21,8 @@ impl World {
         )
     }
 
-    /// Asks the last replica that runs, which seldom leads.
-    pub fn call_as(&mut self, session: Session, call: Call) -> Answer {
+    /// Asks the last replica that runs, which seldom leads. Returns the call's id.
+    pub fn begin_call(&mut self, session: Session, call: Call) -> u64 {
         let (slot, id) = (self.admin_slot(), self.now);
         let clock = self.clock(slot);
         let request = Request { id, session, call };
@@ -30,6 +30,11 @@ impl World {
         self.process(slot)
             .unwrap()
             .receive_admin(clock, LINK, request);
+        id
+    }
+
+    pub fn call_as(&mut self, session: Session, call: Call) -> Answer {
+        let id = self.begin_call(session, call);
         self.until(1500, |it| !it.replies.is_empty());
         let reply = self.replies.remove(0);
         assert_eq!(reply.id, id);
