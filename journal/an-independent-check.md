@@ -63,7 +63,24 @@ since batching would hide what a block costs. My first figure for a write was 1,
 put that down to empty blocks between slow writes, so the idle rate is now taken off. The least of three measurements counts.
 The sizes start at 15, because below that the sequencer may have fewer than its four children, and would seem to grow.
 Only the count of seals is the servers' own. It must add up to at least one for each joiner. With 50 nodes
-on 4 cores, 35 joiners once got 75 seals, presumably by asking a second holder when the first was slow. So the check judges shares.
+on 4 cores, 35 joiners once got 75 seals, and the check failed.
+
+**Repeats in a crowd.** A joiner asks one more holder every 350 ms until it has the secret, and nothing withdraws a question. Each
+holder waits for a confirm and then seals. So 75 seals are what answers after about 0.7 s would give; the run's timings were not kept.
+That swamps no holder: it keeps 48 questions at most, they share confirm rounds, and a seal is one HPKE operation.
+The first limit, a quarter of the joiners, had assumed one exchange each, which nothing promises.
+
+| Limit on one holder's seals | False alarms at 1 / 2.1 / 3 exchanges a joiner | Passes |
+|---|---|---|
+| A quarter of the joiners | 0.1% / 33% / 100% | |
+| A quarter of all seals | 0.1% / 0 / 0 | One holder that seals for all 35, if each asks three others too |
+| A quarter of the joiners, plus an even share of the repeats (chosen) | 0.1% / 0.2% / 3% | |
+
+The rates are from 4,000 draws of a model: 35 joiners, 15 holders, two tries in the region and then anywhere. A share of all seals
+is the wrong measure, since a swamped holder causes the repeats that dilute its share.
+
+A gap in service first had every stall of the recorder taken off. Many short stalls could then excuse an outage of any length,
+although the recorder would have seen an answer between any two. Now only the four longest count.
 
 **One region.** Client threads wait for each other only while confirm rounds are quick, which they never are across
 regions. Hence `--one-region`, two threads at every other node, and volleys of 40 reads after a write.

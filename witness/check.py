@@ -17,6 +17,8 @@ EXPIRY_PATIENCE = 8.0
 CROWD_JOINS_IN, SEALS_A_JOINER = 60, 4
 # Chance alone gives some holder this many of a small crowd.
 FEW_SEALS = 6
+# The recorder sends a request and reads its answer within a few turns of its loop. More stalls explain no gap.
+STALLS_A_CALL = 4
 # Routes and acks carry a few bits a node. Anything sent to each node would at least double.
 MOST_GROWTH = 1.5
 CODES = {
@@ -162,9 +164,11 @@ def _statuses(record: Record, verdict: Verdict) -> None:
         verdict.require("errors", call.status in allowed and named, call, call.code)
 
 
-def _stalled(record: Record, who: str, start: float, end: float) -> float:
+def _stalls(record: Record, who: str, start: float, end: float) -> list[float]:
+    """Their lengths within this time, the longest first."""
     spans = (span for span in record.stalls if span.what == who)
-    return sum(max(0, min(s.end, end) - max(s.start, start)) for s in spans)
+    lengths = (min(s.end, end) - max(s.start, start) for s in spans)
+    return sorted((length for length in lengths if length > 0), reverse=True)
 
 
 def _waits(record: Record, verdict: Verdict) -> None:
@@ -173,9 +177,9 @@ def _waits(record: Record, verdict: Verdict) -> None:
     for call in record.calls:
         wait = call.ended - call.sent
         if wait > LONGEST_WAIT / 2:
-            if _stalled(record, call.via, call.sent, call.ended):
+            if _stalls(record, call.via, call.sent, call.ended):
                 continue
-            wait -= _stalled(record, "witness", call.sent, call.ended)
+            wait -= sum(_stalls(record, "witness", call.sent, call.ended))
         if call.status != NOT_SENT:
             verdict.require("timely", wait <= LONGEST_WAIT, call)
             longest = max(longest, wait)
@@ -205,7 +209,9 @@ def _duty(record: Record, duty: Duty, verdict: Verdict) -> None:
     ]
     good = [min(call.ended, duty.end) for call in calls if call.status in INFORMATIVE]
     marks = pairwise([duty.start, *sorted(good), duty.end])
-    gap = max(b - a - _stalled(record, "witness", a, b) for a, b in marks)
+    gap = max(
+        b - a - sum(_stalls(record, "witness", a, b)[:STALLS_A_CALL]) for a, b in marks
+    )
     what = f"{duty.why} {len(good)} of {len(calls)} {'/'.join(duty.ops)} answered, longest gap {gap:.2f} s"
     holds = gap <= duty.longest_gap and len(good) >= duty.least_share * len(calls)
     verdict.require(duty.promise, holds, what)
@@ -216,8 +222,9 @@ def _crowd(crowd: Crowd, verdict: Verdict) -> None:
     most, total = max(crowd.seals), sum(crowd.seals)
     what = f"{crowd.joiners} joiners served after {crowd.seconds:.1f} s; one holder made {most} of {total} seals"
     # A holder that sealed for all the joiners of its region would have a third.
-    # On a busy machine a joiner asks a second holder too, so shares count and not numbers.
-    spread = most <= total * max(FEW_SEALS / crowd.joiners, 1 / 4)
+    # A joiner that waits asks others too. Those repeats must not hide the holder that kept it waiting.
+    repeats_each = (total - crowd.joiners) / (len(crowd.seals) - crowd.joiners)
+    spread = most <= max(FEW_SEALS, crowd.joiners / 4) + repeats_each
     verdict.require("P6", spread and total >= crowd.joiners, what)
     brisk = crowd.seconds <= CROWD_JOINS_IN and total <= SEALS_A_JOINER * crowd.joiners
     verdict.require("P6 pace", brisk, what)

@@ -218,7 +218,15 @@ WRONG_RECORDS = {
     "a leak": ("sealed", lambda r: r.leaks.append("server.log")),
     "one holder for a region": (
         "P6",
-        lambda r: setattr(r.crowds[0], "seals", [12, 12, 11]),
+        lambda r: setattr(r.crowds[0], "seals", [12, 12, 11, *[0] * 47]),
+    ),
+    "one holder for a region, hidden by the repeats that it caused": (
+        "P6",
+        lambda r: setattr(r.crowds[0], "seals", [12, *[4] * 14, *[0] * 35]),
+    ),
+    "one holder for all, among three repeats each": (
+        "P6",
+        lambda r: setattr(r.crowds[0], "seals", [35, *[7, 8] * 7, *[0] * 35]),
     ),
     "joiners that nobody sealed for": ("P6", lambda r: r.crowds[0].seals.pop(0)),
     "a storm of repeats": (
@@ -309,6 +317,21 @@ def test_a_late_answer_counts_unless_the_recorder_or_the_node_was_stalled():
     for who in ("witness", "node-0"):
         record.stalls = [Span(who, 8.9, 9.4)]
         assert judged(calls, record).exit_code() == 0
+
+
+def test_repeats_that_are_spread_over_the_holders_are_allowed():
+    calls, record = right()
+    record.crowds[0].seals = [10, 8, 8, 5, *[4] * 11, *[0] * 35]
+    assert judged(calls, record).exit_code() == 0
+
+
+def test_a_long_stall_of_the_recorder_explains_a_gap_but_many_short_ones_do_not():
+    calls, record = right()
+    record.duties[0].start = -4
+    record.stalls = [Span("witness", -4, 0.5)]
+    assert judged(calls, record).exit_code() == 0
+    record.stalls = [Span("witness", n / 20, (n + 1) / 20) for n in range(-80, 10)]
+    assert "P6 pace" in judged(calls, record).broken
 
 
 def test_readable_names_and_keys_are_found(tmp_path):
