@@ -68,3 +68,24 @@ has its fix, three more cases, and the one that nothing can detect.
 
 The second 100,000 found a fault that the first fix had opened (18129). `recover` could now pick a tip of an older term, and the one
 node that had it then dropped it, on a delayed notice of the newer term. Every node refused for ever. A fenced node now drops no block.
+
+## The third 100,000
+
+These ran after the registry began to carry lone writes inside one region, and after `recover` learnt to doubt a term. 12,000 seeds of
+a slightly earlier build had passed. Five failed, all in a recovery or just before one.
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 45357, 78551 | Two blocks were applied at one height, and a recovery stayed in doubt. | The whole registry went back by 1 s under a running sequencer. Its next anchor extended the term's chain, so the registry took it, and was again nearly current. Rebooted nodes could no longer tell, and followed a term that skipped the last carried block. | An anchor says which height its sender knows to be anchored, and a registry that is behind it refuses. |
+| 7613 | `recover` reported a loss where there was none. | A node learnt a head from the tree before it learnt of that head's term, and reported the two together. | It reports the term that the head came with. |
+| 62890 | `recover --accept-empty` told the admin to run `recover --accept-empty`. | The new group died before it had stored anything, and the order's one leave for a cold start was spent. | A repeated order gives leave again while the group is blocked. |
+| 25667 | `recover` wanted `--accept-loss` after an honest change of term. | See below. | The test changed. |
+
+I first took 45357 for the case that nothing can detect, since the registry was one block behind. The clue was its cluster time, which
+was more than a second old.
+
+In 25667 one node had applied carried blocks of a new term, and the other had rebooted with six blocks of the old one. Had the registry
+been rolled back, the second could have acknowledged those and lost its mark of them, and both would show the same. Going on unasked
+would turn a rare false alarm into a rarer silent loss. So the simulated admin now does what the message says, after 10 s, and every
+invariant still applies. I considered trusting a leader that has run since before the old term, as a rollback needs a restart. But the lost
+history may have used the same term numbers, so I left it.
