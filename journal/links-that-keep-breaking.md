@@ -43,3 +43,4 @@ stops it. In the scripted test, the gap between anchors on losing the leader fel
 | Before | 99.40%, 4.4 s | 95.84%, 15.4 s |
 | Without the loop | 99.14%, 7.7 s; 98.66%, 9.4 s | 98.01%, 9.4 s; 97.67%, 12.4 s |
 | And a leader that gives way, and less patience | 99.79%, 1.6 s; 99.85%, 1.1 s | 99.56%, 2.7 s; 99.62%, 1.1 s |
+| And the election after 20 ms | 0.7 s; the share was not noted | 99.54%, 1.9 s |
