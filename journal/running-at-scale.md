@@ -139,6 +139,11 @@ and the run missed its on-time share, 99.989% against 99.99%. Here the guess abo
 1,472 came from us-east's clients that had leases. The load itself sent some of them up to 100 ms late. I did not run the old build on these hosts, so I
 cannot say whether the library or the hosts did it.
 
+On one machine the two builds did alternate (`one-at-a-time.toml --nodes 15 --scale 0.25 --secrets 20000 --clients 4000 --seconds 100`).
+The old was 95.9% and 92.4% on time, and the new 97.2% and 98.1%; a full 200 s of the new had 98.8%. That speaks against a worse library, but
+weakly: the host withheld 0.6 to 1.7 cores, and the load ran up to 0.7 s late with the new build and 2.7 s with the old. So these runs can't
+settle the quiet p99 either.
+
 | No faults, before: p50 / p99 in ms | Derive | Read | Write |
 |---|---|---|---|
 | us-east | 1.3 / 4.1 | 70.5 / 84 | 79 / 101 |
