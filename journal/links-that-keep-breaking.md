@@ -44,3 +44,10 @@ stops it. In the scripted test, the gap between anchors on losing the leader fel
 | Without the loop | 99.14%, 7.7 s; 98.66%, 9.4 s | 98.01%, 9.4 s; 97.67%, 12.4 s |
 | And a leader that gives way, and less patience | 99.79%, 1.6 s; 99.85%, 1.1 s | 99.56%, 2.7 s; 99.62%, 1.1 s |
 | And the election after 20 ms | 0.7 s; the share was not noted | 99.54%, 1.9 s |
+
+Six full hours of `soak.toml` followed, seeds 1 and 2 on each of three builds, and none broke a promise. On time were 99.84% and 99.81% with
+these changes, 99.86% and 99.81% after the work on speed, and 99.86% and 99.79% on the release. Two more were stopped after 22 minutes, for a newer build.
+
+That is far from 99.99%. In runs of 10 minutes, the largest remaining losses were derives when a whole region was cut off, lost power, had
+full disks or was tampered with, and at nodes with frozen clocks. A fifth of the clients are plain ones, which wait for every confirm
+and don't hedge. I take the late ones to be mostly theirs, but did not split the records by kind.
