@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
 use crate::{
+    frozen,
     ids::{ClusterId, PublicKey, SealKey},
-    wire,
 };
 
 /// 32 secret bytes: wiped on drop, hidden from `Debug`, and exposed only by name.
@@ -37,7 +37,7 @@ impl SecretKey {
 
     /// A key for the one purpose that `label` and `context` name.
     pub fn subkey(&self, label: &str, context: &[u8]) -> Self {
-        let input = Zeroizing::new(wire::encode(&(label, context)));
+        let input = Zeroizing::new(frozen::encode(&(label, context)));
         Self::from_bytes(blake3::keyed_hash(&self.0, &input).into())
     }
 }
@@ -127,7 +127,7 @@ impl Signature {
 }
 
 fn signed_bytes<T: Statement>(cluster: &ClusterId, statement: &T) -> Vec<u8> {
-    wire::encode(&(T::LABEL, cluster, statement))
+    frozen::encode(&(T::LABEL, cluster, statement))
 }
 
 #[derive(Clone)]

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
-use crate::wire;
+use crate::frozen;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("expected {0} hexadecimal digits")]
@@ -97,7 +97,7 @@ impl Hash {
 
     /// Hashes a value under a label, so that values of different kinds never collide.
     pub fn of<T: Serialize + ?Sized>(label: &str, value: &T) -> Self {
-        Self::of_bytes(&wire::encode(&(label, value)))
+        Self::of_bytes(&frozen::encode(&(label, value)))
     }
 
     pub fn truncated<const N: usize>(&self) -> [u8; N] {

@@ -10,7 +10,7 @@
 //! | The data | [`write`](mod@write), [`log`], [`carry`] |
 //! | A node and the registry | [`session`], [`status`], [`audit`] |
 //! | A client and a node | [`frames`], [`lease`], [`limits`], [`error`] |
-//! | Names, time and encoding | [`ids`], [`clock`], [`wire`] |
+//! | Names, time and encoding | [`ids`], [`clock`], [`wire`], [`format`](mod@format), [`frozen`] |
 
 pub mod attest;
 pub mod audit;
@@ -19,7 +19,9 @@ pub mod clock;
 pub mod crypto;
 pub mod derive;
 pub mod error;
+pub mod format;
 pub mod frames;
+pub mod frozen;
 pub mod ids;
 pub mod lease;
 pub mod limits;

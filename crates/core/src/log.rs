@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     crypto::SecretKey,
+    frozen,
     ids::{AppId, Hash},
     wire::{self, DecodeError},
     write::Receipt,
@@ -154,7 +155,7 @@ impl DigestKey {
     }
 
     pub fn record(&self, record: &Record) -> Digest {
-        Digest(keyed(&self.records, &wire::encode(record)))
+        Digest(keyed(&self.records, &frozen::encode(record)))
     }
 
     pub fn value_hash(&self, value: &[u8]) -> [u8; 16] {

@@ -7,11 +7,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     crypto::{BadSeal, Sealed, SecretKey, Signature, SigningKey, Statement, UnsealKey},
+    format::Format,
+    frozen,
     ids::{ClusterId, Hash, IncarnationId, NodeId, PublicKey, SealKey},
+    wire::{self, DecodeError},
 };
 
 /// The public facts that `init` fixes. Its hash names the cluster, and is part of every attestation.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "StoredRoot", try_from = "StoredRoot")]
 pub struct TrustRoot {
     pub admins: AdminSet,
     pub authority: PublicKey,
@@ -24,6 +28,75 @@ pub struct TrustRoot {
     /// DER of the CA behind `app issue`.
     pub client_ca: Vec<u8>,
     pub min_nodes: u16,
+    pub charter: Charter,
+}
+
+/// What a trust root fixes beyond what release 0.1.0's did. Those roots have the default.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    /// The format at which the cluster began.
+    pub format: Format,
+}
+
+impl Charter {
+    pub fn of(format: Format) -> Self {
+        Self { format }
+    }
+}
+
+/// The one layout that every client can read and hash. So a charter travels inside `client_ca`,
+/// which only servers look into.
+#[derive(Serialize, Deserialize)]
+struct StoredRoot {
+    admins: AdminSet,
+    authority: PublicKey,
+    registry: PublicKey,
+    node_ca: Vec<u8>,
+    replicas: Vec<NodeId>,
+    /// DER, or the mark, a charter, and then DER.
+    client_ca: Vec<u8>,
+    min_nodes: u16,
+}
+
+const CHARTER_MARK: &[u8] = b"kedge charter";
+
+impl From<TrustRoot> for StoredRoot {
+    fn from(root: TrustRoot) -> Self {
+        let mut client_ca = root.client_ca;
+        if root.charter != Charter::default() {
+            client_ca = [CHARTER_MARK, &frozen::encode(&root.charter), &client_ca].concat();
+        }
+        Self {
+            admins: root.admins,
+            authority: root.authority,
+            registry: root.registry,
+            node_ca: root.node_ca,
+            replicas: root.replicas,
+            client_ca,
+            min_nodes: root.min_nodes,
+        }
+    }
+}
+
+impl TryFrom<StoredRoot> for TrustRoot {
+    type Error = DecodeError;
+
+    fn try_from(root: StoredRoot) -> Result<Self, DecodeError> {
+        let (charter, client_ca) = match root.client_ca.strip_prefix(CHARTER_MARK) {
+            Some(rest) => wire::decode_prefix(rest)?,
+            None => (Charter::default(), &root.client_ca[..]),
+        };
+        Ok(Self {
+            client_ca: client_ca.to_vec(),
+            admins: root.admins,
+            authority: root.authority,
+            registry: root.registry,
+            node_ca: root.node_ca,
+            replicas: root.replicas,
+            min_nodes: root.min_nodes,
+            charter,
+        })
+    }
 }
 
 impl TrustRoot {

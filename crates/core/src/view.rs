@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     crypto::{Signed, Statement},
+    format::{Format, since_2},
     ids::{Hash, IncarnationId, NodeId, PublicKey, SealKey},
     policy::{Policy, PolicyChange},
     seats::{Seat, Seats},
@@ -18,6 +19,9 @@ use crate::{
 /// Cheap to clone. Waiting and revoked nodes have no slot.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
+    /// The newest that servers may write and send. It never falls.
+    #[serde(with = "since_2")]
+    pub format: Format,
     /// Rises with each `recover`.
     pub era: u32,
     /// Rises with each batch of changes, and never falls, not even across eras.
@@ -90,6 +94,7 @@ pub enum Change {
     Vacate(Seat),
     Secret(SecretState),
     RotateKeys,
+    Format(Format),
 }
 
 /// The registry's word that a view was its own. Nodes keep it, so that `recover` can trust them.
@@ -133,6 +138,7 @@ pub struct Storers {
 impl View {
     pub fn first(root: &TrustRoot) -> Self {
         Self {
+            format: root.charter.format,
             era: 0,
             epoch: 1,
             policy: Arc::new(Policy::first(root)),
@@ -156,6 +162,7 @@ impl View {
             Change::Vacate(seat) => drop(self.slots.remove(&seat)),
             Change::Secret(secret) => self.secret = secret,
             Change::RotateKeys => self.key_generation += 1,
+            Change::Format(format) => self.format = format,
         }
     }
 

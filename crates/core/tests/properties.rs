@@ -5,10 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kedge_core::{
     crypto::{SecretKey, SigningKey},
+    format::Format,
     ids::{AppId, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey, SealKey},
     lease::{Lease, LeaseTerms, MerkleTree, nonce_leaf},
     log::{Block, Effect, Header, Key, Record, ValueRef},
-    trust::{AdminSet, TrustRoot},
+    trust::{AdminSet, Charter, TrustRoot},
     view::{Incarnation, Slot, SlotState, Storers, View},
 };
 use proptest::prelude::*;
@@ -57,6 +58,7 @@ fn view(slots: &[(u8, bool)]) -> View {
         replicas: Vec::new(),
         client_ca: Vec::new(),
         min_nodes: 1,
+        charter: Charter::of(Format::NEWEST),
     };
     let mut view = View::first(&root);
     for (seat, &(region, is_member)) in slots.iter().enumerate() {

@@ -3,9 +3,10 @@
 use kedge_core::{
     attest::*,
     crypto::{SecretKey, SigningKey, Statement},
+    format::Format,
     ids::{ClusterId, Hash, IncarnationId, Nonce, SealKey},
     policy::{Caller, Policy, PolicyChange, Quota},
-    trust::{AdminSet, Endorsed, NotEndorsed, Succession, TrustRoot},
+    trust::{AdminSet, Charter, Endorsed, NotEndorsed, Succession, TrustRoot},
 };
 
 const ADMINS: [u8; 2] = [1, 2];
@@ -186,6 +187,7 @@ fn root() -> TrustRoot {
         replicas: Vec::new(),
         client_ca: Vec::new(),
         min_nodes: 1,
+        charter: Charter::of(Format::NEWEST),
     }
 }
 

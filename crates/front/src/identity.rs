@@ -168,8 +168,9 @@ fn certificate_error(error: webpki::Error) -> CertificateError {
 #[cfg(test)]
 mod tests {
     use kedge_core::{
+        format::Format,
         ids::PublicKey,
-        trust::{AdminSet, TrustRoot},
+        trust::{AdminSet, Charter, TrustRoot},
     };
     use rcgen::{
         BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose,
@@ -208,6 +209,7 @@ mod tests {
             replicas: Vec::new(),
             client_ca: ca.der().to_vec(),
             min_nodes: 1,
+            charter: Charter::of(Format::NEWEST),
         });
         let provider = rustls::crypto::aws_lc_rs::default_provider();
         let (algorithms, time_ms) = (provider.signature_verification_algorithms.all, 1 << 40);

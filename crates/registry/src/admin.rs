@@ -7,6 +7,7 @@ use std::{fmt, sync::Arc};
 use kedge_core::{
     audit::{AuditHead, AuditKey},
     crypto::{Signature, SigningKey, Statement},
+    format::Format,
     ids::{AppName, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::{ClientCa, Quota},
     session::Stamp,
@@ -148,6 +149,29 @@ pub enum Action {
     Revoke(Revocation),
     /// Send it to the replica whose challenge it carries.
     Recover(Recover),
+    /// Ends the way back to releases that can't read this format.
+    RaiseFormat(Format),
+}
+
+impl Action {
+    /// The format that the cluster must be at.
+    pub fn format(&self) -> Format {
+        match self {
+            Self::CreateApps(_)
+            | Self::SetQuota(..)
+            | Self::AllowRelease(_)
+            | Self::DeprecateRelease(_)
+            | Self::AddClientCa(_)
+            | Self::ReplaceAdmins(_)
+            | Self::ReplaceReplica { .. }
+            | Self::SetMinNodes(_)
+            | Self::Remove(_)
+            | Self::CancelRemoval
+            | Self::Revoke(_)
+            | Self::Recover(_)
+            | Self::RaiseFormat(_) => Format::needed_by(self),
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -341,6 +365,7 @@ impl fmt::Display for Action {
                 nodes.iter().try_for_each(|node| write!(f, " {node}"))
             }
             Self::CancelRemoval => f.write_str("cancel the pending removal"),
+            Self::RaiseFormat(format) => write!(f, "raise the format to {format}"),
             Self::Revoke(revocation) => write!(f, "revoke {revocation}"),
             Self::Recover(recover) => write!(
                 f,

@@ -8,13 +8,14 @@ use kedge_core::{
     crypto::{Cipher, SecretKey},
     ids::Nonce,
     trust::{RegistryRoot, TrustRoot},
-    wire::FORMAT_VERSION,
 };
 use rand::CryptoRng;
 
 use crate::{StartError, Store, Ticket, state::State};
 
 const MAGIC: &[u8] = b"kedge registry log\n";
+/// The version of the header and the frames. Each record names its own format.
+const FRAMING: u8 = 1;
 
 /// The log file with which a slot of a new cluster starts unattended.
 pub fn first_log(
@@ -51,7 +52,7 @@ impl LogFile {
     /// The records up to the first that is damaged: to the group, damage is a rollback.
     pub fn open(&self, file: &[u8]) -> Result<Vec<Vec<u8>>, StartError> {
         let (salt, mut rest) = match file.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
-            Some((&FORMAT_VERSION, rest)) => rest.split_first_chunk().unwrap_or((&[0; 16], &[])),
+            Some((&FRAMING, rest)) => rest.split_first_chunk().unwrap_or((&[0; 16], &[])),
             Some((&version, _)) => return Err(StartError::Format(version)),
             None => return Ok(Vec::new()),
         };
@@ -70,7 +71,7 @@ impl LogFile {
         if write.replace {
             let salt = Nonce::random(rng);
             (self.current, self.records) = (Some(self.cipher(salt)), 0);
-            bytes = [MAGIC, &[FORMAT_VERSION], &salt.0].concat();
+            bytes = [MAGIC, &[FRAMING], &salt.0].concat();
         }
         let cipher = self.current.as_ref().expect("the first write replaces");
         self.records += 1;

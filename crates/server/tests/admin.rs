@@ -2,7 +2,8 @@
 
 use kedge_core::{
     crypto::{SecretKey, SigningKey},
-    trust::{AdminSet, ReplicaPass, TrustRoot},
+    format::Format,
+    trust::{AdminSet, Charter, ReplicaPass, TrustRoot},
     wire,
 };
 use kedge_net::{Badge, BootKey, Charge, Endpoint, Inbox, Network, Peer};
@@ -35,6 +36,7 @@ async fn an_admin_believes_only_a_process_with_a_replicas_pass() {
         replicas: Vec::new(),
         client_ca: Vec::new(),
         min_nodes: 1,
+        charter: Charter::of(Format::NEWEST),
     };
     let boot = BootKey::generate();
     let (slot, incarnation) = (0, boot.id());

@@ -11,9 +11,10 @@ use std::{
 use kedge_client::{Change, Client, Config, Credential, Trust};
 use kedge_core::{
     crypto::{SecretKey, SigningKey},
+    format::Format,
     ids::{IncarnationId, NodeId, Nonce, PublicKey},
     lease::{Roster, RosterEntry},
-    trust::{AdminSet, TrustRoot},
+    trust::{AdminSet, Charter, TrustRoot},
 };
 pub use node::{Mood, Node};
 use parking_lot::Mutex;
@@ -63,6 +64,7 @@ impl Cluster {
             replicas: vec![],
             client_ca: ca.der().to_vec(),
             min_nodes: 1,
+            charter: Charter::of(Format::NEWEST),
         };
         let state = State {
             epoch: 1,

@@ -11,8 +11,9 @@ use kedge_client::Profile;
 use kedge_core::{
     attest::{Enclave, PlatformCertificate, PlatformCredential, Release, Role, StandIn},
     crypto::{SecretKey, SigningKey, Statement},
+    format::Format,
     ids::NodeId,
-    trust::{AdminSet, Endorsed, RegistryRoot, TrustRoot},
+    trust::{AdminSet, Charter, Endorsed, RegistryRoot, TrustRoot},
 };
 use kedge_server::{
     files::{self, AuthorityKey, ClientCaKey, Stored},
@@ -124,6 +125,7 @@ impl Init {
             replicas: pinned.collect(),
             client_ca: Ca::for_clients(&client_ca.0).certificate()?,
             min_nodes: self.min_nodes,
+            charter: Charter::of(Format::NEWEST),
         };
 
         client_ca.write(&folder.join(CLIENT_CA_KEY))?;

@@ -2,9 +2,9 @@
 
 use anyhow::Result;
 use kedge_core::crypto::{Sealed, SecretKey, UnsealKey};
+use kedge_core::format::Format;
 use kedge_core::ids::{ClusterId, IncarnationId, Nonce};
 use kedge_core::view::Incarnation;
-use kedge_core::wire;
 use kedge_node::exchange_binding;
 use serde::{Deserialize, Serialize};
 
@@ -64,7 +64,7 @@ impl Lie {
     pub(super) fn alter(self, message: &mut [u8]) {
         match (self, message) {
             (Self::Forged, [.., last]) => *last ^= 1,
-            (Self::Downgraded, [version, ..]) => *version = wire::FORMAT_VERSION - 1,
+            (Self::Downgraded, [version, ..]) => *version = Format::V1.0 - 1,
             _ => {}
         }
     }

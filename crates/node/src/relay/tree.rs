@@ -75,8 +75,9 @@ mod tests {
     use std::sync::Arc;
 
     use kedge_core::{
+        format::Format,
         ids::{Hash, IncarnationId, NodeId, PublicKey, SealKey},
-        trust::{AdminSet, TrustRoot},
+        trust::{AdminSet, Charter, TrustRoot},
         view::{Incarnation, Slot, SlotState},
     };
 
@@ -97,6 +98,7 @@ mod tests {
             replicas: Vec::new(),
             client_ca: Vec::new(),
             min_nodes: 1,
+            charter: Charter::of(Format::NEWEST),
         };
         let process = Incarnation {
             id: IncarnationId::default(),

@@ -5,13 +5,14 @@ use std::{sync::Arc, time::Duration};
 use kedge_core::{
     crypto::{Sealed, SecretKey, SigningKey, UnsealKey},
     derive::MasterSecret,
+    format::Format,
     ids::{Hash, IncarnationId, NodeId, Nonce, PublicKey},
     log::{Block, Head, Header},
     policy::{Caller, PolicyChange, Quota},
     seats::Seat,
     session::{Admission, Confirmed, Fenced, Stamp, ToNode, ToRegistry},
     status::Refusal,
-    trust::{AdminSet, TrustRoot},
+    trust::{AdminSet, Charter, TrustRoot},
     view::{Change, Incarnation, SecretState, SignedView, Slot, SlotState, View, ViewUpdate},
 };
 use kedge_node::{
@@ -63,6 +64,7 @@ pub fn root() -> TrustRoot {
         replicas: vec![NodeId::default(); 3],
         client_ca: Vec::new(),
         min_nodes: 3,
+        charter: Charter::of(Format::NEWEST),
     }
 }
 

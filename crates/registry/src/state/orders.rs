@@ -100,6 +100,13 @@ impl State {
     pub fn check_order(&self, signed: &SignedOrder) -> Result<(), String> {
         signed.check_signers(&self.view.policy)?;
         let order = &signed.order;
+        let needed = order.action.format();
+        require(
+            needed <= self.view.format,
+            format!(
+                "this needs format {needed}: upgrade every server, then run `kedge format raise`"
+            ),
+        )?;
         let may_lapse = match &order.action {
             Action::Recover(_) => return Ok(()),
             Action::Revoke(revocation) => matches!(revocation, Revocation::ClientCa(_)),
@@ -190,6 +197,16 @@ impl State {
                 for seat in self.seats_where(|slot| slot.leaving) {
                     self.edit(seat, |slot| slot.leaving = false);
                 }
+            }
+            Action::RaiseFormat(format) => {
+                require(
+                    format.is_known() && format >= self.view.format,
+                    format!(
+                        "the format is {}, and can't become {format}",
+                        self.view.format
+                    ),
+                )?;
+                self.change(Change::Format(format));
             }
             Action::Revoke(revocation) => self.revoke(revocation)?,
             Action::Recover(recover) => self.begin_recovery(signed, recover.accept_loss),

@@ -117,6 +117,7 @@ impl State {
 
 /// Adds to `view` all that `other` has revoked for good.
 pub(crate) fn keep_revocations(view: &mut View, other: &View) {
+    view.format = view.format.max(other.format);
     view.key_generation = view.key_generation.max(other.key_generation);
     let (ours, theirs): (&mut Policy, _) = (Arc::make_mut(&mut view.policy), &other.policy);
     ours.banned_platforms.extend(&theirs.banned_platforms);

@@ -6,8 +6,9 @@ use kedge_core::{
         Role, StandIn,
     },
     crypto::{SecretKey, SigningKey, Statement},
+    format::Format,
     ids::{ClusterId, Hash, NodeId, Nonce},
-    trust::{AdminSet, Endorsed, RegistryRoot, TrustRoot},
+    trust::{AdminSet, Charter, Endorsed, RegistryRoot, TrustRoot},
 };
 use rand_chacha::ChaCha8Rng;
 
@@ -41,6 +42,7 @@ impl Keys {
                 .collect(),
             client_ca: b"client CA".to_vec(),
             min_nodes,
+            charter: Charter::of(Format::NEWEST),
         };
         Self {
             cluster: trust.cluster(),

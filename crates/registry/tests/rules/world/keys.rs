@@ -3,7 +3,9 @@
 use kedge_core::{
     attest::*,
     crypto::{SecretKey, SigningKey, Statement},
+    format::Format,
     ids::*,
+    trust::Charter,
     trust::*,
 };
 use rand::CryptoRng;
@@ -44,6 +46,7 @@ impl Keys {
             replicas: (0..replicas).map(platform).collect(),
             client_ca: Vec::new(),
             min_nodes: 3,
+            charter: Charter::of(Format::NEWEST),
         };
         Self {
             trust,

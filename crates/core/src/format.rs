@@ -1,0 +1,131 @@
+//! Formats, and how a type gains a field without changing what older releases wrote.
+//!
+//! A value is always written in the oldest format that can hold it. A field marked
+//! `#[serde(with = "since_2")]` takes no bytes in format 1, and reads from it as its default. If any
+//! such field within a value holds something else, the whole value is written in format 2. So a
+//! value's bytes, and with them its hash, depend on the value alone, whichever release writes it.
+
+use std::{cell::Cell, fmt};
+
+use serde::{Deserialize, Serialize};
+
+/// What a cluster's servers may write and send.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Format(pub u8);
+
+impl Format {
+    /// Release 0.1.0's.
+    pub const V1: Self = Self(1);
+    pub const V2: Self = Self(2);
+    /// This release reads every format up to this one.
+    pub const NEWEST: Self = Self::V2;
+
+    pub fn is_known(self) -> bool {
+        (Self::V1..=Self::NEWEST).contains(&self)
+    }
+
+    /// The oldest format with room for all of the value's fields. Enum variants don't count.
+    pub fn needed_by<T: Serialize + ?Sized>(value: &T) -> Self {
+        let mut bytes = Vec::new();
+        write_oldest(value, &mut bytes);
+        Self(bytes[0])
+    }
+
+    /// Serde hands a field no context, so the format in hand is kept for the length of one call.
+    pub(crate) fn during<R>(self, work: impl FnOnce() -> R) -> R {
+        let outer = IN_HAND.replace(self);
+        let result = work();
+        IN_HAND.set(outer);
+        result
+    }
+}
+
+impl Default for Format {
+    fn default() -> Self {
+        Self::V1
+    }
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+thread_local! {
+    /// Other encodings, such as JSON, see every field.
+    static IN_HAND: Cell<Format> = const { Cell::new(Format::NEWEST) };
+}
+
+/// For `#[serde(with = "since_2")]`: a field that format 1 lacks.
+///
+/// It must keep its default in all that is sent or stored while the view's format is 1.
+pub mod since_2 {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error as _};
+
+    use super::{Format, IN_HAND};
+
+    pub fn serialize<T, S>(value: &T, serializer: S) -> Result<S::Ok, S::Error>
+    where
+        T: Serialize + Default + PartialEq,
+        S: Serializer,
+    {
+        if IN_HAND.get() >= Format::V2 {
+            return value.serialize(serializer);
+        }
+        // † A field that is left out would be lost, and no hash or signature would cover it.
+        if *value == T::default() {
+            serializer.serialize_unit()
+        } else {
+            Err(S::Error::custom("this value needs format 2"))
+        }
+    }
+
+    pub fn deserialize<'de, T, D>(deserializer: D) -> Result<T, D::Error>
+    where
+        T: Deserialize<'de> + Default,
+        D: Deserializer<'de>,
+    {
+        if IN_HAND.get() >= Format::V2 {
+            T::deserialize(deserializer)
+        } else {
+            <()>::deserialize(deserializer).map(|()| T::default())
+        }
+    }
+}
+
+/// Appends the number of the oldest format that holds the value, then the value as postcard.
+pub(crate) fn write_oldest<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    let start = buffer.len();
+    let fits = |number| {
+        buffer.truncate(start);
+        buffer.push(number);
+        let write = || postcard::serialize_with_flavor(value, Appended(buffer));
+        Format(number).during(write).is_ok()
+    };
+    let is_written = (Format::V1.0..=Format::NEWEST.0).any(fits);
+    assert!(is_written, "Kedge's types always encode");
+}
+
+/// Postcard's own writers either start a new buffer or call `memcpy` for each byte of a hash.
+struct Appended<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appended<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}

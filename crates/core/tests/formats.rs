@@ -1,0 +1,47 @@
+//! A value is written in the oldest format that holds it.
+
+use kedge_core::{
+    format::{Format, since_2},
+    ids::Hash,
+    wire::{self, DecodeError},
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+struct Grown {
+    first: u8,
+    #[serde(with = "since_2")]
+    added: Option<u8>,
+    last: u8,
+}
+
+fn grown(added: Option<u8>) -> Grown {
+    Grown {
+        first: 7,
+        added,
+        last: 9,
+    }
+}
+
+#[test]
+fn an_added_field_is_absent_until_it_is_used_and_then_never_lost() {
+    let (unused, used) = (grown(None), grown(Some(8)));
+    for (values, bytes) in [
+        ([unused.clone(), unused.clone()], &[1, 7, 9, 7, 9][..]),
+        ([unused.clone(), used.clone()], &[2, 7, 0, 9, 7, 1, 8, 9]),
+    ] {
+        assert_eq!(wire::encode(&values), bytes);
+        assert_eq!(wire::decode(bytes), Ok(values));
+    }
+    assert_eq!(Hash::of("", &unused), Hash::of("", &(7u8, 9u8)));
+    assert_ne!(Hash::of("", &unused), Hash::of("", &used));
+    assert_eq!(Format::needed_by(&used), Format::V2);
+}
+
+#[test]
+fn an_unknown_format_is_named() {
+    for number in [0, Format::NEWEST.0 + 1] {
+        let read = wire::decode::<Grown>(&[number, 7, 0, 9]);
+        assert_eq!(read, Err(DecodeError::UnknownVersion(number)));
+    }
+}
