@@ -68,13 +68,18 @@ pub struct Counters {
 pub struct Standing {
     /// `None` until the first confirm.
     pub view: Option<Arc<View>>,
-    pub(crate) serving: Result<Serving, Refusal>,
+    pub(crate) to_derive: Result<RightToDerive, Refusal>,
+    /// Never without the right to derive.
+    pub(crate) to_read: Result<RightToRead, Refusal>,
 }
 
 /// Cannot be made without proof of the anchored secret.
-#[derive(Clone)]
-pub(crate) struct Serving {
+pub(crate) struct RightToDerive {
     pub deriver: Deriver,
+}
+
+/// Also to take writes. Cannot be made without a store.
+pub(crate) struct RightToRead {
     pub digest_key: DigestKey,
     pub reader: Reader,
 }
@@ -85,13 +90,25 @@ impl Standing {
         self.view.as_ref().map_or(0, |view| view.epoch)
     }
 
+    /// Why the node does not serve everything. It may still derive.
     pub fn refusal(&self) -> Option<&Refusal> {
-        self.serving.as_ref().err()
+        self.to_read.as_ref().err()
     }
 
-    fn open(&self) -> Result<(&Serving, &View), Error> {
-        match (&self.serving, &self.view) {
-            (Ok(serving), Some(view)) => Ok((serving, view)),
+    fn deriving(&self) -> Result<(&RightToDerive, &View), Error> {
+        self.with_view(&self.to_derive)
+    }
+
+    fn reading(&self) -> Result<(&RightToRead, &View), Error> {
+        self.with_view(&self.to_read)
+    }
+
+    fn with_view<'a, T>(
+        &'a self,
+        right: &'a Result<T, Refusal>,
+    ) -> Result<(&'a T, &'a View), Error> {
+        match (right, &self.view) {
+            (Ok(right), Some(view)) => Ok((right, view)),
             (Ok(_), None) => Err(Refusal::Registering.into()),
             (Err(refusal), _) => Err(refusal.clone().into()),
         }
@@ -102,7 +119,8 @@ impl Gate {
     pub(crate) fn new(node: NodeId) -> Self {
         let standing = Standing {
             view: None,
-            serving: Err(Refusal::Registering),
+            to_derive: Err(Refusal::Registering),
+            to_read: Err(Refusal::Registering),
         };
         Self {
             node,
@@ -153,7 +171,7 @@ impl Gate {
     pub fn authorize(&self, caller: &Caller) -> Result<AppId, Error> {
         let standing = self.standing();
         Ok(standing
-            .open()?
+            .reading()?
             .1
             .policy
             .authorize(caller, self.time_ms())?
@@ -163,8 +181,8 @@ impl Gate {
     /// Makes a write ready for [`crate::Request::Write`], which also judges its caller.
     pub fn take_write(&self, caller: &Caller, write: Write) -> Result<TakenWrite, Error> {
         let standing = self.standing();
-        let (serving, view) = standing.open()?;
-        (self.intake).take(caller, write, view.slots.len(), &serving.digest_key)
+        let (right, view) = standing.reading()?;
+        (self.intake).take(caller, write, view.slots.len(), &right.digest_key)
     }
 
     /// The newest, once the node is admitted.
@@ -180,7 +198,7 @@ impl Gate {
     fn keys<'a>(&self, caller: &'a Caller, count: usize) -> Result<Keys<'a>, Error> {
         let standing = self.standing();
         standing
-            .open()?
+            .deriving()?
             .1
             .policy
             .authorize(caller, self.time_ms())?;
@@ -221,7 +239,7 @@ impl Keys<'_> {
     /// Appends the key to `out`.
     pub fn derive(&self, request: &DeriveRequest<'_>, out: &mut Vec<u8>) -> Result<(), Error> {
         self.standing
-            .open()?
+            .deriving()?
             .0
             .deriver
             .derive(self.app, request, out)
@@ -276,9 +294,9 @@ impl Permit {
     ) -> Result<T, Error> {
         assert!(self.read, "a read needs a permit that waited for the head");
         let before = self.gate.standing();
-        let (serving, view) = before.open()?;
+        let (right, view) = before.reading()?;
         let result = read(
-            &serving.reader,
+            &right.reader,
             view.policy.authorize(caller, self.gate.time_ms())?.id,
         );
         if !Arc::ptr_eq(&before, &self.gate.standing()) {

@@ -39,8 +39,8 @@ impl Node {
             if !self.rounds.is_answered(letter.round) {
                 // A deposed sequencer that can't get the new view would go on sending blocks under the old one.
                 if let Message::Spread(spread) = &letter.envelope.message {
-                    self.sequencer
-                        .take_if(|it| it.term < spread.term && is_known);
+                    self.role
+                        .step_down_if(|term| term < spread.term && is_known);
                 }
                 self.parked.add(letter, is_known);
             }
@@ -70,7 +70,7 @@ impl Node {
                     if !self.cx.view.seated_since(seat, epoch) {
                         continue;
                     }
-                    match &mut self.sequencer {
+                    match self.role.sequencer_mut() {
                         Some(sequencer) => sequencer.on_ack(seat, ack),
                         None if term == self.relay.term() => self.relay.on_ack(seat, ack),
                         None => {}
@@ -104,7 +104,7 @@ impl Node {
             let applied = self.ledger.as_ref().map(Ledger::applied);
             self.receipts = Receipts::starting_at(applied.map_or(0, |head| head.height));
             self.forwards.on_skipped_blocks();
-            self.sequencer = None;
+            self.role.step_down();
         }
     }
 
@@ -142,7 +142,7 @@ impl Node {
         let Some(seat) = self.cx.seat.filter(|_| self.may_vote()) else {
             return;
         };
-        match &mut self.sequencer {
+        match self.role.sequencer_mut() {
             Some(sequencer) => sequencer.on_ack(seat, ack),
             None => self.relay.on_ack(seat, ack),
         }
@@ -158,7 +158,7 @@ impl Node {
     fn hear_of_term(&mut self, term: u64) {
         if term > self.knowledge.stamp.term {
             self.rounds.want();
-            self.sequencer = None;
+            self.role.step_down();
         }
     }
 }

@@ -14,7 +14,7 @@ use kedge_core::{
     view::View,
 };
 
-use super::Node;
+use super::{Node, role::Role};
 use crate::{ledger::Ledger, relay::Relay, secret::Secret};
 
 const FENCE_RETRY: Duration = Duration::from_millis(300);
@@ -76,22 +76,24 @@ impl Node {
             ToNode::Carried(blocks) => self.on_carried(&blocks),
             ToNode::Fence { attempt } => {
                 self.enrolment.answered();
-                match self.fence.as_mut().filter(|fence| fence.attempt == attempt) {
-                    Some(fence) => fence.slot = slot,
-                    None => {
-                        self.fence = Some(Fence {
+                match &mut self.role {
+                    Role::Fenced(fence) if fence.attempt == attempt => fence.slot = slot,
+                    _ => {
+                        self.role = Role::Fenced(Fence {
                             attempt,
                             slot,
                             next_report: Duration::ZERO,
                             term_ends: None,
                         });
                         self.ledger.iter_mut().for_each(Ledger::on_fence);
-                        (self.sequencer, self.relay) = (None, Relay::default());
+                        self.relay = Relay::default();
                     }
                 }
             }
             ToNode::Unfence { attempt } => {
-                self.fence.take_if(|fence| fence.attempt == attempt);
+                if matches!(&self.role, Role::Fenced(fence) if fence.attempt == attempt) {
+                    self.role = Role::Follower;
+                }
             }
         }
     }
@@ -111,7 +113,7 @@ impl Node {
         };
         self.replicas.forgive(slot);
         if !self.knowledge.check(&stamp, &round.known) {
-            self.sequencer = None;
+            self.role.step_down();
             return;
         }
         if let Some(view) = view.and_then(|update| self.knowledge.next_view(update, &self.cx)) {
@@ -174,7 +176,7 @@ impl Node {
     fn on_view(&mut self, view: Arc<View>) {
         let old = self.cx.set_view(view);
         if self.cx.view.era != old.era && old.epoch > 0 {
-            (self.fence, self.sequencer, self.relay) = (None, None, Relay::default());
+            (self.role, self.relay) = (Role::Follower, Relay::default());
             self.forwards.abandon(&mut self.cx);
             self.permits.refuse_all(&Refusal::CatchingUp, &mut self.cx);
             if let Some(ledger) = &mut self.ledger {
@@ -184,7 +186,7 @@ impl Node {
         }
         self.permits.on_view(&self.cx.view);
         self.relay.on_view(old.epoch, &self.cx);
-        if let Some(sequencer) = &mut self.sequencer {
+        if let Some(sequencer) = self.role.sequencer_mut() {
             sequencer.on_view(old.epoch, &self.cx);
         }
         // † Clients' threads see the view before any permit or block that depends on it.
@@ -198,17 +200,17 @@ impl Node {
         let old = self.knowledge.stamp;
         self.knowledge.merge(stamp, self.cx.now);
         self.on_anchored(stamp.term, stamp.head);
-        if let Some(sequencer) = &mut self.sequencer {
+        if let Some(sequencer) = self.role.sequencer_mut() {
             sequencer.on_stamp(stamp, self.cx.now);
         }
         self.cx.gate.set_time(self.knowledge.stamp.time_ms);
         if stamp.term > old.term {
             self.cx.gate.counters.term.store(stamp.term, Relaxed);
             self.inbox.on_term(stamp.term);
-            self.sequencer = None;
-            self.old_sequencer = old.sequencer;
+            self.role.step_down();
+            self.succession.predecessor = old.sequencer;
             // A recovery may resume from the tip that this node has reported.
-            if self.fence.is_none()
+            if !self.role.is_fenced()
                 && let Some(ledger) = self.ledger.as_mut().filter(|ledger| ledger.is_checked)
             {
                 ledger.on_term(stamp);
@@ -218,13 +220,15 @@ impl Node {
 
     /// Whether this node may acknowledge blocks, or make them.
     pub(super) fn may_vote(&self) -> bool {
-        self.fence.is_none()
+        !self.role.is_fenced()
             && !self.knowledge.is_rolled_back()
             && self.enrolment.refusal().is_none()
     }
 
     pub(super) fn answer_fence(&mut self) {
-        let Some(fence) = &mut self.fence else { return };
+        let Role::Fenced(fence) = &mut self.role else {
+            return;
+        };
         if !self.cx.every(&mut fence.next_report, FENCE_RETRY) {
             return;
         }

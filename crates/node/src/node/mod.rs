@@ -2,15 +2,20 @@
 
 mod from_peers;
 mod from_registry;
+mod role;
 mod sequencing;
 mod standing;
 
 use std::{sync::Arc, time::Duration};
 
-use kedge_core::{error::Error, ids::IncarnationId, log::Head, status::Refusal};
+use kedge_core::{error::Error, log::Head, status::Refusal};
 use kedge_store::{DiskError, Tuning};
 
-use self::{from_registry::Fence, sequencing::Stop, standing::Published};
+use self::{
+    role::Role,
+    sequencing::{Stop, Succession},
+    standing::Published,
+};
 use crate::{
     Clock, Event, Gate, Output, Reply, Request, Setup,
     context::Context,
@@ -27,7 +32,7 @@ use crate::{
     replicas::Replicas,
     rounds::Rounds,
     secret::Secret,
-    sequencer::{Inbox, Sequencer},
+    sequencer::Inbox,
     source::Source,
 };
 
@@ -46,7 +51,6 @@ pub struct Node {
     enrolment: Enrolment,
     rounds: Rounds,
     knowledge: Knowledge,
-    fence: Option<Fence>,
 
     /// Once the registry has given the keys to the disk.
     secret: Option<Secret>,
@@ -58,13 +62,9 @@ pub struct Node {
     parked: Parked,
     relay: Relay,
 
+    role: Role,
+    succession: Succession,
     inbox: Inbox,
-    sequencer: Option<Sequencer>,
-    /// The last term that this process began or gave up.
-    spent_term: u64,
-    /// Of the term before this one, and so probably dead.
-    old_sequencer: Option<IncarnationId>,
-    next_resignation: Duration,
     stop: Option<Stop>,
 
     permits: Permits,
@@ -91,7 +91,6 @@ impl Node {
             enrolment: Enrolment::new(),
             rounds: Rounds::new(),
             knowledge: Knowledge::new(&setup),
-            fence: None,
             secret: None,
             opening: Opening::NotYet,
             ledger: None,
@@ -100,11 +99,9 @@ impl Node {
             source: Source::default(),
             parked: Parked::default(),
             relay: Relay::default(),
+            role: Role::Follower,
+            succession: Succession::default(),
             inbox: Inbox::default(),
-            sequencer: None,
-            spent_term: 0,
-            old_sequencer: None,
-            next_resignation: Duration::ZERO,
             stop: None,
             permits: Permits::default(),
             forwards: Forwards::new(&mut cx),
@@ -199,7 +196,7 @@ impl Node {
             self.on_own_ack(ack);
         }
         self.relay.advance(&mut self.cx);
-        if let Some(sequencer) = &mut self.sequencer {
+        if let Some(sequencer) = self.role.sequencer_mut() {
             sequencer.tell_registry(&self.knowledge.stamp, &self.replicas, &mut self.cx);
         }
         self.fetch_carried();
@@ -209,7 +206,10 @@ impl Node {
     }
 
     fn on_request(&mut self, request: Request) {
-        let refusal = self.published.refusal.clone();
+        let refusal = match request {
+            Request::Confirm { read: false, .. } => self.published.derive_refusal.clone(),
+            _ => self.published.refusal.clone(),
+        };
         match request {
             Request::Confirm {
                 token,
@@ -344,15 +344,14 @@ impl Node {
         for block in self.ledger.as_mut().map(Ledger::apply).unwrap_or_default() {
             self.cx.outputs.push_back(Output::Applied(block.clone()));
             self.forwards.on_applied(&block, &mut self.cx);
-            self.sequencer
-                .take_if(|sequencer| sequencer.term != block.header().term);
-            if let Some(sequencer) = &mut self.sequencer {
+            self.role.step_down_if(|term| term != block.header().term);
+            if let Some(sequencer) = self.role.sequencer_mut() {
                 sequencer.on_applied(&block);
             }
             self.receipts.push(&block, self.cx.now, |receipt| {
-                self.sequencer
-                    .iter_mut()
-                    .for_each(|sequencer| sequencer.forget(&receipt))
+                if let Some(sequencer) = self.role.sequencer_mut() {
+                    sequencer.forget(&receipt);
+                }
             });
         }
     }
@@ -365,7 +364,7 @@ impl Node {
             &mut self.cx,
         );
         self.forwards.abandon(&mut self.cx);
-        (self.secret, self.ledger, self.sequencer) = (None, None, None);
+        (self.secret, self.ledger, self.role) = (None, None, Role::Follower);
         (self.inbox, self.parked) = Default::default();
         self.wind_down();
     }

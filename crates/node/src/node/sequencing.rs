@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use kedge_core::{seats::Seats, session::ToRegistry};
+use kedge_core::{ids::IncarnationId, seats::Seats, session::ToRegistry};
 
-use super::Node;
+use super::{Node, role::Role};
 use crate::{
     Output,
     secret::Secret,
@@ -17,6 +17,15 @@ const DRAIN: Duration = Duration::from_millis(600);
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
 /// Many nodes may be leaving at once.
 const LEAVE_PATIENCE: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub(super) struct Succession {
+    /// The last term that this process began or gave up.
+    spent_term: u64,
+    /// The sequencer of the term before this one, and so probably dead.
+    pub predecessor: Option<IncarnationId>,
+    next_resignation: Duration,
+}
 
 pub(super) struct Stop {
     leave: bool,
@@ -40,7 +49,7 @@ impl Node {
     /// Tells of a new anchor before this node applies its blocks, since other nodes' clients wait for that word.
     pub(super) fn announce(&mut self) -> bool {
         let head = self.knowledge.stamp.head;
-        let Some(spread) = self.sequencer.as_mut().and_then(|it| it.announce(head)) else {
+        let Some(spread) = self.role.sequencer_mut().and_then(|it| it.announce(head)) else {
             return false;
         };
         self.on_spread(None, spread);
@@ -54,17 +63,18 @@ impl Node {
             return;
         }
         let is_drained = |stop: &Stop| {
-            self.sequencer.as_ref().is_none_or(Sequencer::is_drained)
+            self.role.sequencer().is_none_or(Sequencer::is_drained)
                 || self.cx.now >= stop.since + DRAIN
         };
         if self.sequencing_height().is_none() || self.stop.as_ref().is_some_and(is_drained) {
-            (self.sequencer, self.spent_term) = (None, stamp.term);
-        } else if self.spent_term < stamp.term {
+            self.role.step_down();
+            self.succession.spent_term = stamp.term;
+        } else if self.succession.spent_term < stamp.term {
             self.begin_term();
         }
-        if self.sequencer.is_none()
-            && self.spent_term == stamp.term
-            && self.cx.every(&mut self.next_resignation, RETRY)
+        if self.role.sequencer().is_none()
+            && self.succession.spent_term == stamp.term
+            && self.cx.every(&mut self.succession.next_resignation, RETRY)
         {
             self.cx.tell_registry(
                 self.replicas.best(self.cx.now),
@@ -72,7 +82,7 @@ impl Node {
             );
         }
         let view = self.cx.view.clone();
-        while let Some((sequencer, ledger)) = self.sequencer.as_mut().zip(self.ledger.as_ref()) {
+        while let Some((sequencer, ledger)) = self.role.sequencer_mut().zip(self.ledger.as_ref()) {
             let facts = Facts {
                 store: &ledger.store,
                 policy: &view.policy,
@@ -116,21 +126,23 @@ impl Node {
         };
         let (known, failed) = (
             self.relay.prompt(),
-            self.old_sequencer.and_then(|old| self.cx.seat_of(&old)),
+            self.succession
+                .predecessor
+                .and_then(|old| self.cx.seat_of(&old)),
         );
         let seats = self.cx.view.slots.keys().copied();
         let prompt: Seats = seats
             .filter(|&seat| (known.is_empty() || known.contains(seat)) && Some(seat) != failed)
             .collect();
-        self.spent_term = stamp.term;
-        self.sequencer = Some(Sequencer::new(
+        self.succession.spent_term = stamp.term;
+        self.role = Role::Sequencer(Box::new(Sequencer::new(
             &stamp,
             ledger.store.applied(),
             &secret,
             &self.receipts,
             prompt,
             &self.cx,
-        ));
+        )));
     }
 
     pub(super) fn wind_down(&mut self) {

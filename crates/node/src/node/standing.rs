@@ -5,11 +5,14 @@ use std::sync::atomic::Ordering::SeqCst;
 use kedge_core::status::{Refusal, Report};
 
 use super::{Node, Opening};
-use crate::gate::{Serving, Standing};
+use crate::gate::{RightToDerive, RightToRead, Standing};
 
 pub(super) struct Published {
-    /// `None` while the node serves.
+    /// `None` while the node serves everything.
     pub refusal: Option<Refusal>,
+    pub derive_refusal: Option<Refusal>,
+    /// The era and the first confirmed height with which this node last had the right to read.
+    read_from: Option<(u32, Option<u64>)>,
     epoch: u64,
     could_sequence: bool,
     stalled_term: Option<u64>,
@@ -21,6 +24,8 @@ impl Default for Published {
     fn default() -> Self {
         Self {
             refusal: Some(Refusal::Registering),
+            derive_refusal: Some(Refusal::Registering),
+            read_from: None,
             epoch: 0,
             could_sequence: false,
             stalled_term: None,
@@ -31,7 +36,7 @@ impl Default for Published {
 
 impl Node {
     pub(super) fn publish(&mut self) {
-        let refusal = self.check_standing().err();
+        let (derive_refusal, refusal) = self.refusals();
         let good_for_ms = self.knowledge.good_for(self.cx.now).as_millis() as u64;
         self.cx
             .gate
@@ -63,19 +68,27 @@ impl Node {
         if self.knowledge.stamp.stored != height && self.rounds.is_answered(round) {
             published.refill_after = (self.knowledge.stamp.stored, self.rounds.next());
             self.cx.gate.refill();
-        } else if refusal.is_none()
+        } else if derive_refusal.is_none()
             && !self.rounds.is_answered(round)
             && self.cx.gate.is_budget_low()
         {
             self.rounds.want();
         }
 
-        if (&refusal, self.cx.view.epoch) != (&published.refusal, published.epoch) {
-            (published.refusal, published.epoch) = (refusal.clone(), self.cx.view.epoch);
-            let serving = refusal.map_or_else(|| self.serving(), Err);
+        let epoch = self.cx.view.epoch;
+        if (&derive_refusal, &refusal, epoch)
+            != (
+                &published.derive_refusal,
+                &published.refusal,
+                published.epoch,
+            )
+        {
+            published.derive_refusal.clone_from(&derive_refusal);
+            (published.refusal, published.epoch) = (refusal.clone(), epoch);
             self.cx.gate.publish(Standing {
-                view: (self.cx.view.epoch > 0).then(|| self.cx.view.clone()),
-                serving,
+                view: (epoch > 0).then(|| self.cx.view.clone()),
+                to_derive: derive_refusal.map_or_else(|| self.right_to_derive(), Err),
+                to_read: refusal.map_or_else(|| self.right_to_read(), Err),
             });
         }
     }
@@ -98,26 +111,48 @@ impl Node {
         self.sequencing_height().filter(|_| self.stop.is_none())
     }
 
-    fn serving(&self) -> Result<Serving, Refusal> {
+    fn right_to_derive(&self) -> Result<RightToDerive, Refusal> {
         let secret = self.secret.as_ref().ok_or(Refusal::Registering)?;
         let deriver = secret.deriver(&self.cx.view.secret)?.clone();
-        Ok(Serving {
-            deriver,
+        Ok(RightToDerive { deriver })
+    }
+
+    fn right_to_read(&self) -> Result<RightToRead, Refusal> {
+        let secret = self.secret.as_ref().ok_or(Refusal::Registering)?;
+        Ok(RightToRead {
             digest_key: secret.digest_key().ok_or(Refusal::AwaitingSecret)?,
             reader: self.ledger.as_ref().ok_or(Refusal::Opening)?.store.reader(),
         })
     }
 
-    /// The first reason not to serve, in the order in which an operator should hear of them.
-    fn check_standing(&mut self) -> Result<(), Refusal> {
-        let require = |holds: bool, refusal: Refusal| if holds { Ok(()) } else { Err(refusal) };
-        let failed = |error: &kedge_store::DiskError| Err(Refusal::Disk(error.to_string()));
+    /// The first reason not to derive, and the first not to read, in the order in which an operator
+    /// should hear of them.
+    fn refusals(&mut self) -> (Option<Refusal>, Option<Refusal>) {
+        if let Err(refusal) = self.check_trust() {
+            return (Some(refusal.clone()), Some(refusal));
+        }
+        let (data, company) = (self.check_data().err(), self.check_company().err());
+        let to_read = data.or(company.clone());
+        let start = Some((self.cx.view.era, self.knowledge.first_height));
+        if to_read.is_none() {
+            self.published.read_from = start;
+        }
+        // † Keys need no data, so they outlast trouble with the disk, but only on a node that had caught up.
+        let to_derive = match self.published.read_from == start {
+            true => company,
+            false => to_read.clone(),
+        };
+        (to_derive, to_read)
+    }
+
+    /// Whether the registry vouches for this process, and for its secret.
+    fn check_trust(&mut self) -> Result<(), Refusal> {
         let enrolment = self.enrolment.refusal().cloned().map_or(Ok(()), Err);
         if self.enrolment.is_over() {
             return enrolment;
         }
         require(self.stop.is_none(), Refusal::Stopping)?;
-        require(self.fence.is_none(), Refusal::Fenced)?;
+        require(!self.role.is_fenced(), Refusal::Fenced)?;
         require(
             !self.knowledge.is_rolled_back(),
             Refusal::RegistryRolledBack,
@@ -133,7 +168,12 @@ impl Node {
         )?;
 
         let secret = self.secret.as_ref().ok_or(Refusal::Registering)?;
-        secret.deriver(&self.cx.view.secret)?;
+        secret.deriver(&self.cx.view.secret).map(drop)
+    }
+
+    fn check_data(&mut self) -> Result<(), Refusal> {
+        let failed = |error: &kedge_store::DiskError| Err(Refusal::Disk(error.to_string()));
+        let secret = self.secret.as_ref().ok_or(Refusal::Registering)?;
         let ledger = match (&mut self.ledger, &self.opening) {
             (Some(ledger), _) => ledger,
             (None, Opening::Failed(error, _)) => return failed(error),
@@ -149,11 +189,19 @@ impl Node {
             Refusal::DataMissing,
         )?;
         require(ledger.check_readable(), Refusal::Copying)?;
-        require(is_caught_up, Refusal::CatchingUp)?;
+        require(is_caught_up, Refusal::CatchingUp)
+    }
+
+    /// Whether this node is one of a majority.
+    fn check_company(&mut self) -> Result<(), Refusal> {
         require(
             self.knowledge.sees_majority(&mut self.cx),
             Refusal::NoMajority,
         )?;
         require(self.cx.is_member(), Refusal::CatchingUp)
     }
+}
+
+fn require(holds: bool, refusal: Refusal) -> Result<(), Refusal> {
+    if holds { Ok(()) } else { Err(refusal) }
 }

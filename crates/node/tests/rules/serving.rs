@@ -91,6 +91,37 @@ fn a_rebooted_node_serves_only_once_it_has_applied_a_head_that_it_confirmed() {
 }
 
 #[test]
+fn a_failing_disk_stops_reads_but_not_derives() {
+    let mut script = Script::serving();
+    script.disk.set_full(true);
+    script.commit();
+    script.confirm();
+    assert!(matches!(script.refusal(), Some(Refusal::Disk(_))));
+    assert!(may_derive(&script, 1));
+
+    request_permit(&mut script, true);
+    script.confirm();
+    assert!(!has_permit(&script));
+    request_permit(&mut script, false);
+    script.confirm();
+    assert!(has_permit(&script));
+}
+
+#[test]
+fn a_rebooted_node_derives_only_once_it_has_caught_up() {
+    let mut script = Script::serving();
+    let missed = child_of(&script.header);
+    script.anchor(&missed);
+    script.reboot();
+    for _ in 0..3 {
+        script.commit();
+        script.confirm();
+    }
+    assert_eq!(script.refusal(), Some(Refusal::CatchingUp));
+    assert!(!may_derive(&script, 1));
+}
+
+#[test]
 fn confirms_without_anchors_earn_no_answers() {
     let mut script = Script::serving();
     assert!(may_derive(&script, ANSWER_BUDGET));
