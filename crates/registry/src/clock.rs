@@ -60,11 +60,3 @@ impl Timer {
         self.now = self.now.max(*ours);
     }
 }
-
-/// The value that a majority of `voters` reach or pass, and the one that a majority do not pass.
-pub(crate) fn majority_range(mut votes: Vec<u64>, voters: usize) -> Option<(u64, u64)> {
-    votes.sort_unstable();
-    let high = *votes.get(voters / 2)?;
-    let low = votes[votes.len() - 1 - voters / 2];
-    Some((low.min(high), high))
-}

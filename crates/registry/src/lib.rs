@@ -19,6 +19,7 @@ mod lead;
 mod log_file;
 mod message;
 mod nodes;
+mod pace;
 mod publisher;
 mod replica;
 mod rounds;

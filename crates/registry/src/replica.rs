@@ -26,6 +26,7 @@ use crate::{
     log_file::LogFile,
     message::{Body, Errand, Gossip, Hello, Pins},
     nodes::Nodes,
+    pace::Pace,
     publisher::Publisher,
     rounds::{Outcome, Rounds},
     state::{Decided, State},
@@ -55,7 +56,7 @@ pub struct Registry {
     pub(crate) leader: Option<Leader>,
     pub(crate) timer: Timer,
     pub(crate) breaks: Breaks,
-    pub(crate) unix_ms: u64,
+    pub(crate) pace: Pace,
     /// To tell the other replicas.
     pub(crate) news: Gossip,
     /// What the leader last said that a recovery waits for.
@@ -111,7 +112,7 @@ impl Registry {
             leader: None,
             timer: Timer::default(),
             breaks: Breaks::default(),
-            unix_ms: 0,
+            pace: Pace::default(),
             news: Gossip::default(),
             recovery_note: None,
             clones: None,
@@ -230,7 +231,7 @@ impl Registry {
 
     pub(crate) fn read(&mut self, clock: Clock) {
         self.timer.read(clock.since_boot);
-        self.unix_ms = clock.unix_ms;
+        self.pace.read(clock, self.now(), self.state().time_ms);
     }
 
     pub(crate) fn leader_slot(&self) -> u8 {
@@ -410,7 +411,7 @@ impl Registry {
 
     fn gossip(&mut self) {
         let mut gossip = std::mem::take(&mut self.news);
-        gossip.clock_ms = self.unix_ms;
+        gossip.clock_ms = self.pace.vote_ms();
         if let Some(leader) = &self.leader {
             gossip.recovery = leader.recovery_note();
             self.recovery_note.clone_from(&gossip.recovery);

@@ -69,7 +69,7 @@ pub(crate) struct Context<'a> {
     me: &'a Fellow,
     trust: &'a TrustRoot,
     now: Duration,
-    unix_ms: u64,
+    vote_ms: u64,
 }
 
 impl Registry {
@@ -83,7 +83,7 @@ impl Registry {
                 me: &self.me,
                 trust: &self.trust,
                 now: self.timer.now(),
-                unix_ms: self.unix_ms,
+                vote_ms: self.pace.vote_ms(),
             };
             act(leader, &mut cx);
         }

@@ -7,4 +7,5 @@ mod orders;
 mod recovery;
 mod registration;
 mod terms;
+mod time;
 mod world;

@@ -32,6 +32,8 @@ pub struct World {
     pub nodes: Vec<Node>,
     /// The longest gap between two heads, since a test last cleared it.
     pub longest_gap: u64,
+    /// How far the nodes' wall clocks have been moved.
+    pub nodes_shift: i64,
     head: (u64, u64),
     rng: ChaCha20Rng,
     packets: BTreeMap<(u64, u64), Packet>,
@@ -47,6 +49,8 @@ pub struct Replica {
     /// From the other replicas only.
     pub is_cut_off: bool,
     pub frozen_at: Option<u64>,
+    /// How far its monotonic clock, and its wall clock, have been moved.
+    pub shift: (u64, i64),
 }
 
 enum Packet {
@@ -82,6 +86,7 @@ impl World {
                 process: None,
                 is_cut_off: false,
                 frozen_at: None,
+                shift: (0, 0),
             }
         };
         let mut world = Self {
@@ -89,6 +94,7 @@ impl World {
             replicas: (0..count).map(replica).collect(),
             nodes: Vec::new(),
             longest_gap: 0,
+            nodes_shift: 0,
             head: (0, 0),
             packets: BTreeMap::new(),
             counter: 0,
@@ -312,9 +318,10 @@ impl World {
 
     fn clock(&self, slot: usize) -> Clock {
         let now = self.replicas[slot].frozen_at.unwrap_or(self.now);
+        let (monotonic, wall) = self.replicas[slot].shift;
         Clock {
-            since_boot: Duration::from_millis(now),
-            unix_ms: START_MS + now,
+            since_boot: Duration::from_millis(now + monotonic),
+            unix_ms: (START_MS + now).saturating_add_signed(wall),
         }
     }
 
@@ -349,7 +356,7 @@ impl World {
         }
         for number in (self.now as usize % 10..self.nodes.len()).step_by(10) {
             if self.nodes[number].is_up {
-                let unix_ms = self.unix_ms();
+                let unix_ms = self.unix_ms().saturating_add_signed(self.nodes_shift);
                 let messages = self.nodes[number].talk(self.now, unix_ms, &self.keys);
                 messages.into_iter().for_each(|it| self.send(number, it));
                 self.sequence(number);

@@ -1,0 +1,64 @@
+//! A replica's vote for cluster time: its wall clock, without the steps.
+//!
+//! The vote goes on at the pace of the monotonic clock, whatever the wall clock does. It takes a new
+//! reading only when cluster time bears that out, or when the process has been away.
+
+use std::time::Duration;
+
+use kedge_core::clock::Clock;
+
+/// A wall clock that is at most this far past cluster time is right.
+const AGREES_WITHIN: Duration = Duration::from_secs(2);
+/// The vote drifts towards the wall clock by one part in this many.
+const SLEW: u32 = 100;
+/// A gap in which key nodes would have stopped serving.
+const OUTAGE: Duration = Duration::from_secs(8);
+/// Both clocks jumping look like a pause. So a longer one counts only if they keep to it for a while.
+const PLAUSIBLE_PAUSE: Duration = Duration::from_secs(5 * 60);
+const DOUBT_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Pace {
+    /// Since 1970.
+    vote: Duration,
+    /// The monotonic clock at the last reading.
+    read_at: Option<Duration>,
+    /// On the replica's timer, which no jump moves.
+    doubts_until: Option<Duration>,
+}
+
+impl Pace {
+    /// 0, which moves nothing, while the clocks are in doubt.
+    pub fn vote_ms(&self) -> u64 {
+        match self.doubts_until {
+            Some(_) => 0,
+            None => self.vote.as_millis() as u64,
+        }
+    }
+
+    pub fn read(&mut self, clock: Clock, timer: Duration, cluster_ms: u64) {
+        let wall = Duration::from_millis(clock.unix_ms);
+        let cluster = Duration::from_millis(cluster_ms);
+        let step =
+            (self.read_at.replace(clock.since_boot)).map(|at| clock.since_boot.saturating_sub(at));
+        let agrees = (cluster..=cluster + AGREES_WITHIN).contains(&wall);
+        match step {
+            // † A running replica follows no step of its wall clock, forward or back.
+            Some(step) if step < OUTAGE && !agrees => {
+                let paced = self.vote + step;
+                self.vote = wall.clamp(paced - step / SLEW, paced + step / SLEW);
+            }
+            Some(_) if !agrees && wall > self.vote + PLAUSIBLE_PAUSE => {
+                self.doubts_until = Some(timer + DOUBT_FOR);
+            }
+            _ => (self.vote, self.doubts_until) = (wall, None),
+        }
+        let is_settled =
+            |until: &mut Duration| timer >= *until || wall <= self.vote + PLAUSIBLE_PAUSE;
+        if self.doubts_until.take_if(is_settled).is_some() {
+            self.vote = self.vote.max(wall);
+        }
+        // † Time that went back, or stood still, would keep certificates and secrets past their end.
+        self.vote = self.vote.max(cluster);
+    }
+}

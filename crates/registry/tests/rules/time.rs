@@ -1,0 +1,87 @@
+//! Cluster time under clocks that all lie together.
+
+use crate::world::World;
+
+const MINUTE: i64 = 60_000;
+const MONTH: i64 = 31 * 24 * 60 * MINUTE;
+
+fn set_clocks(world: &mut World, monotonic: i64, wall: i64) {
+    world.nodes_shift = wall;
+    (world.replicas.iter_mut()).for_each(|it| it.shift = (monotonic as u64, wall));
+}
+
+fn restart(world: &mut World) {
+    (0..world.replicas.len()).for_each(|slot| world.start_replica(slot));
+    world.until(10_000, |it| it.leader().is_some());
+    world.run(3000);
+}
+
+/// How far cluster time is past the true time.
+fn lead(world: &World) -> i64 {
+    world.stamp().time_ms as i64 - world.unix_ms() as i64
+}
+
+#[track_caller]
+fn stays_at(world: &mut World, expected: i64, seconds: u64) {
+    for _ in 0..seconds {
+        world.run(1000);
+        let error = lead(world) - expected;
+        assert!(error.abs() < 1500, "{error} ms off");
+    }
+}
+
+#[test]
+fn time_keeps_its_pace_whichever_way_every_wall_clock_is_set() {
+    for wall in [MONTH, -MONTH, MINUTE] {
+        let mut world = World::serving(3);
+        set_clocks(&mut world, 0, wall);
+        stays_at(&mut world, 0, 12);
+        world.kill_replica(world.leader().unwrap());
+        world.run(3000);
+        stays_at(&mut world, 0, 3);
+    }
+}
+
+#[test]
+fn a_brief_jump_of_both_clocks_leaves_no_trace() {
+    let mut world = World::serving(3);
+    set_clocks(&mut world, MONTH, MONTH);
+    world.run(8000);
+    set_clocks(&mut world, MONTH, 0);
+    world.run(1000);
+    stays_at(&mut world, 0, 12);
+}
+
+#[test]
+fn time_catches_up_after_a_pause_or_a_restart() {
+    for (pause, patience) in [(MINUTE, 2000), (MONTH, 12_000)] {
+        let mut world = World::serving(3);
+        set_clocks(&mut world, pause, pause);
+        world.run(patience);
+        stays_at(&mut world, pause, 2);
+    }
+    let mut world = World::serving(3);
+    set_clocks(&mut world, 0, MONTH);
+    restart(&mut world);
+    stays_at(&mut world, MONTH, 2);
+}
+
+#[test]
+fn a_restart_with_clocks_set_back_goes_on_from_the_same_time() {
+    let mut world = World::serving(3);
+    set_clocks(&mut world, 0, -MONTH);
+    let before = world.stamp().time_ms;
+    restart(&mut world);
+    assert!(world.stamp().time_ms > before);
+    let lead = lead(&world);
+    stays_at(&mut world, lead, 5);
+}
+
+#[test]
+fn the_members_clocks_stop_a_leap_that_only_the_replicas_want() {
+    let mut world = World::serving(3);
+    set_clocks(&mut world, 0, MONTH);
+    world.nodes_shift = 0;
+    restart(&mut world);
+    stays_at(&mut world, 0, 5);
+}
