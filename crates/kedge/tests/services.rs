@@ -127,8 +127,7 @@ fn exec_sets_every_variable_or_runs_nothing() {
             .args(["--", "sh", "-c", script])
             .feed(b"input")
     };
-    let options =
-        "--prefix app --field P=login#port --field U=login#user --secret S=app/db/url --derive K=k";
+    let options = "--prefix app --only TOKEN,db_url --field P=login#port --field U=login#user --secret S=app/db/url --derive K=k";
     let script = r#"printf '%s|' "$TOKEN" "$db_url" "$P" "$U" "$S" "$K" "$X" "$(cat)"; exit 42"#;
     let (ran, key) = (
         exec(options, script),
@@ -139,13 +138,25 @@ fn exec_sets_every_variable_or_runs_nothing() {
         format!("a $b\n|u|5432|é|u|{}||input|", key.trim())
     );
     assert_eq!(ran.code, Some(42));
+    for (options, set) in [
+        ("--prefix loader", "KEDGE_SECRET_LD_PRELOAD=x\n"),
+        ("--prefix loader --namespace APP_", "APP_LD_PRELOAD=x\n"),
+        ("--prefix loader --prefix app --only TOKEN", ""),
+    ] {
+        assert_eq!(exec(options, "env | grep LD_PRELOAD").text(), set);
+    }
     for (options, code, why) in [
         ("--secret A=missing", 3, "cannot set A"),
         ("--field A=login#missing", 3, "no field"),
         ("--prefix missing", 3, "no secret is under"),
         ("--secret A=nul", 1, "NUL"),
-        ("--prefix clash", 1, "two secrets would set a_b"),
-        ("--prefix loader", 1, "LD_PRELOAD"),
+        (
+            "--prefix clash",
+            1,
+            "two secrets would set KEDGE_SECRET_a_b",
+        ),
+        ("--prefix app --only TOKEN,OTHER", 3, "would set OTHER"),
+        ("--prefix app --namespace=", 2, "a variable's name"),
     ] {
         let ran = exec(options, "echo ran");
         ran.fails(code, why);
@@ -425,4 +436,41 @@ fn a_json_body_may_start_with_a_byte_order_mark() {
     }
     post(&agent, "/v1/secret/data/db", r#"{"data": {"user": "é"}}"#);
     assert_eq!(agent.get("db").json(), json!({"user": "é"}));
+}
+
+#[test]
+fn import_refuses_what_only_stands_for_a_secret() {
+    let cluster = Cluster::start();
+    for (source, why) in [
+        ("A=1\nB=ENC[AES256_GCM,data:AA==]", "sops"),
+        (r#"{"A": "1", "B": "********"}"#, "masked"),
+    ] {
+        demo(&cluster, &["import", "-"], source).fails(1, why);
+    }
+    assert_eq!(demo(&cluster, &["list"], "").ok(), "");
+    demo(&cluster, &["import", "-", "--as-is"], "B=********").ok();
+    assert_eq!(demo(&cluster, &["get", "B"], "").ok(), "********");
+}
+
+#[test]
+fn import_shows_no_proxy_a_vault_token() {
+    let cluster = Cluster::start();
+    let listen = || std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = |port: &std::net::TcpListener| format!("http://{}", port.local_addr().unwrap());
+    let (vault, proxy) = (listen(), listen());
+    let mut command = cluster.kedge("demo");
+    command
+        .args(["import", "--vault", "kv"])
+        .env("VAULT_TOKEN", "token");
+    command
+        .env("VAULT_ADDR", url(&vault))
+        .env("http_proxy", url(&proxy));
+    command.env_remove("no_proxy").env_remove("NO_PROXY");
+    let _import = Running(command.spawn().unwrap());
+    vault.set_nonblocking(true).unwrap();
+    proxy.set_nonblocking(true).unwrap();
+    wait_until("Vault is asked", || {
+        assert!(proxy.accept().is_err());
+        vault.accept().is_ok()
+    });
 }

@@ -20,21 +20,6 @@ use super::invalid;
 use crate::exit;
 
 const FETCHES_AT_ONCE: usize = 256;
-/// These choose what code runs, so whoever may write secrets must not set them through a prefix.
-const LOADERS: [&str; 11] = [
-    "PATH",
-    "BASH_ENV",
-    "ENV",
-    "NODE_OPTIONS",
-    "PYTHONPATH",
-    "PYTHONHOME",
-    "JAVA_TOOL_OPTIONS",
-    "_JAVA_OPTIONS",
-    "PERL5OPT",
-    "RUBYOPT",
-    "GCONV_PATH",
-];
-
 #[derive(Args)]
 #[command(group = ArgGroup::new("variables").required(true).multiple(true))]
 pub struct Exec {
@@ -47,9 +32,15 @@ pub struct Exec {
     /// Set VAR to the 32-byte key of PATH, in base64
     #[arg(long, value_name = "VAR=PATH", group = "variables", value_parser = parse_assignment)]
     derive: Vec<(String, String)>,
-    /// Set a variable for each secret under PREFIX, named by the rest of its name
+    /// Set a variable for each secret under PREFIX, named by the namespace and the rest of its name
     #[arg(long, group = "variables")]
     prefix: Vec<String>,
+    /// How the names of --prefix's variables start. Whoever may write secrets can set any that start so
+    #[arg(long, default_value = "KEDGE_SECRET_", requires = "prefix", value_parser = parse_variable)]
+    namespace: String,
+    /// Of the secrets under PREFIX, set exactly these variables, with no namespace
+    #[arg(long, value_name = "VAR,...", value_delimiter = ',', requires = "prefix", conflicts_with = "namespace", value_parser = parse_variable)]
+    only: Vec<String>,
     /// The command and its arguments
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
@@ -111,7 +102,8 @@ impl Exec {
             }
             for secret in secrets {
                 let rest = secret.name.strip_prefix(&folder).unwrap_or_default();
-                all.push((variable_for(rest)?, Source::Secret(secret.name)));
+                let variable = self.variable_for(rest);
+                all.extend(variable.map(|variable| (variable, Source::Secret(secret.name))));
             }
         }
         let mut sources = BTreeMap::new();
@@ -122,7 +114,21 @@ impl Exec {
                 )));
             }
         }
+        if let Some(missing) = self.only.iter().find(|it| !sources.contains_key(*it)) {
+            let why = format!("no secret under the prefix would set {missing}; see `kedge list`");
+            return Err(Error::new(Code::NotFound, why).into());
+        }
         Ok(sources)
+    }
+
+    /// Variables choose what code runs and where traffic goes, and no list of those is complete. So
+    /// a name's start, or all of it, comes from the command line and never from a secret's writer.
+    fn variable_for(&self, name: &str) -> Option<String> {
+        let name = name.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
+        match self.only.is_empty() {
+            true => Some(format!("{}{name}", self.namespace)),
+            false => self.only.contains(&name).then_some(name),
+        }
     }
 }
 
@@ -153,22 +159,16 @@ fn field_of(value: &[u8], field: &str) -> Result<String> {
     Ok(serde_json::from_str(value).unwrap_or_else(|_| value.into()))
 }
 
-fn variable_for(name: &str) -> Result<String> {
-    let variable = name.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
-    if variable.starts_with("LD_") || LOADERS.contains(&variable.as_str()) {
-        return Err(invalid(format!(
-            "--prefix will not set {variable}, which chooses what code runs; move that secret, and name it with --secret"
-        )));
+fn parse_variable(text: &str) -> Result<String, &'static str> {
+    let plain = |letter: char| letter.is_ascii_alphanumeric() || letter == '_';
+    match !text.is_empty() && text.chars().all(plain) {
+        true => Ok(text.into()),
+        false => Err("a variable's name is letters, digits and _"),
     }
-    Ok(variable)
 }
 
 fn parse_assignment(text: &str) -> Result<(String, String), &'static str> {
-    let plain = |letter: char| letter.is_ascii_alphanumeric() || letter == '_';
-    match text.split_once('=') {
-        Some((variable, name)) if !variable.is_empty() && variable.chars().all(plain) => {
-            Ok((variable.into(), name.into()))
-        }
-        _ => Err("write the variable's name (letters, digits and _), then =, then its source"),
-    }
+    let (variable, source) =
+        (text.split_once('=')).ok_or("write the variable's name, then =, then its source")?;
+    Ok((parse_variable(variable)?, source.into()))
 }

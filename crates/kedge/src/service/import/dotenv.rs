@@ -1,5 +1,10 @@
 //! `.env` files. The usual parsers expand `$`, which silently changes passwords, and quote the line
-//! in their errors, which prints them.
+//! in their errors, which prints them. Where the format's dialects disagree, a line is refused.
+
+use base64::{
+    Engine,
+    prelude::{BASE64_STANDARD, BASE64_URL_SAFE},
+};
 
 use super::Entry;
 
@@ -17,9 +22,41 @@ pub(super) fn parse(text: &str) -> Result<Vec<Entry>, String> {
         } else {
             let before = &text[..text.len() - rest.len()];
             let on_line = |why| format!("line {}: {why}", before.matches('\n').count() + 1);
+            let above = before.trim_end_matches(is_blank).strip_suffix('\n');
+            let above = above.and_then(|text| text.rsplit('\n').next());
+            if is_wrapped(above.unwrap_or_default(), take_line(&mut { rest })) {
+                return Err(on_line(WRAPPED));
+            }
             entries.push(take_entry(&mut rest).map_err(on_line)?);
         }
     }
+}
+
+const WRAPPED: &str = "this looks like the end of a base64 value that wrapped; join the two lines, or put this line's value in quotes";
+
+/// The padded end of base64 reads as a name with an empty value.
+fn is_wrapped(above: &str, line: &str) -> bool {
+    const SHORTEST_HEAD: usize = 16;
+    let Some((name, rest)) = line.trim_end().split_once('=') else {
+        return false;
+    };
+    if !rest.is_empty() {
+        return rest.bytes().all(|byte| byte == b'=');
+    }
+    let is_usual_name = name.len() > 4 && name.contains('_') && !name.contains(char::is_lowercase);
+    let head = above.split_once('=').map_or("", |(_, value)| value.trim());
+    // The value may start with a label, such as `base64:`.
+    let head = head.rsplit([':', ' ']).next().unwrap_or_default();
+    let joined = || format!("{head}{name}=");
+    let is_base64 = || {
+        [BASE64_STANDARD, BASE64_URL_SAFE]
+            .iter()
+            .any(|it| it.decode(joined()).is_ok())
+    };
+    head.len() >= SHORTEST_HEAD
+        && !is_usual_name
+        && !above.trim_start().starts_with('#')
+        && is_base64()
 }
 
 fn take_entry(rest: &mut &str) -> Result<Entry, &'static str> {
@@ -50,8 +87,15 @@ fn take_entry(rest: &mut &str) -> Result<Entry, &'static str> {
     })
 }
 
-const VARIABLE: &str =
-    "${...} is not expanded; write the value out, or put it in single quotes to keep it as it is";
+const VARIABLE: &str = "${...} and $(...) are not expanded; write the value out, or put it in single quotes to keep it as it is";
+const ESCAPE: &str = r#"programs disagree on whether this backslash is an escape; put the value in double quotes, with \\ for a backslash, \n for a line end and other characters as themselves, or import JSON"#;
+
+/// Whether some common reader or writer of these files gives `\` and this letter a meaning.
+fn is_escape(letter: Option<char>) -> bool {
+    letter.is_none_or(|letter| {
+        letter.is_whitespace() || r#"abfnrtuUvx01234567\'"`$#!/"#.contains(letter)
+    })
+}
 
 /// A `#` starts a comment only after a space.
 fn unquoted(line: &str) -> Result<&str, &'static str> {
@@ -59,9 +103,18 @@ fn unquoted(line: &str) -> Result<&str, &'static str> {
         .match_indices('#')
         .find(|&(at, _)| line[..at].ends_with(is_blank));
     let value = comment.map_or(line, |(at, _)| &line[..at]);
-    match value.contains("${") {
-        true => Err(VARIABLE),
-        false => Ok(value.trim_matches(is_blank)),
+    let value = value.trim_matches(is_blank);
+    if value.contains("${") || value.contains("$(") {
+        Err(VARIABLE)
+    } else if value.starts_with("$'") {
+        Err("a shell's $'...' is not read; put the value in double quotes")
+    } else if value
+        .match_indices('\\')
+        .any(|(at, _)| is_escape(value[at + 1..].chars().next()))
+    {
+        Err(ESCAPE)
+    } else {
+        Ok(value)
     }
 }
 
@@ -76,9 +129,13 @@ fn take_quoted(rest: &mut &str, quote: char) -> Result<String, &'static str> {
                 'r' => value.push('\r'),
                 't' => value.push('\t'),
                 letter @ ('"' | '\\' | '$') => value.push(letter),
+                letter if is_escape(Some(letter)) => return Err(ESCAPE),
                 letter => value.extend(['\\', letter]),
             },
-            '$' if quote == '"' && letters.as_str().starts_with('{') => return Err(VARIABLE),
+            '\\' if letters.as_str().starts_with(['\\', '\'']) => return Err(ESCAPE),
+            '$' if quote == '"' && letters.as_str().starts_with(['{', '(']) => {
+                return Err(VARIABLE);
+            }
             letter => value.push(letter),
         }
     }
@@ -123,6 +180,24 @@ mod tests {
     }
 
     #[test]
+    fn the_end_of_wrapped_base64_is_no_name() {
+        for length in (49..96).filter(|length| length % 3 != 0) {
+            let whole = BASE64_STANDARD.encode(vec![0x9b; length]);
+            let (head, tail) = whole.split_at(61);
+            let error = parse(&format!("KEY={head}\r\n  {tail} \nB=1"))
+                .err()
+                .unwrap();
+            assert!(error.starts_with("line 2: this looks like"), "{error}");
+            assert_eq!(
+                parse(&format!("KEY={}\nAPI_KEY=\nB=", &whole[..64]))
+                    .unwrap()
+                    .len(),
+                3
+            );
+        }
+    }
+
+    #[test]
     fn an_unclear_line_is_named_but_not_quoted() {
         for line in [
             "hunter2",
@@ -132,6 +207,15 @@ mod tests {
             "A=${hunter2}",
             "A=“hunter2”",
             "=hunter2",
+            r"A='hunter2\\'",
+            r"A='hunter2\''",
+            r#"A="hunter2\u00fc""#,
+            r#"A="hunter2\x41""#,
+            r"A=hunter2\n",
+            "A=hunter2\\\nB=1",
+            "A=$'hunter2'",
+            "A=$(cat hunter2)",
+            "hunter2==",
         ] {
             let error = parse(&format!("OK=1\n{line}")).err().unwrap();
             assert!(

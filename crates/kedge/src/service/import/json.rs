@@ -12,7 +12,13 @@ use super::Entry;
 
 const SHAPE: &str = r#"it must be one JSON object, such as {"NAME": "VALUE"}"#;
 
+pub(super) type Field<'a> = (String, &'a RawValue);
+
 pub(super) fn parse(text: &str) -> Result<Vec<Entry>, String> {
+    entries(fields(text)?)
+}
+
+pub(super) fn fields(text: &str) -> Result<Vec<Field<'_>>, String> {
     let mut parser = serde_json::Deserializer::from_str(text);
     let pairs = (&mut parser).deserialize_map(Pairs);
     let pairs = pairs.and_then(|pairs| parser.end().map(|()| pairs));
@@ -21,7 +27,11 @@ pub(super) fn parse(text: &str) -> Result<Vec<Entry>, String> {
         true => SHAPE.into(),
         false => format!("{error}; {SHAPE}"),
     };
-    let entry = |(name, value): (String, &RawValue)| {
+    pairs.map_err(explain)
+}
+
+pub(super) fn entries(fields: Vec<Field>) -> Result<Vec<Entry>, String> {
+    let entry = |(name, value): Field| {
         let value = match value.get() {
             "null" => return Err(format!("{name:?} is null; give it a value, or remove it")),
             text if text.starts_with('"') => serde_json::from_str::<String>(text)
@@ -31,7 +41,7 @@ pub(super) fn parse(text: &str) -> Result<Vec<Entry>, String> {
         let value = value.into();
         Ok(Entry { name, value })
     };
-    pairs.map_err(explain)?.into_iter().map(entry).collect()
+    fields.into_iter().map(entry).collect()
 }
 
 /// Works on the text, since parsing would round long numbers.
@@ -49,7 +59,7 @@ fn without_layout(json: &str) -> String {
 struct Pairs;
 
 impl<'de> Visitor<'de> for Pairs {
-    type Value = Vec<(String, &'de RawValue)>;
+    type Value = Vec<Field<'de>>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("an object")

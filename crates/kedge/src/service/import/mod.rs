@@ -4,7 +4,9 @@
 mod dotenv;
 mod json;
 mod load;
+mod placeholders;
 mod vault;
+mod wrappers;
 
 use std::{
     fs::File,
@@ -38,6 +40,9 @@ pub struct Import {
     /// The file's format [default: JSON if it is named .json or starts with { or [, else .env]
     #[arg(long)]
     format: Option<Format>,
+    /// Store values that look encrypted or masked, and do not unwrap other tools' JSON
+    #[arg(long, conflicts_with = "vault")]
+    as_is: bool,
     /// Put every name under this folder
     #[arg(long, default_value = "", hide_default_value = true)]
     prefix: String,
@@ -66,7 +71,8 @@ impl Import {
             (Some(path), _) => vault::read(path).await?,
             (None, file) => {
                 let file = file.as_deref().unwrap_or(Path::new("-"));
-                read_file(file, self.format).with_context(|| format!("cannot import {file:?}"))?
+                read_file(file, self.format, self.as_is)
+                    .with_context(|| format!("cannot import {file:?}"))?
             }
         };
         let entries = check(entries, &self.prefix)?;
@@ -83,7 +89,7 @@ impl Import {
     }
 }
 
-fn read_file(path: &Path, format: Option<Format>) -> Result<Vec<Entry>> {
+fn read_file(path: &Path, format: Option<Format>, as_is: bool) -> Result<Vec<Entry>> {
     let too_large = || invalid("it is over 1 GiB; split it");
     let input: Box<dyn Read> = match path.to_str() {
         Some("-") => Box::new(io::stdin()),
@@ -103,9 +109,14 @@ fn read_file(path: &Path, format: Option<Format>) -> Result<Vec<Entry>> {
     let is_json = named_json || text.trim_start().starts_with(['{', '[']);
     let entries = match format.unwrap_or(if is_json { Format::Json } else { Format::Env }) {
         Format::Env => dotenv::parse(&text),
-        Format::Json => json::parse(&text),
+        Format::Json if as_is => json::parse(&text),
+        Format::Json => wrappers::parse(&text),
     };
-    entries.map_err(invalid)
+    let entries = entries.map_err(invalid)?;
+    if !as_is {
+        placeholders::refuse(&entries).map_err(invalid)?;
+    }
+    Ok(entries)
 }
 
 /// Gives the entries their full names, in order and once each.

@@ -1,6 +1,6 @@
 //! Reading the current secrets of a Vault KV mount, version 1 or 2. Each keeps its path in the mount.
 
-use std::{env, fs, time::Duration};
+use std::{env, net::IpAddr, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -125,10 +125,15 @@ impl Vault {
             .redirect(redirect::Policy::limited(2))
             .https_only(address.scheme() == "https")
             .timeout(Duration::from_secs(60));
+        // A proxy can read plain HTTP, token and all, and its loopback is not ours.
+        if address.scheme() == "http" || is_loopback(&address) {
+            http = http.no_proxy();
+        }
         if let Some(file) = setting("VAULT_CACERT") {
-            let pem =
-                fs::read(&file).with_context(|| format!("cannot read VAULT_CACERT, {file:?}"))?;
-            http = http.tls_certs_only(Certificate::from_pem_bundle(&pem)?);
+            let pem = files::read_text(file.as_ref()).context("cannot use VAULT_CACERT")?;
+            http = http.tls_certs_only(Certificate::from_pem_bundle(
+                files::tidy_pem(&pem).as_bytes(),
+            )?);
         }
         let http = http.build()?;
         Ok(Self { http, address })
@@ -206,4 +211,9 @@ impl Vault {
             status => bail!("Vault answered {status} for {path:?}; check `vault status`"),
         }
     }
+}
+
+fn is_loopback(url: &Url) -> bool {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
