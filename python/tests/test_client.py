@@ -188,3 +188,20 @@ def test_the_examples_run_on_the_installed_wheel(socket_url, tmp_path):
         )
     for _ in range(2):
         assert b" 0 failed" in example("rotate_password.py").stdout
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_pem_works_as_people_save_it(cluster, direct, tmp_path, encoding):
+    def untidy(name, text):
+        lines = "".join(f"  {line} \r\n" for line in text.splitlines())
+        (tmp_path / name).write_bytes(lines.encode(encoding))
+        return tmp_path / name
+
+    with open(cluster["ca"]) as ca, open(cluster["apps"]["demo"]["pem"]) as pem:
+        ca, (cert, end, key) = ca.read(), pem.read().partition("END CERTIFICATE-----")
+    url, ca = cluster["nodes"][0]["url"], untidy("ca", ca)
+    cert, key = untidy("tls.crt", cert + end), untidy("tls.key", key)
+    with kedge.Client.direct(url, ca=ca, cert=cert, key=key) as client:
+        assert client.derive("k") == direct.derive("k")
+    with pytest.raises(kedge.Invalid, match="PRIVATE KEY"):
+        kedge.Client.direct(url, ca=ca, cert=cert)

@@ -19,7 +19,6 @@
 mod answers;
 mod client;
 mod driver;
-pub mod files;
 mod profile;
 mod tls;
 mod watch;
@@ -32,6 +31,7 @@ pub use kedge_core::{
     frames::{Change, Listed, Which},
     write::{Action, Condition, Write},
 };
+pub use kedge_files as files;
 pub use profile::{Profile, ProfileError};
 pub use tls::{Credential, CredentialError, Trust};
 pub use watch::{Changes, Watch};

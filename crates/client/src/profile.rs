@@ -25,6 +25,8 @@ pub struct Profile {
     pub trust_root: TrustRoot,
     /// The certificate and key as PEM text, or else the path of such a file, from the profile's folder.
     pub credential: Option<String>,
+    /// The path of the key's file, if `credential` has only the certificate.
+    pub key: Option<String>,
     pub region: Option<String>,
     /// What an operator's commands need. The library does not look inside.
     pub admin: Option<toml::Table>,
@@ -53,6 +55,7 @@ struct Layout {
     region: Option<String>,
     trust_root: String,
     credential: Option<String>,
+    key: Option<String>,
     admin: Option<toml::Table>,
 }
 
@@ -62,6 +65,7 @@ impl Profile {
             seeds,
             trust_root,
             credential: None,
+            key: None,
             region: None,
             admin: None,
             path: None,
@@ -88,6 +92,7 @@ impl Profile {
             region: self.region.clone(),
             trust_root: BASE64_STANDARD.encode(wire::encode(&self.trust_root)),
             credential: self.credential.clone(),
+            key: self.key.clone(),
             admin: self.admin.clone(),
         };
         toml::to_string(&layout).expect("a profile is always valid TOML")
@@ -119,16 +124,17 @@ impl Profile {
     }
 
     fn read_credential(&self) -> Result<Credential, ProfileError> {
-        let (path, pem) = match &self.credential {
-            None => return Err(ProfileError::NoCredential(self.source())),
-            Some(pem) if is_pem(pem) => (self.source(), Zeroizing::new(pem.clone())),
-            Some(file) => {
-                let folder = self.path.as_deref().and_then(Path::parent);
-                let path = folder.unwrap_or(Path::new("")).join(file);
-                let pem = files::read_private(&path)?;
-                (path, pem)
-            }
+        let folder = self.path.as_deref().and_then(Path::parent);
+        let beside = |file: &str| folder.unwrap_or(Path::new("")).join(file);
+        let (path, mut pem) = match (&self.credential, &self.key) {
+            (None, _) => return Err(ProfileError::NoCredential(self.source())),
+            (Some(pem), _) if is_pem(pem) => (self.source(), Zeroizing::new(pem.clone())),
+            (Some(file), None) => (beside(file), files::read_private(&beside(file))?),
+            (Some(file), Some(_)) => (beside(file), files::read_text(&beside(file))?),
         };
+        if let Some(file) = &self.key {
+            pem = Zeroizing::new([&pem, "\n", &files::read_private(&beside(file))?].concat());
+        }
         Credential::from_pem(&pem).map_err(|error| ProfileError::Credential(path, error))
     }
 
@@ -150,6 +156,9 @@ impl Profile {
         if let Some(format) = layout.format.filter(|&format| format != FORMAT) {
             return Err(format!("its format, {format}, needs a newer release"));
         }
+        if layout.key.as_deref().is_some_and(is_pem) {
+            return Err("`key` is a file's path; put PEM text in `credential`".into());
+        }
         let root: String = layout.trust_root.split_whitespace().collect();
         let root = BASE64_STANDARD.decode(root).map_err(|_| DAMAGED_ROOT)?;
         let seeds = layout.seeds.iter().map(|seed| parse_seed(seed));
@@ -157,6 +166,7 @@ impl Profile {
             seeds: seeds.collect::<Result<_, _>>()?,
             trust_root: wire::decode(&root).map_err(|_| DAMAGED_ROOT)?,
             credential: layout.credential,
+            key: layout.key,
             region: layout.region,
             admin: layout.admin,
             path: None,

@@ -23,7 +23,6 @@ use rustls::{
     server::ParsedCertificate,
     sign::{CertifiedKey, SingleCertAndKey},
 };
-use zeroize::Zeroizing;
 
 /// Clients renew within seconds of each other, so they ask for only the newest few.
 const SHARED_ROSTERS: usize = 8;
@@ -103,8 +102,7 @@ pub enum CredentialError {
 impl Credential {
     /// The certificate, any intermediates after it, and the key. Indentation and CRLF are fine.
     pub fn from_pem(pem: &str) -> Result<Self, CredentialError> {
-        let lines = pem.split(['\n', '\r', '\u{feff}']).map(str::trim);
-        let pem = Zeroizing::new(lines.collect::<Vec<_>>().join("\n"));
+        let pem = kedge_files::tidy_pem(pem);
         let chain = CertificateDer::pem_slice_iter(pem.as_bytes())
             .collect::<Result<Vec<_>, _>>()
             .ok()

@@ -466,7 +466,7 @@ fn import_shows_no_proxy_a_vault_token() {
         .env("VAULT_ADDR", url(&vault))
         .env("http_proxy", url(&proxy));
     command.env_remove("no_proxy").env_remove("NO_PROXY");
-    let _import = Running(command.spawn().unwrap());
+    let _import = Running::start(&mut command, &cluster.path("import.log"));
     vault.set_nonblocking(true).unwrap();
     proxy.set_nonblocking(true).unwrap();
     wait_until("Vault is asked", || {

@@ -1,7 +1,6 @@
 //! The three servers' configuration files. The host controls them, so no setting weakens a check.
 
 use std::{
-    fs,
     net::SocketAddr,
     num::NonZeroUsize,
     path::{Path, PathBuf},
@@ -80,8 +79,8 @@ pub trait ConfigFile: Serialize + DeserializeOwned {
     /// Reads and checks a file. Its relative paths start from its own folder.
     fn load(path: &Path) -> Result<Self> {
         let load = || -> Result<Self> {
-            let text = fs::read_to_string(path)?;
-            let mut config: Self = toml::from_str(text.trim_start_matches('\u{feff}'))?;
+            let text = kedge_files::read_text(path)?;
+            let mut config: Self = toml::from_str(&text)?;
             let folder = std::path::absolute(files::folder_of(path))?;
             for path in config.paths() {
                 *path = folder.join(&path);

@@ -3,7 +3,7 @@
 //! Each is one PEM block, so it survives editors, terminals and secret stores, and names its own kind.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::Write,
     path::{Path, PathBuf},
 };
@@ -19,6 +19,9 @@ use kedge_core::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
+/// The largest of these files is a proposal with a long list.
+const MAX_MIB: u64 = 64;
+
 /// A value with a file of its own.
 pub trait Stored: Serialize + DeserializeOwned {
     /// Lower case, for messages. The PEM label is this in upper case, after `KEDGE`.
@@ -26,7 +29,7 @@ pub trait Stored: Serialize + DeserializeOwned {
 
     fn read(path: &Path) -> Result<Self> {
         let context = || format!("cannot use {} as the {}", path.display(), Self::KIND);
-        let text = Zeroizing::new(fs::read_to_string(path).with_context(context)?);
+        let text = kedge_files::read_text_within(path, MAX_MIB).with_context(context)?;
         Self::from_text(&text).with_context(context)
     }
 
@@ -40,7 +43,8 @@ pub trait Stored: Serialize + DeserializeOwned {
 
     fn from_text(text: &str) -> Result<Self> {
         // The parser's own error can quote a byte of a key.
-        let block = pem::parse(text).map_err(|_| anyhow!("it is not PEM; copy it again"))?;
+        let block = pem::parse(kedge_files::tidy_pem(text).as_bytes())
+            .map_err(|_| anyhow!("it is not PEM; copy it again"))?;
         let (found, wanted) = (block.tag(), label(Self::KIND));
         ensure!(found == wanted, "it holds {found:?}, not {wanted:?}");
         Ok(wire::decode(&Zeroizing::new(block.into_contents()))?)

@@ -16,6 +16,7 @@ pub mod node;
 pub mod overview;
 mod process;
 pub mod replica;
+mod request;
 pub mod x509;
 
 pub use process::raise_open_files_limit;

@@ -11,15 +11,16 @@ use kedge_core::{
     trust::RegistryRoot,
 };
 use rcgen::{
-    BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName,
-    DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData,
-    SanType, SubjectPublicKeyInfo,
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SanType, SubjectPublicKeyInfo,
 };
 use time::OffsetDateTime;
 use zeroize::Zeroizing;
 
+pub use crate::request::{Certified, ClientKey};
+
 /// A client's certificate starts this far in the past, for verifiers whose clocks are behind.
-const BACKDATE: Duration = Duration::from_secs(24 * 60 * 60);
+pub(crate) const BACKDATE: Duration = Duration::from_secs(24 * 60 * 60);
 const MAX_INSTANCE_BYTES: usize = 128;
 
 /// A P-256 CA. One seed always gives the same key and name, so any holder can issue under it.
@@ -74,11 +75,9 @@ impl Ca {
         })
     }
 
-    /// Certifies the key of a PEM signing request, and ignores all else that it asks for.
-    pub fn issue_client_for_request(&self, grant: &ClientGrant, request: &str) -> Result<String> {
-        let request = CertificateSigningRequestParams::from_pem(request)
-            .context("the certificate signing request is not valid PEM with a good signature")?;
-        Ok(self.sign(&grant.params()?, &request.public_key)?.pem())
+    /// Certifies a key that the client keeps. Returns PEM.
+    pub fn issue_client_for_key(&self, grant: &ClientGrant, key: &ClientKey) -> Result<String> {
+        Ok(self.sign(&grant.params()?, &key.0)?.pem())
     }
 
     fn from_seed(purpose: &str, seed: &SecretKey) -> Self {

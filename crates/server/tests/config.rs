@@ -109,7 +109,11 @@ fn each_mistake_is_named() {
         .encode_utf16()
         .flat_map(u16::to_le_bytes)
         .collect();
-    assert!(load(folder.path(), utf16).unwrap_err().contains("UTF-8"));
+    assert_eq!(load(folder.path(), &utf16), load(folder.path(), NODE));
+    let unmarked = load(folder.path(), &utf16[2..]);
+    assert!(unmarked.unwrap_err().contains("UTF-8"));
+    let endless = NodeConfig::load("/dev/zero".as_ref()).unwrap_err();
+    assert!(format!("{endless:#}").contains("over 1 MiB"));
 }
 
 #[test]

@@ -3,7 +3,6 @@
 import base64
 import json
 import os
-import ssl
 import uuid
 from collections.abc import Generator, Iterable, Sequence
 from dataclasses import asdict, dataclass, field
@@ -14,11 +13,10 @@ from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode, urlsplit
 
 from ._errors import Invalid
+from ._tls import FilePath, tls_context
 from ._transport import SOCKET_TIMEOUT, Dialer, Transport, UnixConnection
 
 _MAX_BATCH = 1000
-
-FilePath = str | os.PathLike[str]
 
 
 @dataclass(frozen=True)
@@ -105,17 +103,17 @@ class Client:
         *,
         ca: FilePath,
         cert: FilePath,
+        key: FilePath | None = None,
         timeout: float = 10,
     ) -> Self:
-        """Straight to key nodes, with a certificate and its key in one PEM.
+        """Straight to key nodes, with a certificate. Its key is in the same PEM, or in `key`.
 
         It holds no lease, so each derive waits for the registry, and it does not hedge.
         """
         urls = [urls] if isinstance(urls, str) else urls
         if not urls or not all(url.startswith("https://") for url in urls):
             raise Invalid("give one or more nodes' https:// URLs")
-        tls = ssl.create_default_context(cafile=ca)
-        tls.load_cert_chain(cert)
+        tls = tls_context(ca, cert, key)
         dialers: dict[str, Dialer] = {
             url: partial(
                 HTTPSConnection,

@@ -14,8 +14,9 @@ use kedge_server::files::{self, Stored};
 
 use super::plan::Plan;
 use crate::operator::{
-    Operator, app,
+    Operator,
     init::{self, Init},
+    issue,
     machine::{self, Address},
     platform::{self, NodeOptions},
     release,
@@ -120,11 +121,12 @@ impl Layout {
 
     fn issue_certificates(&self, operator: &Operator) -> Result<()> {
         for name in APPS.into_iter().filter(|name| !self.app(name).exists()) {
-            let issue = app::Issue {
+            let issue = issue::Issue {
                 app: name.parse()?,
                 instance: Some("dev".into()),
                 write: true,
-                lifetime: CERTIFICATE_LIFETIME,
+                read_only: false,
+                lifetime: Some(CERTIFICATE_LIFETIME),
                 csr: None,
                 out: Some(self.app(name)),
                 renew: true,

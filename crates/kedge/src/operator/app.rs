@@ -1,31 +1,24 @@
-//! `kedge app`: applications, their quotas, and their clients' certificates.
+//! `kedge app`: applications, their quotas, and revoking their clients.
 
-use std::{
-    io::{BufRead, IsTerminal, stderr, stdin},
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::io::{BufRead, IsTerminal, stderr, stdin};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use kedge_client::{Profile, files::read_text};
 use kedge_core::{
     error::{Code, Error},
-    ids::{AppName, Nonce},
+    ids::AppName,
     policy::{App, Policy, Quota, UriScheme},
 };
 use kedge_registry::admin::{Action, Revocation, Status};
-use kedge_server::{
-    files::{self, ClientCaKey, Stored},
-    x509::{self, Ca, ClientGrant},
-};
+use kedge_server::x509;
 use serde_json::json;
 
 use super::{
     Operator, Registry,
+    issue::Issue,
     proposal::{self, Change},
 };
-use crate::report::{Report, quoted, table};
+use crate::report::{Report, table};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -65,30 +58,6 @@ pub struct Limits {
     /// How many bytes its current values may take [at first: 2 GiB]
     #[arg(long, value_name = "N")]
     max_bytes: Option<u64>,
-}
-
-#[derive(Args)]
-pub struct Issue {
-    #[arg(value_name = "NAME")]
-    pub app: AppName,
-    /// The name by which this client can be revoked [default: a random one]
-    #[arg(long)]
-    pub instance: Option<String>,
-    /// Let it write secrets too, and not only read and derive
-    #[arg(long)]
-    pub write: bool,
-    /// Such as 12h or 30d
-    #[arg(long, default_value = "90d", value_parser = humantime::parse_duration)]
-    pub lifetime: Duration,
-    /// Certify the key of this signing request, and write only the certificate
-    #[arg(long, value_name = "FILE")]
-    pub csr: Option<PathBuf>,
-    /// The profile to write. The certificate and key go beside it, as .pem [default: NAME-INSTANCE.toml]
-    #[arg(long, value_name = "FILE")]
-    pub out: Option<PathBuf>,
-    /// Replace the certificate that is there. Running clients pick up the new one
-    #[arg(long)]
-    pub renew: bool,
 }
 
 impl Command {
@@ -207,82 +176,6 @@ impl Limits {
             bytes: self.max_bytes.unwrap_or(quota.bytes),
         }
     }
-}
-
-impl Issue {
-    pub fn run(self, operator: &Operator) -> Result<Report> {
-        let random = || format!("{:.12}", Nonce::random(&mut rand::rng()));
-        let grant = ClientGrant {
-            app: self.app,
-            instance: self.instance.unwrap_or_else(random),
-            may_write: self.write,
-            lifetime: self.lifetime,
-        };
-        let (app, instance) = (&grant.app, &grant.instance);
-        let out = self.out.unwrap_or(format!("{app}-{instance}.toml").into());
-        let out = std::path::absolute(out)?;
-        let pem = out.with_extension("pem");
-        let profile = match out == pem {
-            true => out.with_extension("toml"),
-            false => out,
-        };
-        for path in [&profile, &pem] {
-            ensure!(
-                self.renew || !path.exists(),
-                "{} exists; choose another --out, or add --renew to replace its certificate",
-                path.display()
-            );
-        }
-        if profile.exists() {
-            let credential = Profile::load(&profile)?.credential;
-            ensure!(
-                credential.is_some_and(|it| files::folder_of(&profile).join(it) == pem),
-                "{} does not use {}, so renewing that would not help; choose another --out",
-                profile.display(),
-                pem.display()
-            );
-        }
-
-        let ca = client_ca(operator)?;
-        let mut json = json!({"app": app, "instance": instance, "pem": pem.to_string_lossy()});
-        let mut text = format!("Issued instance {instance} of app {app}.");
-        if let Some(request) = &self.csr {
-            let certificate = ca.issue_client_for_request(&grant, &read_text(request)?)?;
-            let has_key = pem.exists() && read_text(&pem)?.contains("PRIVATE KEY");
-            ensure!(
-                !has_key,
-                "{} holds a key; choose another --out",
-                pem.display()
-            );
-            files::write_private(&pem, certificate.as_bytes())?;
-            text += &format!(" Append its private key to {}, then try:", pem.display());
-        } else {
-            let issued = ca.issue_client(&grant)?;
-            let both = [issued.certificate.as_bytes(), issued.key.as_bytes()].concat();
-            files::write_private(&pem, &both)?;
-            text += &format!(" Keep {} beside its profile. Try:", pem.display());
-        }
-        if !profile.exists() {
-            write_profile(operator, &profile, &pem)?;
-        }
-        text += &format!("\n  kedge --profile {} derive db/main", quoted(&profile));
-        json["profile"] = json!(profile.to_string_lossy());
-        Ok(Report::new(text, json))
-    }
-}
-
-fn write_profile(operator: &Operator, path: &Path, pem: &Path) -> Result<()> {
-    let mut profile = Profile::new(operator.profile.seeds.clone(), operator.trust().clone());
-    profile.credential = pem.file_name().map(|name| name.to_string_lossy().into());
-    files::write_private(path, profile.to_toml().as_bytes())
-}
-
-fn client_ca(operator: &Operator) -> Result<Ca> {
-    let path = operator.settings.client_ca.as_ref();
-    let path = path.context("this profile can't issue certificates: it names no `client_ca`")?;
-    let path = operator.resolve(path);
-    kedge_client::files::check_private(&path)?;
-    Ok(Ca::for_clients(&ClientCaKey::read(&path)?.0))
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@ pub mod app;
 mod audit;
 mod ca;
 pub mod init;
+pub mod issue;
 pub mod machine;
 mod node;
 pub mod platform;

@@ -1,0 +1,179 @@
+//! `kedge app issue`: a client's certificate and profile.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use kedge_client::{Profile, files::read_text};
+use kedge_core::ids::{AppName, Nonce};
+use kedge_server::{
+    files::{self, ClientCaKey, Stored},
+    x509::{Ca, Certified, ClientGrant, ClientKey},
+};
+use serde_json::json;
+
+use super::Operator;
+use crate::report::{Report, quoted};
+
+const LIFETIME: Duration = Duration::from_secs(90 * 24 * 60 * 60);
+
+#[derive(Args)]
+pub struct Issue {
+    #[arg(value_name = "NAME")]
+    pub app: AppName,
+    /// The name by which this client can be revoked [default: a random one]
+    #[arg(long)]
+    pub instance: Option<String>,
+    /// Let it write secrets too, and not only read and derive
+    #[arg(long)]
+    pub write: bool,
+    /// With --renew, take away the right to write
+    #[arg(long, conflicts_with = "write")]
+    pub read_only: bool,
+    /// Such as 12h or 30d [default: 90d]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub lifetime: Option<Duration>,
+    /// Certify the key of this signing request, and write only the certificate
+    #[arg(long, value_name = "FILE")]
+    pub csr: Option<PathBuf>,
+    /// The profile to write. The certificate and key go beside it, as .pem [default: NAME-INSTANCE.toml]
+    #[arg(long, value_name = "FILE")]
+    pub out: Option<PathBuf>,
+    /// Replace the certificate that is there, keeping its instance, rights and lifetime unless
+    /// you give others. Running clients pick up the new one
+    #[arg(long)]
+    pub renew: bool,
+}
+
+impl Issue {
+    pub fn run(self, operator: &Operator) -> Result<Report> {
+        let random = || format!("{:.12}", Nonce::random(&mut rand::rng()));
+        let app = &self.app;
+        let instance = self.instance.clone().unwrap_or_else(random);
+        let out = self
+            .out
+            .clone()
+            .unwrap_or(format!("{app}-{instance}.toml").into());
+        let out = std::path::absolute(out)?;
+        let pem = out.with_extension("pem");
+        let profile = match out == pem {
+            true => out.with_extension("toml"),
+            false => out,
+        };
+        for path in [&profile, &pem] {
+            ensure!(
+                self.renew || !path.exists(),
+                "{} exists; choose another --out, or add --renew to replace its certificate",
+                path.display()
+            );
+        }
+        let mut key_is_apart = false;
+        if profile.exists() {
+            let found = Profile::load(&profile)?;
+            ensure!(
+                found.trust_root.cluster() == operator.trust().cluster(),
+                "{} is for another cluster; use that cluster's admin profile, or choose another --out",
+                profile.display()
+            );
+            ensure!(
+                (found.credential).is_some_and(|it| files::folder_of(&profile).join(it) == pem),
+                "{} does not use {}, so renewing that would not help; choose another --out",
+                profile.display(),
+                pem.display()
+            );
+            key_is_apart = found.key.is_some();
+        }
+        let old_text = pem.exists().then(|| read_text(&pem)).transpose()?;
+        let old = old_text.as_ref().map(|text| Certified::from_pem(text));
+        let old = old.transpose().with_context(|| {
+            format!(
+                "cannot renew {}; move it away to issue a new certificate",
+                pem.display()
+            )
+        })?;
+        let grant = self.grant(instance, old.as_ref().map(|old| &old.grant))?;
+        let instance = &grant.instance;
+        let has_key = old_text.is_some_and(|text| text.contains("PRIVATE KEY"));
+        let key = match &self.csr {
+            Some(request) => Some(ClientKey::from_request(&read_text(request)?)?),
+            // A key that never left the client stays there.
+            None => old.map(|old| old.key).filter(|_| !has_key),
+        };
+
+        let ca = client_ca(operator)?;
+        let mut json = json!({"app": app, "instance": instance, "pem": pem.to_string_lossy()});
+        let access = if grant.may_write {
+            "write"
+        } else {
+            "only read and derive"
+        };
+        let mut text = format!("Issued instance {instance} of app {app}, which may {access}.");
+        if let Some(key) = key {
+            ensure!(
+                !has_key,
+                "{} holds a key; choose another --out",
+                pem.display()
+            );
+            files::write_private(&pem, ca.issue_client_for_key(&grant, &key)?.as_bytes())?;
+            text += &match key_is_apart {
+                true => " Try:".into(),
+                false => format!(" Append its private key to {}, then try:", pem.display()),
+            };
+        } else {
+            let issued = ca.issue_client(&grant)?;
+            let both = [issued.certificate.as_bytes(), issued.key.as_bytes()].concat();
+            files::write_private(&pem, &both)?;
+            text += &format!(" Keep {} beside its profile. Try:", pem.display());
+        }
+        if !profile.exists() {
+            write_profile(operator, &profile, &pem)?;
+        }
+        text += &format!("\n  kedge --profile {} derive db/main", quoted(&profile));
+        json["profile"] = json!(profile.to_string_lossy());
+        Ok(Report::new(text, json))
+    }
+
+    /// What is not given stays as it was, so that a revocation still finds a renewed client.
+    fn grant(&self, instance: String, old: Option<&ClientGrant>) -> Result<ClientGrant> {
+        ensure!(
+            !self.renew || old.is_some() || self.instance.is_some(),
+            "there is no certificate to renew; give its profile as --out, or name its --instance"
+        );
+        if let Some(old) = old {
+            ensure!(
+                old.app == self.app,
+                "that certificate is for the app {}; name that app, or choose another --out",
+                old.app
+            );
+        }
+        let kept_instance = old.filter(|_| self.instance.is_none());
+        let lifetime = self.lifetime.or(old.map(|old| old.lifetime));
+        ensure!(
+            lifetime.is_none_or(|it| it.as_secs() > 0),
+            "a certificate's --lifetime is at least 1s"
+        );
+        Ok(ClientGrant {
+            app: self.app.clone(),
+            instance: kept_instance.map_or(instance, |old| old.instance.clone()),
+            may_write: self.write || (!self.read_only && old.is_some_and(|old| old.may_write)),
+            lifetime: lifetime.unwrap_or(LIFETIME),
+        })
+    }
+}
+
+fn write_profile(operator: &Operator, path: &Path, pem: &Path) -> Result<()> {
+    let mut profile = Profile::new(operator.profile.seeds.clone(), operator.trust().clone());
+    profile.credential = pem.file_name().map(|name| name.to_string_lossy().into());
+    files::write_private(path, profile.to_toml().as_bytes())
+}
+
+fn client_ca(operator: &Operator) -> Result<Ca> {
+    let path = operator.settings.client_ca.as_ref();
+    let path = path.context("this profile can't issue certificates: it names no `client_ca`")?;
+    let path = operator.resolve(path);
+    kedge_client::files::check_private(&path)?;
+    Ok(Ca::for_clients(&ClientCaKey::read(&path)?.0))
+}

@@ -1,0 +1,96 @@
+//! Reading what a client brings to be certified: a signing request, or its last certificate.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use x509_parser::{
+    certification_request::X509CertificationRequest, error::X509Error, extensions::GeneralName,
+    parse_x509_certificate, prelude::FromDer, public_key::PublicKey, x509::SubjectPublicKeyInfo,
+};
+
+use crate::x509::{BACKDATE, ClientGrant};
+
+const KEY_TYPES: &str = "P-256, P-384, Ed25519, or RSA of 2,048 to 8,192 bits";
+
+/// A public key with which a client can complete a handshake.
+pub struct ClientKey(pub(crate) rcgen::SubjectPublicKeyInfo);
+
+/// What a certificate from `kedge app issue` says.
+pub struct Certified {
+    pub grant: ClientGrant,
+    pub key: ClientKey,
+}
+
+impl ClientKey {
+    /// The key of a PEM signing request. All else that it asks for is ignored.
+    pub fn from_request(pem: &str) -> Result<Self> {
+        let der = block(pem, "CERTIFICATE REQUEST")?;
+        let (_, request) = (X509CertificationRequest::from_der(&der).ok())
+            .context("the signing request is damaged; make it again")?;
+        let key = Self::new(&request.certification_request_info.subject_pki)?;
+        match request.verify_signature() {
+            Ok(()) => Ok(key),
+            Err(X509Error::SignatureUnsupportedAlgorithm) => bail!(
+                "the signing request's algorithm is not supported; sign it with SHA-256 or SHA-384, by a key of {KEY_TYPES}"
+            ),
+            Err(_) => bail!("the signing request is not signed by its own key; make it again"),
+        }
+    }
+
+    /// The type comes from the key itself: a request's signature algorithm does not tell its curve.
+    fn new(key: &SubjectPublicKeyInfo<'_>) -> Result<Self> {
+        const UNCOMPRESSED: u8 = 4;
+        let is_usable = match key.parsed() {
+            Ok(PublicKey::RSA(rsa)) => (2048..=8192).contains(&rsa.key_size()),
+            Ok(PublicKey::EC(point)) => point.data().first() == Some(&UNCOMPRESSED),
+            _ => true,
+        };
+        let key = rcgen::SubjectPublicKeyInfo::from_der(key.raw).ok();
+        let key = key.filter(|_| is_usable).with_context(|| {
+            format!("that key type is not supported; use {KEY_TYPES}, with a named curve and an uncompressed point")
+        })?;
+        Ok(Self(key))
+    }
+}
+
+impl Certified {
+    pub fn from_pem(pem: &str) -> Result<Self> {
+        let der = block(pem, "CERTIFICATE")?;
+        let (_, certificate) =
+            (parse_x509_certificate(&der).ok()).context("its certificate is damaged")?;
+        let names = certificate.subject_alternative_name()?;
+        let parts = match names.as_ref().map(|it| &it.value.general_names[..]) {
+            Some([GeneralName::URI(uri)]) => uri.strip_prefix("kedge://"),
+            _ => None,
+        };
+        let path = parts.and_then(|parts| parts.split('?').next());
+        let parts: Vec<_> = path.unwrap_or_default().split('/').collect();
+        let [app, instance, access @ ("read" | "write")] = parts[..] else {
+            bail!("its certificate is not from `kedge app issue`");
+        };
+        let validity = certificate.validity();
+        let seconds = validity.not_after.timestamp() - validity.not_before.timestamp();
+        Ok(Self {
+            grant: ClientGrant {
+                app: app.parse()?,
+                instance: instance.into(),
+                may_write: access == "write",
+                lifetime: Duration::from_secs(seconds.try_into()?).saturating_sub(BACKDATE),
+            },
+            key: ClientKey::new(certificate.public_key())?,
+        })
+    }
+}
+
+/// Windows' tools put `NEW` before a request's label.
+fn block(pem: &str, label: &str) -> Result<Vec<u8>> {
+    let blocks = pem::parse_many(kedge_files::tidy_pem(pem).as_bytes()).unwrap_or_default();
+    let mut blocks = blocks.into_iter();
+    let found = blocks.find(|block| block.tag().trim_start_matches("NEW ") == label);
+    let found = found.map(pem::Pem::into_contents).unwrap_or_default();
+    ensure!(
+        !found.is_empty(),
+        "the file has no intact {label} block of PEM"
+    );
+    Ok(found)
+}
