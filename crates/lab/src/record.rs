@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::value::Content;
 
-const FORMAT: &[u8] = b"kedge-lab record 1\n";
+const FORMAT: &[u8] = b"kedge-lab record 2\n";
 
 /// Microseconds since the Unix epoch, on the clients' clock.
 pub type Micros = u64;
@@ -27,6 +27,8 @@ pub struct Record {
     pub wait: u32,
     pub stage: Stage,
     pub app: u32,
+    /// The position of the client's region in the workload's list.
+    pub region: u8,
     /// The [`node_tag`] of the node that answered, or 0.
     pub node: u32,
     pub request: Request,
@@ -206,6 +208,7 @@ mod tests {
             wait: 900,
             stage: Stage::Measured,
             app: 1500,
+            region: 2,
             node: node_tag(NodeId([200; 16])),
             request: Request::Derive {
                 path: 2000,

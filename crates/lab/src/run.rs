@@ -91,6 +91,7 @@ fn drive(
         "Cores in use: {servers:.1} by servers, {proxies:.1} by their proxies and {clients:.1} by clients."
     );
     let mut timeline = injector.finish()?;
+    timeline.windows = workload.windows(start);
     if let Err(error) = step("Read everything back", || load.read_back()) {
         let at = record::now();
         timeline.events.push(Event {

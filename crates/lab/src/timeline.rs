@@ -8,10 +8,15 @@ use crate::record::Micros;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Timeline {
+    /// The names of the regions that records number.
+    pub regions: Vec<String>,
     pub events: Vec<Event>,
     pub revocations: Vec<Revocation>,
     /// Times during which a majority of the key nodes or of the registry was down or rolled back.
     pub majority_down: Vec<Span>,
+    /// Times during which no key node ran at all.
+    pub all_nodes_down: Vec<Span>,
+    pub faults: Vec<Struck>,
     /// From adding a node until it served.
     pub joins: Vec<Span>,
     /// From a fault's end until a node that it hit served again.
@@ -21,6 +26,18 @@ pub struct Timeline {
     pub servers: Vec<ServerUsage>,
     /// Stretches of the run whose waits are also reported by themselves.
     pub windows: Vec<Window>,
+}
+
+/// One fault, from its start until its cause was gone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Struck {
+    pub what: String,
+    pub from: Micros,
+    pub to: Micros,
+    /// When each node that it hit or added served afterwards, if it ever did.
+    #[serde(default)]
+    pub served: Vec<(String, Option<Micros>)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +89,16 @@ pub struct ServerUsage {
 impl Span {
     pub fn contains(&self, time: Micros) -> bool {
         self.from <= time && self.to.is_none_or(|to| time < to)
+    }
+
+    /// All other times.
+    pub fn outside(&self) -> Vec<Self> {
+        let before = Self {
+            from: 0,
+            to: Some(self.from),
+        };
+        let after = self.to.map(|from| Self { from, to: None });
+        [before].into_iter().chain(after).collect()
     }
 
     pub fn seconds(&self) -> f64 {

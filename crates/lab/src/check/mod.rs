@@ -2,7 +2,9 @@
 
 mod answers;
 mod history;
+mod late;
 mod model;
+mod print;
 mod report;
 #[cfg(test)]
 mod tests;
@@ -15,10 +17,11 @@ use anyhow::Result;
 use rayon::prelude::*;
 
 use self::answers::Answers;
+pub use self::late::{FaultSummary, Lateness};
 pub use self::report::{ClassSummary, Figure, Promise, Report, Violation, WindowSummary};
 use self::waits::{Class, Waits};
 pub use self::waits::{DEADLINE, Tally};
-use crate::record::{self, Answer, Micros, Record, Request, SECOND, Stage, node_tag, seconds};
+use crate::record::{self, Answer, Micros, Record, Request, Stage, node_tag, seconds};
 use crate::reference::Reference;
 use crate::timeline::{Span, Timeline, Window};
 use crate::workload::FIGURES;
@@ -72,20 +75,33 @@ impl Checker {
         }
     }
 
-    fn read_with(mut self, files: &[PathBuf], add: fn(&mut Self, Record)) -> Result<Self> {
+    fn read_with(self, files: &[PathBuf], add: fn(&mut Self, Record)) -> Result<Self> {
         let read = |path: &PathBuf| {
             let mut part = Self::new(self.reference.clone(), self.clock_error);
             record::read(path, |record| add(&mut part, record)).map(|()| part)
         };
-        for part in files.par_iter().map(read).collect::<Result<Vec<_>>>()? {
-            self.answers = self.answers.merge(part.answers);
-            self.waits = self.waits.merge(part.waits);
+        let parts = files.par_iter().map(read);
+        let all = parts.try_reduce(Self::default, |a, b| Ok(a.merge(b)))?;
+        Ok(self.merge(all))
+    }
+
+    fn merge(self, other: Self) -> Self {
+        Self {
+            answers: self.answers.merge(other.answers),
+            waits: self.waits.merge(other.waits),
+            clock_error: self.clock_error.max(other.clock_error),
+            ..self
         }
-        Ok(self)
     }
 
     pub fn report(self, timeline: &Timeline, expect: &BTreeMap<String, f64>) -> Report {
-        let Self { answers, waits, .. } = self;
+        let Self {
+            answers,
+            mut waits,
+            clock_error,
+            ..
+        } = self;
+        waits.sort();
         let mut judgement = answers.judge();
         let crashes = timeline.crashes.iter().map(|detail| Violation {
             promise: Promise::Alive,
@@ -94,21 +110,22 @@ impl Checker {
         judgement.violations.extend(crashes);
         let revocation_s = slowest_revocation(timeline, &waits, &mut judgement.violations);
 
-        let (apart, recoveries) = outages(timeline, &waits);
-        let counted = |second| !apart.iter().any(|span| span.contains(second));
-        let all = waits.total(|second, _| counted(second));
-        let classes = Class::ALL
-            .map(|wanted| waits.total(|second, class| class == wanted && counted(second)));
-        let p99 = |class: Class| classes[class as usize].quantile_ms(0.99);
+        let recoveries = recoveries_from_outages(timeline, &waits);
+        let all = waits.total(|_, _| true);
+        let classes = Class::ALL.map(|wanted| waits.total(|_, class| class == wanted));
+        let p99 = |class: Class| classes[class as usize].quantile_of_all_ms(0.99);
+        let avoidable = waits.late.iter().filter(|late| late.is_avoidable(timeline));
+        let avoidable_late = avoidable.count() as u64;
         let values = [
             all.on_time_share(),
+            all.share(avoidable_late),
             p99(Class::Derive),
             p99(Class::Get),
             p99(Class::Put),
             p99(Class::Connect),
             all.refused_share(),
             classes[Class::Derive as usize].refused_share(),
-            waits.write_outage_s(&apart),
+            waits.write_outage_s(&timeline.majority_down),
             revocation_s,
             longest(timeline.joins.iter()),
             longest(timeline.recoveries.iter().chain(&recoveries)),
@@ -130,16 +147,25 @@ impl Checker {
                 .zip(&classes)
                 .map(|(class, tally)| ClassSummary::new(class.name(), tally))
                 .collect(),
-            without_majority: ClassSummary::new(
-                "no majority",
-                &waits.total(|second, _| !counted(second)),
-            ),
+            regions: waits
+                .by_region
+                .iter()
+                .map(|(&(region, class), tally)| {
+                    let name = timeline.regions.get(usize::from(region));
+                    let name = name.cloned().unwrap_or(format!("region {region}"));
+                    (name, ClassSummary::new(class.name(), tally))
+                })
+                .collect(),
+            late: all.requests - all.on_time,
+            avoidable_late,
+            faults: late::by_fault(timeline, &waits),
+            clock_error_ms: clock_error as f64 / 1000.0,
             windows: timeline
                 .windows
                 .iter()
                 .map(|window| summarise(window, &waits))
                 .collect(),
-            worst_send_lag_ms: waits.total(|_, _| true).worst_lag as f64 / 1000.0,
+            worst_send_lag_ms: all.worst_lag as f64 / 1000.0,
             events: timeline
                 .events
                 .iter()
@@ -147,6 +173,7 @@ impl Checker {
                 .collect(),
             servers: timeline.servers.clone(),
             waits_csv: waits.csv(),
+            late_csv: late::csv(timeline, &waits),
         }
     }
 }
@@ -156,17 +183,10 @@ fn summarise(&Window { ref what, from, to }: &Window, waits: &Waits) -> WindowSu
         let tally = waits.total(|second, class| class == wanted && (from..to).contains(&second));
         ClassSummary::new(wanted.name(), &tally)
     };
-    let outside = [
-        Span {
-            from: 0,
-            to: Some(from),
-        },
-        Span { from: to, to: None },
-    ];
     WindowSummary {
         what: what.clone(),
         classes: Class::ALL.map(summary).into(),
-        write_outage_s: waits.write_outage_s(&outside),
+        write_outage_s: waits.write_outage_s(&Span { from, to: Some(to) }.outside()),
     }
 }
 
@@ -203,25 +223,15 @@ fn slowest_revocation(
     slowest
 }
 
-/// The whole seconds to report apart because no majority was up, and the recovery that ended each outage.
-fn outages(timeline: &Timeline, waits: &Waits) -> (Vec<Span>, Vec<Span>) {
-    let mut apart = Vec::new();
-    let mut recoveries = Vec::new();
-    for down in &timeline.majority_down {
-        let served = down.to.and_then(|ended| waits.serving_again(ended));
-        // Requests that were in flight when the majority went are part of the outage.
-        apart.push(Span {
-            from: down.from.saturating_sub(DEADLINE) / SECOND * SECOND,
-            to: served,
-        });
-        let load_went_on = |&ended: &Micros| waits.total(|second, _| second >= ended).requests > 0;
-        recoveries.extend(
-            down.to
-                .filter(load_went_on)
-                .map(|from| Span { from, to: served }),
-        );
-    }
-    (apart, recoveries)
+/// From the end of each time without a majority until the cluster served, if the load went on.
+fn recoveries_from_outages(timeline: &Timeline, waits: &Waits) -> Vec<Span> {
+    let ends = timeline.majority_down.iter().filter_map(|down| down.to);
+    ends.filter(|&ended| waits.total(|second, _| second >= ended).requests > 0)
+        .map(|from| Span {
+            from,
+            to: waits.serving_again(from),
+        })
+        .collect()
 }
 
 fn longest<'a>(spans: impl Iterator<Item = &'a Span>) -> Option<f64> {

@@ -1,11 +1,12 @@
-//! The checker's findings, as text, as JSON and as an exit code.
+//! The checker's findings, as JSON and as an exit code.
 
+use std::fs;
 use std::path::Path;
-use std::{fmt, fs};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 
+use super::late::FaultSummary;
 use super::waits::Tally;
 use crate::timeline::ServerUsage;
 
@@ -18,8 +19,14 @@ pub struct Report {
     pub undecided_secrets: usize,
     pub figures: Vec<Figure>,
     pub classes: Vec<ClassSummary>,
-    /// Requests made while no majority was up, or during the recovery. They are in no figure.
-    pub without_majority: ClassSummary,
+    /// The same by the client's region.
+    pub regions: Vec<(String, ClassSummary)>,
+    pub late: u64,
+    /// The late requests that were made while the promises allowed an answer.
+    pub avoidable_late: u64,
+    pub faults: Vec<FaultSummary>,
+    /// The most by which the check widened a request's interval, either way, for the clocks.
+    pub clock_error_ms: f64,
     pub windows: Vec<WindowSummary>,
     /// The most by which the load generator itself was late.
     pub worst_send_lag_ms: f64,
@@ -28,6 +35,8 @@ pub struct Report {
     pub servers: Vec<ServerUsage>,
     #[serde(skip)]
     pub waits_csv: String,
+    #[serde(skip)]
+    pub late_csv: String,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -63,6 +72,7 @@ pub struct Figure {
     pub missed: bool,
 }
 
+/// In the waits, a request without an answer counts at the deadline.
 #[derive(Clone, Debug, Serialize)]
 pub struct ClassSummary {
     pub class: &'static str,
@@ -103,11 +113,12 @@ impl Report {
             .value
     }
 
-    /// Writes `report.json`, and the waits of each second as `waits.csv`.
+    /// Writes `report.json`, the waits of each second as `waits.csv`, and the late requests as `late.csv`.
     pub fn write(&self, folder: &Path) -> Result<()> {
         let write = || {
             fs::create_dir_all(folder)?;
             fs::write(folder.join("report.json"), serde_json::to_vec_pretty(self)?)?;
+            fs::write(folder.join("late.csv"), &self.late_csv)?;
             fs::write(folder.join("waits.csv"), &self.waits_csv)
         };
         write().with_context(|| format!("cannot write the report to {}", folder.display()))
@@ -144,7 +155,7 @@ impl Figure {
 impl ClassSummary {
     pub fn new(class: &'static str, tally: &Tally) -> Self {
         let [p50_ms, p99_ms, p999_ms, max_ms] =
-            [0.5, 0.99, 0.999, 1.0].map(|quantile| tally.quantile_ms(quantile));
+            [0.5, 0.99, 0.999, 1.0].map(|quantile| tally.quantile_of_all_ms(quantile));
         let (requests, answered, on_time) = (tally.requests, tally.answered(), tally.on_time);
         Self {
             class,
@@ -157,106 +168,5 @@ impl ClassSummary {
             p999_ms,
             max_ms,
         }
-    }
-}
-
-impl fmt::Display for Report {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (at, what) in &self.events {
-            writeln!(f, "{at:>7.1} s  {what}")?;
-        }
-        if !self.servers.is_empty() {
-            writeln!(
-                f,
-                "\n{:<14}{:>10}{:>10}{:>10}",
-                "server", "CPU s", "peak MB", "peer MB"
-            )?;
-        }
-        for server in &self.servers {
-            let [resident, peer] =
-                [server.peak_resident_bytes, server.peer_bytes].map(|bytes| bytes as f64 / 1e6);
-            writeln!(
-                f,
-                "{:<14}{:>10.2}{resident:>10.0}{peer:>10.1}",
-                server.name, server.cpu_s
-            )?;
-        }
-        for window in &self.windows {
-            let outage = number(window.write_outage_s, 2);
-            write!(f, "\n{}: writes paused for {outage} s", window.what)?;
-            write_classes(f, &window.classes)?;
-        }
-        write_classes(f, self.classes.iter().chain([&self.without_majority]))?;
-        for row in self.classes.iter().filter(|row| row.late_starting > 0) {
-            writeln!(
-                f,
-                "Of {} late {}s, {} were made before their client's first answer.",
-                row.requests - row.on_time,
-                row.class,
-                row.late_starting
-            )?;
-        }
-        writeln!(
-            f,
-            "The load generator was at most {:.1} ms late.\n",
-            self.worst_send_lag_ms
-        )?;
-        for figure in &self.figures {
-            let digits = if figure.name.ends_with("share") { 7 } else { 2 };
-            write!(f, "{:<26}{:>12}", figure.name, number(figure.value, digits))?;
-            if let Some(bound) = figure.expected {
-                write!(f, "   expected {bound}")?;
-            }
-            writeln!(f, "{}", if figure.missed { "   MISSED" } else { "" })?;
-        }
-        writeln!(f)?;
-        for violation in &self.violations {
-            writeln!(f, "BROKEN {:?}: {}", violation.promise, violation.detail)?;
-        }
-        if self.undecided_secrets > 0 {
-            writeln!(
-                f,
-                "The search ran out of time on {} secrets.",
-                self.undecided_secrets
-            )?;
-        }
-        match self.exit_code() {
-            0 => write!(f, "No promise was broken, and no expectation was missed."),
-            1 => write!(f, "Promises were broken {} times.", self.violation_count),
-            _ => write!(
-                f,
-                "No promise was seen broken, but an expectation was missed."
-            ),
-        }
-    }
-}
-
-fn write_classes<'a>(
-    f: &mut fmt::Formatter<'_>,
-    rows: impl IntoIterator<Item = &'a ClassSummary>,
-) -> fmt::Result {
-    writeln!(
-        f,
-        "\n                requests  answered   on time    p50 ms    p99 ms  p99.9 ms    max ms"
-    )?;
-    for row in rows.into_iter().filter(|row| row.requests > 0) {
-        write!(
-            f,
-            "{:<14}{:>10}{:>10}{:>10}",
-            row.class, row.requests, row.answered, row.on_time
-        )?;
-        for wait in [row.p50_ms, row.p99_ms, row.p999_ms, row.max_ms] {
-            write!(f, "{:>10}", number(wait, 1))?;
-        }
-        writeln!(f)?;
-    }
-    Ok(())
-}
-
-fn number(value: Option<f64>, digits: usize) -> String {
-    match value {
-        None => "-".into(),
-        Some(value) if value.is_infinite() => "never".into(),
-        Some(value) => format!("{value:.digits$}"),
     }
 }

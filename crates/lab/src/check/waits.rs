@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, HashMap};
 use std::fmt::Write;
 
 use hdrhistogram::Histogram;
+use rayon::prelude::*;
 
+use super::late::Late;
 use crate::record::{Micros, Record, Request, SECOND, Stage, seconds};
 use crate::timeline::Span;
 
@@ -40,8 +42,12 @@ pub struct Tally {
 pub struct Waits {
     /// By the Unix second in which the request was due.
     by_second: BTreeMap<(u64, Class), Tally>,
+    /// By the position of the client's region.
+    pub by_region: BTreeMap<(u8, Class), Tally>,
+    pub late: Vec<Late>,
     /// When each write was due, and when it was answered.
-    writes: Vec<(Micros, Option<Micros>)>,
+    writes: Vec<Micros>,
+    write_answers: Vec<Micros>,
     /// When each node last answered anything.
     pub last_answer: HashMap<u32, Micros>,
 }
@@ -81,17 +87,33 @@ impl Waits {
         } else {
             DEADLINE
         };
-        let tally = self
-            .by_second
-            .entry((record.due / SECOND, class))
-            .or_default();
-        tally.add(wait, deadline);
         let is_late = wait.is_none_or(|wait| wait > deadline);
-        tally.late_starting += u64::from(is_late && record.stage == Stage::Starting);
-        tally.worst_lag = tally.worst_lag.max(record.lag.into());
+        let starting = record.stage == Stage::Starting;
+        for tally in [
+            self.by_second
+                .entry((record.due / SECOND, class))
+                .or_default(),
+            self.by_region.entry((record.region, class)).or_default(),
+        ] {
+            tally.add(wait, deadline);
+            tally.late_starting += u64::from(is_late && starting);
+            tally.worst_lag = tally.worst_lag.max(record.lag.into());
+        }
+        if is_late {
+            self.late.push(Late {
+                due: record.due,
+                wait: record.wait,
+                lag: record.lag,
+                class,
+                region: record.region,
+                answered: wait.is_some(),
+                starting,
+            });
+        }
         if record.request.is_write() {
-            self.writes
-                .push((record.due, wait.map(|wait| record.due + wait)));
+            self.writes.push(record.due);
+            self.write_answers
+                .extend(wait.map(|wait| record.due + wait));
         }
     }
 
@@ -99,12 +121,23 @@ impl Waits {
         for (key, tally) in other.by_second {
             self.by_second.entry(key).or_default().merge(&tally);
         }
+        for (key, tally) in other.by_region {
+            self.by_region.entry(key).or_default().merge(&tally);
+        }
+        self.late.append(&mut other.late);
         for (node, at) in other.last_answer {
             let last = self.last_answer.entry(node).or_default();
             *last = at.max(*last);
         }
         self.writes.append(&mut other.writes);
+        self.write_answers.append(&mut other.write_answers);
         self
+    }
+
+    /// Call it once every record is in, before any question.
+    pub fn sort(&mut self) {
+        self.late.par_sort_unstable_by_key(|late| late.due);
+        self.write_answers.par_sort_unstable();
     }
 
     /// The sum over the seconds (given by their start) and classes that `wanted` accepts.
@@ -135,18 +168,13 @@ impl Waits {
 
     /// The longest time for which a write waited and none at all was answered.
     pub fn write_outage_s(&self, apart: &[Span]) -> Option<f64> {
-        let mut answers: Vec<Micros> = self
-            .writes
-            .iter()
-            .filter_map(|&(_, answered)| answered)
-            .collect();
-        answers.sort_unstable();
-        let end = self.writes.iter().map(|&(due, _)| due + DEADLINE).max()?;
+        let answers = &self.write_answers;
+        let end = self.writes.iter().max()? + DEADLINE;
         let counted = self
             .writes
             .iter()
-            .filter(|(due, _)| !apart.iter().any(|span| span.contains(*due)));
-        let outage = |&(due, _): &(Micros, _)| {
+            .filter(|&&due| !apart.iter().any(|span| span.contains(due)));
+        let outage = |&due: &Micros| {
             let answered = answers
                 .get(answers.partition_point(|&at| at < due))
                 .copied()
@@ -217,6 +245,16 @@ impl Tally {
         self.waits.len()
     }
 
+    /// Over all requests, with each that got no answer counted at the deadline.
+    pub fn quantile_of_all_ms(&self, quantile: f64) -> Option<f64> {
+        let among_answered = quantile * self.requests as f64 / self.answered() as f64;
+        match among_answered <= 1.0 {
+            true => self.quantile_ms(among_answered),
+            false => (self.requests > 0).then_some(DEADLINE as f64 / 1000.0),
+        }
+    }
+
+    /// Over the answered requests.
     pub fn quantile_ms(&self, quantile: f64) -> Option<f64> {
         (!self.waits.is_empty()).then(|| self.waits.value_at_quantile(quantile) as f64 / 1000.0)
     }
@@ -229,7 +267,7 @@ impl Tally {
         self.share(self.requests - self.answered())
     }
 
-    fn share(&self, count: u64) -> Option<f64> {
+    pub fn share(&self, count: u64) -> Option<f64> {
         (self.requests > 0).then(|| count as f64 / self.requests as f64)
     }
 }

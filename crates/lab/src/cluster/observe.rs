@@ -95,7 +95,22 @@ impl Cluster {
         self.watch_revoked(node)
     }
 
-    /// The same for a node that another order has just revoked, such as that of its release.
+    /// Kills the nodes for good, and takes them out with `kedge node remove`.
+    pub fn remove(&mut self, nodes: &[Id]) -> Result<()> {
+        self.kill_servers(nodes);
+        let mut command = vec!["node".to_owned(), "remove".to_owned()];
+        for &node in nodes {
+            command.push(self.key_node(node)?.id.to_string());
+            self[node].revoked = true;
+        }
+        let command: Vec<_> = command.iter().map(String::as_str).collect();
+        wait::for_ok("the removal is acknowledged", || {
+            self.operator.run(&command)
+        })
+        .map(drop)
+    }
+
+    /// As [`Cluster::revoke`], for a node that another order has just revoked, such as that of its release.
     pub fn watch_revoked(&mut self, node: Id) -> Result<()> {
         let last_served = Arc::<AtomicU64>::default();
         self.revoked.push(Revoked {

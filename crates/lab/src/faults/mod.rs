@@ -1,5 +1,6 @@
 //! Carries out a workload's faults on time, and notes what the checker needs to know about them.
 
+mod majority;
 mod plan;
 mod strike;
 
@@ -11,11 +12,12 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinHandle;
 
+use self::majority::Outages;
 pub use self::plan::{Strike, plan};
 use self::strike::Undo;
 use crate::cluster::{Cluster, Id};
 use crate::record::{self, Micros, SECOND, seconds};
-use crate::timeline::{Event, Span, Timeline};
+use crate::timeline::{Event, Span, Struck, Timeline};
 use crate::wait;
 use crate::workload::{Action, Target};
 
@@ -30,7 +32,9 @@ pub struct Injector<'a> {
     spares: BTreeSet<Id>,
     watches: Vec<Watch>,
     events: Vec<Event>,
-    majority_down: Vec<Span>,
+    outages: Outages,
+    /// By their position in `strikes`.
+    struck: BTreeMap<usize, Struck>,
 }
 
 struct Active {
@@ -41,8 +45,7 @@ struct Active {
 /// A node that should serve soon.
 struct Watch {
     node: Id,
-    joins: bool,
-    from: Micros,
+    strike: usize,
     served: JoinHandle<Micros>,
 }
 
@@ -103,7 +106,8 @@ impl<'a> Injector<'a> {
             spares: spares.into_iter().collect(),
             watches: Vec::new(),
             events: Vec::new(),
-            majority_down: Vec::new(),
+            outages: Outages::default(),
+            struck: BTreeMap::new(),
         })
     }
 
@@ -147,8 +151,7 @@ impl<'a> Injector<'a> {
         let give_up = Instant::now() + wait::PATIENCE;
         for Watch {
             node,
-            joins: is_join,
-            from,
+            strike,
             served,
         } in std::mem::take(&mut self.watches)
         {
@@ -160,11 +163,25 @@ impl<'a> Injector<'a> {
             {
                 self.note(format!("{why:#}"));
             }
-            if is_join { &mut joins } else { &mut recoveries }.push(Span { from, to });
+            let struck = self.struck.get_mut(&strike).expect("it has begun");
+            struck.served.push((node.to_string(), to));
+            match self.strikes[strike].fault.action {
+                Action::Add => joins.push(Span {
+                    from: struck.from,
+                    to,
+                }),
+                _ => recoveries.push(Span {
+                    from: struck.to,
+                    to,
+                }),
+            }
         }
         Ok(Timeline {
             events: self.events,
-            majority_down: self.majority_down,
+            regions: self.cluster.spec.regions.clone(),
+            majority_down: self.outages.majority_down,
+            all_nodes_down: self.outages.all_nodes_down,
+            faults: self.struck.into_values().collect(),
             joins,
             recoveries,
             ..Timeline::default()
@@ -172,13 +189,8 @@ impl<'a> Injector<'a> {
     }
 
     fn begin(&mut self, index: usize) -> Result<()> {
-        let Strike { fault, victims } = self.strikes[index].clone();
-        let mut victims = match (victims, &fault.target) {
-            (Some(victims), _) => victims,
-            (None, Target::Sequencer) => vec![self.cluster.sequencer()?],
-            (None, _) => vec![self.cluster.registry_leader()?],
-        };
-        victims.retain(|&id| !self.cluster[id].revoked);
+        let victims = self.victims(&self.strikes[index])?;
+        let fault = self.strikes[index].fault.clone();
         self.spares.retain(|id| !victims.contains(id));
         let names: Vec<_> = victims.iter().map(Id::to_string).collect();
         self.note(format!(
@@ -197,28 +209,30 @@ impl<'a> Injector<'a> {
             },
         );
         self.track_majority();
-        let undo = strike::strike(
-            self.cluster,
-            fault.action,
-            &victims,
-            fault.for_s.is_some(),
-            &mut self.rng,
-        )?;
+        self.struck.insert(
+            index,
+            Struck {
+                what: format!("{} {}", fault.action, fault.target),
+                from: began,
+                to: began,
+                served: Vec::new(),
+            },
+        );
+        let undo = strike::strike(self.cluster, &fault, &victims, &mut self.rng)?;
         if !matches!(undo, Undo::Nothing) {
             self.active.insert(index, Active { victims, undo });
             return Ok(());
         }
         self.active.remove(&index);
         self.track_majority();
-        if fault.action == Action::Revoke {
+        if matches!(fault.action, Action::Revoke | Action::Remove) {
             let given_up =
                 |watch: &mut Watch| victims.contains(&watch.node) && !watch.served.is_finished();
             self.watches
                 .extract_if(.., given_up)
                 .for_each(|watch| watch.served.abort());
         }
-        let joins = fault.action == Action::Add;
-        self.watch(&victims, joins, if joins { began } else { record::now() })
+        self.watch(index, &victims)
     }
 
     fn end(&mut self, index: usize) -> Result<()> {
@@ -229,10 +243,14 @@ impl<'a> Injector<'a> {
         self.note(format!("end of {} {}", fault.action, fault.target));
         undo.apply(self.cluster, &victims)?;
         self.track_majority();
-        self.watch(&victims, false, record::now())
+        self.watch(index, &victims)
     }
 
-    fn watch(&mut self, victims: &[Id], joins: bool, from: Micros) -> Result<()> {
+    /// Notes that the fault's cause is gone, and watches for its nodes to serve.
+    fn watch(&mut self, strike: usize, victims: &[Id]) -> Result<()> {
+        self.struck
+            .entry(strike)
+            .and_modify(|struck| struck.to = record::now());
         for node in self
             .cluster
             .nodes()
@@ -241,8 +259,7 @@ impl<'a> Injector<'a> {
         {
             self.watches.push(Watch {
                 node,
-                joins,
-                from,
+                strike,
                 served: self.cluster.when_serving(node)?,
             });
         }
@@ -250,40 +267,33 @@ impl<'a> Injector<'a> {
     }
 
     fn track_majority(&mut self) {
+        let in_force = self.active.iter();
+        let in_force =
+            in_force.map(|(&index, active)| (&self.strikes[index].fault, &active.victims[..]));
         let mut nodes = self.cluster.nodes();
         nodes.retain(|node| !self.spares.contains(node));
-        let groups = [nodes, self.cluster.replicas()];
-        let has_majorities = |up: &dyn Fn(&Id) -> bool| {
-            groups
-                .iter()
-                .all(|group| 2 * group.iter().filter(|id| up(id)).count() > group.len())
-        };
-        let mut down = BTreeSet::new();
-        for (&index, Active { victims, .. }) in &self.active {
-            use Action::*;
-            match self.strikes[index].fault.action {
-                Partition | PartitionOneWay if has_majorities(&|id| victims.contains(id)) => {
-                    down.extend(self.cluster.others(victims))
-                }
-                Partition | PartitionOneWay | Kill | Restart | Pause | PowerLoss | FillDisk => {
-                    down.extend(victims)
-                }
-                action if damage(action).is_some() => down.extend(victims),
-                _ => {}
+        self.outages
+            .track(&nodes, &self.cluster.replicas(), in_force);
+    }
+
+    fn victims(&self, strike: &Strike) -> Result<Vec<Id>> {
+        let cluster = &*self.cluster;
+        let mut victims = match (&strike.victims, &strike.fault.target) {
+            (Some(victims), _) => victims.clone(),
+            (None, Target::Sequencer) => vec![cluster.sequencer()?],
+            (None, Target::RegistryLeader) => vec![cluster.registry_leader()?],
+            (None, target) => {
+                let mut region = cluster.region(cluster[cluster.registry_leader()?].region);
+                region.retain(|id| match id {
+                    Id::Node(_) => !self.spares.contains(id),
+                    Id::Replica(_) => *target == Target::LeaderRegion,
+                    _ => false,
+                });
+                region
             }
-        }
-        let open = self
-            .majority_down
-            .last_mut()
-            .filter(|span| span.to.is_none());
-        match (has_majorities(&|id| !down.contains(id)), open) {
-            (true, Some(span)) => span.to = Some(record::now()),
-            (false, None) => self.majority_down.push(Span {
-                from: record::now(),
-                to: None,
-            }),
-            _ => {}
-        }
+        };
+        victims.retain(|&id| !cluster[id].revoked);
+        Ok(victims)
     }
 
     fn note(&mut self, what: String) {

@@ -11,7 +11,7 @@ use crate::workload::{Action, Fault, RandomFaults, Target, Workload};
 #[derive(Clone, Debug, PartialEq)]
 pub struct Strike {
     pub fault: Fault,
-    /// `None` for the sequencer or the registry's leader, which are known only when the time comes.
+    /// `None` for targets that depend on who leads, which is known only when the time comes.
     pub victims: Option<Vec<Id>>,
 }
 
@@ -84,10 +84,12 @@ impl Planner<'_> {
                 action,
                 target,
                 for_s,
+                nodes_only: false,
+                loses: None,
             };
             match (action, damage(action)) {
                 // The cluster keeps its size, however long the run.
-                (Action::Add | Action::Revoke, _) => faults.extend([
+                (Action::Add | Action::Revoke | Action::Remove, _) => faults.extend([
                     (
                         fault(at_s, Action::Revoke, self.draw_target(Action::Revoke), None),
                         None,
@@ -150,7 +152,20 @@ impl Planner<'_> {
         let mut nodes = self.nodes.clone();
         let mut replicas: Vec<_> = (0..workload.registries).collect();
         match &fault.target {
-            Target::Sequencer | Target::RegistryLeader => return None,
+            Target::Sequencer
+            | Target::RegistryLeader
+            | Target::LeaderRegion
+            | Target::LeaderRegionNodes => return None,
+            &Target::Replica(number) => (nodes, replicas) = (Vec::new(), vec![number]),
+            Target::Seeds => {
+                nodes.retain(|&node| Some(node) < workload.seed_nodes);
+                replicas.clear();
+            }
+            Target::NodesIn(name) => {
+                let regions = &workload.regions;
+                nodes.retain(|node| regions[node % regions.len()] == *name);
+                replicas.clear();
+            }
             &Target::Nodes(count) if fault.action == Action::Add => {
                 (nodes, replicas) = (
                     (self.next_node..self.next_node + count).collect(),
@@ -171,7 +186,7 @@ impl Planner<'_> {
             Target::All => replicas.clear(),
             Target::Everything => {}
         }
-        if fault.action == Action::Revoke {
+        if matches!(fault.action, Action::Revoke | Action::Remove) {
             replicas.clear();
             self.nodes.retain(|node| !nodes.contains(node));
         }

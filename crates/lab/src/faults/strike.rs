@@ -9,7 +9,7 @@ use super::{Damage, DamageKind, START_DISK, damage};
 use crate::cluster::{Cluster, Harmed, Id};
 use crate::host::disk;
 use crate::host::network::{Harm, Rule};
-use crate::workload::Action;
+use crate::workload::{Action, Direction, Fault};
 
 /// What ends a fault.
 pub enum Undo {
@@ -31,22 +31,24 @@ const MAX_CLOCK_SHIFT_S: f64 = 3600.0;
 const TAMPERED_SHARE: f64 = 0.01;
 const CORRUPT_BITS: usize = 16;
 
-/// A fault that `lasts` has a `for_s`.
 pub fn strike(
     cluster: &mut Cluster,
-    action: Action,
+    fault: &Fault,
     victims: &[Id],
-    lasts: bool,
     rng: &mut ChaCha8Rng,
 ) -> Result<Undo> {
+    let (action, lasts) = (fault.action, fault.for_s.is_some());
     if let Some(damage) = damage(action) {
         return damage_disks(cluster, damage, victims, lasts, rng);
     }
-    if let Some(rules) = rules(cluster, action, victims, rng) {
+    if let Some(rules) = rules(cluster, fault, victims, rng) {
         return Ok(Undo::Mend(cluster.harm(rules)?));
     }
     if matches!(action, Action::Kill | Action::Restart | Action::PowerLoss) {
         cluster.kill_servers(victims);
+    }
+    if action == Action::Remove {
+        cluster.remove(victims)?;
     }
     let mut clones = Vec::new();
     for &id in victims {
@@ -80,7 +82,7 @@ pub fn strike(
         Action::Pause | Action::Slow => Undo::Resume,
         Action::Clone => Undo::EndClones(clones),
         Action::FillDisk => Undo::FreeDisk,
-        Action::Revoke => Undo::Nothing,
+        Action::Revoke | Action::Remove => Undo::Nothing,
         _ => Undo::MendClocks,
     })
 }
@@ -122,20 +124,26 @@ impl Undo {
 
 fn rules(
     cluster: &Cluster,
-    action: Action,
+    fault: &Fault,
     victims: &[Id],
     rng: &mut ChaCha8Rng,
 ) -> Option<Vec<Rule>> {
-    let others = cluster.others(victims);
+    let mut others = cluster.others(victims);
+    others.retain(|&id| !fault.nodes_only || cluster[id].node.is_some());
+    let mut loses_sent = || {
+        fault
+            .loses
+            .map_or_else(|| rng.random(), |lost| lost == Direction::Sent)
+    };
     let everyone = || {
         cluster
             .ips(&cluster.servers())
             .into_iter()
             .chain(cluster.client_ips())
     };
-    Some(match action {
+    Some(match fault.action {
         Action::Partition => cluster.rule(victims, &others, Harm::Cut).both_ways().into(),
-        Action::PartitionOneWay if rng.random() => vec![cluster.rule(victims, &others, Harm::Cut)],
+        Action::PartitionOneWay if loses_sent() => vec![cluster.rule(victims, &others, Harm::Cut)],
         Action::PartitionOneWay => vec![cluster.rule(&others, victims, Harm::Cut)],
         Action::PartitionPartial => {
             let half: Vec<_> = others

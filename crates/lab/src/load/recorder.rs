@@ -21,6 +21,7 @@ pub struct Recorder {
 #[derive(Clone, Copy)]
 pub struct Ask {
     pub app: u32,
+    pub region: u8,
     pub request: Request,
     /// A put's bytes, or a list's limit.
     pub size: u32,
@@ -32,6 +33,7 @@ impl Ask {
     pub fn unmeasured(app: u32, request: Request, size: u32) -> Self {
         Self {
             app,
+            region: 0,
             request,
             size,
             stage: Stage::Unmeasured,
@@ -89,6 +91,7 @@ impl Recorder {
             wait: since_due(record::now()),
             stage: ask.stage,
             app: ask.app,
+            region: ask.region,
             node: node.map_or(0, record::node_tag),
             request: ask.request,
             answer,

@@ -39,6 +39,7 @@ struct Worker {
 
 struct Member {
     app: u32,
+    region: u8,
     /// `None` for a plain client.
     config: Option<Config>,
     /// `None` until a library client starts.
@@ -60,8 +61,12 @@ pub fn run() -> Result<()> {
     let Some(setup) = hear_from_lab::<Setup>()? else {
         return Ok(());
     };
+    let mut access = Access::open(&setup.cluster)?;
+    if let Some(seeds) = setup.workload.seed_nodes {
+        access.nodes = access.nodes[..seeds].into();
+    }
     let worker = Rc::new(Worker {
-        access: Access::open(&setup.cluster)?,
+        access,
         population: Population::of(&setup.workload),
         recorder: Recorder::create(&setup.record)?,
         clients: RefCell::default(),
@@ -160,10 +165,11 @@ impl Worker {
                 pacer.sleep_until(due).await?;
                 let (app, caller) = self.caller(scheduled.client, scheduled.afresh);
                 let stage = self.stage(scheduled.client, scheduled.afresh);
+                let region = self.clients.borrow()[scheduled.client].region;
                 let worker = self.clone();
                 requests.spawn_local(async move {
                     worker
-                        .perform(&caller, app, scheduled.intent, stage, due)
+                        .perform(&caller, (app, region), scheduled.intent, stage, due)
                         .await;
                     if scheduled.afresh {
                         worker.clients.borrow_mut()[scheduled.client].starts -= 1;
@@ -183,10 +189,18 @@ impl Worker {
         Ok(())
     }
 
-    async fn perform(&self, caller: &Caller, app: u32, intent: Intent, stage: Stage, due: Micros) {
+    async fn perform(
+        &self,
+        caller: &Caller,
+        (app, region): (u32, u8),
+        intent: Intent,
+        stage: Stage,
+        due: Micros,
+    ) {
         let recorder = &self.recorder;
         let ask = |request, size| Ask {
             app,
+            region,
             request,
             size,
             stage,
@@ -345,6 +359,7 @@ impl Worker {
     fn member(&self, client: u32) -> Result<Member> {
         let traffic::Identity { app, region, plain } = self.population.clients[client as usize];
         let instance = self.instance(app, client, region)?;
+        let region = self.setup.workload.region_index(&instance.region)? as u8;
         let timeout = Duration::from_micros(DEADLINE);
         if plain {
             let protocol = [Protocol::Http1, Protocol::Http2][client as usize % 2];
@@ -354,6 +369,7 @@ impl Worker {
             plain.timeout = timeout;
             return Ok(Member {
                 app,
+                region,
                 config: None,
                 caller: Some(plain.into()),
                 starts: 0,
@@ -365,6 +381,7 @@ impl Worker {
         };
         Ok(Member {
             app,
+            region,
             config: Some(config),
             caller: None,
             starts: 0,

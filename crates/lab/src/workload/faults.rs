@@ -13,6 +13,18 @@ pub struct Fault {
     pub action: Action,
     pub target: Target,
     pub for_s: Option<f64>,
+    /// A partition cuts only links between key nodes, so that all still reach the registry.
+    #[serde(default)]
+    pub nodes_only: bool,
+    /// What the targets of a one-way partition lose. By default the seed decides.
+    pub loses: Option<Direction>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    Sent,
+    Received,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize, VariantArray)]
@@ -26,6 +38,7 @@ pub enum Action {
     PowerLoss,
     Add,
     Revoke,
+    Remove,
     Partition,
     PartitionOneWay,
     PartitionPartial,
@@ -55,9 +68,19 @@ pub enum Action {
 pub enum Target {
     Nodes(usize),
     Registry(usize),
+    /// The replica with this number.
+    Replica(usize),
     Region(String),
+    /// A region's key nodes, without its replicas.
+    NodesIn(String),
+    /// The key nodes that clients have as seeds.
+    Seeds,
     Sequencer,
     RegistryLeader,
+    /// The region of the registry's leader.
+    LeaderRegion,
+    /// That region's key nodes.
+    LeaderRegionNodes,
     /// Every key node.
     All,
     /// Every key node and every registry replica.
@@ -76,10 +99,11 @@ pub struct RandomFaults {
 }
 
 impl Action {
-    /// Every fault but `add`, which random faults use only to replace a revoked node.
+    /// Every fault but `remove`, and `add`, which random faults use only to replace a revoked node.
     pub fn drawn_at_random() -> Vec<Self> {
         let all = Self::VARIANTS.iter().copied();
-        all.filter(|&action| action != Self::Add).collect()
+        all.filter(|&action| !matches!(action, Self::Add | Self::Remove))
+            .collect()
     }
 }
 
@@ -92,7 +116,12 @@ impl TryFrom<String> for Target {
             Some(("nodes", digits)) => count(digits).map(Self::Nodes),
             Some(("registry", digits)) => count(digits).map(Self::Registry),
             Some(("region", name)) => Some(Self::Region(name.into())),
+            Some(("replica", digits)) => digits.parse().ok().map(Self::Replica),
+            Some(("nodes-in", name)) => Some(Self::NodesIn(name.into())),
             _ => [
+                Self::Seeds,
+                Self::LeaderRegion,
+                Self::LeaderRegionNodes,
                 Self::Sequencer,
                 Self::RegistryLeader,
                 Self::All,
@@ -103,8 +132,9 @@ impl TryFrom<String> for Target {
         };
         target.ok_or_else(|| {
             format!(
-                "{text:?} is not a target; use nodes:N, registry:N, region:NAME, sequencer, \
-                 registry-leader, all or everything"
+                "{text:?} is not a target; use nodes:N, registry:N, replica:NUMBER, region:NAME, \
+                 nodes-in:NAME, seeds, sequencer, registry-leader, leader-region, leader-region-nodes, \
+                 all or everything"
             )
         })
     }
@@ -122,6 +152,11 @@ impl fmt::Display for Target {
             Self::Nodes(count) => write!(f, "nodes:{count}"),
             Self::Registry(count) => write!(f, "registry:{count}"),
             Self::Region(name) => write!(f, "region:{name}"),
+            Self::Replica(number) => write!(f, "replica:{number}"),
+            Self::NodesIn(name) => write!(f, "nodes-in:{name}"),
+            Self::Seeds => f.write_str("seeds"),
+            Self::LeaderRegion => f.write_str("leader-region"),
+            Self::LeaderRegionNodes => f.write_str("leader-region-nodes"),
             Self::Sequencer => f.write_str("sequencer"),
             Self::RegistryLeader => f.write_str("registry-leader"),
             Self::All => f.write_str("all"),

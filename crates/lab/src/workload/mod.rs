@@ -1,6 +1,9 @@
 //! The workload file: a cluster's size, the load on it, the faults, and the figures expected.
 
 mod faults;
+mod like;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -8,7 +11,9 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-pub use self::faults::{Action, Fault, RandomFaults, Target};
+pub use self::faults::{Action, Direction, Fault, RandomFaults, Target};
+use crate::record::{Micros, SECOND};
+use crate::timeline::Window;
 use crate::value;
 
 /// A parsed and checked workload. `workloads/harborline.toml` explains every key.
@@ -32,6 +37,8 @@ pub struct Workload {
     /// The share of clients that use plain HTTP instead of the library.
     #[serde(default)]
     pub plain_share: f64,
+    /// Clients know only of this many key nodes, the first. By default they get seeds from among all.
+    pub seed_nodes: Option<usize>,
     #[serde(default)]
     pub secrets: u64,
     #[serde(default)]
@@ -57,6 +64,8 @@ pub struct ValueBytes {
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Phase {
+    /// With a name, its waits are also reported by themselves.
+    pub name: Option<String>,
     pub seconds: f64,
     pub derive_per_s: f64,
     pub get_per_s: f64,
@@ -78,6 +87,9 @@ pub struct Overrides {
     /// Multiply every rate by this.
     #[arg(long, value_name = "F")]
     pub scale: Option<f64>,
+    /// Multiply the rates of writes by this instead.
+    #[arg(long, value_name = "F")]
+    pub write_scale: Option<f64>,
     /// Key nodes at the start; the faults' node counts scale with it.
     #[arg(long, value_name = "N")]
     pub nodes: Option<usize>,
@@ -96,8 +108,9 @@ pub struct Overrides {
 }
 
 /// The figures that `[expect]` may bound, in the order in which reports print them.
-pub const FIGURES: [&str; 11] = [
+pub const FIGURES: [&str; 12] = [
     "min_on_time_share",
+    "max_avoidable_late_share",
     "derive_p99_ms",
     "get_p99_ms",
     "put_p99_ms",
@@ -117,9 +130,8 @@ const MAX_SECONDS: f64 = 365.0 * 86_400.0;
 
 impl Workload {
     pub fn read(path: &Path, overrides: &Overrides) -> Result<Self> {
-        let text = std::fs::read_to_string(path)
-            .with_context(|| format!("cannot read the workload {}", path.display()))?;
-        Self::parse(&text)
+        like::read(path)
+            .and_then(|text| Self::parse(&text))
             .and_then(|workload| workload.resized(overrides))
             .with_context(|| {
                 let path = path.display();
@@ -138,8 +150,16 @@ impl Workload {
     pub fn resized(mut self, overrides: &Overrides) -> Result<Self> {
         let scale = overrides.scale.unwrap_or(1.0);
         ensure!(scale.is_finite() && scale > 0.0, "--scale must be above 0");
-        for rate in self.phases.iter_mut().flat_map(Phase::rates_mut) {
-            *rate *= scale;
+        let write_scale = overrides.write_scale.unwrap_or(scale);
+        within("--write-scale", write_scale, f64::MAX)?;
+        for phase in &mut self.phases {
+            let writes = [phase.put_per_s, phase.cas_per_s, phase.delete_per_s];
+            phase
+                .rates_mut()
+                .into_iter()
+                .for_each(|rate| *rate *= scale);
+            [phase.put_per_s, phase.cas_per_s, phase.delete_per_s] =
+                writes.map(|rate| rate * write_scale);
         }
         if let Some(nodes) = overrides.nodes {
             let ratio = nodes as f64 / self.nodes as f64;
@@ -175,6 +195,18 @@ impl Workload {
     pub fn peak_per_s(&self) -> f64 {
         let total = |mut phase: Phase| phase.rates_mut().map(|rate| *rate).iter().sum();
         self.phases.iter().cloned().map(total).fold(0.0, f64::max)
+    }
+
+    /// The named phases of a run that began at `start`.
+    pub fn windows(&self, start: Micros) -> Vec<Window> {
+        let mut to = start;
+        let window = |phase: &Phase| {
+            let from = to;
+            to += (phase.seconds * SECOND as f64) as Micros;
+            let what = phase.name.clone()?;
+            Some(Window { what, from, to })
+        };
+        self.phases.iter().filter_map(window).collect()
     }
 
     pub fn starts_cold(&self) -> bool {
@@ -229,6 +261,11 @@ impl Workload {
             );
         }
         self.round_trips()?;
+        let seeds = self.seed_nodes.unwrap_or(self.nodes);
+        ensure!(
+            (1..=self.nodes).contains(&seeds),
+            "seed_nodes must be 1 to nodes"
+        );
         within("app_skew", self.app_skew, 10.0)?;
         within("plain_share", self.plain_share, 1.0)?;
         let ValueBytes { min, median, max } = self.value_bytes;
@@ -269,8 +306,14 @@ impl Workload {
         match (&fault.target, fault.action) {
             (Target::Nodes(_), _) => {}
             (_, Action::Add) => bail!("add needs the target \"nodes:N\""),
-            (Target::Registry(_) | Target::RegistryLeader | Target::Everything, Action::Revoke) => {
-                bail!("only key nodes can be revoked")
+            (
+                Target::Registry(_)
+                | Target::Replica(_)
+                | Target::RegistryLeader
+                | Target::Everything,
+                Action::Revoke | Action::Remove,
+            ) => {
+                bail!("only key nodes can be revoked or removed")
             }
             (Target::Registry(count), _) => {
                 ensure!(
@@ -279,10 +322,30 @@ impl Workload {
                     self.registries
                 )
             }
-            (Target::Region(name), _) => _ = self.region_index(name)?,
+            (&Target::Replica(number), _) => {
+                ensure!(
+                    number < self.registries,
+                    "the registry has {} replicas",
+                    self.registries
+                )
+            }
+            (Target::Seeds, _) => ensure!(
+                self.seed_nodes.is_some(),
+                "the target seeds needs seed_nodes"
+            ),
+            (Target::Region(name) | Target::NodesIn(name), _) => _ = self.region_index(name)?,
             _ => {}
         }
-        let permanent = matches!(fault.action, Action::Add | Action::Revoke);
+        let is_cut = matches!(
+            fault.action,
+            Action::Partition | Action::PartitionOneWay | Action::PartitionPartial
+        );
+        ensure!(is_cut || !fault.nodes_only, "nodes_only is for partitions");
+        ensure!(
+            fault.action == Action::PartitionOneWay || fault.loses.is_none(),
+            "loses is for partition_one_way"
+        );
+        let permanent = matches!(fault.action, Action::Add | Action::Revoke | Action::Remove);
         ensure!(
             !(permanent && fault.for_s.is_some()),
             "{} cannot be undone; remove for_s",
@@ -339,64 +402,5 @@ impl Default for ValueBytes {
             median: 1000,
             max: 1000,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const HARBORLINE: &str = include_str!("../../../../workloads/harborline.toml");
-
-    #[test]
-    fn every_shipped_workload_parses() {
-        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-        for entry in std::fs::read_dir(folder).unwrap() {
-            Workload::read(&entry.unwrap().path(), &Overrides::default()).unwrap();
-        }
-    }
-
-    #[test]
-    fn a_byte_order_mark_and_crlf_change_nothing() {
-        let workload =
-            Workload::parse(&format!("\u{feff}{}", HARBORLINE.replace('\n', "\r\n"))).unwrap();
-        assert_eq!(workload.round_trips().unwrap()[2][1], 140.0);
-        assert_eq!(workload.faults, Workload::parse(HARBORLINE).unwrap().faults);
-    }
-
-    #[test]
-    fn mistakes_are_refused_by_name() {
-        for (right, wrong, named) in [
-            ("app_skew =", "ap_skew =", "ap_skew"),
-            ("list_per_s =", "lists_per_s =", "lists_per_s"),
-            ("max_join_s =", "max_joins_s =", "max_joins_s"),
-            ("do = \"pause\"", "do = \"nap\"", "nap"),
-            ("\"region:us-west\"", "\"region:mars\"", "mars"),
-            ("\"nodes:3\"", "\"nodes:0\"", "nodes:0"),
-            ("put_per_s = 800", "put_per_s = nan", "rate"),
-            ("at_s = 190", "at_s = 900", "at_s"),
-        ] {
-            let error = Workload::parse(&HARBORLINE.replace(right, wrong)).unwrap_err();
-            assert!(format!("{error:#}").contains(named), "{error:#}");
-        }
-    }
-
-    #[test]
-    fn overrides_scale_rates_and_fault_sizes() {
-        let overrides = Overrides {
-            scale: Some(0.1),
-            nodes: Some(12),
-            ..Overrides::default()
-        };
-        let workload = Workload::parse(HARBORLINE)
-            .unwrap()
-            .resized(&overrides)
-            .unwrap();
-        assert_eq!(workload.phases[0].derive_per_s, 12_000.0);
-        assert!(
-            workload.faults[2..6]
-                .iter()
-                .all(|fault| fault.target == Target::Nodes(1))
-        );
     }
 }

@@ -50,7 +50,7 @@ fn a_starting_clients_derive_has_the_usual_deadline_and_is_counted_apart_too() {
 }
 
 #[test]
-fn an_outage_misses_expectations_unless_the_majority_was_down() {
+fn an_outage_counts_in_full_and_only_its_time_without_a_majority_is_unavoidable() {
     let answer = |turn| {
         if (100..150).contains(&turn) {
             Answer::Refused
@@ -87,7 +87,7 @@ fn an_outage_misses_expectations_unless_the_majority_was_down() {
         from: START + 10 * SECOND,
         to: Some(START + 12 * SECOND),
     };
-    let excused = report(
+    let explained = report(
         records(),
         &Timeline {
             majority_down: vec![down],
@@ -95,11 +95,82 @@ fn an_outage_misses_expectations_unless_the_majority_was_down() {
         },
         &expect,
     );
+    assert_eq!((explained.exit_code(), explained.late), (2, 50));
+    assert_eq!(explained.avoidable_late, 30);
+    let figures = [
+        "min_on_time_share",
+        "max_avoidable_late_share",
+        "put_p99_ms",
+        "max_write_outage_s",
+        "max_recovery_s",
+    ];
     assert_eq!(
-        (excused.exit_code(), excused.figure("max_recovery_s")),
-        (0, Some(3.0))
+        figures.map(|name| explained.figure(name).unwrap()),
+        [0.75, 0.15, 2000.0, 3.05, 3.0]
     );
-    assert_eq!(excused.without_majority.requests, 70);
+}
+
+#[test]
+fn a_leased_derive_is_avoidable_until_its_lease_ends_or_no_node_runs() {
+    let avoidable = |second: u64, stage, all_nodes_down: &[Span]| {
+        let derive = Request::Derive {
+            path: 0,
+            context: 0,
+        };
+        let record = Record {
+            stage,
+            ..at(second * 1000, 5, derive, Answer::Refused)
+        };
+        let timeline = Timeline {
+            majority_down: vec![Span {
+                from: START,
+                to: Some(START + 20 * SECOND),
+            }],
+            all_nodes_down: all_nodes_down.into(),
+            ..Timeline::default()
+        };
+        report([record], &timeline, &[]).avoidable_late == 1
+    };
+    assert!(avoidable(7, Stage::Measured, &[]));
+    assert!(!avoidable(9, Stage::Measured, &[]));
+    assert!(avoidable(20, Stage::Measured, &[]));
+    assert!(!avoidable(7, Stage::Starting, &[]));
+    assert!(!avoidable(
+        7,
+        Stage::Measured,
+        &[Span {
+            from: START,
+            to: None
+        }]
+    ));
+}
+
+#[test]
+fn a_fault_shows_how_long_requests_stayed_late_and_when_its_nodes_served() {
+    let answer = |turn| match turn {
+        100..=135 | 190 => Answer::Refused,
+        _ => written(turn + 1),
+    };
+    let records = (0..200).map(|turn| at(turn * 100, 50, put(turn), answer(turn)));
+    let timeline = Timeline {
+        faults: vec![crate::timeline::Struck {
+            what: "pause".into(),
+            from: START + 10 * SECOND,
+            to: START + 12 * SECOND,
+            served: vec![("a".into(), Some(START + 13 * SECOND)), ("b".into(), None)],
+        }],
+        ..Timeline::default()
+    };
+    let fault = &report(records, &timeline, &[]).faults[0];
+    let [late] = &fault.late[..] else {
+        panic!("{fault}")
+    };
+    assert_eq!((late.during, late.after, late.stayed_late_s), (20, 17, 1.5));
+    assert_eq!(fault.write_pause_s, Some(3.65));
+    assert_eq!(
+        fault.served_after_s,
+        [("a".into(), 1.0), ("b".into(), f64::INFINITY)]
+    );
 }
 
 #[test]

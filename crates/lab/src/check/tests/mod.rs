@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::record::{Condition, Page};
+use crate::record::{Condition, Page, SECOND};
 use crate::timeline::Revocation;
 use crate::value::Content;
 
@@ -64,6 +64,7 @@ fn at(ms: u64, wait_ms: u32, request: Request, answer: Answer) -> Record {
         wait: wait_ms * 1000,
         stage: Stage::Measured,
         app: 0,
+        region: 0,
         node: 0,
         request,
         answer,

@@ -1,0 +1,140 @@
+//! The late requests one by one: which of them nothing could have saved, and how long each fault left them late.
+
+use std::fmt::Write;
+
+use serde::Serialize;
+
+use super::waits::{Class, Waits};
+use crate::record::{Micros, SECOND, seconds};
+use crate::timeline::{Span, Struck, Timeline};
+
+/// A request that was refused, or answered after its deadline.
+#[derive(Clone, Copy)]
+pub struct Late {
+    pub due: Micros,
+    pub wait: u32,
+    pub lag: u32,
+    pub class: Class,
+    pub region: u8,
+    pub answered: bool,
+    /// Made before its client's first answer, so without a lease.
+    pub starting: bool,
+}
+
+/// What clients saw from a fault's start until the next one's.
+#[derive(Clone, Debug, Serialize)]
+pub struct FaultSummary {
+    pub what: String,
+    pub lasted_s: f64,
+    pub write_pause_s: Option<f64>,
+    /// Only the kinds of request that were ever late.
+    pub late: Vec<Lateness>,
+    /// Each node that it hit or added, and the seconds from its end until that node served. Null is never.
+    pub served_after_s: Vec<(String, f64)>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Lateness {
+    pub class: &'static str,
+    pub during: usize,
+    /// From the fault's start to the last of those.
+    pub last_during_s: Option<f64>,
+    pub after: usize,
+    /// From the fault's end until requests were on time again, and stayed so for [`CALM`].
+    pub stayed_late_s: f64,
+    pub avoidable: usize,
+}
+
+/// A request made this long before the majority went may still have been on its way.
+const IN_FLIGHT: Micros = SECOND / 4;
+/// How long the promises let a library client derive without a majority.
+const LEASE: Micros = 8 * SECOND;
+const CALM: Micros = 2 * SECOND;
+const CSV_ROWS: usize = 100_000;
+
+impl Late {
+    /// False only if the promises allowed no answer when it was made.
+    pub fn is_avoidable(&self, timeline: &Timeline) -> bool {
+        let within = |spans: &[Span], grace: Micros| {
+            spans.iter().any(|&Span { from, to }| {
+                let from = (from + grace).saturating_sub(IN_FLIGHT);
+                Span { from, to }.contains(self.due)
+            })
+        };
+        let is_leased = self.class == Class::Derive && !self.starting;
+        !within(&timeline.all_nodes_down, 0)
+            && !within(&timeline.majority_down, if is_leased { LEASE } else { 0 })
+    }
+}
+
+/// `waits.late` must be in time order.
+pub fn by_fault(timeline: &Timeline, waits: &Waits) -> Vec<FaultSummary> {
+    let summary = |fault: &Struck| {
+        let starts = timeline.faults.iter().map(|other| other.from);
+        let next = starts.filter(|&from| from > fault.to + CALM).min();
+        let span = Span {
+            from: fault.from.saturating_sub(IN_FLIGHT),
+            to: next.map(|from| from - IN_FLIGHT),
+        };
+        let lateness = |class: Class| {
+            let late = waits.late.iter();
+            let late = late.filter(|late| late.class == class && span.contains(late.due));
+            lateness(class, &late.collect::<Vec<_>>(), fault, timeline)
+        };
+        let served = fault.served.iter().map(|(node, to)| {
+            let (from, to) = (fault.to, *to);
+            (node.clone(), Span { from, to }.seconds())
+        });
+        FaultSummary {
+            what: fault.what.clone(),
+            lasted_s: seconds(fault.to.saturating_sub(fault.from)),
+            write_pause_s: waits.write_outage_s(&span.outside()),
+            late: Class::ALL.into_iter().filter_map(lateness).collect(),
+            served_after_s: served.collect(),
+        }
+    };
+    timeline.faults.iter().map(summary).collect()
+}
+
+fn lateness(class: Class, late: &[&Late], fault: &Struck, timeline: &Timeline) -> Option<Lateness> {
+    let (during, after) = late.split_at(late.partition_point(|late| late.due < fault.to));
+    let mut calm_from = fault.to;
+    for late in after {
+        if late.due <= calm_from + CALM {
+            calm_from = late.due;
+        }
+    }
+    (!late.is_empty()).then(|| Lateness {
+        class: class.name(),
+        during: during.len(),
+        last_during_s: during
+            .last()
+            .map(|late| seconds(late.due.saturating_sub(fault.from))),
+        after: after.len(),
+        stayed_late_s: seconds(calm_from - fault.to),
+        avoidable: late.iter().filter(|it| it.is_avoidable(timeline)).count(),
+    })
+}
+
+/// An even sample, if there are too many.
+pub fn csv(timeline: &Timeline, waits: &Waits) -> String {
+    let start = waits.first_second().unwrap_or(0);
+    let mut csv =
+        String::from("due_s,class,region,wait_ms,send_lag_ms,answered,starting,avoidable\n");
+    let step = waits.late.len().div_ceil(CSV_ROWS).max(1);
+    for late in waits.late.iter().step_by(step) {
+        _ = writeln!(
+            csv,
+            "{:.3},{},{},{},{},{},{},{}",
+            seconds(late.due - start),
+            late.class.name(),
+            late.region,
+            late.wait / 1000,
+            late.lag / 1000,
+            late.answered,
+            late.starting,
+            late.is_avoidable(timeline)
+        );
+    }
+    csv
+}
