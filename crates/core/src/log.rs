@@ -1,12 +1,17 @@
 //! The data log: hash-chained blocks of effects, and the digest of the state that they make.
 
+mod record;
+mod record_wire;
+
 use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
+pub use record::{Details, Record, Revision, Revisions, Settings, ValueRef};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     crypto::SecretKey,
+    format::since_2,
     frozen,
     ids::{AppId, Hash},
     wire::{self, DecodeError},
@@ -64,6 +69,8 @@ pub enum Space {
     Secret,
     /// What a write with an `Idempotency-Key` answered, under that key.
     Idempotency,
+    /// An app's own [`Settings`], under the empty name.
+    Settings,
 }
 
 impl Key {
@@ -74,6 +81,13 @@ impl Key {
             name: name.into(),
         }
     }
+
+    pub fn settings(app: AppId) -> Self {
+        Self {
+            space: Space::Settings,
+            ..Self::secret(app, "")
+        }
+    }
 }
 
 impl fmt::Debug for Key {
@@ -82,29 +96,19 @@ impl fmt::Debug for Key {
     }
 }
 
-/// All that the state holds for one key, but for the values' bytes.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
-    pub key: Key,
-    pub current: ValueRef,
-    pub previous: Option<ValueRef>,
-    /// In cluster time. The record stays until the sequencer deletes it.
-    pub expires_ms: Option<u64>,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ValueRef {
-    pub version: u64,
-    pub len: u32,
-    /// From [`DigestKey::value_hash`].
-    pub hash: [u8; 16],
-}
-
 /// An effect gives the key's whole new record, so that it also applies to a half-copied state.
 #[derive(Clone, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "most effects are puts")]
 pub enum Effect {
-    Put { record: Record, value: Bytes },
-    Delete { key: Key, version: u64 },
+    /// `value` is that of [`Record::brought`], or empty.
+    Put {
+        record: Record,
+        value: Bytes,
+    },
+    Delete {
+        key: Key,
+        version: u64,
+    },
 }
 
 impl Effect {
@@ -117,8 +121,29 @@ impl Effect {
 
     pub fn version(&self) -> u64 {
         match self {
-            Self::Put { record, .. } => record.current.version,
+            Self::Put { record, .. } => record.version,
             Self::Delete { version, .. } => *version,
+        }
+    }
+
+    /// The bytes that it brings, if any.
+    pub fn value(&self) -> Option<&Bytes> {
+        match self {
+            Self::Put { record, value } => record.brought().map(|_| value),
+            Self::Delete { .. } => None,
+        }
+    }
+
+    /// Whether the secret exists after it. `None` if it changes nothing that a watch reports.
+    pub fn leaves_secret(&self) -> Option<bool> {
+        match self {
+            _ if self.key().space != Space::Secret => None,
+            Self::Delete { .. } => Some(false),
+            Self::Put { record, .. } => {
+                let newest = record.revisions.last();
+                let is_seen = record.expired || newest?.version == record.version;
+                is_seen.then(|| record.current().is_some())
+            }
         }
     }
 }
@@ -161,6 +186,16 @@ impl DigestKey {
     pub fn value_hash(&self, value: &[u8]) -> [u8; 16] {
         keyed(&self.values, value)
     }
+
+    /// Whether these are the bytes that `value` stands for.
+    pub fn matches(&self, value: &ValueRef, bytes: &[u8]) -> bool {
+        let actual = ValueRef {
+            version: value.version,
+            len: bytes.len() as u32,
+            hash: self.value_hash(bytes),
+        };
+        *value == actual || *value == actual.shortened()
+    }
 }
 
 fn keyed(key: &SecretKey, bytes: &[u8]) -> [u8; 16] {
@@ -169,7 +204,7 @@ fn keyed(key: &SecretKey, bytes: &[u8]) -> [u8; 16] {
 
 /// A block whose body matches its header. Cheap to clone.
 ///
-/// Its bytes are the header, then the body: the entries and receipts, then the values in order.
+/// Its bytes are the header, then the body: the entries, receipts and audit records, then the values in order.
 #[derive(Clone)]
 pub struct Block(Arc<Parsed>);
 
@@ -178,7 +213,17 @@ struct Parsed {
     head: Head,
     effects: Vec<Effect>,
     receipts: Vec<Receipt>,
+    audit: Bytes,
     bytes: Bytes,
+}
+
+/// A body up to its values.
+#[derive(Serialize, Deserialize)]
+struct Body<E> {
+    entries: Vec<E>,
+    receipts: Vec<Receipt>,
+    #[serde(with = "since_2")]
+    audit: Bytes,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -189,7 +234,17 @@ enum Entry<R, K> {
 
 impl Block {
     /// Fills in `header.body`.
-    pub fn new(mut header: Header, effects: Vec<Effect>, receipts: Vec<Receipt>) -> Self {
+    pub fn new(header: Header, effects: Vec<Effect>, receipts: Vec<Receipt>) -> Self {
+        Self::with_audit(header, effects, receipts, Bytes::new())
+    }
+
+    /// Format 1 has no room for `audit`.
+    pub fn with_audit(
+        mut header: Header,
+        effects: Vec<Effect>,
+        receipts: Vec<Receipt>,
+        audit: Bytes,
+    ) -> Self {
         let entries = effects.iter().map(|effect| match effect {
             Effect::Put { record, .. } => Entry::Put(record),
             Effect::Delete { key, version } => Entry::Delete(key, *version),
@@ -197,13 +252,19 @@ impl Block {
         // The body's hash has a fixed width, so the header can be written again in place.
         let bytes = wire::encode(&header);
         let body_start = bytes.len();
-        let mut bytes = wire::encode_onto(&(entries.collect::<Vec<_>>(), &receipts), bytes);
+        let body = Body {
+            entries: entries.collect(),
+            receipts,
+            audit,
+        };
+        let mut bytes = wire::encode_onto(&body, bytes);
+        let rest = (body.receipts, body.audit);
         let values_start = bytes.len();
         bytes.reserve_exact(values(&effects).map(Bytes::len).sum());
         values(&effects).for_each(|value| bytes.extend_from_slice(value));
         header.body = Hash::of_bytes(&bytes[body_start..]);
         bytes[..body_start].copy_from_slice(&wire::encode(&header));
-        Self::assemble(header, effects, receipts, bytes.into(), values_start)
+        Self::assemble(header, effects, rest, bytes.into(), values_start)
             .expect("each record gives its value's length")
     }
 
@@ -212,8 +273,8 @@ impl Block {
         if Hash::of_bytes(body) != header.body {
             return Err(DecodeError::Malformed);
         }
-        let ((entries, receipts), values): ((Vec<_>, _), _) = wire::decode_prefix(body)?;
-        let effects = entries.into_iter().map(|entry| match entry {
+        let (body, values): (Body<_>, _) = wire::decode_prefix(body)?;
+        let effects = body.entries.into_iter().map(|entry| match entry {
             Entry::Put(record) => Effect::Put {
                 record,
                 value: Bytes::new(),
@@ -221,21 +282,22 @@ impl Block {
             Entry::Delete(key, version) => Effect::Delete { key, version },
         });
         let values_start = bytes.len() - values.len();
-        Self::assemble(header, effects.collect(), receipts, bytes, values_start)
+        let rest = (body.receipts, body.audit);
+        Self::assemble(header, effects.collect(), rest, bytes, values_start)
     }
 
     /// Points each value into `bytes`.
     fn assemble(
         header: Header,
         mut effects: Vec<Effect>,
-        receipts: Vec<Receipt>,
+        (receipts, audit): (Vec<Receipt>, Bytes),
         bytes: Bytes,
         values_start: usize,
     ) -> Result<Self, DecodeError> {
         let mut rest = bytes.slice(values_start..);
         for effect in &mut effects {
             if let Effect::Put { record, value } = effect {
-                let len = record.current.len as usize;
+                let len = record.brought().map_or(0, |value| value.len as usize);
                 if len > rest.len() {
                     return Err(DecodeError::Malformed);
                 }
@@ -250,6 +312,7 @@ impl Block {
             header,
             effects,
             receipts,
+            audit,
             bytes,
         })))
     }
@@ -270,6 +333,11 @@ impl Block {
         &self.0.receipts
     }
 
+    /// Who asked for its writes, in the audit trail's encoding.
+    pub fn audit(&self) -> &Bytes {
+        &self.0.audit
+    }
+
     /// Whether it only shows that a majority is there.
     pub fn is_empty(&self) -> bool {
         self.effects().is_empty() && self.receipts().is_empty()
@@ -286,10 +354,7 @@ impl Block {
 }
 
 fn values(effects: &[Effect]) -> impl Iterator<Item = &Bytes> {
-    effects.iter().filter_map(|effect| match effect {
-        Effect::Put { value, .. } => Some(value),
-        Effect::Delete { .. } => None,
-    })
+    effects.iter().filter_map(Effect::value)
 }
 
 impl fmt::Debug for Block {

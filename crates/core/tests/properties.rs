@@ -31,12 +31,7 @@ fn effect() -> impl Strategy<Value = Effect> {
                 hash: [1; 16],
             };
             Effect::Put {
-                record: Record {
-                    key,
-                    current,
-                    previous: None,
-                    expires_ms: None,
-                },
+                record: Record::plain(key, current, None, None),
                 value: value.into(),
             }
         })

@@ -9,7 +9,7 @@ use kedge_core::{
     error::{Code, Error},
     frames::Change,
     ids::{AppId, Hash},
-    log::{Block, ERA_SHIFT, Effect, Space},
+    log::{Block, ERA_SHIFT, Effect},
 };
 use parking_lot::RwLock;
 use tokio::sync::watch;
@@ -60,15 +60,14 @@ impl History {
             recent.floor = first.map_or(header.version, |first| first.saturating_sub(1));
         }
         (recent.head, recent.through) = (Some(block.head().hash), header.version);
-        for effect in block
-            .effects()
-            .iter()
-            .filter(|effect| effect.key().space == Space::Secret)
-        {
+        for effect in block.effects() {
+            let Some(exists) = effect.leaves_secret() else {
+                continue;
+            };
             let change = Change {
                 name: effect.key().name.to_string(),
                 version: effect.version(),
-                deleted: matches!(effect, Effect::Delete { .. }),
+                deleted: !exists,
             };
             recent.push(effect.key().app, change);
         }

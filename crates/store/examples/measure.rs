@@ -216,12 +216,8 @@ impl Node {
                 },
             );
             let old = self.store.record(&key);
-            let record = Record {
-                key,
-                current,
-                previous: old.as_ref().map(|old| old.current),
-                expires_ms: None,
-            };
+            let previous = old.as_ref().and_then(|old| old.current()?.value);
+            let record = Record::plain(key, current, previous, None);
             old.iter()
                 .chain([&record])
                 .for_each(|record| header.digest ^= digests.record(record));

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use kedge_core::{
+    format::since_2,
     log::{Block, Effect, Header, Key, Record, ValueRef},
     write::Receipt,
 };
@@ -15,11 +16,13 @@ use crate::{
 /// Replaying a frame over a state that already includes it does no harm.
 #[derive(Serialize, Deserialize)]
 pub enum Frame {
-    /// Followed by the value of each put.
+    /// Followed by the value of each put that brings one.
     Block {
         header: Header,
         changes: Vec<Change>,
         receipts: Vec<Receipt>,
+        #[serde(with = "since_2")]
+        audit: Bytes,
     },
     /// The state moves to this anchored header, through whichever of its ancestors are stored.
     Applied(Header),
@@ -51,6 +54,7 @@ impl Frame {
             header: block.header().clone(),
             changes,
             receipts: block.receipts().to_vec(),
+            audit: block.audit().clone(),
         }
     }
 
@@ -59,6 +63,7 @@ impl Frame {
             header,
             changes,
             receipts,
+            audit,
         } = self
         else {
             return None;
@@ -66,20 +71,23 @@ impl Frame {
         let mut values = values.into_iter();
         let effect = |change| match change {
             Change::Put(record) => Some(Effect::Put {
+                value: record
+                    .brought()
+                    .map_or(Some(Bytes::new()), |_| values.next())?,
                 record,
-                value: values.next()?,
             }),
             Change::Delete(key, version) => Some(Effect::Delete { key, version }),
         };
         let effects = changes.into_iter().map(effect).collect::<Option<_>>()?;
         let head = header.head();
-        Some(Block::new(header, effects, receipts)).filter(|block| block.head() == head)
+        Some(Block::with_audit(header, effects, receipts, audit))
+            .filter(|block| block.head() == head)
     }
 
     /// The values that follow this frame, in order.
     pub fn values(&self) -> Vec<ValueRef> {
         let put = |change: &Change| match change {
-            Change::Put(record) => Some(record.current),
+            Change::Put(record) => record.brought(),
             Change::Delete(..) => None,
         };
         match self {
@@ -108,12 +116,15 @@ impl Change {
     }
 }
 
-/// `places` has one for each put, or none at all.
+/// `places` has one for each value that a put brings, or none at all.
 pub fn apply_changes(index: &mut Index, changes: &[Change], places: &[Place]) {
     let mut places = places.iter().copied();
     for change in changes {
         match change {
-            Change::Put(record) => index.put(record, places.next().unwrap_or(Place::MISSING)),
+            Change::Put(record) => {
+                let place = record.brought().and_then(|_| places.next());
+                index.put(record, place.unwrap_or(Place::MISSING))
+            }
             Change::Delete(key, _) => index.delete(key),
         }
     }

@@ -34,6 +34,7 @@ use std::{io, sync::Arc};
 pub use copy::{CopyReply, CopyRequest};
 pub use disk::{Disk, File, FsDisk, MemDisk, make_folder};
 pub use kedge_core::frames::Which;
+use kedge_core::log::{Record, Space};
 pub use log::{SyncDone, SyncJob};
 pub use maintenance::{Maintained, MaintenanceJob};
 pub use reader::{Page, Reader};
@@ -63,16 +64,32 @@ pub enum ReadError {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Usage {
     pub secrets: u64,
-    /// Of their current values.
+    /// By [`Record::charged_bytes`].
     pub bytes: u64,
     pub idempotency_keys: u64,
+}
+
+impl Usage {
+    /// Adds a record with a `sign` of 1, and takes it away with -1.
+    pub fn count<K>(&mut self, space: Space, record: &Record<K>, sign: i64) {
+        let add =
+            |total: &mut u64, amount: u64| *total = total.wrapping_add_signed(sign * amount as i64);
+        match space {
+            Space::Secret => {
+                add(&mut self.secrets, 1);
+                add(&mut self.bytes, record.charged_bytes());
+            }
+            Space::Idempotency => add(&mut self.idempotency_keys, 1),
+            Space::Settings => {}
+        }
+    }
 }
 
 /// The counts of work done start from zero at each open.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Stats {
     pub secrets: u64,
-    /// Of all current and previous values.
+    /// Of all values that are kept.
     pub value_bytes: u64,
     pub disk_bytes: u64,
     /// Waiting in memory for a sync.

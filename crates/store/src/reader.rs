@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kedge_core::{
     frames::Which,
     ids::AppId,
-    log::{Key, Space},
+    log::{Key, Record, Space},
 };
 use parking_lot::RwLockReadGuard;
 
@@ -15,6 +15,9 @@ use crate::{
     index::{NAME_START, pack, pack_parts},
     state::{Shared, State},
 };
+
+/// A page ends early after passing over this many deleted secrets, since blocks wait for it.
+const MAX_HIDDEN: usize = 16_384;
 
 /// Sees each block's effects all at once. It answers from the applied state or not at all.
 #[derive(Clone)]
@@ -35,16 +38,24 @@ impl Reader {
     pub fn get(&self, key: &Key, which: Which) -> Result<Option<(u64, Bytes)>, ReadError> {
         let key = pack(key);
         let state = self.verified()?;
-        let slot = state.index.get(&key).and_then(|entry| match which {
-            Which::Current => Some(entry.current),
-            Which::Previous => entry.previous,
-            Which::Version(version) => entry.slots().find(|slot| slot.value.version == version),
+        let found = state.index.get(&key).and_then(|entry| {
+            let (current, previous) = (entry.held.current(), entry.held.previous());
+            let revision = match which {
+                Which::Current => current,
+                Which::Previous => previous,
+                Which::Version(version) => {
+                    (current.into_iter().chain(previous)).find(|it| it.version == version)
+                }
+            }?;
+            Some((revision.version, entry.slot(revision.readable()?)?))
         });
-        let Some(slot) = slot else { return Ok(None) };
+        let Some((version, slot)) = found else {
+            return Ok(None);
+        };
         let located = state.locate(slot);
         drop(state);
         let value = self.0.read(&key, &located).ok_or(ReadError::Damaged)?;
-        Ok(Some((slot.value.version, value)))
+        Ok(Some((version, value)))
     }
 
     /// Up to `limit` of an app's secrets, in the order of their names' bytes.
@@ -55,6 +66,19 @@ impl Reader {
         after: Option<&str>,
         limit: usize,
     ) -> Result<Page, ReadError> {
+        let version = |record: &Record<()>| Some(record.current()?.version);
+        self.list_by(app, prefix, after, limit, version)
+    }
+
+    /// Lists the secrets to which `version` gives one.
+    pub(crate) fn list_by(
+        &self,
+        app: AppId,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+        version: impl Fn(&Record<()>) -> Option<u64>,
+    ) -> Result<Page, ReadError> {
         let prefix = pack_parts(app, Space::Secret, prefix);
         let next_name = after.map(|name| [pack_parts(app, Space::Secret, name), vec![0]].concat());
         let start = next_name.as_ref().map_or(&prefix, |name| name.max(&prefix));
@@ -64,17 +88,22 @@ impl Reader {
             next: None,
             version: state.applied.version,
         };
+        let mut hidden = 0;
         state.index.scan(start, |key, entry| {
             if !key.starts_with(&prefix) {
                 return false;
             }
-            if page.secrets.len() == limit {
-                page.next = page.secrets.last().map(|(name, _)| name.clone());
-                return false;
+            let name = || String::from_utf8_lossy(&key[NAME_START..]).into_owned();
+            match version(&entry.held) {
+                Some(_) if page.secrets.len() == limit => {
+                    page.next = page.secrets.last().map(|(name, _)| name.clone());
+                    return false;
+                }
+                Some(version) => page.secrets.push((name(), version)),
+                None if hidden == MAX_HIDDEN => page.next = Some(name()),
+                None => hidden += 1,
             }
-            let name = String::from_utf8_lossy(&key[NAME_START..]).into_owned();
-            page.secrets.push((name, entry.current.value.version));
-            true
+            page.next.is_none()
         });
         Ok(page)
     }
@@ -84,7 +113,7 @@ impl Reader {
         copy::serve(&self.0, request)
     }
 
-    fn verified(&self) -> Result<RwLockReadGuard<'_, State>, ReadError> {
+    pub(crate) fn verified(&self) -> Result<RwLockReadGuard<'_, State>, ReadError> {
         Some(self.0.state.read())
             .filter(|state| state.is_verified())
             .ok_or(ReadError::Incomplete)

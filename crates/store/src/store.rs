@@ -85,10 +85,7 @@ impl Store {
         if head.height <= self.applied.height || self.chain.get(&head.hash).is_some() {
             return;
         }
-        let values = block.effects().iter().filter_map(|effect| match effect {
-            Effect::Put { value, .. } => Some(value),
-            Effect::Delete { .. } => None,
-        });
+        let values = block.effects().iter().filter_map(Effect::value);
         let frame = Frame::of_block(block);
         let (extent, places) = self.log.append(&frame, values);
         self.chain.add(frame, extent, places, Some(block.clone()));

@@ -214,7 +214,7 @@ impl Draft {
     ) -> Option<Outcome> {
         let key = Key::secret(app, &write.name);
         let old = self.record(&key, facts);
-        let current = old.as_ref().map(|record| record.current.version);
+        let current = old.as_ref().and_then(Record::current).map(|it| it.version);
         if !write.condition.holds(current) {
             return Some(Outcome::VersionMismatch { current });
         }
@@ -224,7 +224,7 @@ impl Draft {
             Action::Put { value, ttl_seconds } => {
                 let usage = *self.usage(app, facts);
                 let growth = (value.len() as u64)
-                    .saturating_sub(old.as_ref().map_or(0, |record| record.current.len.into()));
+                    .saturating_sub(old.as_ref().map_or(0, Record::charged_bytes));
                 // An app over its quota may still shrink or replace what it has.
                 if (old.is_none() && usage.secrets >= quota.secrets)
                     || (growth > 0 && usage.bytes + growth > quota.bytes)
@@ -254,12 +254,8 @@ impl Draft {
             len: value.len() as u32,
             hash,
         };
-        let record = Record {
-            key,
-            current,
-            previous: old.as_ref().map(|record| record.current),
-            expires_ms,
-        };
+        let previous = old.as_ref().and_then(|old| old.current()?.value);
+        let record = Record::plain(key, current, previous, expires_ms);
         self.push(old, Effect::Put { record, value }, facts)
     }
 
@@ -279,21 +275,12 @@ impl Draft {
             Effect::Put { record, .. } => Some(record.clone()),
             Effect::Delete { .. } => None,
         };
-        for record in old.iter().chain(&new) {
-            self.header.digest ^= self.digest_key.record(record);
-        }
-        if effect.key().space == Space::Secret {
-            let len = |record: &Option<Record>| {
-                record
-                    .as_ref()
-                    .map_or(0, |record| u64::from(record.current.len))
-            };
-            let usage = self.usage(effect.key().app, facts);
-            usage.secrets = usage.secrets + u64::from(new.is_some()) - u64::from(old.is_some());
-            usage.bytes = usage.bytes + len(&new) - len(&old);
-        } else {
-            let keys = &mut self.usage(effect.key().app, facts).idempotency_keys;
-            *keys = *keys + u64::from(new.is_some()) - u64::from(old.is_some());
+        for (record, sign) in [(&old, -1), (&new, 1)] {
+            if let Some(record) = record {
+                self.header.digest ^= self.digest_key.record(record);
+                let Key { app, space, .. } = record.key;
+                self.usage(app, facts).count(space, record, sign);
+            }
         }
         self.header.version = effect.version();
         self.overlay
@@ -312,7 +299,7 @@ impl Draft {
     fn answer(&self, record: &Record, facts: &Facts<'_>) -> Option<Bytes> {
         match self
             .answers
-            .binary_search_by_key(&record.current.version, |(version, _)| *version)
+            .binary_search_by_key(&record.version, |(version, _)| *version)
         {
             Ok(index) => Some(self.answers[index].1.clone()),
             Err(_) => Some(

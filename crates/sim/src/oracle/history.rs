@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kedge_core::{
     ids::AppId,
     limits::MAX_PAGE,
-    log::{Block, Effect, Head, Header, Space},
+    log::{Block, Effect, Head, Header},
     write::{Action, Outcome, Write},
 };
 use kedge_store::Page;
@@ -90,11 +90,10 @@ impl History {
         self.chain.push(head);
         for effect in block.effects() {
             let (key, version) = (effect.key(), effect.version());
-            let value = match effect {
-                _ if key.space != Space::Secret => continue,
-                Effect::Put { value, .. } => Some(value.clone()),
-                Effect::Delete { .. } => None,
+            let Some(exists) = effect.leaves_secret() else {
+                continue;
             };
+            let value = effect.value().filter(|_| exists).cloned();
             let name = self.names.entry((key.app, key.name.to_string()));
             let versions = name.or_insert_with(|| vec![(0, None)]);
             let rises = versions[versions.len() - 1].0 < version;

@@ -347,15 +347,12 @@ impl Store {
     }
 
     fn merge_values(&mut self, wanted: Vec<(PackedKey, ValueRef)>, values: Vec<Option<Bytes>>) {
-        let is_right = |value: &ValueRef, bytes: &Bytes| {
-            bytes.len() == value.len as usize && self.digest_key.value_hash(bytes) == value.hash
-        };
         let given = wanted
             .into_iter()
             .zip(values)
             .filter_map(|(wanted, bytes)| Some((wanted, bytes?)));
         let (wanted, values): (Vec<_>, Vec<_>) = given
-            .filter(|((_, value), bytes)| is_right(value, bytes))
+            .filter(|((_, value), bytes)| self.digest_key.matches(value, bytes))
             .unzip();
         if !wanted.is_empty() {
             self.copy.copied_bytes += self.write_values(wanted, &values);

@@ -13,7 +13,7 @@ use crate::{
     tuning::Room,
 };
 
-/// A record's bytes on the wire at most, but for its key.
+/// A record's bytes on the wire for each two revisions, roughly, but for its key.
 const RECORD_BYTES: usize = 80;
 
 pub fn serve(shared: &Shared, request: &CopyRequest) -> Result<CopyReply, ReadError> {
@@ -39,11 +39,7 @@ pub fn serve(shared: &Shared, request: &CopyRequest) -> Result<CopyReply, ReadEr
             let read = |(key, value): &(PackedKey, ValueRef)| {
                 room.take(1, value.len as usize).then(|| {
                     let state = shared.state.read();
-                    let slot = state
-                        .index
-                        .get(key)?
-                        .slots()
-                        .find(|slot| slot.value == *value)?;
+                    let slot = state.index.get(key)?.slot(*value)?;
                     let located = state.locate(slot);
                     drop(state);
                     shared.read(key, &located)
@@ -75,7 +71,8 @@ fn answer(state: &State, question: &Question, room: &mut Room) -> Option<Answer>
         if key >= end.as_slice() {
             return false;
         }
-        if !room.take(1, key.len() + RECORD_BYTES) {
+        let revisions = entry.held.revisions.len();
+        if !room.take(1, key.len() + RECORD_BYTES * revisions.div_ceil(2).max(1)) {
             listed_to = key.to_vec();
             return false;
         }

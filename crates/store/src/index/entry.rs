@@ -5,6 +5,7 @@ use kedge_core::{
     log::{Key, Record, Space, ValueRef},
 };
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// The app, the space, then the name. Packed keys sort as [`Key`]s do.
 pub type PackedKey = Vec<u8>;
@@ -28,10 +29,11 @@ pub fn unpack(key: &[u8]) -> Key {
 }
 
 pub fn owner(key: &[u8]) -> (AppId, Space) {
-    let space = if key[NAME_START - 1] == Space::Secret as u8 {
-        Space::Secret
-    } else {
-        Space::Idempotency
+    let space = match key[NAME_START - 1] {
+        0 => Space::Secret,
+        1 => Space::Idempotency,
+        2 => Space::Settings,
+        _ => unreachable!("the index holds only keys that `pack` made"),
     };
     (AppId(std::array::from_fn(|i| key[i])), space)
 }
@@ -65,44 +67,52 @@ impl Slot {
     }
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Entry {
-    pub current: Slot,
-    pub previous: Option<Slot>,
-    pub expires_ms: Option<u64>,
+    pub held: Record<()>,
+    /// One for each of [`Record::values`].
+    pub places: SmallVec<[Place; 2]>,
 }
 
 impl Entry {
-    /// Keeps the places of those values that `old` has too.
-    pub fn new(record: &Record, old: Option<Entry>) -> Self {
-        let slot = |value| {
-            let kept = old.and_then(|old| old.slots().find(|slot| slot.value == value));
-            kept.unwrap_or(Slot {
-                value,
-                place: Place::MISSING,
+    /// The value that the record brought is at `place`. Those that `old` has too keep their places.
+    pub fn new(record: &Record, place: Place, old: Option<&Entry>) -> Self {
+        let known: SmallVec<[Slot; 2]> = old.into_iter().flat_map(Entry::slots).collect();
+        // Values keep their order, so each search starts where the last one ended.
+        let mut next = 0;
+        let place_of = |value: ValueRef| {
+            if value.version == record.version && place != Place::MISSING {
+                return place;
+            }
+            let found = (next..known.len())
+                .chain(0..next)
+                .find(|&at| known[at].value == value);
+            found.map_or(Place::MISSING, |at| {
+                next = at + 1;
+                known[at].place
             })
         };
         Self {
-            current: slot(record.current),
-            previous: record.previous.map(slot),
-            expires_ms: record.expires_ms,
+            held: record.with_key(()),
+            places: record.values().map(place_of).collect(),
         }
     }
 
     pub fn record(&self, key: &[u8]) -> Record {
-        Record {
-            key: unpack(key),
-            current: self.current.value,
-            previous: self.previous.map(|slot| slot.value),
-            expires_ms: self.expires_ms,
-        }
+        self.held.with_key(unpack(key))
     }
 
-    pub fn slots(self) -> impl Iterator<Item = Slot> {
-        std::iter::once(self.current).chain(self.previous)
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        let places = self.held.values().zip(&self.places);
+        places.map(|(value, &place)| Slot { value, place })
     }
 
-    pub fn missing(self) -> u32 {
-        self.slots().filter(Slot::is_missing).count() as u32
+    pub fn slot(&self, value: ValueRef) -> Option<Slot> {
+        self.slots().find(|slot| slot.value == value)
+    }
+
+    pub fn missing(&self) -> u32 {
+        let missing = self.places.iter().filter(|it| **it == Place::MISSING);
+        missing.count() as u32
     }
 }

@@ -3,22 +3,23 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use kedge_core::log::Digest;
+use kedge_core::{format::since_2, log::Digest};
 use serde::{Deserialize, Serialize};
 
-use super::entry::{Entry, PackedKey};
+use super::{
+    cell::{self, Cell},
+    entry::{Entry, PackedKey},
+};
 
 /// Larger leaves save little more memory, and each lookup walks through one.
 pub const MAX_BYTES: usize = 3072;
-const CELL_HEADER: usize = 3;
-const MAX_BODY: usize = 96;
 
 #[derive(Default)]
 pub struct Leaf {
-    /// The prefix that all keys share, then for each entry: the lengths of the rest of its key
-    /// (two bytes) and of its body (one), the rest of its key, and its body.
+    /// The prefix that all keys share, the tail that they share, and then a cell for each entry.
     bytes: Vec<u8>,
     prefix_len: u16,
+    tail_len: u16,
     pub count: u32,
     /// How many values have no place.
     pub missing: u32,
@@ -33,6 +34,9 @@ pub struct SavedLeaf {
     pub bytes: Bytes,
     prefix_len: u16,
     digest: Digest,
+    /// `None` if the cells are format 1's.
+    #[serde(with = "since_2")]
+    tail_len: Option<u16>,
 }
 
 /// Where a key is, or would go.
@@ -41,37 +45,39 @@ pub struct Position {
     pub entry: Option<Entry>,
 }
 
-struct Cell<'a> {
-    span: Range<usize>,
-    suffix: &'a [u8],
-    body: &'a [u8],
-}
-
 impl Leaf {
     /// The entries are in order.
     pub fn build(entries: &[(PackedKey, Entry)], digest: Digest) -> Self {
-        let prefix = match entries {
-            [(first, _), .., (last, _)] => &first[..shared_len(first, last)],
-            _ => &[],
-        };
-        let mut bytes = prefix.to_vec();
+        let (prefix, tail) = shared_ends(entries);
+        let mut bytes = [prefix, tail].concat();
         for (key, entry) in entries {
-            write_cell(&key[prefix.len()..], entry, &mut bytes);
+            let middle = &key[prefix.len()..key.len() - tail.len()];
+            cell::write(middle, entry, &mut bytes);
         }
-        Self::from_parts(bytes.as_slice().into(), prefix.len() as u16, digest)
+        let lengths = [prefix.len() as u16, tail.len() as u16];
+        Self::from_parts(bytes.as_slice().into(), lengths, digest)
     }
 
     pub fn load(saved: &SavedLeaf) -> Self {
-        Self::from_parts(saved.bytes.to_vec(), saved.prefix_len, saved.digest)
+        let mut bytes = saved.bytes.to_vec();
+        if saved.tail_len.is_none() {
+            bytes.truncate(saved.prefix_len.into());
+            cell::from_format_1(&saved.bytes[saved.prefix_len.into()..], &mut bytes);
+        }
+        let lengths = [saved.prefix_len, saved.tail_len.unwrap_or(0)];
+        Self::from_parts(bytes, lengths, saved.digest)
     }
 
+    /// In format 1, if that can hold every entry.
     pub fn save(&self, bound: &[u8]) -> SavedLeaf {
-        let bytes = Bytes::copy_from_slice(&self.bytes);
+        let mut old = self.prefix().to_vec();
+        let is_old = (self.cells()).all(|(_, cell)| cell.to_format_1(self.tail(), &mut old));
         SavedLeaf {
             bound: bound.to_vec(),
-            bytes,
+            bytes: if is_old { old } else { self.bytes.clone() }.into(),
             prefix_len: self.prefix_len,
             digest: self.digest,
+            tail_len: (!is_old).then_some(self.tail_len),
         }
     }
 
@@ -81,33 +87,36 @@ impl Leaf {
 
     pub fn find(&self, key: &[u8]) -> Position {
         let mut span = self.bytes.len()..self.bytes.len();
-        // Suffixes differ early, where comparing byte by byte beats a call to memcmp.
-        if let Some(suffix) = key.strip_prefix(self.prefix())
-            && let Some(cell) = self.cells().find(|cell| cell.suffix.iter().ge(suffix))
+        let tail = self.tail();
+        // Keys differ early, where comparing byte by byte beats a call to memcmp.
+        if let Some(rest) = key.strip_prefix(self.prefix())
+            && let Some((at, cell)) =
+                (self.cells()).find(|(_, cell)| cell.middle.iter().chain(tail).ge(rest))
         {
-            if cell.suffix == suffix {
+            if rest.strip_suffix(tail) == Some(cell.middle) {
                 return Position {
                     entry: Some(cell.entry()),
-                    span: cell.span,
+                    span: at,
                 };
             }
-            span = cell.span.start..cell.span.start;
+            span = at.start..at.start;
         }
         Position { span, entry: None }
     }
 
     /// Puts `new` where [`Self::find`] found `key`. The caller keeps the digest.
-    pub fn replace(&mut self, key: &[u8], at: Position, new: Option<Entry>) {
-        let Some(suffix) = key.strip_prefix(self.prefix()) else {
+    pub fn replace(&mut self, key: &[u8], at: Position, new: Option<&Entry>) {
+        let rest = key.strip_prefix(self.prefix());
+        let Some(middle) = rest.and_then(|rest| rest.strip_suffix(self.tail())) else {
             let mut entries = self.entries();
-            entries.extend(new.map(|entry| (key.to_vec(), entry)));
+            entries.extend(new.map(|entry| (key.to_vec(), entry.clone())));
             entries.sort_by(|a, b| a.0.cmp(&b.0));
             *self = Self::build(&entries, self.digest);
             return;
         };
-        let mut cell = Vec::with_capacity(CELL_HEADER + suffix.len() + MAX_BODY);
-        if let Some(entry) = &new {
-            write_cell(suffix, entry, &mut cell);
+        let mut cell = Vec::with_capacity(middle.len() + 96);
+        if let Some(entry) = new {
+            cell::write(middle, entry, &mut cell);
         }
         // Doubling, as a vector would, wastes a third of the index.
         let size = self.bytes.len() - at.span.len() + cell.len();
@@ -119,7 +128,7 @@ impl Leaf {
         if size < self.bytes.capacity() / 2 {
             self.bytes.shrink_to_fit();
         }
-        if let Some(old) = at.entry {
+        if let Some(old) = &at.entry {
             self.count -= 1;
             self.missing -= old.missing();
         }
@@ -129,11 +138,11 @@ impl Leaf {
         if self.earliest_expiry.is_some()
             && at
                 .entry
-                .is_some_and(|old| old.expires_ms == self.earliest_expiry)
+                .is_some_and(|old| old.held.expires_ms == self.earliest_expiry)
         {
             self.earliest_expiry = self
                 .cells()
-                .filter_map(|cell| cell.entry().expires_ms)
+                .filter_map(|(_, cell)| cell.entry().held.expires_ms)
                 .min();
         }
     }
@@ -141,41 +150,45 @@ impl Leaf {
     /// Visits the entries from `start` on, for as long as `visit` returns true. Says whether it always did.
     pub fn scan(&self, start: &[u8], visit: &mut impl FnMut(&[u8], Entry) -> bool) -> bool {
         let mut key = self.prefix().to_vec();
-        self.cells().all(|cell| {
+        self.cells().all(|(_, cell)| {
             key.truncate(self.prefix_len.into());
-            key.extend_from_slice(cell.suffix);
+            key.extend_from_slice(cell.middle);
+            key.extend_from_slice(self.tail());
             key.as_slice() < start || visit(&key, cell.entry())
         })
     }
 
     pub fn entries(&self) -> Vec<(PackedKey, Entry)> {
-        let entry = |cell: Cell| ([self.prefix(), cell.suffix].concat(), cell.entry());
+        let key = |cell: &Cell| [self.prefix(), cell.middle, self.tail()].concat();
+        let entry = |(_, cell)| (key(&cell), cell.entry());
         self.cells().map(entry).collect()
     }
 
-    fn from_parts(bytes: Vec<u8>, prefix_len: u16, digest: Digest) -> Self {
+    fn from_parts(bytes: Vec<u8>, [prefix_len, tail_len]: [u16; 2], digest: Digest) -> Self {
         let leaf = Self {
             bytes,
             prefix_len,
+            tail_len,
             ..Self::default()
         };
         let mut counts = Self::default();
-        leaf.cells().for_each(|cell| counts.count_in(cell.entry()));
+        (leaf.cells()).for_each(|(_, cell)| counts.count_in(&cell.entry()));
         Self {
             bytes: leaf.bytes,
             prefix_len,
+            tail_len,
             digest,
             ..counts
         }
     }
 
-    fn count_in(&mut self, entry: Entry) {
+    fn count_in(&mut self, entry: &Entry) {
         self.count += 1;
         self.missing += entry.missing();
         self.earliest_expiry = self
             .earliest_expiry
             .into_iter()
-            .chain(entry.expires_ms)
+            .chain(entry.held.expires_ms)
             .min();
     }
 
@@ -183,38 +196,34 @@ impl Leaf {
         &self.bytes[..self.prefix_len.into()]
     }
 
-    fn cells(&self) -> impl Iterator<Item = Cell<'_>> {
-        let mut end = usize::from(self.prefix_len);
+    fn tail(&self) -> &[u8] {
+        &self.bytes[self.prefix_len.into()..][..self.tail_len.into()]
+    }
+
+    fn cells(&self) -> impl Iterator<Item = (Range<usize>, Cell<'_>)> {
+        let mut end = usize::from(self.prefix_len + self.tail_len);
         std::iter::from_fn(move || {
-            let start = end;
-            let (&[low, high, body_len], rest) = self.bytes[start..].split_first_chunk()?;
-            let (suffix, rest) = rest.split_at(u16::from_le_bytes([low, high]).into());
-            let body = &rest[..body_len.into()];
-            end += CELL_HEADER + suffix.len() + body.len();
-            Some(Cell {
-                span: start..end,
-                suffix,
-                body,
-            })
+            let (start, (cell, rest)) = (end, Cell::read(&self.bytes[end..])?);
+            end = self.bytes.len() - rest.len();
+            Some((start..end, cell))
         })
     }
 }
 
-impl Cell<'_> {
-    fn entry(&self) -> Entry {
-        postcard::from_bytes(self.body).expect("a leaf holds only what write_cell wrote")
-    }
-}
-
-fn write_cell(suffix: &[u8], entry: &Entry, out: &mut Vec<u8>) {
-    let mut body = [0; MAX_BODY];
-    let body = postcard::to_slice(entry, &mut body).expect("an entry has at most 90 bytes");
-    out.extend((suffix.len() as u16).to_le_bytes());
-    out.push(body.len() as u8);
-    out.extend_from_slice(suffix);
-    out.extend_from_slice(body);
-}
-
 pub fn shared_len(a: &[u8], b: &[u8]) -> usize {
     a.iter().zip(b).take_while(|(a, b)| a == b).count()
+}
+
+/// What all keys start with, and what the rest of each ends with.
+fn shared_ends(entries: &[(PackedKey, Entry)]) -> (&[u8], &[u8]) {
+    let [(first, _), .., (last, _)] = entries else {
+        return (&[], &[]);
+    };
+    let (prefix, rest) = first.split_at(shared_len(first, last));
+    let shared = |(key, _): &(PackedKey, Entry)| {
+        let backwards = key[prefix.len()..].iter().rev().zip(rest.iter().rev());
+        backwards.take_while(|(a, b)| a == b).count()
+    };
+    let tail_len = entries.iter().map(shared).min().unwrap_or(0);
+    (prefix, &rest[rest.len() - tail_len..])
 }

@@ -3,6 +3,7 @@
 //! Each leaf keeps the digest of its records, so the digest of any range of keys is cheap. Leaves
 //! split and vanish but never merge, which lets a checkpoint walk through them while they change.
 
+mod cell;
 mod entry;
 mod leaf;
 
@@ -77,14 +78,10 @@ impl Index {
         self.leaf_of(key).1.find(key).entry
     }
 
-    /// Without a `place`, the current value stays where it is, or is missing.
+    /// Without a `place`, the value that the record brought stays where it is, or is missing.
     pub fn put(&mut self, record: &Record, place: Place) {
         self.update(&pack(&record.key), true, |old| {
-            let mut entry = Entry::new(record, old);
-            if place != Place::MISSING {
-                entry.current.place = place;
-            }
-            Some(entry)
+            Some(Entry::new(record, place, old))
         });
     }
 
@@ -117,7 +114,7 @@ impl Index {
     pub fn expired(&self, now_ms: u64, limit: usize) -> Vec<Key> {
         let due = self.expiring.iter().take_while(|(at, _)| *at <= now_ms);
         due.flat_map(|(_, bound)| self.leaves[bound].entries())
-            .filter(|(_, entry)| entry.expires_ms.is_some_and(|at| at <= now_ms))
+            .filter(|(_, entry)| entry.held.expires_ms.is_some_and(|at| at <= now_ms))
             .map(|(key, _)| entry::unpack(&key))
             .take(limit)
             .collect()
@@ -181,7 +178,7 @@ impl Index {
         let leaf = Leaf::load(saved);
         let mut gone = Vec::new();
         leaf.scan(&[], &mut |key, entry| {
-            self.totals.count(key, entry, 1);
+            self.totals.count(key, &entry, 1);
             let lost = entry
                 .slots()
                 .filter(|slot| !slot.is_missing() && !exists(*slot));
@@ -195,15 +192,12 @@ impl Index {
     }
 
     fn move_slot(&mut self, key: &[u8], place: Place, is_meant: impl Fn(&Slot) -> bool) {
-        self.update(key, false, |mut entry| {
-            let slots = entry
-                .iter_mut()
-                .flat_map(|entry| [Some(&mut entry.current), entry.previous.as_mut()]);
-            slots
-                .flatten()
-                .filter(|slot| is_meant(slot))
-                .for_each(|slot| slot.place = place);
-            entry
+        self.update(key, false, |old| {
+            let mut entry = old?.clone();
+            for (slot, new) in old?.slots().zip(&mut entry.places) {
+                *new = if is_meant(&slot) { place } else { slot.place };
+            }
+            Some(entry)
         });
     }
 
@@ -211,16 +205,16 @@ impl Index {
         &mut self,
         key: &[u8],
         changes_record: bool,
-        change: impl FnOnce(Option<Entry>) -> Option<Entry>,
+        change: impl FnOnce(Option<&Entry>) -> Option<Entry>,
     ) {
         let mut below = self.leaves.range_mut::<[u8], _>((Unbounded, Included(key)));
         let (bound, leaf) = below.next_back().expect("the first leaf is always there");
         let at = leaf.find(key);
-        let (old, new) = (at.entry, change(at.entry));
-        if old == new {
+        let new = change(at.entry.as_ref());
+        if at.entry == new {
             return;
         }
-        for (entry, sign) in [(old, -1), (new, 1)] {
+        for (entry, sign) in [(&at.entry, -1), (&new, 1)] {
             let Some(entry) = entry else { continue };
             self.totals.count(key, entry, sign);
             if changes_record {
@@ -230,7 +224,7 @@ impl Index {
             }
         }
         let (old_size, old_expiry) = (leaf.size(), leaf.earliest_expiry);
-        leaf.replace(key, at, new);
+        leaf.replace(key, at, new.as_ref());
         self.totals.leaf_bytes = self.totals.leaf_bytes + leaf.size() as u64 - old_size as u64;
         if old_expiry != leaf.earliest_expiry {
             if let Some(at) = old_expiry {
@@ -292,19 +286,14 @@ impl Index {
 
 impl Totals {
     /// Adds an entry with a `sign` of 1, and takes it away with -1.
-    fn count(&mut self, key: &[u8], entry: Entry, sign: i64) {
+    fn count(&mut self, key: &[u8], entry: &Entry, sign: i64) {
         let add =
             |total: &mut u64, amount: u64| *total = total.wrapping_add_signed(sign * amount as i64);
         add(&mut self.records, 1);
         let (app, space) = entry::owner(key);
         let usage = self.by_app.entry(app).or_default();
-        if space == Space::Idempotency {
-            add(&mut usage.idempotency_keys, 1);
-        } else {
-            add(&mut usage.secrets, 1);
-            add(&mut usage.bytes, entry.current.value.len.into());
-            add(&mut self.secrets, 1);
-        }
+        usage.count(space, &entry.held, sign);
+        add(&mut self.secrets, (space == Space::Secret).into());
         for slot in entry.slots() {
             add(&mut self.value_bytes, slot.value.len.into());
             if slot.is_missing() {

@@ -106,12 +106,8 @@ impl Truth {
                     len: len as u32,
                     hash: digests.value_hash(&value),
                 };
-                let record = Record {
-                    key,
-                    current,
-                    previous: old.map(|old| old.current),
-                    expires_ms,
-                };
+                let previous = old.and_then(|old| old.current()?.value);
+                let record = Record::plain(key, current, previous, expires_ms);
                 self.header.digest ^= digests.record(&record);
                 Effect::Put { record, value }
             }
@@ -256,10 +252,10 @@ impl Node {
         let (state, mut failed) = (truth.state_at(height), 0);
         for (key, (record, current, previous)) in &state {
             let previous = record
-                .previous
+                .previous()
                 .map(|value| value.version)
                 .zip(previous.clone());
-            let current = Some((record.current.version, current.clone()));
+            let current = Some((record.version, current.clone()));
             for (which, expected) in [(Which::Current, current), (Which::Previous, previous)] {
                 match reader.get(key, which) {
                     Ok(found) => assert_eq!(found, expected),
@@ -278,7 +274,7 @@ impl Node {
                     .filter(|record| record.key.app == app)
             };
             let names: Vec<_> = records()
-                .map(|record| (record.key.name.to_string(), record.current.version))
+                .map(|record| (record.key.name.to_string(), record.version))
                 .collect();
             assert_eq!(page.secrets, names);
             let usage = self.store.usage(app);
@@ -286,7 +282,7 @@ impl Node {
             assert_eq!(
                 usage.bytes,
                 records()
-                    .map(|record| u64::from(record.current.len))
+                    .map(|record| u64::from(record.brought().unwrap().len))
                     .sum::<u64>()
             );
         }

@@ -1,0 +1,186 @@
+//! What the state holds for one key: a secret's history, without the values' bytes.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::Key;
+
+/// What a revision beyond the second costs in a quota, besides its value: it takes memory on every node.
+const REVISION_BYTES: u64 = 256;
+
+/// An index keeps its keys apart, and so holds records with `()` in their place.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Record<K = Key> {
+    pub key: K,
+    /// Of the effect that made this record.
+    pub version: u64,
+    /// Oldest first.
+    pub revisions: Revisions,
+    /// In cluster time. The record stays until the sequencer deletes it.
+    pub expires_ms: Option<u64>,
+    /// Its lifetime is over: no read finds it, but its values are still kept.
+    pub expired: bool,
+    /// Only a write to its history gives a record these.
+    pub details: Option<Box<Details>>,
+}
+
+pub type Revisions = SmallVec<[Revision; 2]>;
+
+/// One value that a secret has had.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    /// Counts a name's values from 1. Format 1 has no count, so its values go by their versions.
+    pub number: u64,
+    /// Of its put, or of the last effect that hid it or brought it back while it was the newest.
+    pub version: u64,
+    /// `None` once it is destroyed.
+    pub value: Option<ValueRef>,
+    /// In seconds of cluster time, or 0 if it was written in format 1.
+    pub created_s: u32,
+    /// A deleted value is kept, but no read gives it.
+    pub deleted_s: Option<u32>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ValueRef {
+    /// Of the effect that brought the bytes.
+    pub version: u64,
+    pub len: u32,
+    /// From [`DigestKey::value_hash`](super::DigestKey::value_hash).
+    pub hash: [u8; 16],
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Details {
+    pub settings: Settings,
+    /// Bytes that the app keeps about the secret, apart from its values.
+    pub labels: Option<ValueRef>,
+    pub created_s: u32,
+    pub updated_s: u32,
+}
+
+/// Of one secret, or of all of an app's. The stricter or larger of the two holds.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// How many revisions are kept, or 0 for the default.
+    pub keep: u32,
+    /// Whether a write to the history must say which revision it follows.
+    pub must_follow: bool,
+}
+
+impl<K> Record<K> {
+    /// One without revisions.
+    pub fn empty(key: K) -> Self {
+        Self {
+            key,
+            version: 0,
+            revisions: Revisions::new(),
+            expires_ms: None,
+            expired: false,
+            details: None,
+        }
+    }
+
+    /// A record that format 1 can hold.
+    pub fn plain(
+        key: K,
+        current: ValueRef,
+        previous: Option<ValueRef>,
+        expires_ms: Option<u64>,
+    ) -> Self {
+        let values = previous.into_iter().chain([current]);
+        Self {
+            version: current.version,
+            revisions: values.map(Revision::plain).collect(),
+            expires_ms,
+            ..Self::empty(key)
+        }
+    }
+
+    /// The current and the previous value, if [`Self::plain`] could have made this record.
+    pub fn as_plain(&self) -> Option<(ValueRef, Option<ValueRef>)> {
+        let plain = |it: &Revision| it.value.filter(|value| *it == Revision::plain(*value));
+        let (current, previous) = match &self.revisions[..] {
+            [current] => (plain(current)?, None),
+            [previous, current] => (plain(current)?, Some(plain(previous)?)),
+            _ => return None,
+        };
+        let has_no_more = current.version == self.version && !self.expired;
+        (has_no_more && self.details.is_none()).then_some((current, previous))
+    }
+
+    pub fn with_key<L>(&self, key: L) -> Record<L> {
+        Record {
+            key,
+            version: self.version,
+            revisions: Revisions::from_slice(&self.revisions),
+            expires_ms: self.expires_ms,
+            expired: self.expired,
+            details: self.details.clone(),
+        }
+    }
+
+    /// The newest revision, if a read would give it. Without one the secret does not exist.
+    pub fn current(&self) -> Option<&Revision> {
+        let newest = self.revisions.last()?;
+        (newest.is_live() && !self.expired).then_some(newest)
+    }
+
+    /// The revision before the current one, if a read would give both.
+    pub fn previous(&self) -> Option<&Revision> {
+        let before = self.current().and(self.revisions.iter().nth_back(1));
+        before.filter(|revision| revision.is_live())
+    }
+
+    /// Every value that a store must hold for this record.
+    pub fn values(&self) -> impl Iterator<Item = ValueRef> {
+        let labels = self.details.as_ref().and_then(|details| details.labels);
+        let kept = self.revisions.iter().filter_map(|revision| revision.value);
+        kept.chain(labels)
+    }
+
+    /// The value whose bytes came with the effect that made this record, if any did.
+    pub fn brought(&self) -> Option<ValueRef> {
+        self.values().find(|value| value.version == self.version)
+    }
+
+    /// What it takes of its app's quota. The value before the newest is free.
+    pub fn charged_bytes(&self) -> u64 {
+        let len = |value: ValueRef| u64::from(value.len);
+        let free = self.revisions.iter().nth_back(1).and_then(|it| it.value);
+        self.values().map(len).sum::<u64>() - free.map_or(0, len)
+            + REVISION_BYTES * self.revisions.len().saturating_sub(2) as u64
+    }
+}
+
+impl ValueRef {
+    /// How much of the hash format 2 keeps. The rest is zero.
+    pub const SHORT_HASH_BYTES: usize = 4;
+
+    /// Format 2's form of it.
+    pub fn shortened(mut self) -> Self {
+        self.hash[Self::SHORT_HASH_BYTES..].fill(0);
+        self
+    }
+}
+
+impl Revision {
+    pub fn plain(value: ValueRef) -> Self {
+        Self {
+            number: value.version,
+            version: value.version,
+            value: Some(value),
+            created_s: 0,
+            deleted_s: None,
+        }
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.readable().is_some()
+    }
+
+    /// The value, unless it is deleted or destroyed.
+    pub fn readable(&self) -> Option<ValueRef> {
+        self.value.filter(|_| self.deleted_s.is_none())
+    }
+}

@@ -1,0 +1,227 @@
+//! One entry's bytes in a leaf: the lengths of its middle and its body, the middle of its key, and the body.
+
+use kedge_core::log::{Details, Record, Revision, ValueRef};
+use serde::{Deserialize, Serialize};
+
+use super::entry::{Entry, Place, Slot};
+
+pub struct Cell<'a> {
+    /// What is left of the key without the ends that the whole leaf shares.
+    pub middle: &'a [u8],
+    body: &'a [u8],
+}
+
+/// Nearly all entries have one of the first three shapes, which leave out what can be inferred.
+#[derive(Serialize, Deserialize)]
+enum Body {
+    /// After the variant's byte, these are format 1's bytes.
+    Plain {
+        current: Slot,
+        previous: Option<Slot>,
+        expires_ms: Option<u64>,
+    },
+    PutOnce(Put),
+    /// The second put's version and time count from the first's, whose number is given.
+    PutAgain(u64, Put, Put),
+    Whole(Box<Whole>),
+}
+
+const PLAIN: u8 = 0;
+
+/// A revision of format 2 to which nothing has happened.
+#[derive(Serialize, Deserialize)]
+struct Put {
+    version: u64,
+    len: u32,
+    hash: [u8; ValueRef::SHORT_HASH_BYTES],
+    created_s: u32,
+    place: Place,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Whole {
+    version: u64,
+    revisions: Vec<Revision>,
+    expires_ms: Option<u64>,
+    expired: bool,
+    details: Option<Details>,
+    places: Vec<Place>,
+}
+
+impl<'a> Cell<'a> {
+    /// The first cell, and the bytes after it.
+    #[inline]
+    pub fn read(bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        let (lengths, rest) = match bytes {
+            [] => return None,
+            [middle @ ..0x80, body @ ..0x80, rest @ ..] => {
+                (((*middle).into(), (*body).into()), rest)
+            }
+            _ => postcard::take_from_bytes::<(usize, usize)>(bytes).ok()?,
+        };
+        let (middle, rest) = rest.split_at(lengths.0);
+        let (body, rest) = rest.split_at(lengths.1);
+        Some((Self { middle, body }, rest))
+    }
+
+    pub fn entry(&self) -> Entry {
+        let body = postcard::from_bytes::<Body>(self.body);
+        body.expect("a leaf holds only what `write` wrote").into()
+    }
+
+    /// Appends the cell as format 1 has it, with no tail cut off. False if it can't.
+    pub fn to_format_1(&self, tail: &[u8], out: &mut Vec<u8>) -> bool {
+        let [PLAIN, body @ ..] = self.body else {
+            return false;
+        };
+        out.extend(((self.middle.len() + tail.len()) as u16).to_le_bytes());
+        out.push(body.len() as u8);
+        for part in [self.middle, tail, body] {
+            out.extend_from_slice(part);
+        }
+        true
+    }
+}
+
+pub fn write(middle: &[u8], entry: &Entry, out: &mut Vec<u8>) {
+    let (body, mut small) = (Body::from(entry), [0; 96]);
+    match postcard::to_slice(&body, &mut small) {
+        Ok(body) => write_parts(middle, [body, &[]], out),
+        Err(_) => {
+            let body = postcard::to_stdvec(&body).expect("an entry always encodes");
+            write_parts(middle, [&body, &[]], out)
+        }
+    }
+}
+
+/// Format 1 gives the two lengths in two bytes and one.
+pub fn from_format_1(mut cells: &[u8], out: &mut Vec<u8>) {
+    while let Some((&[low, high, body_len], rest)) = cells.split_first_chunk() {
+        let (middle, rest) = rest.split_at(u16::from_le_bytes([low, high]).into());
+        let (body, rest) = rest.split_at(body_len.into());
+        write_parts(middle, [&[PLAIN], body], out);
+        cells = rest;
+    }
+}
+
+fn write_parts(middle: &[u8], body: [&[u8]; 2], out: &mut Vec<u8>) {
+    let (lengths, mut header) = ((middle.len(), body[0].len() + body[1].len()), [0; 20]);
+    let header = postcard::to_slice(&lengths, &mut header).expect("two numbers fit");
+    for part in [header, middle, body[0], body[1]] {
+        out.extend_from_slice(part);
+    }
+}
+
+impl From<&Entry> for Body {
+    fn from(Entry { held, places }: &Entry) -> Self {
+        if let Some((current, previous)) = held.as_plain() {
+            let slot = |value, place| Slot { value, place };
+            return Self::Plain {
+                current: slot(current, places[places.len() - 1]),
+                previous: previous.map(|value| slot(value, places[0])),
+                expires_ms: held.expires_ms,
+            };
+        }
+        Self::of_puts(held, places).unwrap_or_else(|| {
+            Self::Whole(Box::new(Whole {
+                version: held.version,
+                revisions: held.revisions.to_vec(),
+                expires_ms: held.expires_ms,
+                expired: held.expired,
+                details: held.details.as_deref().copied(),
+                places: places.to_vec(),
+            }))
+        })
+    }
+}
+
+impl Body {
+    fn of_puts(held: &Record<()>, places: &[Place]) -> Option<Self> {
+        let has_more = held.details.is_some() || held.expires_ms.is_some() || held.expired;
+        if has_more || held.revisions.last()?.version != held.version {
+            return None;
+        }
+        match (&held.revisions[..], places) {
+            ([only], [place]) if only.number == 1 => Some(Self::PutOnce(Put::of(only, *place)?)),
+            ([first, second], [a, b]) if first.number.checked_add(1) == Some(second.number) => {
+                let (older, mut newer) = (Put::of(first, *a)?, Put::of(second, *b)?);
+                newer.version = newer.version.checked_sub(older.version)?;
+                newer.created_s = newer.created_s.checked_sub(older.created_s)?;
+                Some(Self::PutAgain(first.number, older, newer))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl From<Body> for Entry {
+    fn from(body: Body) -> Self {
+        let mut entry = Self {
+            held: Record::empty(()),
+            places: Default::default(),
+        };
+        let mut add = |revision: Revision, place| {
+            entry.held.version = revision.version;
+            entry.held.revisions.push(revision);
+            entry.places.push(place);
+        };
+        match body {
+            Body::Plain {
+                current,
+                previous,
+                expires_ms,
+            } => {
+                let slots = previous.into_iter().chain([current]);
+                slots.for_each(|slot| add(Revision::plain(slot.value), slot.place));
+                entry.held.expires_ms = expires_ms;
+            }
+            Body::PutOnce(only) => add(only.revision(1), only.place),
+            Body::PutAgain(number, older, mut newer) => {
+                newer.version += older.version;
+                newer.created_s += older.created_s;
+                add(older.revision(number), older.place);
+                add(newer.revision(number + 1), newer.place);
+            }
+            Body::Whole(whole) => {
+                entry.places = whole.places.into();
+                entry.held = Record {
+                    key: (),
+                    version: whole.version,
+                    revisions: whole.revisions.into(),
+                    expires_ms: whole.expires_ms,
+                    expired: whole.expired,
+                    details: whole.details.map(Box::new),
+                };
+            }
+        }
+        entry
+    }
+}
+
+impl Put {
+    fn of(revision: &Revision, place: Place) -> Option<Self> {
+        let value = revision.value?;
+        let put = Self {
+            version: value.version,
+            len: value.len,
+            hash: *value.hash.first_chunk()?,
+            created_s: revision.created_s,
+            place,
+        };
+        (put.revision(revision.number) == *revision).then_some(put)
+    }
+
+    fn revision(&self, number: u64) -> Revision {
+        let mut value = ValueRef {
+            version: self.version,
+            len: self.len,
+            hash: [0; 16],
+        };
+        value.hash[..self.hash.len()].copy_from_slice(&self.hash);
+        Revision {
+            number,
+            created_s: self.created_s,
+            ..Revision::plain(value)
+        }
+    }
+}
