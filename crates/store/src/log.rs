@@ -29,6 +29,8 @@ pub struct Log {
     needed: u64,
     durable: u64,
     is_syncing: bool,
+    /// Not yet linked, oldest first.
+    asides: Vec<Aside>,
     /// What a restart would replay.
     pub replay: Replay,
 }
@@ -40,30 +42,55 @@ pub struct Replay {
     pub weight: u64,
 }
 
+/// The files that hold a state, to be linked under a label.
+#[derive(Clone)]
+struct Aside {
+    label: String,
+    names: Vec<String>,
+    /// The order of the first segment that is no part of it.
+    before: u64,
+}
+
 /// Writes and syncs all that was appended before it was made.
 pub struct SyncJob {
     shared: Arc<Shared>,
     segments: Vec<(Arc<DataFile>, u64)>,
+    asides: Vec<Aside>,
     position: u64,
 }
 
 pub struct SyncDone {
     position: u64,
-    failure: Option<(u32, FlushError)>,
+    /// How many asides it was to link.
+    asides: usize,
+    /// With the segment, if one was the cause.
+    failure: Option<(Option<u32>, FlushError)>,
 }
 
 impl SyncJob {
     pub fn run(self) -> SyncDone {
-        let flush = |(segment, end): &(Arc<DataFile>, u64)| {
-            let error = segment
-                .flush(&*self.shared.disk, &segment.name, *end)
-                .err()?;
-            Some((segment.id, error))
-        };
         SyncDone {
             position: self.position,
-            failure: self.segments.iter().find_map(flush),
+            asides: self.asides.len(),
+            failure: self.write().err(),
         }
+    }
+
+    fn write(&self) -> Result<(), (Option<u32>, FlushError)> {
+        let disk = &*self.shared.disk;
+        let flush = |(segment, end): &(Arc<DataFile>, u64)| {
+            (segment.flush(disk, &segment.name, *end)).map_err(|error| (Some(segment.id), error))
+        };
+        let mut segments = self.segments.iter().peekable();
+        // A state is linked once it is all on disk, and before anything that replaces it is.
+        for aside in &self.asides {
+            while let Some(segment) = segments.next_if(|(it, _)| it.order < aside.before) {
+                flush(segment)?;
+            }
+            (disk.link_aside(&aside.label, &aside.names))
+                .map_err(|error| (None, FlushError::Io(error)))?;
+        }
+        segments.try_for_each(flush)
     }
 }
 
@@ -72,7 +99,7 @@ impl SyncDone {
         self.failure
             .as_ref()
             .filter(|(_, error)| matches!(error, FlushError::Lost))
-            .map(|(id, _)| *id)
+            .and_then(|(id, _)| *id)
     }
 }
 
@@ -95,6 +122,7 @@ impl Log {
             needed: 0,
             durable: 0,
             is_syncing: false,
+            asides: Vec::new(),
             replay,
         }
     }
@@ -148,7 +176,7 @@ impl Log {
     }
 
     pub fn is_synced(&self) -> bool {
-        self.is_durable(self.needed)
+        self.is_durable(self.needed) && !self.is_setting_aside()
     }
 
     pub fn unsynced_bytes(&self) -> u64 {
@@ -159,6 +187,20 @@ impl Log {
     pub fn roll(&mut self) -> u64 {
         self.active = None;
         self.next_order
+    }
+
+    /// The next sync links these files, to which nothing more is appended.
+    pub fn set_aside(&mut self, label: String, names: Vec<String>) {
+        let before = self.roll();
+        self.asides.push(Aside {
+            label,
+            names,
+            before,
+        });
+    }
+
+    pub fn is_setting_aside(&self) -> bool {
+        !self.asides.is_empty()
     }
 
     pub fn set_key(&mut self, key: SecretKey) {
@@ -194,6 +236,7 @@ impl Log {
         Some(SyncJob {
             shared: self.shared.clone(),
             segments,
+            asides: self.asides.clone(),
             position: self.appended,
         })
     }
@@ -205,6 +248,7 @@ impl Log {
         match done.failure {
             None => {
                 self.durable = done.position;
+                self.asides.drain(..done.asides);
                 Ok(())
             }
             Some((_, FlushError::Io(error))) => Err(error.into()),

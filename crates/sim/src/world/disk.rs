@@ -76,6 +76,20 @@ impl Disk for Mount {
         self.fuse.spend()?;
         self.disk.sync()
     }
+
+    fn link_aside(&self, label: &str, names: &[String]) -> io::Result<()> {
+        self.fuse.spend()?;
+        self.disk.link_aside(label, names)
+    }
+
+    fn list_aside(&self) -> io::Result<Vec<String>> {
+        self.disk.list_aside()
+    }
+
+    fn remove_aside(&self, label: &str) -> io::Result<()> {
+        self.fuse.spend()?;
+        self.disk.remove_aside(label)
+    }
 }
 
 impl File for Handle {

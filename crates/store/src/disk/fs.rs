@@ -9,6 +9,8 @@ use std::{
 
 use super::{Disk, File};
 
+const ASIDE: &str = "set-aside";
+
 #[derive(Debug)]
 pub struct FsDisk {
     folder: PathBuf,
@@ -25,12 +27,7 @@ impl FsDisk {
 
 impl Disk for FsDisk {
     fn list(&self) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        for entry in fs::read_dir(&self.folder)? {
-            names.extend(entry?.file_name().into_string());
-        }
-        names.sort();
-        Ok(names)
+        names_in(&self.folder)
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
@@ -67,6 +64,39 @@ impl Disk for FsDisk {
     fn sync(&self) -> io::Result<()> {
         fs::File::open(&self.folder)?.sync_all()
     }
+
+    fn link_aside(&self, label: &str, names: &[String]) -> io::Result<()> {
+        let aside = self.folder.join(ASIDE).join(label);
+        make_folder(&aside)?;
+        for name in names {
+            if let Err(error) = fs::hard_link(self.folder.join(name), aside.join(name))
+                && ![io::ErrorKind::NotFound, io::ErrorKind::AlreadyExists].contains(&error.kind())
+            {
+                return Err(error);
+            }
+        }
+        fs::File::open(aside)?.sync_all()
+    }
+
+    fn list_aside(&self) -> io::Result<Vec<String>> {
+        match names_in(&self.folder.join(ASIDE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            outcome => outcome,
+        }
+    }
+
+    fn remove_aside(&self, label: &str) -> io::Result<()> {
+        fs::remove_dir_all(self.folder.join(ASIDE).join(label))
+    }
+}
+
+fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        names.extend(entry?.file_name().into_string());
+    }
+    names.sort();
+    Ok(names)
 }
 
 impl File for fs::File {

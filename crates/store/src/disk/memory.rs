@@ -19,6 +19,8 @@ use super::{Disk, File};
 #[derive(Default)]
 pub struct MemDisk {
     folder: Mutex<Folder>,
+    /// By label. Faults leave it alone, and a clone goes without.
+    aside: Mutex<BTreeMap<String, Files>>,
     full: Arc<AtomicBool>,
 }
 
@@ -127,6 +129,15 @@ impl MemDisk {
         folder.files.iter().map(copy).collect()
     }
 
+    /// A copy of what was set aside under this label, as a disk of its own.
+    pub fn aside(&self, label: &str) -> Option<Self> {
+        let (aside, copy) = (self.aside.lock(), Self::default());
+        for (name, file) in aside.get(label)? {
+            copy.plant(name, file.content.lock().bytes.clone());
+        }
+        Some(copy)
+    }
+
     pub fn used_bytes(&self) -> u64 {
         let folder = self.folder.lock();
         folder
@@ -224,6 +235,28 @@ impl Disk for MemDisk {
     fn sync(&self) -> io::Result<()> {
         let mut folder = self.folder.lock();
         folder.durable = folder.files.clone();
+        Ok(())
+    }
+
+    fn link_aside(&self, label: &str, names: &[String]) -> io::Result<()> {
+        if self.full.load(Relaxed) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let mut files = self.folder.lock().files.clone();
+        files.retain(|name, _| names.contains(name));
+        let mut aside = self.aside.lock();
+        let linked = aside.entry(label.to_owned()).or_default();
+        files.append(linked);
+        *linked = files;
+        Ok(())
+    }
+
+    fn list_aside(&self) -> io::Result<Vec<String>> {
+        Ok(self.aside.lock().keys().cloned().collect())
+    }
+
+    fn remove_aside(&self, label: &str) -> io::Result<()> {
+        self.aside.lock().remove(label);
         Ok(())
     }
 }

@@ -22,6 +22,11 @@ pub trait Disk: Send + Sync {
     /// Succeeds also when there is no such file.
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Durably gives those of these files that exist a second name, in the folder `set-aside/LABEL`.
+    fn link_aside(&self, label: &str, names: &[String]) -> io::Result<()>;
+    /// The labels of all that is set aside.
+    fn list_aside(&self) -> io::Result<Vec<String>>;
+    fn remove_aside(&self, label: &str) -> io::Result<()>;
 }
 
 /// An open file. It stays usable after its name is removed. Writes are durable only after [`File::sync`].

@@ -87,7 +87,8 @@ impl Store {
             self.copy.tick();
         }
         self.take_damage_reports();
-        if self.maintenance.is_running {
+        // A file that is yet to be linked must not be removed.
+        if self.maintenance.is_running || self.log.is_setting_aside() {
             return None;
         }
         self.retire_segments();
@@ -119,6 +120,14 @@ impl Store {
             Outcome::ValuesScrubbed(sweep) => self.values_scrubbed(sweep),
             Outcome::FramesScrubbed(file, next) => self.frames_scrubbed(&file, next),
         }
+    }
+
+    /// Keeps the present state, whatever follows, as hard links in `set-aside/LABEL`. With the
+    /// `others`, that folder opens like the data folder did. It is there after the next sync.
+    pub fn set_aside(&mut self, label: String, others: &[&str]) {
+        let files = self.files().into_iter().map(|file| file.name.clone());
+        let names = files.chain(others.iter().map(ToString::to_string));
+        self.log.set_aside(label, names.collect());
     }
 
     pub(crate) fn segments_lost(&mut self, ids: impl IntoIterator<Item = u32>) {
