@@ -5,7 +5,7 @@
 //!
 //! | For | Read |
 //! |---|---|
-//! | Keys | [`derive`](mod@derive), [`crypto`] |
+//! | Keys | [`derive`](mod@derive), [`genesis`], [`crypto`] |
 //! | Who may take part | [`trust`], [`attest`], [`policy`], [`view`], [`seats`] |
 //! | The data | [`write`](mod@write), [`log`], [`carry`] |
 //! | A node and the registry | [`session`], [`status`], [`audit`] |
@@ -22,6 +22,7 @@ pub mod error;
 pub mod format;
 pub mod frames;
 pub mod frozen;
+pub mod genesis;
 pub mod ids;
 pub mod lease;
 pub mod limits;

@@ -15,6 +15,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
 
+use crate::aside::Tidying;
+
 pub struct Job(pub(crate) Work);
 
 pub struct Done(pub(crate) Finished);
@@ -39,6 +41,7 @@ pub(crate) enum Work {
     },
     Sync(SyncJob),
     Maintain(MaintenanceJob),
+    Tidy(Tidying),
     Piece {
         reader: Reader,
         request: CopyRequest,
@@ -55,6 +58,7 @@ pub(crate) enum Finished {
     Opened(Result<Opened, DiskError>),
     Synced(SyncDone),
     Maintained(Maintained),
+    Tidied,
     Piece {
         asker: IncarnationId,
         id: u64,
@@ -63,6 +67,7 @@ pub(crate) enum Finished {
 }
 
 pub(crate) struct Opened {
+    pub disk: Arc<dyn Disk>,
     pub store: Box<Store>,
     pub key_count: usize,
     /// Stored, but not applied.
@@ -107,13 +112,14 @@ impl Job {
                 seed,
                 tuning,
             } => Finished::Opened(
-                Store::open_tuned(disk, &keys, digest_key, &seed, tuning).map(|store| {
+                Store::open_tuned(disk.clone(), &keys, digest_key, &seed, tuning).map(|store| {
                     let headers = store.stored_headers();
                     let blocks = headers
                         .iter()
                         .filter_map(|header| store.block(&header.head().hash))
                         .collect();
                     Opened {
+                        disk,
                         store: Box::new(store),
                         key_count: keys.len(),
                         blocks,
@@ -122,6 +128,10 @@ impl Job {
             ),
             Work::Sync(job) => Finished::Synced(job.run()),
             Work::Maintain(job) => Finished::Maintained(job.run()),
+            Work::Tidy(tidying) => {
+                tidying.run();
+                Finished::Tidied
+            }
             Work::Piece {
                 reader,
                 request,

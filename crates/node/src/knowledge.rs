@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     crypto::SecretKey,
-    ids::PublicKey,
+    genesis::Genesis,
+    ids::{Hash, PublicKey},
     log::{Head, Header},
     session::Stamp,
     view::{SignedView, View, ViewUpdate},
@@ -30,6 +31,7 @@ pub(crate) struct Knowledge {
     unkept: Option<SignedView>,
     file_key: SecretKey,
     registry: PublicKey,
+    genesis: Genesis,
     /// The era in which the registry was caught behind. Nothing it says in that era counts again.
     rolled_back: Option<u32>,
     /// The head at the first confirm of this era or after a silence, which this node must apply before it serves.
@@ -51,9 +53,13 @@ pub(crate) struct Knowledge {
 impl Knowledge {
     pub fn new(setup: &Setup) -> Self {
         let file_key = setup.sealing_key.subkey("kedge view file", &[]);
+        let file = KeptFile::<SignedView>::open(FILE, &setup.disk, std::slice::from_ref(&file_key));
+        let mut genesis = Genesis::Unknown;
+        genesis.learn(file.get().and_then(|it| it.view.secret.anchored_hash()));
         Self {
             stamp: blank(0, 0),
-            file: KeptFile::open(FILE, &setup.disk, std::slice::from_ref(&file_key)),
+            file,
+            genesis,
             unkept: None,
             file_key,
             registry: setup.root.registry,
@@ -66,6 +72,35 @@ impl Knowledge {
             stored_at: None,
             time_moved_at: [None; 2],
         }
+    }
+
+    /// What the data folder says comes first, since it says what the data there belongs to.
+    pub fn know(&mut self, genesis: Genesis) {
+        if self.genesis == Genesis::Unknown {
+            self.genesis = genesis;
+        }
+    }
+
+    /// The disk has this anchored secret, and data under it, whatever its other files said.
+    pub fn hold(&mut self, secret: Hash, view: &View) {
+        self.genesis = Genesis::Made(secret);
+        if view.epoch > 0 {
+            self.check_genesis(view);
+        }
+    }
+
+    fn check_genesis(&mut self, view: &View) -> bool {
+        // † In any era: a view without this node's secret must replace neither its view nor its data.
+        let is_admitted = self.genesis.admits(&view.secret);
+        if !is_admitted {
+            tracing::error!(
+                known = ?self.genesis,
+                said = ?view.secret,
+                "the registry does not have this node's master secret: see docs/recovery.md"
+            );
+            self.rolled_back = self.rolled_back.max(Some(view.era));
+        }
+        is_admitted
     }
 
     pub fn signed_view(&self) -> Option<&SignedView> {
@@ -131,6 +166,10 @@ impl Knowledge {
             self.rolled_back = self.rolled_back.max(Some(signed.view.era));
             return None;
         }
+        if !self.check_genesis(&signed.view) {
+            return None;
+        }
+        self.genesis.learn(signed.view.secret.anchored_hash());
         let view = signed.view.clone();
         self.unkept = Some(signed);
         Some(view)

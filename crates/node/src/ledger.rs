@@ -14,6 +14,7 @@ use kedge_core::{
 use kedge_store::{DiskError, Maintained, Store, SyncDone};
 
 use crate::{
+    aside::Asides,
     context::Context,
     job::{Opened, Work},
     relay::Ack,
@@ -34,6 +35,7 @@ pub(crate) struct Ledger {
     pub store: Box<Store>,
     /// Whether a confirm that started after the disk was read has found the registry not behind it.
     pub is_checked: bool,
+    asides: Asides,
     key_count: usize,
     applied: Head,
     /// This process has stored every block above this height.
@@ -75,6 +77,7 @@ impl Ledger {
             )
         });
         let mut ledger = Self {
+            asides: Asides::new(opened.disk, opened.store.applied()),
             store: opened.store,
             is_checked: false,
             key_count: opened.key_count,
@@ -269,6 +272,12 @@ impl Ledger {
         self.on_chain = false;
     }
 
+    /// Call it before acting on anything from a view of this era.
+    pub fn enter_era(&mut self, era: u32) {
+        let tip = self.tip_header().clone();
+        self.asides.on_era(era, &tip, &mut self.store);
+    }
+
     /// Applies all that it can, and returns those blocks.
     pub fn apply(&mut self) -> Vec<Block> {
         let reachable = |head: &Head| {
@@ -288,13 +297,19 @@ impl Ledger {
             return Vec::new();
         };
         let blocks = self.chain_to(target);
-        blocks.iter().for_each(|block| self.store.apply(block));
+        self.asides.on_reached(self.store.applied());
+        for block in &blocks {
+            self.store.apply(block);
+            self.asides.on_reached(block.header());
+        }
         self.reach(target);
         blocks
     }
 
     /// Jumps to an anchored block. The state is not whole again until it has been copied.
     pub fn begin_copy(&mut self, header: &Header) {
+        self.asides.before_copy(&mut self.store);
+        self.asides.on_reached(header);
         self.store.begin_copy(header);
         (self.first_height, self.is_readable) = (header.height, false);
         self.reach(header.head());
@@ -399,7 +414,11 @@ impl Ledger {
             self.syncing = Some(claim);
             cx.start(Work::Sync(job));
         }
-        self.news(self.store.is_synced().then_some(claim)?)
+        let is_synced = self.store.is_synced();
+        if self.asides.may_tidy() && is_synced && self.on_chain && claim.whole {
+            cx.start(Work::Tidy(self.asides.tidy(self.applied.height)));
+        }
+        self.news(is_synced.then_some(claim)?)
     }
 
     fn news(&mut self, ack: Ack) -> Option<Ack> {

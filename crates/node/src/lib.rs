@@ -11,6 +11,7 @@
 //! | A join | `enrolment`, `secret`, `fetcher`, `source`, `node/standing` |
 
 mod api;
+mod aside;
 mod context;
 mod enrolment;
 mod fetcher;

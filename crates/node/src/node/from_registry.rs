@@ -184,6 +184,9 @@ impl Node {
                 ledger.on_era();
             }
         }
+        if let Some(ledger) = &mut self.ledger {
+            ledger.enter_era(self.cx.view.era);
+        }
         self.permits.on_view(&self.cx.view);
         self.relay.on_view(old.epoch, &self.cx);
         if let Some(sequencer) = self.role.sequencer_mut() {

@@ -8,7 +8,7 @@ mod standing;
 
 use std::{sync::Arc, time::Duration};
 
-use kedge_core::{error::Error, log::Head, status::Refusal};
+use kedge_core::{error::Error, genesis::Genesis, log::Head, status::Refusal};
 use kedge_store::{DiskError, Tuning};
 
 use self::{
@@ -110,6 +110,12 @@ impl Node {
             tuning,
             cx,
         }
+    }
+
+    /// With this, it follows no registry that has forgotten the genesis or tells of another.
+    pub fn knowing(mut self, genesis: Genesis) -> Self {
+        self.knowledge.know(genesis);
+        self
     }
 
     pub fn gate(&self) -> Arc<Gate> {
@@ -284,6 +290,7 @@ impl Node {
             }
             (Finished::Opened(Ok(opened)), _) => {
                 let ledger = self.ledger.insert(Ledger::new(opened));
+                ledger.enter_era(self.cx.view.era);
                 tracing::info!(
                     height = ledger.applied().height,
                     whole = ledger.store.is_whole(),
@@ -302,7 +309,7 @@ impl Node {
             (Finished::Piece { asker, id, result }, _) => {
                 self.source.on_piece(asker, id, result, &mut self.cx)
             }
-            (Finished::Synced(_) | Finished::Maintained(_), None) => {}
+            (Finished::Synced(_) | Finished::Maintained(_), None) | (Finished::Tidied, _) => {}
         }
     }
 
@@ -319,6 +326,7 @@ impl Node {
             Opening::Failed(_, retry) => self.cx.due(*retry),
         };
         if is_due && let Some(secret) = secret.anchored() {
+            self.knowledge.hold(secret.hash(), &self.cx.view);
             let digest_key = secret.digest_key();
             self.opening = Opening::Started;
             let seed = self.cx.fresh_seed();

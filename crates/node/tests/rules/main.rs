@@ -4,6 +4,7 @@
 //! doing nothing.
 
 mod acks;
+mod aside;
 mod exchange;
 mod gaps;
 mod quotas;

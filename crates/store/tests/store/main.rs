@@ -1,5 +1,6 @@
 //! The store against a model of the anchored log, on disks that misbehave.
 
+mod aside;
 mod blocks;
 mod copies;
 mod damage;

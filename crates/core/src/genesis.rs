@@ -1,0 +1,41 @@
+//! What a process knows of its cluster's one genesis, apart from what the registry says.
+//!
+//! A registry that is restored from the log that `init` wrote looks new. Only memory from
+//! elsewhere can keep it from making a second master secret.
+
+use crate::{ids::Hash, view::SecretState};
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Genesis {
+    /// It may be yet to come.
+    #[default]
+    Unknown,
+    /// It is over, or must never come.
+    Past,
+    /// It made the secret with this hash.
+    Made(Hash),
+}
+
+impl Genesis {
+    /// Whether a registry that says this can be of the cluster's one history.
+    pub fn admits(self, secret: &SecretState) -> bool {
+        match self {
+            Self::Unknown => true,
+            Self::Past => secret.is_anchored(),
+            Self::Made(hash) => secret.anchored_hash() == Some(hash),
+        }
+    }
+
+    /// Only the first hash stays.
+    pub fn learn(&mut self, anchored: Option<Hash>) {
+        if let (Self::Unknown | Self::Past, Some(hash)) = (*self, anchored) {
+            *self = Self::Made(hash);
+        }
+    }
+}
+
+impl SecretState {
+    pub fn anchored_hash(&self) -> Option<Hash> {
+        self.hash().filter(|_| self.is_anchored())
+    }
+}

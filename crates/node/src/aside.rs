@@ -1,0 +1,108 @@
+//! Keeping a state that this node gives up, until it can show that nothing in it is lost.
+//!
+//! | Label | Made | Removed |
+//! |---|---|---|
+//! | `recovery-ERA-HEIGHT-HASH` | On hearing of a recovery | Once the recovered chain has passed through the same state. Otherwise only by hand |
+//! | `copy-ERA-HEIGHT` | Before a copy over a usable state, whose source may die half way | Once a later state of that era is whole and on disk |
+
+use std::sync::Arc;
+
+use kedge_core::log::{Digest, ERA_SHIFT, Header};
+use kedge_store::{Disk, Store};
+
+use crate::{knowledge, secret};
+
+/// With these, what is set aside boots as a data folder.
+const OTHER_FILES: &[&str] = &[secret::FILE, knowledge::FILE];
+
+pub(crate) struct Asides {
+    disk: Arc<dyn Disk>,
+    /// The newest that the disk or the view has shown.
+    era: u32,
+    /// The label and the state of what was set aside for a recovery, until that state comes again.
+    in_doubt: Option<(String, Digest)>,
+    /// Labels whose states came again.
+    cleared: Vec<String>,
+    /// True at first, since an earlier process may have left some.
+    may_have_copies: bool,
+}
+
+/// Removes what has been superseded.
+pub(crate) struct Tidying {
+    disk: Arc<dyn Disk>,
+    cleared: Vec<String>,
+    era: u32,
+    height: u64,
+}
+
+impl Asides {
+    pub fn new(disk: Arc<dyn Disk>, applied: &Header) -> Self {
+        Self {
+            disk,
+            era: (applied.version >> ERA_SHIFT) as u32,
+            in_doubt: None,
+            cleared: Vec::new(),
+            may_have_copies: true,
+        }
+    }
+
+    /// † A recovery may have resumed from a chain that lacks this node's writes, so they are set aside first.
+    pub fn on_era(&mut self, era: u32, tip: &Header, store: &mut Store) {
+        if era > self.era && tip.height > 0 {
+            let label = format!("recovery-{era}-{}-{:.8}", tip.height, tip.head().hash);
+            tracing::warn!(
+                "keeps its data in set-aside/{label}, which goes only if the recovery has kept all of it"
+            );
+            store.set_aside(label.clone(), OTHER_FILES);
+            self.in_doubt = Some((label, tip.digest));
+        }
+        self.era = self.era.max(era);
+    }
+
+    /// † A copy breaks up the old state before the new one is here, and the old may be the last there is.
+    pub fn before_copy(&mut self, store: &mut Store) {
+        let height = store.applied().height;
+        if height > 0 && store.has_all_records() && self.in_doubt.is_none() {
+            store.set_aside(format!("copy-{}-{height}", self.era), OTHER_FILES);
+            self.may_have_copies = true;
+        }
+    }
+
+    /// `header` is anchored in the present era.
+    pub fn on_reached(&mut self, header: &Header) {
+        let cleared = (self.in_doubt).take_if(|(_, digest)| *digest == header.digest);
+        self.cleared.extend(cleared.map(|(label, _)| label));
+    }
+
+    pub fn may_tidy(&self) -> bool {
+        self.may_have_copies || !self.cleared.is_empty()
+    }
+
+    /// For once the state at `height`, anchored in the present era, is whole and on disk.
+    pub fn tidy(&mut self, height: u64) -> Tidying {
+        self.may_have_copies = false;
+        Tidying {
+            disk: self.disk.clone(),
+            cleared: std::mem::take(&mut self.cleared),
+            era: self.era,
+            height,
+        }
+    }
+}
+
+impl Tidying {
+    pub fn run(self) {
+        let prefix = format!("copy-{}-", self.era);
+        let is_superseded = |label: &String| {
+            let height = label.strip_prefix(&prefix).and_then(|it| it.parse().ok());
+            self.cleared.contains(label) || height.is_some_and(|it: u64| it < self.height)
+        };
+        let labels = self.disk.list_aside().unwrap_or_default();
+        for label in labels.into_iter().filter(is_superseded) {
+            match self.disk.remove_aside(&label) {
+                Ok(()) => tracing::info!("removed set-aside/{label}, of which nothing is lost"),
+                Err(error) => tracing::warn!("cannot remove set-aside/{label}: {error}"),
+            }
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! What a node keeps when a recovery, a copy or a second genesis would take its data.
+
+use kedge_core::{
+    ids::Hash,
+    log::{Block, Digest, Header},
+    status::Refusal,
+    view::{Change, SecretState},
+};
+use kedge_node::{Answer, Message};
+use kedge_store::Disk;
+
+use crate::script::*;
+
+fn labels(script: &Script) -> Vec<String> {
+    script.disk.list_aside().unwrap()
+}
+
+/// A child of the anchored head that says it leads to another state.
+fn with_writes(script: &Script) -> Block {
+    block(Header {
+        digest: Digest([7; 16]),
+        ..child_of(&script.header).header().clone()
+    })
+}
+
+/// Resumes from the anchored head.
+fn recover(script: &mut Script) {
+    script.view.era += 1;
+    script.stamp.era += 1;
+    script.replace(OTHER);
+    script.confirm();
+    script.pass(SECOND);
+}
+
+#[test]
+fn writes_that_a_recovery_leaves_out_stay_set_aside() {
+    for has_more in [false, true] {
+        let mut script = Script::serving();
+        if has_more {
+            script.spread(&with_writes(&script));
+        }
+        recover(&mut script);
+        let labels = labels(&script);
+        assert_eq!(labels.len(), usize::from(has_more));
+        for label in labels {
+            let names = script.disk.aside(&label).unwrap().list().unwrap();
+            assert!(names.contains(&"secret".into()) && names.len() > 2);
+        }
+    }
+}
+
+#[test]
+fn a_state_stays_set_aside_until_the_copy_over_it_is_whole() {
+    for is_complete in [false, true] {
+        let mut script = Script::serving();
+        let mut far = with_writes(&script).header().clone();
+        far.height += 100;
+        if is_complete {
+            far.digest = Digest::default();
+        }
+        script.anchor(&block(far));
+        script.confirm();
+        let ((peer, id, _), answer) = (
+            script.await_question(),
+            Answer::CopyFrom(script.header.clone()),
+        );
+        script.hear(peer, Message::Answer { id, answer });
+        script.pass(SECOND);
+        let expected: &[&str] = if is_complete { &[] } else { &["copy-0-1"] };
+        assert_eq!(labels(&script), expected);
+    }
+}
+
+#[test]
+fn a_view_with_another_secret_is_refused_in_any_era_and_replaces_nothing() {
+    let mut script = Script::serving();
+    let first = script.view.secret;
+    let (generation, hash) = (0, Hash::of_bytes(b"another"));
+    script.change(Change::Secret(SecretState::Anchored { generation, hash }));
+    recover(&mut script);
+    script.commit();
+    script.confirm();
+    assert_eq!(script.refusal(), Some(Refusal::RegistryRolledBack));
+    assert_eq!(
+        script.node.gate().standing().view.as_ref().unwrap().secret,
+        first
+    );
+    assert_eq!(script.fence().view.unwrap().view.secret, first);
+}

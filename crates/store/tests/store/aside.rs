@@ -1,0 +1,57 @@
+//! States that are set aside.
+
+use std::sync::Arc;
+
+use kedge_store::{Disk, FsDisk};
+
+use crate::support::*;
+
+fn open_aside(node: &Node, label: &str) -> Node {
+    let mut opened = Node::new(2);
+    opened.disk = Arc::new(node.disk.aside(label).unwrap());
+    opened.reopen();
+    opened
+}
+
+#[test]
+fn a_state_that_was_set_aside_opens_whole_after_a_copy_has_replaced_it() {
+    let (old, new) = (history(500, 2), history(300, 5));
+    let (source, mut node) = (Node::with(1, &new), Node::new(2));
+    node.follow(&old);
+    node.store.set_aside("old".into(), &[]);
+    node.store.begin_copy(&new.header);
+    node.copy_from(&source);
+    node.settle();
+    node.assert_holds(&new);
+    open_aside(&node, "old").assert_holds(&old);
+}
+
+#[test]
+fn nothing_replaces_a_state_on_disk_before_it_is_set_aside() {
+    let (old, new) = (history(500, 2), history(300, 5));
+    let mut node = Node::with(2, &old);
+    node.store.set_aside("old".into(), &[]);
+    node.store.begin_copy(&new.header);
+    node.disk.set_full(true);
+    assert!(!node.sync() && node.store.maintain().is_none());
+    node.disk.set_full(false);
+    assert!(node.sync());
+    open_aside(&node, "old").assert_holds(&old);
+}
+
+#[test]
+fn links_outlast_their_files_and_missing_files_are_passed_over() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = FsDisk::new(folder.path()).unwrap();
+    disk.create("a").unwrap().write_at(0, b"kept").unwrap();
+    let names = ["a".into(), "gone".into()];
+    (0..2).for_each(|_| disk.link_aside("x", &names).unwrap());
+    disk.remove("a").unwrap();
+    let kept = std::fs::read(folder.path().join("set-aside/x/a")).unwrap();
+    assert_eq!(
+        (kept, disk.list_aside().unwrap()),
+        (b"kept".into(), vec!["x".into()])
+    );
+    disk.remove_aside("x").unwrap();
+    assert!(disk.list_aside().unwrap().is_empty());
+}
