@@ -1,15 +1,23 @@
 //! The admins' rules: who administers, which code runs, and which clients may ask.
 
+mod clients;
+mod shared;
+mod standing;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
     sync::Arc,
 };
 
+pub use clients::{ClientId, Expiry, RevokedClients, Scope};
 use serde::{Deserialize, Serialize};
+pub use shared::{Shared, digest};
+pub use standing::{Moment, Standing, Subject};
 
 use crate::{
     error::{Code, Error},
+    format::since_2,
     ids::{AppId, AppName, Hash, NodeId, PublicKey},
     trust::{AdminSet, Succession, TrustRoot},
 };
@@ -28,7 +36,15 @@ pub struct Policy {
     /// By the hash of the certificate.
     pub client_cas: BTreeMap<Hash, Arc<ClientCa>>,
     /// A revoked app stays, so that its name is never reused.
-    pub apps: BTreeMap<AppName, App>,
+    pub apps: Shared<BTreeMap<AppName, App>>,
+    /// Kept for the day that they are restored.
+    #[serde(with = "since_2")]
+    pub revoked_cas: BTreeMap<Hash, Arc<ClientCa>>,
+    #[serde(with = "since_2")]
+    pub revoked_clients: BTreeMap<Scope, RevokedClients>,
+    /// The last word on all that was ever revoked. The fields above follow it.
+    #[serde(with = "since_2")]
+    pub standings: Shared<BTreeMap<Subject, Standing>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -68,7 +84,35 @@ pub struct App {
     pub id: AppId,
     pub quota: Quota,
     pub revoked: bool,
+    /// Only in format 1. Later they are in [`Policy::revoked_clients`].
     pub revoked_instances: BTreeSet<String>,
+    #[serde(with = "since_2")]
+    pub fate: Fate,
+    #[serde(with = "since_2")]
+    pub rates: Rates,
+}
+
+/// Whether a revoked app's keys and secrets are to go for good.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fate {
+    #[default]
+    Kept,
+    /// The admins may confirm `order` from this Unix time on. No clock completes it.
+    Doomed {
+        order: Hash,
+        from_ms: u64,
+    },
+    Destroyed,
+}
+
+/// How many requests a second an app may make at each node. `None` is the node's own default.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rates {
+    /// Each key of a batch counts.
+    pub derives: Option<u32>,
+    pub reads: Option<u32>,
+    pub writes: Option<u32>,
 }
 
 /// What an app may store, counting current values only.
@@ -139,6 +183,14 @@ pub enum PolicyChange {
     App(AppName, Quota),
     RevokeApp(AppName),
     RevokeInstance(AppName, String),
+    /// From format 2 on, this and `Clients` take the place of the revocations above.
+    Standing(Subject, Standing),
+    /// Revokes them until the expiry, or without one restores them.
+    Clients(Scope, Vec<ClientId>, Moment, Option<Expiry>),
+    /// Drops the revoked clients that expire by then.
+    Lapse(Expiry),
+    Fate(AppName, Fate),
+    Rates(AppName, Rates),
 }
 
 impl Policy {
@@ -152,7 +204,10 @@ impl Policy {
             banned_platforms: BTreeSet::new(),
             revoked_issuers: BTreeSet::new(),
             client_cas: BTreeMap::new(),
-            apps: BTreeMap::new(),
+            apps: Shared::default(),
+            revoked_cas: BTreeMap::new(),
+            revoked_clients: BTreeMap::new(),
+            standings: Shared::default(),
         };
         let ca = ClientCa {
             der: root.client_ca.clone(),
@@ -173,7 +228,11 @@ impl Policy {
         if app.revoked {
             return forbid("this app has been revoked");
         }
-        if app.revoked_instances.contains(&caller.instance) {
+        let (scope, name) = Scope::of(app.id, &caller.instance);
+        let revoked = self.revoked_clients.get(&scope);
+        if app.revoked_instances.contains(&caller.instance)
+            || revoked.is_some_and(|revoked| revoked.contains(ClientId::of(name)))
+        {
             return forbid(
                 "this instance has been revoked; ask for a certificate under a new instance name",
             );
@@ -181,7 +240,9 @@ impl Policy {
         if !self.client_cas.contains_key(&caller.ca) {
             return forbid("this certificate's CA is no longer trusted; ask for a new certificate");
         }
-        if time_ms > caller.expires_ms {
+        if time_ms > caller.expires_ms
+            || revoked.is_some_and(|it| it.has_outlived(caller.expires_ms))
+        {
             return forbid("this certificate has expired; ask for a new one");
         }
         Ok(app)
@@ -196,21 +257,17 @@ impl Policy {
         Ok(app)
     }
 
-    /// Whether all that `older` revoked for good is revoked here too.
     pub fn keeps_revocations_of(&self, older: &Self) -> bool {
-        let keeps_release = |(release, state): (&Hash, &ReleaseState)| {
-            *state != ReleaseState::Revoked || self.releases.get(release) == Some(state)
-        };
-        let keeps_app = |(name, old): (&AppName, &App)| {
-            self.apps.get(name).is_some_and(|app| {
-                app.revoked >= old.revoked
-                    && app.revoked_instances.is_superset(&old.revoked_instances)
-            })
-        };
-        self.banned_platforms.is_superset(&older.banned_platforms)
-            && self.revoked_issuers.is_superset(&older.revoked_issuers)
-            && older.releases.iter().all(keeps_release)
-            && older.apps.iter().all(keeps_app)
+        let mut merged = self.clone();
+        merged.keep_revocations_of_format_1(older);
+        merged == *self
+    }
+
+    /// Without the revoked clients' ids, which may be millions. It is fit only to be shown.
+    pub fn outline(&self) -> Self {
+        let mut outline = self.clone();
+        (outline.revoked_clients.values_mut()).for_each(RevokedClients::outline);
+        outline
     }
 
     /// The registry checks a change before it makes it; this only carries it out.
@@ -247,15 +304,38 @@ impl Policy {
             PolicyChange::RevokeInstance(name, instance) => {
                 self.app_mut(name).revoked_instances.insert(instance);
             }
+            PolicyChange::Standing(subject, standing) => self.pronounce(subject, standing),
+            PolicyChange::Clients(scope, ids, at, expiry) => {
+                let revoked = self.revoked_clients.entry(scope).or_default();
+                match expiry {
+                    Some(expiry) => revoked.revoke(&ids, at, expiry),
+                    None => revoked.restore(&ids, at),
+                }
+            }
+            PolicyChange::Lapse(by) => {
+                let tables = self.revoked_clients.values_mut();
+                (tables.filter(|it| it.has_lapses(by))).for_each(|it| it.lapse(by));
+            }
+            PolicyChange::Fate(name, fate) => {
+                if fate == Fate::Destroyed {
+                    self.revoked_clients.remove(&Scope::App(name.id()));
+                }
+                let app = self.app_mut(name);
+                app.fate = fate;
+                app.revoked |= fate != Fate::Kept;
+            }
+            PolicyChange::Rates(name, rates) => self.app_mut(name).rates = rates,
         }
     }
 
     fn app_mut(&mut self, name: AppName) -> &mut App {
-        self.apps.entry(name).or_insert_with_key(|name| App {
+        self.apps.edit().entry(name).or_insert_with_key(|name| App {
             id: name.id(),
             quota: Quota::default(),
             revoked: false,
             revoked_instances: BTreeSet::new(),
+            fate: Fate::Kept,
+            rates: Rates::default(),
         })
     }
 }

@@ -11,12 +11,12 @@ use crate::{
     crypto::{Signed, Statement},
     format::{Format, since_2},
     ids::{Hash, IncarnationId, NodeId, PublicKey, SealKey},
-    policy::{Policy, PolicyChange},
+    policy::{self, Policy, PolicyChange},
     seats::{Seat, Seats},
     trust::TrustRoot,
 };
 
-/// Cheap to clone. Waiting and revoked nodes have no slot.
+/// Cheap to clone. Waiting nodes have no slot.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     /// The newest that servers may write and send. It never falls.
@@ -43,7 +43,7 @@ pub struct Slot {
     pub leaving: bool,
     /// Holds the claimed secret. Means nothing once the secret is anchored.
     pub holds_claim: bool,
-    /// `None` after its release was revoked; the slot still counts.
+    /// `None` after it or its release was revoked; the slot still counts.
     pub incarnation: Option<Incarnation>,
 }
 
@@ -162,15 +162,51 @@ impl View {
             Change::Vacate(seat) => drop(self.slots.remove(&seat)),
             Change::Secret(secret) => self.secret = secret,
             Change::RotateKeys => self.key_generation += 1,
-            Change::Format(format) => self.format = format,
+            Change::Format(format) => self.raise(format),
         }
     }
 
     pub fn seal(&self) -> ViewSeal {
         ViewSeal {
             epoch: self.epoch,
-            hash: Hash::of("kedge view", self),
+            hash: match self.format {
+                Format::V1 => Hash::of("kedge view", self),
+                _ => policy::digest("kedge view", self),
+            },
         }
+    }
+
+    /// Adds all that `other` has revoked, unless it was restored since.
+    pub fn keep_revocations(&mut self, other: &Self) {
+        self.raise(other.format);
+        self.key_generation = self.key_generation.max(other.key_generation);
+        let policy = Arc::make_mut(&mut self.policy);
+        if self.format == Format::V1 {
+            return policy.keep_revocations_of_format_1(&other.policy);
+        }
+        let mut other = other.clone();
+        other.raise(self.format);
+        policy.keep_revocations(&other.policy);
+    }
+
+    /// Whether this view knows of all that `older` has revoked.
+    pub fn keeps_revocations_of(&self, older: &Self) -> bool {
+        let mut merged = self.clone();
+        merged.keep_revocations(older);
+        merged.policy == self.policy
+    }
+
+    /// Whether the slot's platform, or its issuer, is revoked.
+    pub fn is_banned(&self, slot: &Slot) -> bool {
+        self.policy.banned_platforms.contains(&slot.node)
+            || (slot.issuer).is_some_and(|key| self.policy.revoked_issuers.contains(&key))
+    }
+
+    fn raise(&mut self, format: Format) {
+        if self.format == Format::V1 && format > Format::V1 {
+            Arc::make_mut(&mut self.policy).raise_to_format_2();
+        }
+        self.format = self.format.max(format);
     }
 
     pub fn seat_of_node(&self, node: &NodeId) -> Option<Seat> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kedge_core::{
     ids::{Hash, Nonce},
     log::Header,
-    policy::{Policy, PolicyChange, ReleaseState},
+    policy::PolicyChange,
     session::Stamp,
     view::{View, ViewSeal},
 };
@@ -117,19 +117,6 @@ impl State {
 
 /// Adds to `view` all that `other` has revoked for good.
 pub(crate) fn keep_revocations(view: &mut View, other: &View) {
-    view.format = view.format.max(other.format);
-    view.key_generation = view.key_generation.max(other.key_generation);
-    let (ours, theirs): (&mut Policy, _) = (Arc::make_mut(&mut view.policy), &other.policy);
-    ours.banned_platforms.extend(&theirs.banned_platforms);
-    ours.revoked_issuers.extend(&theirs.revoked_issuers);
-    let releases = theirs.releases.iter();
-    (ours.releases).extend(releases.filter(|(_, state)| **state == ReleaseState::Revoked));
-    for (name, app) in &theirs.apps {
-        if app.revoked {
-            ours.apply(PolicyChange::RevokeApp(name.clone()));
-        }
-        for instance in &app.revoked_instances {
-            ours.apply(PolicyChange::RevokeInstance(name.clone(), instance.clone()));
-        }
-    }
+    Arc::make_mut(&mut view.policy).keep_revocations_of_format_1(&other.policy);
+    view.keep_revocations(other);
 }

@@ -1,0 +1,265 @@
+//! Revoked clients, in a table where one more costs about the same among a million as among none.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
+
+use super::{Moment, Shared};
+use crate::ids::{AppId, AppName, Hash};
+
+/// A change copies and hashes one leaf and the list of leaves. At a million, each is tens of kilobytes.
+const MAX_LEAF_ENTRIES: usize = 1024;
+const HOUR_MS: u64 = 3_600_000;
+
+/// Whose clients a table lists.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Scope {
+    /// By the instance in their `kedge://` URI.
+    App(AppId),
+    /// By any other URI, whichever app a CA's mappings give it.
+    Uris,
+}
+
+/// The hash of a client's name within its [`Scope`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClientId([u8; 8]);
+
+/// When the last certificate of a revoked client has expired, in hours of Unix time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Expiry(u32);
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevokedClients {
+    /// In the order of their ids. None is empty.
+    leaves: Shared<Vec<Shared<Leaf>>>,
+    count: u32,
+    /// Whoever was revoked by then, and is not listed, has been restored.
+    restored_at: Moment,
+    /// Entries that expire by then are gone.
+    lapsed: Expiry,
+    /// No entry expires sooner.
+    next_lapse: Expiry,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+struct Leaf(Vec<[u8; 16]>);
+
+#[derive(Clone, Copy, PartialEq)]
+struct Entry {
+    id: ClientId,
+    at: Moment,
+    expiry: Expiry,
+}
+
+impl Scope {
+    /// The one name under which a client is revoked. † It does not depend on the CA's mappings, so
+    /// no new mapping can bring the client back under another.
+    pub fn of(app: AppId, instance: &str) -> (Self, &str) {
+        let Some((scheme, rest)) = instance.split_once("://") else {
+            return (Self::App(app), instance);
+        };
+        let native = || {
+            let (app, rest) = rest.split_once('/').filter(|_| scheme == "kedge")?;
+            let (name, access) = rest.split_once('/')?;
+            let app = Self::App(app.parse::<AppName>().ok()?.id());
+            matches!(access, "read" | "write").then_some((app, name))
+        };
+        native().unwrap_or((Self::Uris, instance))
+    }
+}
+
+impl ClientId {
+    pub fn of(name: &str) -> Self {
+        Self(Hash::of_bytes(name.as_bytes()).truncated())
+    }
+}
+
+impl Expiry {
+    pub const NEVER: Self = Self(u32::MAX);
+
+    /// Rounds up, so that the registry looks for lapsed entries only once an hour.
+    pub fn after(unix_ms: u64) -> Self {
+        u32::try_from(unix_ms.div_ceil(HOUR_MS)).map_or(Self::NEVER, Self)
+    }
+
+    /// The last one that has passed.
+    pub fn before(unix_ms: u64) -> Self {
+        Self(u32::try_from(unix_ms / HOUR_MS).map_or(u32::MAX - 1, |it| it.min(u32::MAX - 1)))
+    }
+
+    pub fn unix_ms(self) -> u64 {
+        u64::from(self.0) * HOUR_MS
+    }
+}
+
+impl Default for RevokedClients {
+    fn default() -> Self {
+        Self {
+            leaves: Shared::default(),
+            count: 0,
+            restored_at: Moment::default(),
+            lapsed: Expiry(0),
+            next_lapse: Expiry::NEVER,
+        }
+    }
+}
+
+impl RevokedClients {
+    pub fn count(&self) -> usize {
+        self.count as usize
+    }
+
+    pub fn contains(&self, id: ClientId) -> bool {
+        self.get(id).is_some()
+    }
+
+    /// † What a lapsed entry barred stays barred, even if the clocks that ended it were wrong.
+    pub fn has_outlived(&self, expires_ms: u64) -> bool {
+        self.lapsed.0 > 0 && expires_ms <= self.lapsed.unix_ms()
+    }
+
+    pub fn has_lapses(&self, by: Expiry) -> bool {
+        self.next_lapse <= by
+    }
+
+    /// Only the count remains.
+    pub(super) fn outline(&mut self) {
+        self.leaves = Shared::default();
+    }
+
+    pub(super) fn revoke(&mut self, ids: &[ClientId], now: Moment, expiry: Expiry) {
+        let at = now.after(self.restored_at);
+        ids.iter()
+            .for_each(|&id| self.add(Entry { id, at, expiry }));
+    }
+
+    pub(super) fn restore(&mut self, ids: &[ClientId], now: Moment) {
+        self.restored_at = now.after(self.restored_at);
+        for &id in ids {
+            if let Some(entry) = self.remove(id) {
+                self.restored_at = self.restored_at.max(entry.at);
+            }
+        }
+    }
+
+    pub(super) fn lapse(&mut self, by: Expiry) {
+        let (gone, kept): (Vec<_>, Vec<_>) = self.entries().partition(|it| it.expiry <= by);
+        self.lapsed = gone.iter().map(|it| it.expiry).fold(self.lapsed, Ord::max);
+        self.next_lapse = (kept.iter().map(|it| it.expiry)).fold(Expiry::NEVER, Ord::min);
+        self.count = kept.len() as u32;
+        let leaf = |entries: &[Entry]| Leaf(entries.iter().map(|it| it.pack()).collect()).into();
+        self.leaves = Vec::from_iter(kept.chunks(MAX_LEAF_ENTRIES / 2).map(leaf)).into();
+    }
+
+    /// Adds the entries of `other` that were neither restored nor lapsed here.
+    pub(super) fn keep(&mut self, other: &Self) {
+        if self.leaves == other.leaves && self.lapsed == other.lapsed {
+            return;
+        }
+        let same: BTreeSet<_> = self.leaves.iter().map(Shared::digest).collect();
+        let leaves = (other.leaves.iter()).filter(|leaf| !same.contains(&leaf.digest()));
+        for entry in leaves.flat_map(|leaf| leaf.entries()) {
+            // † An older view must not undo a restoration.
+            if entry.at > self.restored_at && entry.expiry > self.lapsed {
+                self.add(entry);
+            }
+        }
+        self.lapsed = self.lapsed.max(other.lapsed);
+    }
+
+    fn entries(&self) -> impl Iterator<Item = Entry> {
+        self.leaves.iter().flat_map(|leaf| leaf.entries())
+    }
+
+    /// The leaf for `id`, and its place in that leaf, or the place that it would take.
+    fn find(&self, id: ClientId) -> (usize, Result<usize, usize>) {
+        let id_of = |packed: &[u8; 16]| u64::from_be_bytes(Entry::unpack(packed).id.0);
+        let id = u64::from_be_bytes(id.0);
+        let after = self.leaves.partition_point(|leaf| id_of(&leaf.0[0]) <= id);
+        let leaf = after.saturating_sub(1);
+        let place = |leaf: &Shared<Leaf>| leaf.0.binary_search_by_key(&id, id_of);
+        (leaf, self.leaves.get(leaf).map_or(Err(0), place))
+    }
+
+    fn get(&self, id: ClientId) -> Option<Entry> {
+        let (leaf, place) = self.find(id);
+        let place = place.ok()?;
+        Some(Entry::unpack(&self.leaves[leaf].0[place]))
+    }
+
+    fn add(&mut self, mut entry: Entry) {
+        match self.find(entry.id) {
+            (leaf, Ok(place)) => {
+                let old = Entry::unpack(&self.leaves[leaf].0[place]);
+                // † Or one admin could end a revocation, by repeating it with an early expiry.
+                entry.expiry = entry.expiry.max(old.expiry);
+                entry.at = entry.at.max(old.at);
+                if entry != old {
+                    self.leaves.edit()[leaf].edit().0[place] = entry.pack();
+                }
+            }
+            (leaf, Err(place)) => {
+                let leaves = self.leaves.edit();
+                leaves.resize_with(leaves.len().max(1), Shared::default);
+                let entries = &mut leaves[leaf].edit().0;
+                entries.insert(place, entry.pack());
+                if entries.len() > MAX_LEAF_ENTRIES {
+                    let upper = Leaf(entries.split_off(MAX_LEAF_ENTRIES / 2));
+                    entries.shrink_to_fit();
+                    leaves.insert(leaf + 1, upper.into());
+                }
+                self.count = self.count.saturating_add(1);
+                self.next_lapse = self.next_lapse.min(entry.expiry);
+            }
+        }
+    }
+
+    fn remove(&mut self, id: ClientId) -> Option<Entry> {
+        let (leaf, place) = self.find(id);
+        let (place, leaves) = (place.ok()?, self.leaves.edit());
+        let packed = leaves[leaf].edit().0.remove(place);
+        if leaves[leaf].0.is_empty() {
+            leaves.remove(leaf);
+        }
+        self.count = self.count.saturating_sub(1);
+        Some(Entry::unpack(&packed))
+    }
+}
+
+impl Entry {
+    fn pack(self) -> [u8; 16] {
+        let id = u128::from(u64::from_be_bytes(self.id.0));
+        (id << 64 | u128::from(self.at.0) << 32 | u128::from(self.expiry.0)).to_be_bytes()
+    }
+
+    fn unpack(packed: &[u8; 16]) -> Self {
+        let bits = u128::from_be_bytes(*packed);
+        Self {
+            id: ClientId(((bits >> 64) as u64).to_be_bytes()),
+            at: Moment((bits >> 32) as u32),
+            expiry: Expiry(bits as u32),
+        }
+    }
+}
+
+impl Leaf {
+    fn entries(&self) -> impl Iterator<Item = Entry> {
+        self.0.iter().map(Entry::unpack)
+    }
+}
+
+/// As plain bytes, so that a whole view is encoded at the speed of a copy.
+impl Serialize for Leaf {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0.as_flattened())
+    }
+}
+
+impl<'de> Deserialize<'de> for Leaf {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match <&[u8]>::deserialize(deserializer)?.as_chunks() {
+            (entries @ [_, ..], []) => Ok(Self(entries.to_vec())),
+            _ => Err(D::Error::custom("a leaf holds one or more whole entries")),
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! Revocations that can be undone, and how two histories of them are merged.
+//!
+//! Of two views, the later word on a subject wins. Epochs can't say which is later, since a
+//! registry that was rolled back counts them again, so each word carries its cluster time.
+
+use std::{collections::BTreeMap, fmt};
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClientId, Expiry, Fate, Policy, PolicyChange, ReleaseState, Scope};
+use crate::ids::{AppId, AppName, Hash, NodeId, PublicKey};
+
+/// What can be revoked, besides single clients.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    App(AppName),
+    Node(NodeId),
+    Issuer(PublicKey),
+    Release(Hash),
+    ClientCa(Hash),
+}
+
+/// Seconds of cluster time, moved on where needed to follow the last word on the same subject.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Moment(pub(super) u32);
+
+/// The last word on a subject. Of two in one moment, the revocation is the greater.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Standing {
+    pub at: Moment,
+    pub revoked: bool,
+}
+
+impl Moment {
+    pub fn of(time_ms: u64) -> Self {
+        // Wild clocks must leave room for later words.
+        Self((time_ms / 1000).min(u64::from(u32::MAX - (1 << 28))) as u32)
+    }
+
+    pub(super) fn after(self, earlier: Self) -> Self {
+        self.max(Self(earlier.0.saturating_add(1)))
+    }
+}
+
+impl Policy {
+    /// Whether the last word on it is a revocation. Format 1 keeps no such words.
+    pub fn is_revoked(&self, subject: &Subject) -> bool {
+        self.standings.get(subject).is_some_and(|it| it.revoked)
+    }
+
+    /// The changes that revoke these clients until `expiry`, or with `None` restore them.
+    pub fn client_changes<'a>(
+        app: AppId,
+        instances: impl IntoIterator<Item = &'a str>,
+        at: Moment,
+        expiry: Option<Expiry>,
+    ) -> impl Iterator<Item = PolicyChange> {
+        let change = move |(scope, ids)| PolicyChange::Clients(scope, ids, at, expiry);
+        ClientId::by_scope(app, instances).into_iter().map(change)
+    }
+
+    /// What format 1 has revoked, as format 2 says it.
+    pub fn revocations_of_format_1(&self) -> Vec<PolicyChange> {
+        let (at, revoked) = (Moment::default(), true);
+        let releases = (self.releases.iter()).filter(|(_, it)| **it == ReleaseState::Revoked);
+        let apps = self.apps.iter().filter(|(_, app)| app.revoked);
+        let subjects = (self.banned_platforms.iter().copied().map(Subject::Node))
+            .chain(self.revoked_issuers.iter().copied().map(Subject::Issuer))
+            .chain(releases.map(|(&release, _)| Subject::Release(release)))
+            .chain(apps.map(|(name, _)| Subject::App(name.clone())));
+        let clients = self.apps.values().flat_map(|app| {
+            let names = app.revoked_instances.iter().map(String::as_str);
+            Self::client_changes(app.id, names, at, Some(Expiry::NEVER))
+        });
+        let change = |subject| PolicyChange::Standing(subject, Standing { at, revoked });
+        subjects.map(change).chain(clients).collect()
+    }
+
+    pub(crate) fn raise_to_format_2(&mut self) {
+        for change in self.revocations_of_format_1() {
+            self.apply(change);
+        }
+        for app in self.apps.edit().values_mut() {
+            app.revoked_instances.clear();
+        }
+    }
+
+    /// Takes each word of `other` that is later than this policy's. Both are of one format.
+    pub(crate) fn keep_revocations(&mut self, other: &Self) {
+        for (name, _) in (other.apps.iter()).filter(|(_, app)| app.fate == Fate::Destroyed) {
+            if !self.is_destroyed(name) {
+                self.apply(PolicyChange::Fate(name.clone(), Fate::Destroyed));
+            }
+        }
+        for (subject, &standing) in other.standings.iter() {
+            // † The later word wins, so a recovery undoes neither a revocation nor a restoration.
+            if self.standings.get(subject) < Some(&standing) {
+                self.set_standing(subject.clone(), standing);
+            }
+        }
+        let destroyed = self.apps.values().filter(|app| app.fate == Fate::Destroyed);
+        let destroyed: Vec<_> = destroyed.map(|app| Scope::App(app.id)).collect();
+        for (scope, theirs) in &other.revoked_clients {
+            if !destroyed.contains(scope) {
+                self.revoked_clients.entry(*scope).or_default().keep(theirs);
+            }
+        }
+    }
+
+    /// Format 1's revocations are for good, so merging them is a union.
+    pub fn keep_revocations_of_format_1(&mut self, other: &Self) {
+        self.banned_platforms.extend(&other.banned_platforms);
+        self.revoked_issuers.extend(&other.revoked_issuers);
+        let releases = other.releases.iter();
+        (self.releases).extend(releases.filter(|(_, state)| **state == ReleaseState::Revoked));
+        for (name, app) in other.apps.iter() {
+            if app.revoked {
+                self.apply(PolicyChange::RevokeApp(name.clone()));
+            }
+            if !app.revoked_instances.is_empty() {
+                let ours = &mut self.app_mut(name.clone()).revoked_instances;
+                *ours = &*ours | &app.revoked_instances;
+            }
+        }
+    }
+
+    pub(super) fn pronounce(&mut self, subject: Subject, mut standing: Standing) {
+        let last = self.standings.get(&subject).map(|last| last.at);
+        standing.at = standing.at.after(last.unwrap_or_default());
+        self.set_standing(subject, standing);
+    }
+
+    fn set_standing(&mut self, subject: Subject, standing: Standing) {
+        self.standings.edit().insert(subject.clone(), standing);
+        match (subject, standing.revoked) {
+            (Subject::App(name), true) => self.app_mut(name).revoked = true,
+            // † What is destroyed never comes back, with half of its secrets or none.
+            (Subject::App(name), false) if self.is_destroyed(&name) => {}
+            (Subject::App(name), false) => {
+                let app = self.app_mut(name);
+                (app.revoked, app.fate) = (false, Fate::Kept);
+            }
+            (Subject::Node(node), true) => _ = self.banned_platforms.insert(node),
+            (Subject::Node(node), false) => _ = self.banned_platforms.remove(&node),
+            (Subject::Issuer(key), true) => _ = self.revoked_issuers.insert(key),
+            (Subject::Issuer(key), false) => _ = self.revoked_issuers.remove(&key),
+            (Subject::Release(hash), true) => _ = self.releases.insert(hash, ReleaseState::Revoked),
+            (Subject::Release(hash), false) => {
+                let state = self.releases.entry(hash).or_insert(ReleaseState::Allowed);
+                if *state == ReleaseState::Revoked {
+                    *state = ReleaseState::Allowed;
+                }
+            }
+            (Subject::ClientCa(hash), true) => {
+                self.revoked_cas.extend(self.client_cas.remove_entry(&hash));
+            }
+            (Subject::ClientCa(hash), false) => {
+                self.client_cas.extend(self.revoked_cas.remove_entry(&hash));
+            }
+        }
+    }
+
+    fn is_destroyed(&self, name: &AppName) -> bool {
+        (self.apps.get(name)).is_some_and(|app| app.fate == Fate::Destroyed)
+    }
+}
+
+impl ClientId {
+    /// Sorted, which makes a long list quicker to add.
+    pub fn by_scope<'a>(
+        app: AppId,
+        instances: impl IntoIterator<Item = &'a str>,
+    ) -> BTreeMap<Scope, Vec<Self>> {
+        let mut scopes = BTreeMap::<_, Vec<_>>::new();
+        for instance in instances {
+            let (scope, name) = Scope::of(app, instance);
+            scopes.entry(scope).or_default().push(Self::of(name));
+        }
+        for ids in scopes.values_mut() {
+            ids.sort_unstable();
+            ids.dedup();
+        }
+        scopes
+    }
+}
+
+impl fmt::Display for Subject {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::App(app) => write!(f, "app {app}"),
+            Self::Node(node) => write!(f, "node {node}"),
+            Self::Issuer(key) => write!(f, "issuer {key}"),
+            Self::Release(release) => write!(f, "release {release}"),
+            Self::ClientCa(hash) => write!(f, "client CA {hash}"),
+        }
+    }
+}
