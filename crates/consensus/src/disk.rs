@@ -128,6 +128,10 @@ impl Disk {
         self.needs_rewrite = true;
     }
 
+    pub fn rewrite(&mut self) {
+        self.needs_rewrite = true;
+    }
+
     /// Adds entries that follow the last one.
     pub fn extend(&mut self, entries: Vec<Entry>, committed: u64) {
         if let Some(log) = &mut self.log {

@@ -103,6 +103,11 @@ impl<M: StateMachine> Replica<M> {
         self.cx.disk.stored(ticket);
     }
 
+    /// Makes the next write one that replaces all records.
+    pub fn rewrite_log(&mut self) {
+        self.cx.disk.rewrite();
+    }
+
     /// Ends in `Applied` or `Abandoned`. Proposals between two polls travel and are stored together.
     pub fn propose(&mut self, command: Vec<u8>) -> Result<ProposalId, ProposeError> {
         let id = ProposalId(self.proposals + 1);

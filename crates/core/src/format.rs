@@ -9,6 +9,8 @@ use std::{cell::Cell, fmt};
 
 use serde::{Deserialize, Serialize};
 
+use crate::ids::Nonce;
+
 /// What a cluster's servers may write and send.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Format(pub u8);
@@ -20,6 +22,11 @@ impl Format {
     /// This release reads every format up to this one.
     pub const NEWEST: Self = Self::V2;
 
+    /// Those that this release reads, oldest first.
+    pub fn all() -> impl Iterator<Item = Self> {
+        (Self::V1.0..=Self::NEWEST.0).map(Self)
+    }
+
     pub fn is_known(self) -> bool {
         (Self::V1..=Self::NEWEST).contains(&self)
     }
@@ -29,6 +36,26 @@ impl Format {
         let mut bytes = Vec::new();
         write_oldest(value, &mut bytes);
         Self(bytes[0])
+    }
+
+    /// A node names its newest format in the top byte of each ping's id, which 0.1.0 only echoes.
+    pub fn in_ping(self, micros: u64) -> u64 {
+        u64::from(self.0) << 56 | micros
+    }
+
+    /// The reverse of [`Self::in_ping`].
+    pub fn of_ping(id: u64) -> (Self, u64) {
+        (Self((id >> 56) as u8).max(Self::V1), id & (u64::MAX >> 8))
+    }
+
+    /// A replica names its newest format in its attestation's nonce, which 0.1.0 leaves zero.
+    pub fn in_nonce(self) -> Nonce {
+        Nonce(u128::from(self.0).to_le_bytes())
+    }
+
+    /// The reverse of [`Self::in_nonce`].
+    pub fn of_nonce(nonce: Nonce) -> Self {
+        Self(nonce.0[0]).max(Self::V1)
     }
 
     /// Serde hands a field no context, so the format in hand is kept for the length of one call.
@@ -97,13 +124,12 @@ pub mod since_2 {
 /// Appends the number of the oldest format that holds the value, then the value as postcard.
 pub(crate) fn write_oldest<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
     let start = buffer.len();
-    let fits = |number| {
+    let is_written = Format::all().any(|format| {
         buffer.truncate(start);
-        buffer.push(number);
+        buffer.push(format.0);
         let write = || postcard::serialize_with_flavor(value, Appended(buffer));
-        Format(number).during(write).is_ok()
-    };
-    let is_written = (Format::V1.0..=Format::NEWEST.0).any(fits);
+        format.during(write).is_ok()
+    });
     assert!(is_written, "Kedge's types always encode");
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_core::{ids::Nonce, session::ToRegistry};
+use kedge_core::{format::Format, ids::Nonce, session::ToRegistry};
 use rand::Rng;
 
 use crate::context::Context;
@@ -82,7 +82,7 @@ impl Replicas {
 
     pub fn on_pong(&mut self, slot: u8, id: u64, nonce: Nonce, ready: bool, now: Duration) {
         if let Some(replica) = self.slots.get_mut(usize::from(slot)) {
-            let took = now.saturating_sub(Duration::from_micros(id));
+            let took = now.saturating_sub(Duration::from_micros(Format::of_ping(id).1));
             // Rises slowly, since one slow answer says more about load than about distance.
             replica.round_trip = Some(replica.round_trip.map_or(took, |old| {
                 took.min(old + old / 4 + Duration::from_millis(1))
@@ -110,7 +110,7 @@ impl Replicas {
                 cx.tell_registry(
                     slot as u8,
                     ToRegistry::Ping {
-                        id: cx.now.as_micros() as u64,
+                        id: Format::NEWEST.in_ping(cx.now.as_micros() as u64),
                     },
                 );
             }

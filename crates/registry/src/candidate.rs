@@ -2,6 +2,7 @@
 
 use kedge_core::{
     attest::{Issuer, PlatformCertificate, Role},
+    format::{Format, since_2},
     ids::{Hash, IncarnationId, NodeId, Nonce},
     policy::{Policy, ReleaseState},
     session::Registration,
@@ -27,6 +28,9 @@ pub(crate) struct Candidate {
     pub incarnation: Incarnation,
     platform_lineage: Lineage,
     release_lineage: Lineage,
+    /// The view's format when it asked, or its own newest if that is older.
+    #[serde(with = "since_2")]
+    pub reads: Format,
 }
 
 /// The admin sets, after the trust root's, through which an endorsement was verified.
@@ -99,6 +103,7 @@ impl Candidate {
             },
             platform_lineage: Lineage::of(successions),
             release_lineage: Lineage::of(&attestation.release.successions),
+            reads: Format::V1,
         };
         Ok((candidate, attested.claims.nonce))
     }
@@ -113,6 +118,13 @@ impl Candidate {
             return Err(Refusal::Revoked);
         }
         self.release_lineage.check_release(release, policy)?;
+        // † It would take its platform's slot, and then understand nothing.
+        if self.reads < view.format {
+            let format = view.format;
+            return rejected(&format!(
+                "its release can't read this cluster's format, {format}: run a newer one"
+            ));
+        }
         if view.seat_of_node(&self.node).is_some() {
             return Ok(());
         }

@@ -270,7 +270,8 @@ impl Registry {
                 }),
             };
         }
-        if let Err(why) = state.check_order(&order.signed) {
+        let checked = state.check_order(&order.signed);
+        if let Err(why) = checked.and_then(|()| self.check_readers(&mut order.signed)) {
             return Some(Answer::Refused(why));
         }
         if !is_recovery {

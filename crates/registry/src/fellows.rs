@@ -7,6 +7,7 @@ use std::{
 
 use kedge_core::{
     attest::{Attestation, Role},
+    format::Format,
     ids::{Hash, IncarnationId, NodeId},
     policy::{Policy, ReleaseState},
     trust::TrustRoot,
@@ -28,6 +29,7 @@ pub(crate) struct Fellows {
     /// Processes to greet.
     links: BTreeSet<IncarnationId>,
     attested: BTreeMap<IncarnationId, Fellow>,
+    format: Format,
 }
 
 pub(crate) struct Fellow {
@@ -35,6 +37,8 @@ pub(crate) struct Fellow {
     pub node: NodeId,
     pub region: String,
     pub release: Hash,
+    /// The newest format that it reads.
+    pub reads: Format,
     /// Its wall clock, and when that was heard.
     pub vote: Option<(u64, Duration)>,
 }
@@ -58,14 +62,16 @@ impl Fellow {
             node: attested.node,
             region: attested.platform.region,
             release: attested.claims.measurement,
+            reads: Format::of_nonce(attested.claims.nonce),
             vote: None,
         })
     }
 }
 
 impl Fellows {
-    pub fn new(hello: Hello) -> Self {
+    pub fn new(hello: Hello, format: Format) -> Self {
         Self {
+            format,
             hello,
             links: BTreeSet::new(),
             attested: BTreeMap::new(),
@@ -110,6 +116,9 @@ impl Fellows {
             Lineage::of(&hello.attestation.release.successions)
                 .check_release(&fellow.release, policy)
                 .map_err(|why| format!("its release is not allowed ({why}): upgrade it"))?;
+            if fellow.reads < self.format {
+                return Err(format!("it can't read format {}: upgrade it", self.format));
+            }
             self.attested.insert(from, fellow);
         }
         self.links.insert(from);
@@ -120,6 +129,8 @@ impl Fellows {
     }
 
     pub fn follow(&mut self, view: &View) {
+        self.format = view.format;
+        self.attested.retain(|_, it| it.reads >= view.format);
         if view.epoch > self.hello.pins.epoch {
             self.hello.pins = Pins::of(view);
         }

@@ -21,6 +21,7 @@ mod message;
 mod nodes;
 mod pace;
 mod publisher;
+mod readers;
 mod replica;
 mod rounds;
 mod state;
@@ -29,6 +30,6 @@ mod status;
 mod tests;
 
 pub use api::*;
-pub use log_file::first_log;
+pub use log_file::{first_log, is_own_log};
 pub use message::PeerMessage;
 pub use replica::Registry;

@@ -6,6 +6,7 @@
 use kedge_consensus::Write;
 use kedge_core::{
     crypto::{Cipher, SecretKey},
+    format::Format,
     ids::Nonce,
     trust::{RegistryRoot, TrustRoot},
 };
@@ -14,8 +15,6 @@ use rand::CryptoRng;
 use crate::{StartError, Store, Ticket, state::State};
 
 const MAGIC: &[u8] = b"kedge registry log\n";
-/// The version of the header and the frames. Each record names its own format.
-const FRAMING: u8 = 1;
 
 /// The log file with which a slot of a new cluster starts unattended.
 pub fn first_log(
@@ -29,11 +28,21 @@ pub fn first_log(
         replace: true,
         record: kedge_consensus::first_record(&State::first(trust)),
     };
-    LogFile::new(root, sealing_key).seal(write, rng).bytes
+    let mut file = LogFile::new(root, sealing_key);
+    file.raise(trust.charter.format);
+    file.seal(write, rng).bytes
+}
+
+/// Whether these keys open the log file's first record.
+pub fn is_own_log(root: &RegistryRoot, sealing_key: &SecretKey, file: &[u8]) -> bool {
+    let records = LogFile::new(root, sealing_key).open(file);
+    records.is_ok_and(|records| !records.is_empty())
 }
 
 pub(crate) struct LogFile {
     key: SecretKey,
+    /// In the header, so that a release that can't read the records won't start and replace them.
+    format: Format,
     /// For the file that this process began.
     current: Option<Cipher>,
     /// In that file. The first is number 1.
@@ -44,15 +53,25 @@ impl LogFile {
     pub fn new(root: &RegistryRoot, sealing_key: &SecretKey) -> Self {
         Self {
             key: sealing_key.subkey("kedge registry log", &root.signing_key().public().0),
+            format: Format::V1,
             current: None,
             records: 0,
         }
     }
 
+    /// Returns whether the file must now be replaced.
+    pub fn raise(&mut self, format: Format) -> bool {
+        let is_higher = format > self.format;
+        self.format = self.format.max(format);
+        is_higher
+    }
+
     /// The records up to the first that is damaged: to the group, damage is a rollback.
     pub fn open(&self, file: &[u8]) -> Result<Vec<Vec<u8>>, StartError> {
         let (salt, mut rest) = match file.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
-            Some((&FRAMING, rest)) => rest.split_first_chunk().unwrap_or((&[0; 16], &[])),
+            Some((&format, rest)) if Format(format).is_known() => {
+                rest.split_first_chunk().unwrap_or((&[0; 16], &[]))
+            }
             Some((&version, _)) => return Err(StartError::Format(version)),
             None => return Ok(Vec::new()),
         };
@@ -71,7 +90,7 @@ impl LogFile {
         if write.replace {
             let salt = Nonce::random(rng);
             (self.current, self.records) = (Some(self.cipher(salt)), 0);
-            bytes = [MAGIC, &[FRAMING], &salt.0].concat();
+            bytes = [MAGIC, &[self.format.0], &salt.0].concat();
         }
         let cipher = self.current.as_ref().expect("the first write replaces");
         self.records += 1;

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
     crypto::SecretKey,
+    format::Format,
     ids::{Hash, IncarnationId, NodeId, Nonce},
     session::{Confirm, Confirmed, Fenced, Registration, Stamp, ToNode, ToRegistry},
     status::Refusal,
@@ -39,6 +40,16 @@ struct Applicant {
     registration: Box<Registration>,
     /// Whether it has attested to this replica's nonce.
     is_fresh: bool,
+    /// The newest format that it reads.
+    reads: Format,
+}
+
+impl Applicant {
+    fn candidate(&self, format: Format) -> Candidate {
+        let mut candidate = self.candidate.clone();
+        candidate.reads = self.reads.min(format);
+        candidate
+    }
 }
 
 impl Nodes {
@@ -64,8 +75,15 @@ impl Nodes {
         }
     }
 
-    fn nonce(&self, id: &IncarnationId) -> Nonce {
-        Nonce(Hash(*self.nonce_key.subkey("nonce", &id.0).expose()).truncated())
+    /// It depends on the format that the node's ping named, so its attestation shows that again.
+    fn nonce(&self, id: &IncarnationId, reads: Format) -> Nonce {
+        let context = [&id.0[..], &[reads.min(Format::NEWEST).0]].concat();
+        Nonce(Hash(*self.nonce_key.subkey("nonce", &context).expose()).truncated())
+    }
+
+    /// `None` unless this replica gave that process the nonce.
+    fn format_in(&self, id: &IncarnationId, nonce: Nonce) -> Option<Format> {
+        Format::all().find(|&reads| self.nonce(id, reads) == nonce)
     }
 }
 
@@ -82,7 +100,12 @@ impl Registry {
         match message {
             ToRegistry::Confirm(confirm) => self.confirm(from, is_seated, confirm),
             ToRegistry::Ping { id } => {
-                let nonce = self.nodes.nonce(&from);
+                let (reads, _) = Format::of_ping(id);
+                let seated = self.census.seated.get(&from);
+                if let Some(current) = seated.and_then(|it| it.slot.incarnation.as_ref()) {
+                    self.readers.record(current.release, reads);
+                }
+                let nonce = self.nodes.nonce(&from, reads);
                 let ready = self.is_ready() && !self.breaks.are_own_fault(self.now());
                 self.tell(from, ToNode::Pong { id, nonce, ready });
             }
@@ -139,20 +162,22 @@ impl Registry {
                 Ok(verified) => verified,
                 Err(refusal) => return self.reject(from, &registration, refusal),
             };
-            let is_fresh = nonce == self.nodes.nonce(&from) || known.is_some_and(|it| it.is_fresh);
+            let earlier = known.filter(|it| it.is_fresh).map(|it| it.reads);
+            let reads = self.nodes.format_in(&from, nonce).or(earlier);
             if !is_seated && self.nodes.applicants.len() >= 2 * MAX_SLOTS {
                 return;
             }
             let applicant = Applicant {
                 candidate,
                 registration,
-                is_fresh,
+                is_fresh: reads.is_some(),
+                reads: reads.unwrap_or(Format::NEWEST),
             };
             self.nodes.applicants.insert(from, applicant);
         }
         let applicant = &self.nodes.applicants[&from];
         if !is_seated && applicant.is_fresh && self.state().departure(&from).is_none() {
-            let candidate = applicant.candidate.clone();
+            let candidate = applicant.candidate(self.state().view.format);
             self.census.record_candidate(candidate.clone(), self.now());
             if self.news.candidates.len() < MAX_SLOTS {
                 self.news.candidates.push(candidate);
@@ -281,7 +306,9 @@ impl Registry {
     fn deny(&mut self, id: IncarnationId) {
         let (state, applicant) = (self.state(), self.nodes.applicants.get(&id));
         let verdict = match applicant {
-            Some(applicant) => state.may_seat(&applicant.candidate).err(),
+            Some(applicant) => state
+                .may_seat(&applicant.candidate(state.view.format))
+                .err(),
             None => state.departure(&id).cloned(),
         };
         // What a recovery has yet to replace is no ground to stop a node for good.

@@ -28,6 +28,7 @@ use crate::{
     nodes::Nodes,
     pace::Pace,
     publisher::Publisher,
+    readers::Readers,
     rounds::{Outcome, Rounds},
     state::{Decided, State},
 };
@@ -49,6 +50,7 @@ pub struct Registry {
     pub(crate) group: Replica<State>,
     pub(crate) fellows: Fellows,
     pub(crate) census: Census,
+    pub(crate) readers: Readers,
     pub(crate) rounds: Rounds,
     pub(crate) publisher: Publisher,
     pub(crate) nodes: Nodes,
@@ -83,7 +85,7 @@ impl Registry {
             return Err(StartError::WrongRoot);
         }
         let me = Fellow::verify(&config.attestation, &id, &trust)?;
-        let log_file = LogFile::new(&root, &config.sealing_key);
+        let mut log_file = LogFile::new(&root, &config.sealing_key);
         let place = kedge_consensus::Config {
             slots: trust.replicas.len().try_into().unwrap_or(u8::MAX),
             slot: me.slot,
@@ -91,6 +93,7 @@ impl Registry {
         };
         let group = Replica::new(place, State::blank(&trust), &log_file.open(log)?)?;
         let view = &group.machine().view;
+        log_file.raise(view.format);
         let pass = ReplicaPass {
             slot: me.slot,
             incarnation: id,
@@ -104,7 +107,8 @@ impl Registry {
         let mut census = Census::default();
         census.follow(view, Duration::ZERO);
         Ok(Self {
-            fellows: Fellows::new(hello),
+            fellows: Fellows::new(hello, view.format),
+            readers: Readers::default(),
             publisher: Publisher::new(key, cluster, view.clone()),
             nodes: Nodes::new(config.seed.subkey("kedge attestation nonces", &[])),
             desk: Desk::new(Nonce::random(&mut rng), group.machine().action_count()),
@@ -335,6 +339,9 @@ impl Registry {
         if self.publisher.follow(view) {
             self.fellows.follow(view);
             let changed = self.census.follow(view, self.timer.now());
+            if self.log_file.raise(view.format) {
+                self.group.rewrite_log();
+            }
             self.tell_of_standing(changed);
         }
     }

@@ -106,7 +106,7 @@ impl Registry {
         replicas
     }
 
-    fn heard_replicas(&self) -> Vec<ReplicaStatus> {
+    pub(crate) fn heard_replicas(&self) -> Vec<ReplicaStatus> {
         let processes = self.group.status().processes;
         let slots = (0..).zip(&self.fellows.hello.pins.platforms);
         let replica = |(slot, &platform)| {

@@ -11,7 +11,8 @@ use kedge_consensus::StateMachine;
 use kedge_core::{
     attest::Role,
     crypto::SigningKey,
-    ids::{Hash, IncarnationId, NodeId, Nonce, SealKey},
+    format::Format,
+    ids::{Hash, IncarnationId, NodeId, SealKey},
     log::{Head, Header},
     policy::{PolicyChange, ReleaseState},
     seats::Seat,
@@ -127,14 +128,14 @@ fn a_fellow_needs_its_own_pass_an_allowed_release_and_the_pinned_platform() {
             incarnation,
         };
         Hello {
-            attestation: keys.attest(&enclave, id, Nonce::default()),
+            attestation: keys.attest(&enclave, id, Format::NEWEST.in_nonce()),
             pass: signer.sign(&keys.trust.cluster(), pass),
             pins: Pins::of(&view),
         }
     };
     let good = hello("replica", &registry, id);
     let is_heard = |hello, view: &View| {
-        let mut fellows = Fellows::new(good.clone());
+        let mut fellows = Fellows::new(good.clone(), Format::NEWEST);
         let greeted = fellows.greet(id, hello, &keys.trust, &view.policy);
         greeted.is_ok() && fellows.get(&id).is_some()
     };

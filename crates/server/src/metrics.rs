@@ -1,22 +1,42 @@
 //! The metrics that every server has.
 
-use std::{fmt, net::SocketAddr};
+use std::{fmt, net::SocketAddr, sync::LazyLock};
 
 use anyhow::Result;
-use kedge_net::Traffic;
+use kedge_core::wire::DecodeError;
+use kedge_net::{Peer, Traffic};
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, EncodeMetric},
-    metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge},
+    metrics::{
+        MetricType,
+        counter::{ConstCounter, Counter},
+        gauge::ConstGauge,
+    },
     registry::Registry,
 };
 use tokio::net::TcpListener;
 
 use crate::process;
 
+static UNREADABLE: LazyLock<Counter> = LazyLock::new(Counter::default);
+
+/// Anyone can send one, so the log gets fewer and fewer of them.
+pub(crate) fn note_unreadable(Peer { id, role }: Peer, error: &DecodeError) {
+    let count = UNREADABLE.inc() + 1;
+    if count.is_power_of_two() {
+        tracing::warn!(
+            count,
+            "dropped a message from {role:?} {id:?}, which may run a newer release: {error}"
+        );
+    }
+}
+
 pub(crate) fn registry(traffic: impl Fn() -> Traffic + Send + Sync + 'static) -> Registry {
     let mut registry = Registry::with_prefix("kedge");
     registry.register_collector(Box::new(Links(traffic)));
+    let help = "Messages from other servers that this release can't read";
+    registry.register("link_unreadable_messages", help, UNREADABLE.clone());
     registry
 }
 

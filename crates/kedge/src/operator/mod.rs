@@ -4,6 +4,7 @@ mod admins;
 pub mod app;
 mod audit;
 mod ca;
+mod format;
 pub mod init;
 pub mod issue;
 pub mod machine;
@@ -43,6 +44,9 @@ pub enum Command {
     /// Choose which executables may run
     #[command(subcommand)]
     Release(release::Command),
+    /// Finish an upgrade
+    #[command(subcommand)]
+    Format(format::Command),
     /// Issue credentials to new key nodes, or let an autoscaler do so
     #[command(subcommand)]
     Platform(platform::Command),
@@ -72,6 +76,7 @@ impl Command {
             Self::App(command) => command.run(&mut operator()?),
             Self::Ca(command) => command.run(&mut operator()?),
             Self::Release(command) => command.run(operator),
+            Self::Format(command) => command.run(&mut operator()?),
             Self::Platform(command) => command.run(&mut operator()?),
             Self::Registry(command) => command.run(&mut operator()?),
             Self::Admin(command) => command.run(&mut operator()?),

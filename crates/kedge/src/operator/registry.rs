@@ -101,6 +101,9 @@ impl Registry {
                 Ok(Answer::Done { epoch }) => return Ok(epoch),
                 Ok(Answer::Pending(obstacle)) => obstacle,
                 Ok(other) => return Err(unexpected(other)),
+                Err(_) if matches!(order.statement.action, Action::RaiseFormat(_)) => {
+                    "no replica answers it, as when all still run release 0.1.0".into()
+                }
                 Err(unreachable) => unreachable.message,
             };
             if start.elapsed() > NOTICEABLE && obstacle != told && io::stderr().is_terminal() {

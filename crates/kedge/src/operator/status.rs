@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use clap::Args;
-use kedge_core::{ids::Hash, policy::ReleaseState};
+use kedge_core::{format::Format, ids::Hash, policy::ReleaseState};
 use kedge_server::overview::{Overview, Region, Release, findings::Health};
 
 use super::{Operator, Registry};
@@ -97,15 +97,21 @@ fn summary(overview: &Overview) -> String {
         .sequencer
         .map_or("none".into(), |id| format!("{id:.8}"));
     let secret = overview.secret_hash;
+    let raise = match overview.format < Format::NEWEST {
+        true => "; once every server is upgraded for good, run `kedge format raise`",
+        false => "",
+    };
     format!(
         "Key nodes: {serving} of {} serve; {} of {} members store data; {spare} can fail\n\
-         Log:       height {}, epoch {}, sequencer {sequencer}, secret's hash {}\n",
+         Log:       height {}, epoch {}, sequencer {sequencer}, secret's hash {}\n\
+         Format:    {}{raise}\n",
         nodes.len(),
         margin.members_storing,
         margin.members,
         overview.height,
         overview.epoch,
         secret.map_or("none".into(), |hash| format!("{hash:.16}")),
+        overview.format,
     )
 }
 

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use kedge_core::attest::{Attestation, BootKeys};
 use kedge_core::crypto::{SecretKey, UnsealKey};
 use kedge_core::derive::MasterSecret;
+use kedge_core::format::Format;
 use kedge_core::ids::{ClusterId, IncarnationId, Nonce};
 use kedge_core::log::Header;
 use kedge_core::session::{Confirm, Registration, ToNode, ToRegistry};
@@ -137,7 +138,9 @@ impl Actor {
     /// Whatever it has been told, it asks for everything.
     fn ask_everyone(&self) {
         let Some(attestation) = self.attestation.clone() else {
-            return self.tell_registry(&ToRegistry::Ping { id: 0 });
+            return self.tell_registry(&ToRegistry::Ping {
+                id: Format::NEWEST.in_ping(0),
+            });
         };
         let advertised = |port: &kedge_server::config::Port| port.advertised(port.listen);
         self.tell_registry(&ToRegistry::Register(Box::new(Registration {

@@ -1,8 +1,9 @@
 //! Admins' orders: who may give them, what they do, and the chain that records them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_core::{
+    format::since_2,
     ids::{AppName, Hash, NodeId, PublicKey},
     policy::{Policy, PolicyChange, Quota, ReleaseState},
     status::Refusal,
@@ -15,6 +16,7 @@ use super::State;
 use crate::{
     admin::{Action, ActionRecord, Order, Revocation},
     candidate::Lineage,
+    readers::check_nodes,
 };
 
 /// An order lapses this many actions after it was made, while its record is still kept.
@@ -37,6 +39,9 @@ pub(crate) struct SignedOrder {
     heirs: Option<Lineage>,
     /// For a succession: who signed the new set.
     appointers: Vec<PublicKey>,
+    /// For a raise of the format: the releases that are known to read it.
+    #[serde(with = "since_2")]
+    pub readers: BTreeSet<Hash>,
 }
 
 impl SignedOrder {
@@ -57,6 +62,7 @@ impl SignedOrder {
             heirs: (is_recovery && endorsed.verify(trust).is_ok())
                 .then(|| Lineage::of(&endorsed.successions)),
             appointers,
+            readers: BTreeSet::new(),
         }
     }
 
@@ -100,13 +106,7 @@ impl State {
     pub fn check_order(&self, signed: &SignedOrder) -> Result<(), String> {
         signed.check_signers(&self.view.policy)?;
         let order = &signed.order;
-        let needed = order.action.format();
-        require(
-            needed <= self.view.format,
-            format!(
-                "this needs format {needed}: upgrade every server, then run `kedge format raise`"
-            ),
-        )?;
+        order.action.check_format(self.view.format)?;
         let may_lapse = match &order.action {
             Action::Recover(_) => return Ok(()),
             Action::Revoke(revocation) => matches!(revocation, Revocation::ClientCa(_)),
@@ -206,6 +206,8 @@ impl State {
                         self.view.format
                     ),
                 )?;
+                // A node may have rebooted into an older release since a replica checked.
+                check_nodes(&self.view, format, &signed.readers)?;
                 self.change(Change::Format(format));
             }
             Action::Revoke(revocation) => self.revoke(revocation)?,

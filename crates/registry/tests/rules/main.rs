@@ -2,6 +2,7 @@
 
 mod anchors;
 mod confirms;
+mod formats;
 mod joining;
 mod orders;
 mod recovery;

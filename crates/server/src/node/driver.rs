@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use super::log::StandingLog;
-use crate::process::Timer;
+use crate::{metrics, process::Timer};
 
 /// Events between two polls. Those in one batch share a confirm or a block.
 const BATCH: usize = 1024;
@@ -159,7 +159,7 @@ impl Inbox for Events {
         };
         match event {
             Ok(event) => _ = self.0.send((event, charge)).await,
-            Err(error) => tracing::debug!("dropped a message from {role:?} {id:?}: {error}"),
+            Err(error) => metrics::note_unreadable(Peer { id, role }, &error),
         }
     }
 

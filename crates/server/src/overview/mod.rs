@@ -9,6 +9,7 @@ pub(crate) mod page;
 use std::collections::BTreeMap;
 
 use kedge_core::{
+    format::Format,
     ids::{Hash, NodeId},
     policy::ReleaseState,
 };
@@ -27,6 +28,7 @@ pub struct Overview {
     pub findings: Vec<Finding>,
     /// False if the registry has no quorum, so that the rest may be stale.
     pub confirmed: bool,
+    pub format: Format,
     pub era: u32,
     pub epoch: u64,
     pub term: u64,
@@ -79,6 +81,7 @@ impl Overview {
             },
             findings,
             confirmed: status.confirmed,
+            format: status.view.format,
             era: status.view.era,
             epoch: status.view.epoch,
             term: status.stamp.term,

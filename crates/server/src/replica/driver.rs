@@ -16,7 +16,8 @@ use tokio::sync::mpsc;
 
 use super::{Health, QUEUE, STRANGER_MESSAGE_BYTES, log};
 use crate::{
-    ask::PATIENCE, boot::Question, config::host_of, overview::page, process::Timer, x509::Ca,
+    ask::PATIENCE, boot::Question, config::host_of, metrics, overview::page, process::Timer,
+    x509::Ca,
 };
 
 const LINK_CHECK: Duration = Duration::from_millis(100);
@@ -213,7 +214,7 @@ impl Inbox for Inputs {
         };
         match input {
             Ok(input) => _ = self.0.send(input).await,
-            Err(error) => tracing::debug!("dropped a message from {role:?} {id:?}: {error}"),
+            Err(error) => metrics::note_unreadable(Peer { id, role }, &error),
         }
     }
 

@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kedge_core::{
     attest::{Enclave, Role},
+    format::Format,
     ids::Nonce,
     trust::RegistryRoot,
 };
@@ -80,7 +81,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
     // It has no pass to show yet.
     let endpoint = boot.endpoint(Badge::Node).dialling_from(config.listen.ip());
     let attestation = tokio::select! {
-        attestation = boot.attest(&endpoint, &config.authorities, Nonce::default) => attestation,
+        attestation = boot.attest(&endpoint, &config.authorities, || Format::NEWEST.in_nonce()) => attestation,
         () = signals.next() => return Ok(()),
     };
     let question = boot.question(&endpoint, Nonce::default());

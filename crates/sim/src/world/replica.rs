@@ -5,7 +5,7 @@ use std::time::Duration;
 use kedge_core::{
     attest::{BootKeys, Enclave, StandIn},
     crypto::SecretKey,
-    ids::Nonce,
+    format::Format,
     session::{Admission, Stamp, ToNode},
     wire,
 };
@@ -81,7 +81,7 @@ impl World {
             root: self.keys.root.clone(),
             sealing_key: enclave.sealing_key(),
             incarnation: boot.incarnation,
-            attestation: self.keys.attest(enclave, boot, Nonce::default()),
+            attestation: self.keys.attest(enclave, boot, Format::NEWEST.in_nonce()),
             seed: seed.clone(),
         };
         let log = self.processes[pid].mount.disk.contents().remove(LOG);

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kedge_core::{
     attest::{Enclave, PlatformCredential, Role},
+    format::Format,
     ids::*,
     log::Header,
     session::*,
@@ -60,6 +61,16 @@ enum Packet {
     Disk(IncarnationId, Store),
 }
 
+/// A release that says that it reads only format 1.
+pub const OLD_RELEASE: Hash = Hash([0xd1; 32]);
+
+fn newest_format(release: Hash) -> Format {
+    match release {
+        OLD_RELEASE => Format::V1,
+        _ => Format::NEWEST,
+    }
+}
+
 pub fn block(term: u64, height: u64) -> Header {
     Header {
         term,
@@ -71,8 +82,13 @@ pub fn block(term: u64, height: u64) -> Header {
 impl World {
     /// A registry with a settled leader, and no nodes.
     pub fn with_replicas(count: usize) -> Self {
+        Self::at_format(count, Format::NEWEST)
+    }
+
+    pub fn at_format(count: usize, format: Format) -> Self {
         let mut rng = ChaCha20Rng::seed_from_u64(1);
-        let keys = Keys::new(count, &mut rng);
+        let mut keys = Keys::new(count, &mut rng);
+        keys.trust.charter.format = format;
         let replica = |slot: usize| {
             let role = Role::Replica { slot: slot as u8 };
             let credential = keys.credential(seed("replica", slot), REGIONS[slot % 3], role);
@@ -134,7 +150,11 @@ impl World {
             root: keys.root.clone(),
             sealing_key: enclave.sealing_key(),
             incarnation: id,
-            attestation: keys.attest(&enclave, id, Nonce::default()),
+            attestation: keys.attest(
+                &enclave,
+                id,
+                newest_format(self.replicas[slot].release).in_nonce(),
+            ),
             seed: seed("boot", self.counter as usize),
         };
         let mut registry = Registry::new(config, &self.replicas[slot].disk).unwrap();

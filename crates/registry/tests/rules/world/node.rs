@@ -213,7 +213,8 @@ impl Node {
         }
         (self.boot.talk_at, self.boot.reported) = (now + 400, Some(progress.clone()));
         let Some(nonce) = self.boot.nonce else {
-            return vec![ToRegistry::Ping { id: 0 }];
+            let id = super::newest_format(self.release.statement.measurement).in_ping(0);
+            return vec![ToRegistry::Ping { id }];
         };
         let view = self.view.as_ref().map(|it| &it.view);
         let has_keys = self.boot.keys.len() > view.map_or(0, |it| it.key_generation as usize);

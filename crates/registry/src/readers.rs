@@ -1,0 +1,77 @@
+//! Which releases read which formats, so that no raise leaves a server behind.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kedge_core::{format::Format, ids::Hash, view::View};
+
+use crate::{Registry, admin::Action, state::SignedOrder};
+
+/// The newest format of each release, as attested processes that run it have said.
+#[derive(Default)]
+pub(crate) struct Readers(BTreeMap<Hash, Format>);
+
+impl Readers {
+    pub fn record(&mut self, release: Hash, reads: Format) {
+        self.0.insert(release, reads);
+    }
+
+    fn of(&self, format: Format) -> BTreeSet<Hash> {
+        let able = self.0.iter().filter(|&(_, &reads)| reads >= format);
+        able.map(|(&release, _)| release).collect()
+    }
+}
+
+impl Action {
+    /// Whether a cluster at this format can carry it out.
+    pub fn check_format(&self, format: Format) -> Result<(), String> {
+        match self.format() {
+            needed if needed > format => Err(format!(
+                "this needs format {needed}: upgrade every server, then run `kedge format raise`"
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Registry {
+    /// Checks an order that raises the format, and notes in it the releases that read that format.
+    pub(crate) fn check_readers(&self, signed: &mut SignedOrder) -> Result<(), String> {
+        let Action::RaiseFormat(format) = signed.order.action else {
+            return Ok(());
+        };
+        signed.readers = self.readers.of(format);
+        for replica in self.heard_replicas() {
+            let reads = |id| {
+                let me = (id == self.id).then_some(&self.me);
+                (me.or_else(|| self.fellows.get(&id))).is_some_and(|it| it.reads >= format)
+            };
+            let (slot, processes) = (replica.slot, &replica.processes);
+            // † A replica that can't read the order would stop for good when it met it in the log.
+            if processes.is_empty() || !processes.iter().all(|it| reads(it.incarnation)) {
+                return Err(format!(
+                    "registry slot {slot} is silent, or can't read format {format}: \
+                     start or upgrade it first"
+                ));
+            }
+        }
+        signed.readers.insert(self.me.release);
+        check_nodes(&self.state().view, format, &signed.readers)
+    }
+}
+
+/// Whether the release of every slot is among `readers`.
+pub(crate) fn check_nodes(
+    view: &View,
+    format: Format,
+    readers: &BTreeSet<Hash>,
+) -> Result<(), String> {
+    let mut slots = view.incarnations();
+    match slots.find(|(_, _, current)| !readers.contains(&current.release)) {
+        Some((_, slot, current)) => Err(format!(
+            "node {} has release {:.16}, which is not known to read format {format}: \
+             upgrade, start or remove that node first",
+            slot.node, current.release
+        )),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,67 @@
+//! The format rises only once every server reads it, and older releases stay out afterwards.
+
+use kedge_core::{format::Format, status::Refusal};
+use kedge_registry::admin::Action;
+
+use crate::world::{OLD_RELEASE, World, keys::RELEASE};
+
+const RAISE: Action = Action::RaiseFormat(Format::V2);
+
+fn at_format_1() -> World {
+    World::at_format(3, Format::V1).with_members(3)
+}
+
+fn reboot_node(world: &mut World, node: usize, release: kedge_core::ids::Hash) {
+    world.nodes[node].release = world.keys.release(release);
+    world.reboot(node);
+    world.run(2000);
+}
+
+fn reboot_replica(world: &mut World, slot: usize, release: kedge_core::ids::Hash) {
+    world.replicas[slot].release = release;
+    world.start_replica(slot);
+    world.run(4000);
+}
+
+#[test]
+fn the_format_rises_only_once_every_node_reads_it_and_then_keeps_old_nodes_out() {
+    let mut world = at_format_1();
+    reboot_node(&mut world, 1, OLD_RELEASE);
+    world.must_refuse(RAISE, "not known to read format 2");
+    reboot_node(&mut world, 1, RELEASE);
+    world.must_refuse(Action::RaiseFormat(Format(3)), "can't read format 3");
+    assert_eq!(world.view().format, Format::V1);
+    world.must(RAISE);
+    assert_eq!(world.view().format, Format::V2);
+    world.must_refuse(Action::RaiseFormat(Format::V1), "can't become 1");
+
+    let seated = world.slot(1);
+    reboot_node(&mut world, 1, OLD_RELEASE);
+    assert!(matches!(world.denial(1), Some(Refusal::Rejected(why)) if why.contains("format, 2")));
+    assert!(world.nodes[1].boot.keys.is_empty());
+    assert_eq!(world.slot(1), seated);
+    reboot_node(&mut world, 1, RELEASE);
+    assert!(!world.nodes[1].boot.keys.is_empty());
+}
+
+#[test]
+fn the_format_rises_only_once_every_replica_reads_it_and_then_marks_their_logs() {
+    let mut world = at_format_1();
+    let formats = |world: &World| {
+        let logs = world.replicas.iter().map(|replica| &replica.disk);
+        Vec::from_iter(logs.map(|log| log["kedge registry log\n".len()]))
+    };
+    world.kill_replica(2);
+    world.run(3000);
+    world.must_refuse(RAISE, "registry slot 2");
+    reboot_replica(&mut world, 2, OLD_RELEASE);
+    world.must_refuse(RAISE, "registry slot 2");
+    reboot_replica(&mut world, 2, RELEASE);
+    assert_eq!(formats(&world), [1, 1, 1]);
+    world.must(RAISE);
+    world.run(500);
+    assert_eq!(formats(&world), [2, 2, 2]);
+
+    reboot_replica(&mut world, 2, OLD_RELEASE);
+    assert!(world.status().replicas[2].processes.is_empty());
+}
