@@ -109,20 +109,25 @@ pub enum Effect {
         key: Key,
         version: u64,
     },
+    /// Format 2's delete of an expired record, which watchers saw go when it expired.
+    Erase {
+        key: Key,
+        version: u64,
+    },
 }
 
 impl Effect {
     pub fn key(&self) -> &Key {
         match self {
             Self::Put { record, .. } => &record.key,
-            Self::Delete { key, .. } => key,
+            Self::Delete { key, .. } | Self::Erase { key, .. } => key,
         }
     }
 
     pub fn version(&self) -> u64 {
         match self {
             Self::Put { record, .. } => record.version,
-            Self::Delete { version, .. } => *version,
+            Self::Delete { version, .. } | Self::Erase { version, .. } => *version,
         }
     }
 
@@ -130,7 +135,7 @@ impl Effect {
     pub fn value(&self) -> Option<&Bytes> {
         match self {
             Self::Put { record, value } => record.brought().map(|_| value),
-            Self::Delete { .. } => None,
+            Self::Delete { .. } | Self::Erase { .. } => None,
         }
     }
 
@@ -139,6 +144,7 @@ impl Effect {
         match self {
             _ if self.key().space != Space::Secret => None,
             Self::Delete { .. } => Some(false),
+            Self::Erase { .. } => None,
             Self::Put { record, .. } => {
                 let newest = record.revisions.last();
                 let is_seen = record.expired || newest?.version == record.version;
@@ -230,6 +236,7 @@ struct Body<E> {
 enum Entry<R, K> {
     Put(R),
     Delete(K, u64),
+    Erase(K, u64),
 }
 
 impl Block {
@@ -248,6 +255,7 @@ impl Block {
         let entries = effects.iter().map(|effect| match effect {
             Effect::Put { record, .. } => Entry::Put(record),
             Effect::Delete { key, version } => Entry::Delete(key, *version),
+            Effect::Erase { key, version } => Entry::Erase(key, *version),
         });
         // The body's hash has a fixed width, so the header can be written again in place.
         let bytes = wire::encode(&header);
@@ -280,6 +288,7 @@ impl Block {
                 value: Bytes::new(),
             },
             Entry::Delete(key, version) => Effect::Delete { key, version },
+            Entry::Erase(key, version) => Effect::Erase { key, version },
         });
         let values_start = bytes.len() - values.len();
         let rest = (body.receipts, body.audit);

@@ -114,6 +114,26 @@ pub struct WriteId {
     pub nonce: Nonce,
 }
 
+impl WriteId {
+    /// A nonce that starts with these bytes goes on with the writer's clock, in seconds.
+    const TIMED: [u8; 5] = *b"\xffTime";
+
+    /// The writer's clock rides in the nonce, which nodes of every release pass on unread.
+    pub fn new(birth: u64, clock_ms: Option<u64>, rng: &mut impl rand::CryptoRng) -> Self {
+        let mut nonce = Nonce::random(rng);
+        if let Some(seconds) = clock_ms.and_then(|ms| u32::try_from(ms / 1000).ok()) {
+            nonce.0[..5].copy_from_slice(&Self::TIMED);
+            nonce.0[5..9].copy_from_slice(&seconds.to_be_bytes());
+        }
+        Self { birth, nonce }
+    }
+
+    pub fn clock_ms(&self) -> Option<u64> {
+        let seconds = self.nonce.0.strip_prefix(&Self::TIMED)?.first_chunk()?;
+        Some(1000 * u64::from(u32::from_be_bytes(*seconds)))
+    }
+}
+
 /// The sequencer's decision on one write, which counts once its block is anchored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {

@@ -8,7 +8,6 @@ use std::{
 
 use kedge_core::{
     error::{Code, Error},
-    ids::Nonce,
     log::Block,
     policy::Caller,
     session::Stamp,
@@ -125,10 +124,7 @@ impl Forwards {
 
     /// `height` is anchored.
     pub fn add(&mut self, new: NewWrite, height: u64, cx: &mut Context) {
-        let id = new.id.unwrap_or_else(|| WriteId {
-            birth: height,
-            nonce: Nonce::random(&mut cx.rng),
-        });
+        let id = (new.id).unwrap_or_else(|| WriteId::new(height, new.write.clock_ms, &mut cx.rng));
         let job = ClientWrite {
             caller: new.caller,
             id,
@@ -220,10 +216,7 @@ impl Forwards {
                 if receipt.outcome == Outcome::IdTooOld && waiting.skipped {
                     result = Err(unknown());
                 } else if receipt.outcome == Outcome::IdTooOld && waiting.own_id {
-                    job.id = WriteId {
-                        birth: block.head().height,
-                        nonce: Nonce::random(&mut cx.rng),
-                    };
+                    job.id = WriteId::new(block.head().height, job.id.clock_ms(), &mut cx.rng);
                     self.unsent.push(receipt.ticket);
                     continue;
                 }

@@ -22,6 +22,7 @@ use kedge_core::{
     limits,
     log::{DigestKey, Key},
     policy::Caller,
+    session::MAX_LIFETIME_LAG_MS,
     status::Refusal,
     view::View,
     write::Write,
@@ -251,6 +252,8 @@ impl Keys<'_> {
 pub struct Permit {
     pub(crate) gate: Arc<Gate>,
     pub(crate) read: bool,
+    /// Cluster time at the confirmed head.
+    pub(crate) time_ms: u64,
     /// The confirmed epoch: the floor for a write.
     pub epoch: u64,
     /// For the root that was sent, with the roster that it names.
@@ -295,8 +298,10 @@ impl Permit {
         assert!(self.read, "a read needs a permit that waited for the head");
         let before = self.gate.standing();
         let (right, view) = before.reading()?;
+        // No block that is anchored after this head treats those secrets as there.
+        let ended_before_ms = self.time_ms.saturating_sub(MAX_LIFETIME_LAG_MS);
         let result = read(
-            &right.reader,
+            &right.reader.hiding_before(ended_before_ms),
             view.policy.authorize(caller, self.gate.time_ms())?.id,
         );
         if !Arc::ptr_eq(&before, &self.gate.standing()) {

@@ -35,6 +35,8 @@ const GREED_WEIGHT: usize = 32;
 pub struct TakenWrite {
     pub(crate) write: Arc<HashedWrite>,
     pub(crate) room: Room,
+    /// The writer's clock, for a write that comes without an id.
+    pub clock_ms: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -104,7 +106,11 @@ impl Intake {
             },
             write,
         });
-        Ok(TakenWrite { write, room })
+        Ok(TakenWrite {
+            write,
+            room,
+            clock_ms: None,
+        })
     }
 
     /// While writes queue, `cleared` is how many bytes the cluster gets through in the time that one may wait.

@@ -5,6 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use kedge_core::{
     ids::Hash,
     lease::{Lease, MerklePath, MerkleTree, Roster},
+    session::Stamp,
     status::Refusal,
     view::View,
 };
@@ -85,7 +86,7 @@ impl Permits {
     pub fn on_confirmed(
         &mut self,
         round: u64,
-        height: u64,
+        stamp: &Stamp,
         lease: Option<&Lease>,
         rounds: &mut Rounds,
         cx: &mut Context,
@@ -108,12 +109,13 @@ impl Permits {
                 gate: cx.gate.clone(),
                 read: waiter.read,
                 epoch: cx.view.epoch,
+                time_ms: stamp.time_ms,
                 lease,
             };
             if waiter.read {
                 self.reading.push_back(Read {
                     token: waiter.token,
-                    height,
+                    height: stamp.head.height,
                     deadline: waiter.deadline,
                     permit,
                 });

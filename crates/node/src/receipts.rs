@@ -6,6 +6,8 @@ use kedge_core::{log::Block, write::Receipt};
 
 /// Several times as long as a client retries.
 const KEEP_FOR: Duration = Duration::from_secs(60);
+/// An idle minute's blocks, so that a clock that jumps fails no retry.
+const MIN_BLOCKS: usize = 300;
 /// 32 MB, and several seconds of writes at the highest rate.
 const MAX_RECEIPTS: usize = 1 << 19;
 
@@ -38,9 +40,10 @@ impl Receipts {
         self.receipts.extend(block.receipts());
         self.blocks
             .push_back((block.head().height, now, block.receipts().len()));
-        while let Some((height, _, count)) = self
-            .blocks
-            .pop_front_if(|(_, at, _)| now > *at + KEEP_FOR || self.receipts.len() > MAX_RECEIPTS)
+        while (self.blocks.len() > MIN_BLOCKS || self.receipts.len() > MAX_RECEIPTS)
+            && let Some((height, _, count)) = (self.blocks).pop_front_if(|(_, at, _)| {
+                now > *at + KEEP_FOR || self.receipts.len() > MAX_RECEIPTS
+            })
         {
             self.receipts.drain(..count).for_each(&mut forget);
             self.since = height;

@@ -41,6 +41,7 @@ pub enum Frame {
 pub enum Change {
     Put(Record),
     Delete(Key, u64),
+    Erase(Key, u64),
 }
 
 impl Frame {
@@ -48,6 +49,7 @@ impl Frame {
         let change = |effect: &Effect| match effect {
             Effect::Put { record, .. } => Change::Put(record.clone()),
             Effect::Delete { key, version } => Change::Delete(key.clone(), *version),
+            Effect::Erase { key, version } => Change::Erase(key.clone(), *version),
         };
         let changes = block.effects().iter().map(change).collect();
         Self::Block {
@@ -77,6 +79,7 @@ impl Frame {
                 record,
             }),
             Change::Delete(key, version) => Some(Effect::Delete { key, version }),
+            Change::Erase(key, version) => Some(Effect::Erase { key, version }),
         };
         let effects = changes.into_iter().map(effect).collect::<Option<_>>()?;
         let head = header.head();
@@ -88,7 +91,7 @@ impl Frame {
     pub fn values(&self) -> Vec<ValueRef> {
         let put = |change: &Change| match change {
             Change::Put(record) => record.brought(),
-            Change::Delete(..) => None,
+            Change::Delete(..) | Change::Erase(..) => None,
         };
         match self {
             Self::Block { changes, .. } => changes.iter().filter_map(put).collect(),
@@ -111,7 +114,7 @@ impl Change {
     pub fn key(&self) -> &Key {
         match self {
             Self::Put(record) => &record.key,
-            Self::Delete(key, _) => key,
+            Self::Delete(key, _) | Self::Erase(key, _) => key,
         }
     }
 }
@@ -125,7 +128,7 @@ pub fn apply_changes(index: &mut Index, changes: &[Change], places: &[Place]) {
                 let place = record.brought().and_then(|_| places.next());
                 index.put(record, place.unwrap_or(Place::MISSING))
             }
-            Change::Delete(key, _) => index.delete(key),
+            Change::Delete(key, _) | Change::Erase(key, _) => index.delete(key),
         }
     }
 }

@@ -33,6 +33,7 @@ use std::{io, sync::Arc};
 
 pub use copy::{CopyReply, CopyRequest};
 pub use disk::{Disk, File, FsDisk, MemDisk, make_folder};
+pub use index::Queue;
 pub use kedge_core::frames::Which;
 use kedge_core::log::{Record, Space};
 pub use log::{SyncDone, SyncJob};
@@ -67,6 +68,9 @@ pub struct Usage {
     /// By [`Record::charged_bytes`].
     pub bytes: u64,
     pub idempotency_keys: u64,
+    /// Secrets that have expired and are still kept, which count in neither figure above.
+    pub expired: u64,
+    pub expired_bytes: u64,
 }
 
 impl Usage {
@@ -75,6 +79,10 @@ impl Usage {
         let add =
             |total: &mut u64, amount: u64| *total = total.wrapping_add_signed(sign * amount as i64);
         match space {
+            Space::Secret if record.expired => {
+                add(&mut self.expired, 1);
+                add(&mut self.expired_bytes, record.charged_bytes());
+            }
             Space::Secret => {
                 add(&mut self.secrets, 1);
                 add(&mut self.bytes, record.charged_bytes());

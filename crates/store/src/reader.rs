@@ -12,7 +12,7 @@ use parking_lot::RwLockReadGuard;
 
 use crate::{
     CopyReply, CopyRequest, ReadError, copy,
-    index::{NAME_START, pack, pack_parts},
+    index::{Entry, NAME_START, pack, pack_parts},
     state::{Shared, State},
 };
 
@@ -21,7 +21,11 @@ const MAX_HIDDEN: usize = 16_384;
 
 /// Sees each block's effects all at once. It answers from the applied state or not at all.
 #[derive(Clone)]
-pub struct Reader(pub(crate) Arc<Shared>);
+pub struct Reader(
+    pub(crate) Arc<Shared>,
+    /// Secrets that end before this time count as expired.
+    pub(crate) u64,
+);
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct Page {
@@ -34,11 +38,23 @@ pub struct Page {
 }
 
 impl Reader {
+    /// One that does not wait for the sequencer to mark the secrets that end before this time.
+    pub fn hiding_before(&self, time_ms: u64) -> Self {
+        Self(self.0.clone(), time_ms)
+    }
+
+    pub(crate) fn as_seen(&self, mut entry: Entry) -> Entry {
+        // † However many expiries wait for the sequencer, none is readable for long.
+        entry.held.expired |= entry.held.expires_ms.is_some_and(|at| at < self.1);
+        entry
+    }
+
     /// Returns the version and the value.
     pub fn get(&self, key: &Key, which: Which) -> Result<Option<(u64, Bytes)>, ReadError> {
         let key = pack(key);
         let state = self.verified()?;
         let found = state.index.get(&key).and_then(|entry| {
+            let entry = self.as_seen(entry);
             let (current, previous) = (entry.held.current(), entry.held.previous());
             let revision = match which {
                 Which::Current => current,
@@ -94,7 +110,7 @@ impl Reader {
                 return false;
             }
             let name = || String::from_utf8_lossy(&key[NAME_START..]).into_owned();
-            match version(&entry.held) {
+            match version(&self.as_seen(entry).held) {
                 Some(_) if page.secrets.len() == limit => {
                     page.next = page.secrets.last().map(|(name, _)| name.clone());
                     return false;

@@ -10,7 +10,7 @@ use kedge_core::{
 };
 
 use crate::{
-    DiskError, Reader, Stats, SyncDone, SyncJob, Usage,
+    DiskError, Queue, Reader, Stats, SyncDone, SyncJob, Usage,
     chain::{Chain, Stored},
     copy::Copy,
     frame::{self, Frame},
@@ -54,7 +54,7 @@ impl Store {
             && self.shared.damaged.lock().is_empty()
     }
 
-    /// Whether [`Self::record`], [`Self::usage`] and [`Self::expired`] speak of the applied state.
+    /// Whether [`Self::record`], [`Self::usage`] and [`Self::due`] speak of the applied state.
     /// Values may still be missing.
     pub fn has_all_records(&self) -> bool {
         self.shared.state.read().is_verified()
@@ -172,9 +172,25 @@ impl Store {
             .unwrap_or_default()
     }
 
-    /// Up to `limit` keys, in any space, that expire at or before `now_ms`.
-    pub fn expired(&self, now_ms: u64, limit: usize) -> Vec<Key> {
-        self.shared.state.read().index.expired(now_ms, limit)
+    /// Looks at up to `limit` apps from `start` on. Returns those with something due, and the next `start`.
+    pub fn apps_due(
+        &self,
+        queue: Queue,
+        time_ms: u64,
+        start: AppId,
+        limit: usize,
+    ) -> (Vec<AppId>, AppId) {
+        let state = self.shared.state.read();
+        state.index.apps_due(queue, time_ms, start, limit)
+    }
+
+    /// The first `limit` of an app's keys that are due, in order.
+    pub fn due(&self, queue: Queue, app: AppId, time_ms: u64, limit: usize) -> Vec<Key> {
+        self.shared
+            .state
+            .read()
+            .index
+            .due(queue, app, time_ms, limit)
     }
 
     /// New files use this key. Old files keep theirs, so [`Self::open`] needs all of them.
@@ -202,7 +218,7 @@ impl Store {
     }
 
     pub fn reader(&self) -> Reader {
-        Reader(self.shared.clone())
+        Reader(self.shared.clone(), 0)
     }
 
     pub(crate) fn is_disk_behind(&self) -> bool {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kedge_core::{
     derive::DeriveRequest,
     frames::{Reply, Request, Which},
-    ids::{NodeId, Nonce},
+    ids::NodeId,
     write::{Write, WriteId},
 };
 use tokio::sync::mpsc;
@@ -116,9 +116,10 @@ impl Operation {
                 limit: *limit,
             },
             Self::Write(write) => Request::Write {
-                id: *write.id.get_or_insert_with(|| WriteId {
-                    birth: lease.height(),
-                    nonce: Nonce::random(&mut rand::rng()),
+                id: *write.id.get_or_insert_with(|| {
+                    let clock = std::time::UNIX_EPOCH.elapsed().ok();
+                    let clock_ms = clock.map(|it| it.as_millis() as u64);
+                    WriteId::new(lease.height(), clock_ms, &mut rand::rng())
                 }),
                 write: write.write.clone(),
             },

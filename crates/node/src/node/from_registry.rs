@@ -137,13 +137,8 @@ impl Node {
         self.knowledge.on_confirmed(round.started_at, self.cx.now);
         self.rounds.vouch(&round);
         self.cx.count(|counters| &counters.confirms, 1);
-        self.permits.on_confirmed(
-            id,
-            stamp.head.height,
-            lease.as_ref(),
-            &mut self.rounds,
-            &mut self.cx,
-        );
+        self.permits
+            .on_confirmed(id, &stamp, lease.as_ref(), &mut self.rounds, &mut self.cx);
         self.unpark();
     }
 

@@ -86,6 +86,7 @@ impl Node {
             let facts = Facts {
                 store: &ledger.store,
                 policy: &view.policy,
+                format: view.format,
                 receipts_since: self.receipts.since(),
                 time_ms: stamp.time_ms,
                 time_lag: self.knowledge.time_lag(self.cx.now),

@@ -1,5 +1,7 @@
 //! Deciding writes against the state that the blocks in flight will make, and drafting blocks.
 
+mod lifetimes;
+
 use std::{
     collections::{HashMap, VecDeque},
     time::Duration,
@@ -7,15 +9,16 @@ use std::{
 
 use bytes::Bytes;
 use kedge_core::{
+    format::Format,
     ids::{AppId, Hash, Nonce},
-    limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
+    limits::MIN_IDEMPOTENCY_KEYS,
     log::{Block, DigestKey, ERA_SHIFT, Effect, Header, Key, Record, Space, ValueRef},
     policy::{App, Policy, Quota},
-    session::MAX_LIFETIME_LAG_MS,
     wire,
     write::{Action, Outcome, Receipt},
 };
 use kedge_store::{Store, Usage};
+use lifetimes::Lifetimes;
 
 use crate::{
     HashedWrite,
@@ -23,15 +26,13 @@ use crate::{
     receipts::Receipts,
 };
 
-/// With a second for the age of the clocks' votes, so that no lifetime ends early.
-const LIFETIME_SLACK_MS: u64 = MAX_LIFETIME_LAG_MS + 1000;
-
 type WriteKey = [u8; 16];
 
 /// What a decision depends on, besides the blocks in flight.
 pub(crate) struct Facts<'a> {
     pub store: &'a Store,
     pub policy: &'a Policy,
+    pub format: Format,
     pub receipts_since: u64,
     pub time_ms: u64,
     /// `None` after an outage, when cluster time is too old to start a lifetime from.
@@ -50,6 +51,7 @@ pub(super) struct Draft {
     /// The unapplied values of idempotency records, by version.
     answers: VecDeque<(u64, Bytes)>,
     usage: HashMap<AppId, Usage>,
+    lifetimes: Lifetimes,
     decided: HashMap<WriteKey, ([u8; 16], Outcome)>,
 }
 
@@ -69,6 +71,7 @@ impl Draft {
             overlay: HashMap::new(),
             answers: VecDeque::new(),
             usage: HashMap::new(),
+            lifetimes: Lifetimes::default(),
             decided: decisions
                 .map(|receipt| (receipt.write, (receipt.request, receipt.outcome)))
                 .collect(),
@@ -113,16 +116,6 @@ impl Draft {
                 .insert(receipt.write, (receipt.request, receipt.outcome));
         }
         self.receipts.push(receipt);
-    }
-
-    /// Deletes the records whose lifetime is over.
-    pub fn expire(&mut self, facts: &Facts<'_>) {
-        for key in facts.store.expired(facts.time_ms, 2000) {
-            if !self.overlay.contains_key(&key) {
-                let old = facts.store.record(&key);
-                self.delete(key, old, facts);
-            }
-        }
     }
 
     pub fn finish(&mut self, term: u64, floor: u64) -> Block {
@@ -171,7 +164,8 @@ impl Draft {
         let Some(app) = authorized else {
             return Some(Outcome::Forbidden);
         };
-        let request = job.hashed.request_hash;
+        let (request, clock_ms) = (job.hashed.request_hash, job.id.clock_ms());
+        self.lifetimes.on_write(app.id, app.quota, clock_ms);
         let Some(name) = &job.hashed.write.idempotency_key else {
             return self.write(app.id, app.quota, &job.hashed, facts);
         };
@@ -180,25 +174,28 @@ impl Draft {
             space: Space::Idempotency,
             name: name.as_str().into(),
         };
-        if let Some(record) = self.record(&key, facts) {
+        let old = self.record(&key, facts);
+        if let Some(record) = &old {
             let (first_request, outcome): ([u8; 16], _) =
-                wire::decode(&self.answer(&record, facts)?).ok()?;
-            return Some(if first_request == request {
-                outcome
-            } else {
-                Outcome::IdReused
-            });
+                wire::decode(&self.answer(record, facts)?).ok()?;
+            if first_request == request {
+                return Some(outcome);
+            }
+            // A key that is kept past its end is free for another write, and still stops the first.
+            if record.expires_ms > Some(facts.time_ms) {
+                return Some(Outcome::IdReused);
+            }
         }
         // Each key takes memory on every node, whatever becomes of its write.
         let most = app.quota.secrets.max(MIN_IDEMPOTENCY_KEYS);
         if self.usage(app.id, facts).idempotency_keys >= most {
             return Some(Outcome::TooManyIdempotencyKeys);
         }
-        let expires_ms = lifetime_end(IDEMPOTENCY_WINDOW.as_secs(), facts)?;
+        let expires_ms = self.lifetimes.end_of_key(clock_ms, facts)?;
         let outcome = self.write(app.id, app.quota, &job.hashed, facts)?;
         let answer = Bytes::from(wire::encode(&(request, outcome)));
         let hashed = (answer.clone(), self.digest_key.value_hash(&answer));
-        let version = self.put(key, None, hashed, Some(expires_ms), facts);
+        let version = self.put(key, old, hashed, Some(expires_ms), facts);
         self.answers.push_back((version, answer));
         Some(outcome)
     }
@@ -212,6 +209,7 @@ impl Draft {
         }: &HashedWrite,
         facts: &Facts<'_>,
     ) -> Option<Outcome> {
+        self.settle(app, write, facts)?;
         let key = Key::secret(app, &write.name);
         let old = self.record(&key, facts);
         let current = old.as_ref().and_then(Record::current).map(|it| it.version);
@@ -232,7 +230,7 @@ impl Draft {
                     return Some(Outcome::QuotaExceeded);
                 }
                 let expires_ms = match ttl_seconds {
-                    Some(seconds) => Some(lifetime_end((*seconds).into(), facts)?),
+                    Some(seconds) => Some(self.lifetimes.end_after((*seconds).into(), facts)?),
                     None => None,
                 };
                 self.put(key, old, (value.clone(), *value_hash), expires_ms, facts)
@@ -273,7 +271,7 @@ impl Draft {
     fn push(&mut self, old: Option<Record>, effect: Effect, facts: &Facts<'_>) -> u64 {
         let new = match &effect {
             Effect::Put { record, .. } => Some(record.clone()),
-            Effect::Delete { .. } => None,
+            Effect::Delete { .. } | Effect::Erase { .. } => None,
         };
         for (record, sign) in [(&old, -1), (&new, 1)] {
             if let Some(record) = record {
@@ -327,15 +325,4 @@ pub(crate) fn write_key(app: AppId, nonce: Nonce) -> WriteKey {
 /// Whether the receipt binds later attempts under the same id.
 fn is_decision(receipt: &Receipt) -> bool {
     !matches!(receipt.outcome, Outcome::IdReused | Outcome::IdTooOld)
-}
-
-impl Facts<'_> {
-    /// The best guess at cluster time now, if there is one.
-    pub fn lifetimes_from_ms(&self) -> Option<u64> {
-        Some(self.time_ms + self.time_lag?.as_millis() as u64)
-    }
-}
-
-fn lifetime_end(seconds: u64, facts: &Facts<'_>) -> Option<u64> {
-    Some(facts.lifetimes_from_ms()? + 1000 * seconds + LIFETIME_SLACK_MS)
 }

@@ -17,7 +17,7 @@ pub(crate) use draft::{Facts, write_key};
 pub(crate) use inbox::Inbox;
 use kedge_core::{
     derive::MasterSecret,
-    log::{Block, Effect, Head, Header},
+    log::{Block, Head, Header},
     seats::{Seat, Seats},
     session::Stamp,
     write::Receipt,
@@ -205,7 +205,7 @@ impl Sequencer {
         }
         if cx.now >= self.next_expiry {
             self.next_expiry = cx.now + IDLE_PERIOD / 2;
-            self.draft.expire(facts);
+            self.draft.sweep(facts);
         }
         while self.draft.bytes < self.window.block_bytes()
             && let Some(write) = inbox.take(self.term)
@@ -217,11 +217,7 @@ impl Sequencer {
             return None;
         }
         let block = self.finish_block(cx);
-        let expires = |effect: &Effect| matches!(effect, Effect::Put { record, .. } if record.expires_ms.is_some());
-        if let Some(from_ms) = facts
-            .lifetimes_from_ms()
-            .filter(|_| block.effects().iter().any(expires))
-        {
+        if let Some(from_ms) = self.draft.take_lifetimes_from_ms() {
             self.anchoring
                 .lifetimes
                 .push_back((block.head().height, from_ms));

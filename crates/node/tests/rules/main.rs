@@ -7,6 +7,7 @@ mod acks;
 mod aside;
 mod exchange;
 mod gaps;
+mod lifetimes;
 mod quotas;
 mod registry;
 mod replicas;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     cell::{self, Cell},
+    ends::Firsts,
     entry::{Entry, PackedKey},
 };
 
@@ -23,7 +24,7 @@ pub struct Leaf {
     pub count: u32,
     /// How many values have no place.
     pub missing: u32,
-    pub earliest_expiry: Option<u64>,
+    pub firsts: Firsts,
     pub digest: Digest,
 }
 
@@ -133,17 +134,10 @@ impl Leaf {
             self.missing -= old.missing();
         }
         if let Some(new) = new {
-            self.count_in(new);
+            self.count_in(key, new);
         }
-        if self.earliest_expiry.is_some()
-            && at
-                .entry
-                .is_some_and(|old| old.held.expires_ms == self.earliest_expiry)
-        {
-            self.earliest_expiry = self
-                .cells()
-                .filter_map(|(_, cell)| cell.entry().held.expires_ms)
-                .min();
+        if at.entry.is_some_and(|old| self.firsts.rests_on(key, &old)) {
+            self.firsts = self.counts().firsts;
         }
     }
 
@@ -171,8 +165,7 @@ impl Leaf {
             tail_len,
             ..Self::default()
         };
-        let mut counts = Self::default();
-        (leaf.cells()).for_each(|(_, cell)| counts.count_in(&cell.entry()));
+        let counts = leaf.counts();
         Self {
             bytes: leaf.bytes,
             prefix_len,
@@ -182,14 +175,19 @@ impl Leaf {
         }
     }
 
-    fn count_in(&mut self, entry: &Entry) {
+    fn counts(&self) -> Self {
+        let mut counts = Self::default();
+        self.scan(&[], &mut |key, entry| {
+            counts.count_in(key, &entry);
+            true
+        });
+        counts
+    }
+
+    fn count_in(&mut self, key: &[u8], entry: &Entry) {
         self.count += 1;
         self.missing += entry.missing();
-        self.earliest_expiry = self
-            .earliest_expiry
-            .into_iter()
-            .chain(entry.held.expires_ms)
-            .min();
+        self.firsts.add(key, entry);
     }
 
     fn prefix(&self) -> &[u8] {

@@ -4,14 +4,17 @@
 //! split and vanish but never merge, which lets a checkpoint walk through them while they change.
 
 mod cell;
+mod ends;
 mod entry;
 mod leaf;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, HashMap},
     ops::Bound::{Excluded, Included, Unbounded},
 };
 
+use ends::Ends;
+pub use ends::Queue;
 pub use entry::{END, Entry, NAME_START, PackedKey, Place, Slot, pack, pack_parts};
 use kedge_core::{
     ids::AppId,
@@ -33,8 +36,7 @@ pub struct Index {
     digest_key: DigestKey,
     /// The one under the empty key is always there.
     leaves: BTreeMap<Bound, Leaf>,
-    /// The leaves that hold a record with a lifetime, by their earliest expiry.
-    expiring: BTreeSet<(u64, Bound)>,
+    ends: Ends,
     totals: Totals,
 }
 
@@ -65,7 +67,7 @@ impl Index {
         Self {
             digest_key,
             leaves,
-            expiring: BTreeSet::new(),
+            ends: Ends::default(),
             totals: Totals::default(),
         }
     }
@@ -109,15 +111,6 @@ impl Index {
     pub fn scan_missing(&self, start: &[u8], mut visit: impl FnMut(&[u8], Entry) -> bool) {
         self.leaves_from(start)
             .all(|(_, leaf)| leaf.missing == 0 || leaf.scan(start, &mut visit));
-    }
-
-    pub fn expired(&self, now_ms: u64, limit: usize) -> Vec<Key> {
-        let due = self.expiring.iter().take_while(|(at, _)| *at <= now_ms);
-        due.flat_map(|(_, bound)| self.leaves[bound].entries())
-            .filter(|(_, entry)| entry.held.expires_ms.is_some_and(|at| at <= now_ms))
-            .map(|(key, _)| entry::unpack(&key))
-            .take(limit)
-            .collect()
     }
 
     pub fn summarize(&self, start: &[u8], end: &[u8]) -> Summary {
@@ -223,15 +216,12 @@ impl Index {
                 self.totals.digest ^= digest;
             }
         }
-        let (old_size, old_expiry) = (leaf.size(), leaf.earliest_expiry);
+        let (old_size, old_firsts) = (leaf.size(), leaf.firsts.clone());
         leaf.replace(key, at, new.as_ref());
         self.totals.leaf_bytes = self.totals.leaf_bytes + leaf.size() as u64 - old_size as u64;
-        if old_expiry != leaf.earliest_expiry {
-            if let Some(at) = old_expiry {
-                self.expiring.remove(&(at, bound.clone()));
-            }
-            self.expiring
-                .extend(leaf.earliest_expiry.map(|at| (at, bound.clone())));
+        if old_firsts != leaf.firsts {
+            self.ends.remove(bound, &old_firsts);
+            self.ends.insert(bound, &leaf.firsts);
         }
         if (leaf.size() > leaf::MAX_BYTES && leaf.count > 1)
             || (leaf.count == 0 && !bound.is_empty())
@@ -248,9 +238,7 @@ impl Index {
             .remove(&bound)
             .expect("the caller has just seen it");
         self.totals.leaf_bytes -= leaf.size() as u64;
-        if let Some(at) = leaf.earliest_expiry {
-            self.expiring.remove(&(at, bound.clone()));
-        }
+        self.ends.remove(&bound, &leaf.firsts);
         let entries = leaf.entries();
         let (low, high) = entries.split_at(entries.len() / 2);
         let (Some((below, _)), Some((above, _))) = (low.last(), high.first()) else {
@@ -267,8 +255,7 @@ impl Index {
 
     fn insert_leaf(&mut self, bound: Bound, leaf: Leaf) {
         self.totals.leaf_bytes += leaf.size() as u64;
-        self.expiring
-            .extend(leaf.earliest_expiry.map(|at| (at, bound.clone())));
+        self.ends.insert(&bound, &leaf.firsts);
         self.leaves.insert(bound, leaf);
     }
 

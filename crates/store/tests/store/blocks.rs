@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use kedge_core::log::Header;
-use kedge_store::{Disk, FsDisk, MemDisk, Store, Which, read_sealed, write_sealed};
+use kedge_store::{Disk, FsDisk, MemDisk, Queue, Store, Which, read_sealed, write_sealed};
 use rand::SeedableRng;
 
 use crate::support::*;
@@ -67,11 +67,13 @@ fn expiry_follows_overwrites_deletes_and_restarts() {
     truth.block(&[]);
     let mut node = Node::with(1, &truth);
     node.crash();
-    assert_eq!(node.store.expired(2, 10), []);
-    let mut due = node.store.expired(99, 1000);
+    assert_eq!(node.all_due(2, 10), []);
+    let mut due = node.all_due(99, 1000);
     due.sort_by_key(|key| truth.state[key].0.expires_ms);
     assert_eq!(due, (3..100).map(key).collect::<Vec<_>>());
-    assert_eq!(node.store.expired(99, 5).len(), 5);
+    let app = due[0].app;
+    due.retain(|key| key.app == app);
+    assert_eq!(node.store.due(Queue::Live, app, 99, 5), due[..5]);
 }
 
 #[test]

@@ -167,7 +167,7 @@ impl World {
         self.node.crash();
         self.node.follow(&self.truth);
         self.node.assert_holds(&self.truth);
-        let mut expired = self.node.store.expired(25, usize::MAX);
+        let mut expired = self.node.all_due(25, usize::MAX);
         expired.sort();
         self.truth
             .state

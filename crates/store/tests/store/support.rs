@@ -136,6 +136,14 @@ pub struct Node {
 }
 
 impl Node {
+    /// The first `limit` of each app's secrets whose end has come.
+    pub fn all_due(&self, time_ms: u64, limit: usize) -> Vec<Key> {
+        let (store, queue) = (&self.store, kedge_store::Queue::Live);
+        let (apps, _) = store.apps_due(queue, time_ms, AppId::default(), usize::MAX);
+        let due = |app| store.due(queue, app, time_ms, limit);
+        apps.into_iter().flat_map(due).collect()
+    }
+
     pub fn new(id: u8) -> Self {
         Self::tuned(id, Tuning::tiny())
     }

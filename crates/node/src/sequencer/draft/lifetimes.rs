@@ -1,0 +1,205 @@
+//! Lifetimes: when they end, and when what has ended may be erased.
+//!
+//! Hosts control cluster time, so it only hides a secret. To erase a secret or an idempotency key
+//! also takes a write by its own app, whose clock agrees or which needs the room.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use kedge_core::{
+    format::Format,
+    ids::AppId,
+    limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
+    log::{Effect, Key, Record},
+    policy::Quota,
+    session::MAX_LIFETIME_LAG_MS,
+    write::Write,
+};
+use kedge_store::Queue;
+
+use super::{Draft, Facts};
+
+/// With a second for the age of the clocks' votes, so that no lifetime ends early.
+const SLACK_MS: u64 = MAX_LIFETIME_LAG_MS + 1000;
+/// Hosts may have held cluster time back this far when a lifetime began, and still erase nothing early.
+const HELD_BACK_MS: u64 = 3_600_000;
+/// The most records that one sweep changes in each queue, and the most apps that it looks at.
+const SWEEP: usize = 2000;
+/// Apps whose writers tell no time share this many keys, and as many expired secrets.
+const SPARE_RECORDS: u64 = 1_000_000;
+const MIN_SPARE_RECORDS: u64 = 100;
+
+#[derive(Default)]
+pub(super) struct Lifetimes {
+    /// Where the turns go on: to end lifetimes, to revive secrets, and to erase.
+    next_app: [AppId; 3],
+    /// From the apps that have written since they last had nothing to erase.
+    leave: BTreeMap<AppId, Leave>,
+    /// The earliest time on which a decision in this block rests.
+    rests_on_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Leave {
+    /// The latest that a writer has told.
+    clock_ms: u64,
+    /// Some writer told none.
+    is_untimed: bool,
+    quota: Quota,
+}
+
+impl Lifetimes {
+    pub fn on_write(&mut self, app: AppId, quota: Quota, clock_ms: Option<u64>) {
+        let leave = self.leave.entry(app).or_default();
+        leave.clock_ms = leave.clock_ms.max(clock_ms.unwrap_or(0));
+        leave.is_untimed |= clock_ms.is_none();
+        leave.quota = quota;
+    }
+
+    /// `None` while cluster time is too old to count from.
+    pub fn end_after(&mut self, seconds: u64, facts: &Facts<'_>) -> Option<u64> {
+        let from_ms = facts.time_ms + facts.time_lag?.as_millis() as u64;
+        self.rest_on(from_ms);
+        Some(from_ms + 1000 * seconds + SLACK_MS)
+    }
+
+    pub fn end_of_key(&mut self, clock_ms: Option<u64>, facts: &Facts<'_>) -> Option<u64> {
+        let lead_ms = clock_ms.unwrap_or(0).saturating_sub(facts.time_ms);
+        Some(self.end_after(IDEMPOTENCY_WINDOW.as_secs(), facts)? + lead_ms.min(HELD_BACK_MS))
+    }
+
+    fn rest_on(&mut self, time_ms: u64) {
+        self.rests_on_ms = self.rests_on_ms.into_iter().chain([time_ms]).min();
+    }
+}
+
+impl Draft {
+    /// The registry must not anchor the last block long after this time.
+    pub fn take_lifetimes_from_ms(&mut self) -> Option<u64> {
+        self.lifetimes.rests_on_ms.take()
+    }
+
+    /// Brings a secret's lifetime up to date before a write is decided. `None` if it can't be yet.
+    pub(super) fn settle(&mut self, app: AppId, write: &Write, facts: &Facts<'_>) -> Option<()> {
+        let key = Key::secret(app, &write.name);
+        let Some(end_ms) = self.record(&key, facts).and_then(|it| it.expires_ms) else {
+            return Some(());
+        };
+        self.review(&key, facts);
+        match self.record(&key, facts) {
+            Some(record) if !record.expired => {
+                facts.time_lag?;
+                // † Reads hide it soon after its end, so no later block may treat it as there.
+                self.lifetimes.rest_on(end_ms);
+            }
+            Some(record) if write.condition.holds(None) => self.erase(record, facts),
+            _ => {}
+        }
+        Some(())
+    }
+
+    /// Gives each app with work an equal part of a bounded effort.
+    pub fn sweep(&mut self, facts: &Facts<'_>) {
+        for (turn, queue) in [Queue::Live, Queue::Revivable].into_iter().enumerate() {
+            let next = &mut self.lifetimes.next_app[turn];
+            let apps;
+            (apps, *next) = facts.store.apps_due(queue, facts.time_ms, *next, SWEEP);
+            let mut left = SWEEP;
+            for (done, &app) in apps.iter().enumerate() {
+                let share = left / (apps.len() - done);
+                let keys = facts.store.due(queue, app, facts.time_ms, share);
+                left -= keys.len();
+                keys.iter().for_each(|key| self.review(key, facts));
+            }
+        }
+
+        let Lifetimes {
+            leave, next_app, ..
+        } = &mut self.lifetimes;
+        let mut rest = leave.range(next_app[2]..).map(|(app, it)| (*app, *it));
+        let apps: Vec<_> = rest.by_ref().take(SWEEP).collect();
+        next_app[2] = rest.next().map(|(app, _)| app).unwrap_or_default();
+        let mut left = SWEEP;
+        for (done, &(app, leave)) in apps.iter().enumerate() {
+            let keys = self.erasable(app, leave, left / (apps.len() - done), facts);
+            left -= keys.len();
+            if keys.is_empty() {
+                self.lifetimes.leave.remove(&app);
+            }
+            for key in keys {
+                if !self.overlay.contains_key(&key)
+                    && let Some(record) = facts.store.record(&key)
+                {
+                    self.erase(record, facts);
+                }
+            }
+        }
+    }
+
+    /// Up to `limit` of the app's oldest records, among those whose end has come in cluster time.
+    fn erasable(&self, app: AppId, leave: Leave, limit: usize, facts: &Facts<'_>) -> Vec<Key> {
+        // Counts and queues must be of one state, or what is already on its way out would count twice.
+        let (usage, quota) = (facts.store.usage(app), leave.quota);
+        let spare = match leave.is_untimed {
+            true => MIN_SPARE_RECORDS.max(SPARE_RECORDS / facts.policy.apps.len().max(1) as u64),
+            false => u64::MAX,
+        };
+        let most_keys = quota.secrets.max(MIN_IDEMPOTENCY_KEYS);
+        let excess_keys = (usage.idempotency_keys).saturating_sub(spare.min(most_keys * 9 / 10));
+        let excess_bytes = (usage.bytes + usage.expired_bytes).saturating_sub(quota.bytes);
+        let excess_secrets = ((usage.secrets + usage.expired).saturating_sub(quota.secrets))
+            .max(excess_bytes.div_ceil((usage.expired_bytes / usage.expired.max(1)).max(1)))
+            .max(usage.expired.saturating_sub(spare));
+
+        let mut keys = Vec::new();
+        for (queue, excess, margin_ms) in [
+            (Queue::IdempotencyKeys, excess_keys, 0),
+            (Queue::Expired, excess_secrets, HELD_BACK_MS),
+        ] {
+            let limit = limit - keys.len();
+            // † A clock that hosts can't set must agree, unless the app itself has used up the room.
+            let vouched_ms = leave.clock_ms.saturating_sub(margin_ms).min(facts.time_ms);
+            let mut due = facts.store.due(queue, app, vouched_ms, limit);
+            let excess = excess.min(limit as u64) as usize;
+            if due.len() < excess {
+                due = facts.store.due(queue, app, facts.time_ms, excess);
+            }
+            keys.append(&mut due);
+        }
+        keys
+    }
+
+    /// Hides a secret whose end has come, or brings back one whose end has not.
+    fn review(&mut self, key: &Key, facts: &Facts<'_>) {
+        let is_over = |record: &Record| record.expires_ms.is_some_and(|at| at <= facts.time_ms);
+        let Some(old) = self
+            .record(key, facts)
+            .filter(|it| it.expired != is_over(it))
+        else {
+            return;
+        };
+        if facts.format < Format::V2 {
+            self.delete(key.clone(), Some(old), facts);
+            return;
+        }
+        let mut record = Record {
+            version: self.header.version + 1,
+            expired: !old.expired,
+            ..old.clone()
+        };
+        if let Some(newest) = record.revisions.last_mut().filter(|_| old.expired) {
+            newest.version = record.version;
+        }
+        let value = Bytes::new();
+        self.push(Some(old), Effect::Put { record, value }, facts);
+    }
+
+    fn erase(&mut self, record: Record, facts: &Facts<'_>) {
+        let (key, version) = (record.key.clone(), self.header.version + 1);
+        let effect = match record.expired {
+            true => Effect::Erase { key, version },
+            false => Effect::Delete { key, version },
+        };
+        self.push(Some(record), effect, facts);
+    }
+}

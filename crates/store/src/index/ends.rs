@@ -1,0 +1,134 @@
+//! The records that have lifetimes, in queues by app and by end. Only each leaf's first is listed.
+
+use std::collections::{BTreeSet, BinaryHeap};
+
+use kedge_core::{
+    ids::AppId,
+    log::{Key, Space},
+};
+use smallvec::SmallVec;
+
+use super::{Bound, Entry, Index, entry};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Queue {
+    /// Secrets that are due once their end has come.
+    Live,
+    /// Secrets that have expired and are still kept, due likewise.
+    Expired,
+    /// The same, but due while their end has not come: cluster time has been set back.
+    Revivable,
+    IdempotencyKeys,
+}
+
+/// A queue, an app, and a rank in that app's part of the queue.
+pub type End = (Queue, AppId, u64);
+
+/// A leaf's lowest end for each queue and app.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Firsts(SmallVec<[End; 1]>);
+
+#[derive(Default)]
+pub struct Ends(BTreeSet<(End, Bound)>);
+
+impl Queue {
+    /// The highest rank that is due at this time.
+    fn rank(self, time_ms: u64) -> u64 {
+        match self {
+            Self::Revivable => (u64::MAX - time_ms).saturating_sub(1),
+            _ => time_ms,
+        }
+    }
+}
+
+fn ends_of(key: &[u8], entry: &Entry) -> impl Iterator<Item = End> + use<> {
+    let ends = entry.held.expires_ms.map(|at| match entry::owner(key) {
+        (app, Space::Idempotency) => [Some((Queue::IdempotencyKeys, app, at)), None],
+        (app, _) if !entry.held.expired => [Some((Queue::Live, app, at)), None],
+        (app, _) => [
+            Some((Queue::Expired, app, at)),
+            Some((Queue::Revivable, app, u64::MAX - at)),
+        ],
+    });
+    ends.into_iter().flatten().flatten()
+}
+
+impl Firsts {
+    pub fn add(&mut self, key: &[u8], entry: &Entry) {
+        for end in ends_of(key, entry) {
+            match self.0.iter_mut().find(|it| (it.0, it.1) == (end.0, end.1)) {
+                Some(first) => *first = end.min(*first),
+                None => self.0.push(end),
+            }
+        }
+    }
+
+    pub fn rests_on(&self, key: &[u8], entry: &Entry) -> bool {
+        ends_of(key, entry).any(|end| self.0.contains(&end))
+    }
+}
+
+impl Ends {
+    pub fn insert(&mut self, bound: &Bound, firsts: &Firsts) {
+        (self.0).extend(firsts.0.iter().map(|end| (*end, bound.clone())));
+    }
+
+    pub fn remove(&mut self, bound: &Bound, firsts: &Firsts) {
+        for end in &firsts.0 {
+            self.0.remove(&(*end, bound.clone()));
+        }
+    }
+
+    /// The leaves of one queue, from this app on.
+    fn from(&self, queue: Queue, app: AppId) -> impl Iterator<Item = &(End, Bound)> {
+        let rest = self.0.range(((queue, app, 0), Bound::new())..);
+        rest.take_while(move |(end, _)| end.0 == queue)
+    }
+}
+
+impl Index {
+    /// Looks at up to `limit` apps from `start` on. Returns those with something due, and the next `start`.
+    pub fn apps_due(
+        &self,
+        queue: Queue,
+        time_ms: u64,
+        start: AppId,
+        limit: usize,
+    ) -> (Vec<AppId>, AppId) {
+        let (mut due, mut next) = (Vec::new(), Some(start));
+        for _ in 0..limit {
+            let first = next.and_then(|app| self.ends.from(queue, app).next());
+            let Some(&((_, app, rank), _)) = first else {
+                return (due, AppId::default());
+            };
+            due.extend((rank <= queue.rank(time_ms)).then_some(app));
+            let after = u64::from_be_bytes(app.0).checked_add(1);
+            next = after.map(|number| AppId(number.to_be_bytes()));
+        }
+        (due, next.unwrap_or_default())
+    }
+
+    pub fn due(&self, queue: Queue, app: AppId, time_ms: u64, limit: usize) -> Vec<Key> {
+        let (mut found, mut highest) = (BinaryHeap::new(), Some(queue.rank(time_ms)));
+        for ((_, owner, first), bound) in self.ends.from(queue, app) {
+            if *owner != app || Some(*first) > highest {
+                break;
+            }
+            self.leaves[bound].scan(&[], &mut |key, entry| {
+                let end = ends_of(key, &entry).find(|end| (end.0, end.1) == (queue, app));
+                if let Some((_, _, rank)) = end.filter(|end| Some(end.2) <= highest) {
+                    found.push((rank, key.to_vec()));
+                    if found.len() > limit {
+                        found.pop();
+                    }
+                    if found.len() == limit {
+                        highest = found.peek().and_then(|(rank, _)| rank.checked_sub(1));
+                    }
+                }
+                true
+            });
+        }
+        let found = found.into_sorted_vec().into_iter();
+        found.map(|(_, key)| entry::unpack(&key)).collect()
+    }
+}
