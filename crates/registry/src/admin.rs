@@ -151,6 +151,7 @@ pub enum Action {
     Recover(Recover),
     /// Ends the way back to releases that can't read this format.
     RaiseFormat(Format),
+    SetTime(SetTime),
 }
 
 impl Action {
@@ -170,6 +171,7 @@ impl Action {
             | Self::Revoke(_)
             | Self::Recover(_)
             | Self::RaiseFormat(_) => Format::needed_by(self),
+            Self::SetTime(_) => Format::V2,
         }
     }
 }
@@ -198,6 +200,14 @@ pub struct Recover {
     pub accept_empty: bool,
     /// Go on although acknowledged writes may be missing.
     pub accept_loss: bool,
+}
+
+/// What the admin who drafted the order saw.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetTime {
+    pub cluster_ms: u64,
+    /// The admin's own clock.
+    pub clock_ms: u64,
 }
 
 /// One link in the chain of admin actions.
@@ -365,6 +375,20 @@ impl fmt::Display for Action {
                 nodes.iter().try_for_each(|node| write!(f, " {node}"))
             }
             Self::CancelRemoval => f.write_str("cancel the pending removal"),
+            Self::SetTime(SetTime {
+                cluster_ms,
+                clock_ms,
+            }) => write!(
+                f,
+                "set cluster time {} by {} s, to Unix time {}",
+                if clock_ms < cluster_ms {
+                    "back"
+                } else {
+                    "forward"
+                },
+                clock_ms.abs_diff(*cluster_ms) / 1000,
+                clock_ms / 1000
+            ),
             Self::RaiseFormat(format) => write!(f, "raise the format to {format}"),
             Self::Revoke(revocation) => write!(f, "revoke {revocation}"),
             Self::Recover(recover) => write!(

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use kedge_core::clock::Clock;
 
+use crate::state::State;
+
 /// A wall clock that is at most this far past cluster time is right.
 const AGREES_WITHIN: Duration = Duration::from_secs(2);
 /// The vote drifts towards the wall clock by one part in this many.
@@ -25,6 +27,8 @@ pub(crate) struct Pace {
     read_at: Option<Duration>,
     /// On the replica's timer, which no jump moves.
     doubts_until: Option<Duration>,
+    /// How many of the admins' corrections it has followed.
+    corrections: u32,
 }
 
 impl Pace {
@@ -36,9 +40,9 @@ impl Pace {
         }
     }
 
-    pub fn read(&mut self, clock: Clock, timer: Duration, cluster_ms: u64) {
+    pub fn read(&mut self, clock: Clock, timer: Duration, state: &State) {
         let wall = Duration::from_millis(clock.unix_ms);
-        let cluster = Duration::from_millis(cluster_ms);
+        let cluster = Duration::from_millis(state.time_ms);
         let step =
             (self.read_at.replace(clock.since_boot)).map(|at| clock.since_boot.saturating_sub(at));
         let agrees = (cluster..=cluster + AGREES_WITHIN).contains(&wall);
@@ -52,6 +56,10 @@ impl Pace {
                 self.doubts_until = Some(timer + DOUBT_FOR);
             }
             _ => (self.vote, self.doubts_until) = (wall, None),
+        }
+        if std::mem::replace(&mut self.corrections, state.corrections.count) != self.corrections {
+            let is_wrong = state.corrections.disowns(clock.unix_ms);
+            (self.vote, self.doubts_until) = (if is_wrong { cluster } else { wall }, None);
         }
         let is_settled =
             |until: &mut Duration| timer >= *until || wall <= self.vote + PLAUSIBLE_PAUSE;

@@ -235,7 +235,8 @@ impl Registry {
 
     pub(crate) fn read(&mut self, clock: Clock) {
         self.timer.read(clock.since_boot);
-        self.pace.read(clock, self.now(), self.state().time_ms);
+        self.pace
+            .read(clock, self.timer.now(), self.group.machine());
     }
 
     pub(crate) fn leader_slot(&self) -> u8 {

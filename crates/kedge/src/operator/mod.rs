@@ -17,6 +17,7 @@ mod registry;
 pub mod release;
 mod replica;
 mod status;
+mod time;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -59,6 +60,9 @@ pub enum Command {
     /// Check or search the key nodes' audit trails
     #[command(subcommand)]
     Audit(audit::Command),
+    /// Compare cluster time with this machine's clock, or correct it
+    #[command(subcommand)]
+    Time(time::Command),
     /// Read or sign a change that needs several admins
     #[command(subcommand)]
     Proposal(proposal::Command),
@@ -81,6 +85,7 @@ impl Command {
             Self::Registry(command) => command.run(&mut operator()?),
             Self::Admin(command) => command.run(&mut operator()?),
             Self::Audit(command) => command.run(&mut operator()?),
+            Self::Time(command) => command.run(&mut operator()?),
             Self::Proposal(command) => command.run(&mut operator()?),
             Self::Recover(recover) => recover.run(&mut operator()?),
         }

@@ -32,7 +32,7 @@ impl Status {
         let (registry, start) = (Registry::connect(operator)?, Instant::now());
         let (status, overview) = loop {
             let seen = registry.any_status().map(|status| {
-                let overview = Overview::of(&status);
+                let overview = Overview::with(&status, super::time::finding(&status));
                 (status, overview)
             });
             // A server that has just been stopped still looks well in its last report.

@@ -10,6 +10,7 @@ mod log;
 mod orders;
 mod recovery;
 mod slots;
+mod time;
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -50,6 +51,8 @@ pub(crate) struct State {
     /// The head that came with the term.
     base: Head,
     pub time_ms: u64,
+    #[serde(with = "kedge_core::format::since_2")]
+    pub corrections: time::Corrections,
     /// Processes that lost their slot for good, oldest first.
     departed: VecDeque<(IncarnationId, Refusal)>,
     /// Emptied at genesis.
@@ -127,6 +130,7 @@ impl State {
             carried: VecDeque::new(),
             base: head,
             time_ms: 0,
+            corrections: time::Corrections::default(),
             departed: VecDeque::new(),
             dropped_claims: BTreeSet::new(),
             actions: VecDeque::new(),
@@ -188,7 +192,7 @@ impl State {
             Command::Claim(from, hash) => self.claim(from, hash),
             Command::DropClaim(hash) => self.drop_claim(hash),
             Command::Genesis(hash) => self.anchor_secret(hash),
-            Command::Time(time_ms) => self.time_ms = time_ms,
+            Command::Time(time_ms) => self.move_time(time_ms),
         }
         None
     }

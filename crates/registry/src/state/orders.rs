@@ -198,6 +198,7 @@ impl State {
                     self.edit(seat, |slot| slot.leaving = false);
                 }
             }
+            Action::SetTime(order) => self.set_time(order),
             Action::RaiseFormat(format) => {
                 require(
                     format.is_known() && format >= self.view.format,

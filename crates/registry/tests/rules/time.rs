@@ -1,5 +1,7 @@
 //! Cluster time under clocks that all lie together.
 
+use kedge_registry::admin::{Action, SetTime};
+
 use crate::world::World;
 
 const MINUTE: i64 = 60_000;
@@ -84,4 +86,47 @@ fn the_members_clocks_stop_a_leap_that_only_the_replicas_want() {
     world.nodes_shift = 0;
     restart(&mut world);
     stays_at(&mut world, 0, 5);
+}
+
+fn correction(world: &World) -> Action {
+    Action::SetTime(SetTime {
+        cluster_ms: world.stamp().time_ms,
+        clock_ms: world.unix_ms(),
+    })
+}
+
+#[test]
+fn the_admins_bring_back_a_time_that_was_pushed_ahead_whatever_the_clocks_say_by_then() {
+    for wall in [0, MONTH] {
+        let mut world = World::serving(3);
+        set_clocks(&mut world, 0, MONTH);
+        restart(&mut world);
+        set_clocks(&mut world, 0, wall);
+        stays_at(&mut world, MONTH, 3);
+        world.must(correction(&world));
+        stays_at(&mut world, 0, 5);
+    }
+}
+
+#[test]
+fn the_admins_make_time_follow_clocks_that_were_set_forward() {
+    let mut world = World::serving(3);
+    set_clocks(&mut world, 0, MONTH);
+    stays_at(&mut world, 0, 1);
+    world.must(Action::SetTime(SetTime {
+        cluster_ms: world.stamp().time_ms,
+        clock_ms: world.unix_ms() + (MONTH - MINUTE) as u64,
+    }));
+    stays_at(&mut world, MONTH, 3);
+}
+
+#[test]
+fn a_correction_that_hosts_hold_back_undoes_no_time_that_has_passed_since() {
+    let mut world = World::serving(3);
+    let held = correction(&world);
+    set_clocks(&mut world, 0, MONTH);
+    restart(&mut world);
+    set_clocks(&mut world, 0, 0);
+    world.must(held);
+    stays_at(&mut world, MONTH, 1);
 }

@@ -63,8 +63,15 @@ pub struct Release {
 
 impl Overview {
     pub fn of(status: &Status) -> Self {
+        Self::with(status, None)
+    }
+
+    /// `seen` is what the caller has found by itself.
+    pub fn with(status: &Status, seen: Option<Finding>) -> Self {
         let nodes = nodes::all(status);
-        let findings = findings::all(status, &nodes);
+        let mut findings = findings::all(status, &nodes);
+        findings.extend(seen);
+        findings.sort_by_key(|finding| finding.health);
         let health = findings.first().map_or(Health::Safe, |worst| worst.health);
         let (regions, releases) = tally(status, &nodes);
         Self {
