@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kedge_core::{
+    genesis::split_uri,
     ids::AppName,
     policy::{Caller, Policy, UriMapping, UriScheme},
 };
@@ -69,6 +70,7 @@ pub fn identify(
         // With several URIs it would be unclear which one a revocation names.
         let mut uris = leaf.valid_uri_names();
         let uri = uris.next().filter(|_| uris.next().is_none());
+        let uri = uri.and_then(split_uri).map(|(uri, _)| uri);
         match uri.and_then(|uri| name(&ca.uris, uri)) {
             Some(_) if expires_ms < time_ms => failure = CertificateError::Expired,
             Some((app, instance, may_write)) => {

@@ -62,6 +62,7 @@ impl Access {
             instance: format!("i{number}"),
             may_write: true,
             lifetime: LIFETIME,
+            secret: None,
         })?;
         Ok(Instance {
             pem: credential.certificate + &credential.key,

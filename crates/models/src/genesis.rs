@@ -3,6 +3,8 @@
 //! A secret is a number and stands for its own hash. Claims, views and holding reports may arrive late or twice.
 //! The registry may give up on a claim at any time before the anchor, since it can't tell dead holders from slow ones.
 
+pub mod restore;
+
 use stateright::{Model, Property};
 
 use crate::set::Set;

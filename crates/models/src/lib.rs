@@ -20,6 +20,7 @@ pub fn cases() -> Vec<Case> {
         anchor::cases,
         membership::cases,
         genesis::cases,
+        genesis::restore::cases,
         registry::cases,
         registry::confirm_cases,
     ];

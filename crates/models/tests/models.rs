@@ -15,6 +15,7 @@ fn membership_changes_are_safe_and_need_each_rule() {
 #[test]
 fn genesis_is_safe_and_needs_each_rule() {
     check(genesis::cases());
+    check(genesis::restore::cases());
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod boot;
 pub mod config;
 mod data;
 pub mod files;
+pub mod genesis;
 mod metrics;
 pub mod node;
 pub mod overview;

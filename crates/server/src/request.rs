@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use kedge_core::genesis::split_uri;
 use x509_parser::{
     certification_request::X509CertificationRequest, error::X509Error, extensions::GeneralName,
     parse_x509_certificate, prelude::FromDer, public_key::PublicKey, x509::SubjectPublicKeyInfo,
@@ -63,8 +64,8 @@ impl Certified {
             Some([GeneralName::URI(uri)]) => uri.strip_prefix("kedge://"),
             _ => None,
         };
-        let path = parts.and_then(|parts| parts.split('?').next());
-        let parts: Vec<_> = path.unwrap_or_default().split('/').collect();
+        let (path, secret) = parts.and_then(split_uri).unwrap_or_default();
+        let parts: Vec<_> = path.split('/').collect();
         let [app, instance, access @ ("read" | "write")] = parts[..] else {
             bail!("its certificate is not from `kedge app issue`");
         };
@@ -76,6 +77,7 @@ impl Certified {
                 instance: instance.into(),
                 may_write: access == "write",
                 lifetime: Duration::from_secs(seconds.try_into()?).saturating_sub(BACKDATE),
+                secret,
             },
             key: ClientKey::new(certificate.public_key())?,
         })

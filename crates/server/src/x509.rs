@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use kedge_core::{
     crypto::SecretKey,
+    genesis::bind_uri,
     ids::{AppName, Hash},
     trust::RegistryRoot,
 };
@@ -36,6 +37,8 @@ pub struct ClientGrant {
     pub instance: String,
     pub may_write: bool,
     pub lifetime: Duration,
+    /// The hash of the only master secret from which it gets keys. Release 0.1.0 refuses any that has one.
+    pub secret: Option<Hash>,
 }
 
 /// Both in PEM.
@@ -120,7 +123,7 @@ impl ClientGrant {
         let Self { app, instance, .. } = self;
         check_instance_name(instance)?;
         let access = if self.may_write { "write" } else { "read" };
-        let uri = format!("kedge://{app}/{instance}/{access}");
+        let uri = bind_uri(format!("kedge://{app}/{instance}/{access}"), self.secret);
         let mut params = leaf(app.as_str(), ExtendedKeyUsagePurpose::ClientAuth);
         params.subject_alt_names = vec![SanType::URI(uri.try_into()?)];
         let now = OffsetDateTime::from(SystemTime::now());

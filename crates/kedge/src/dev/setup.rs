@@ -74,7 +74,6 @@ impl Layout {
             server.node = Some(issue_platform(&mut operator, server, plan.nodes)?);
         }
         layout.allow_this_build(&mut operator)?;
-        layout.issue_certificates(&operator)?;
         Ok(layout)
     }
 
@@ -119,7 +118,8 @@ impl Layout {
         Ok(())
     }
 
-    fn issue_certificates(&self, operator: &Operator) -> Result<()> {
+    /// Once the cluster serves, so that they name its master secret.
+    pub fn issue_certificates(&self, operator: &Operator) -> Result<()> {
         for name in APPS.into_iter().filter(|name| !self.app(name).exists()) {
             let issue = issue::Issue {
                 app: name.parse()?,

@@ -8,14 +8,18 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use kedge_client::{Profile, files::read_text};
-use kedge_core::ids::{AppName, Nonce};
+use kedge_core::{
+    format::Format,
+    ids::{AppName, Nonce},
+};
 use kedge_server::{
     files::{self, ClientCaKey, Stored},
+    genesis::Memo,
     x509::{Ca, Certified, ClientGrant, ClientKey},
 };
 use serde_json::json;
 
-use super::Operator;
+use super::{Operator, Registry};
 use crate::report::{Report, quoted};
 
 const LIFETIME: Duration = Duration::from_secs(90 * 24 * 60 * 60);
@@ -94,7 +98,19 @@ impl Issue {
                 pem.display()
             )
         })?;
-        let grant = self.grant(instance, old.as_ref().map(|old| &old.grant))?;
+        let mut grant = self.grant(instance, old.as_ref().map(|old| &old.grant))?;
+        let ca = client_ca(operator)?;
+        let memo = recall_genesis(operator)?;
+        let secret = memo
+            .filter(|it| it.format >= Format::V2)
+            .map(|it| it.secret);
+        ensure!(
+            (grant.secret.zip(secret)).is_none_or(|(old, new)| old == new),
+            "{} is for another master secret than this profile knows, so its client would get other keys; \
+             see \"Two master secrets\" in docs/recovery.md",
+            pem.display()
+        );
+        grant.secret = grant.secret.or(secret);
         let instance = &grant.instance;
         let has_key = old_text.is_some_and(|text| text.contains("PRIVATE KEY"));
         let key = match &self.csr {
@@ -103,7 +119,6 @@ impl Issue {
             None => old.map(|old| old.key).filter(|_| !has_key),
         };
 
-        let ca = client_ca(operator)?;
         let mut json = json!({"app": app, "instance": instance, "pem": pem.to_string_lossy()});
         let access = if grant.may_write {
             "write"
@@ -132,6 +147,10 @@ impl Issue {
             write_profile(operator, &profile, &pem)?;
         }
         text += &format!("\n  kedge --profile {} derive db/main", quoted(&profile));
+        if memo.is_none() && grant.secret.is_none() {
+            text += "\nIt names no master secret, since this profile has seen none. Renew it once the cluster serves.";
+        }
+        json["secret_hash"] = json!(grant.secret);
         json["profile"] = json!(profile.to_string_lossy());
         Ok(Report::new(text, json))
     }
@@ -160,8 +179,20 @@ impl Issue {
             instance: kept_instance.map_or(instance, |old| old.instance.clone()),
             may_write: self.write || (!self.read_only && old.is_some_and(|old| old.may_write)),
             lifetime: lifetime.unwrap_or(LIFETIME),
+            secret: old.and_then(|old| old.secret),
         })
     }
+}
+
+/// Asks the registry only if the profile's folder can't tell, and does without if that is out of reach.
+fn recall_genesis(operator: &Operator) -> Result<Option<Memo>> {
+    let mut memory = operator.memory()?;
+    if memory.memo().is_none_or(|it| it.format < Format::V2)
+        && let Ok(status) = Registry::connect(operator).and_then(|it| it.any_status())
+    {
+        memory.note(&status.view);
+    }
+    Ok(memory.memo())
 }
 
 fn write_profile(operator: &Operator, path: &Path, pem: &Path) -> Result<()> {

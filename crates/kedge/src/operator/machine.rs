@@ -134,6 +134,7 @@ fn write_identity(
 ) -> Result<()> {
     operator.trust().write(&folder.join(TRUST_ROOT))?;
     credential.write(&folder.join(CREDENTIAL))?;
+    operator.memory()?.copy_to(folder)?;
     copy_releases(&operator.releases(), &folder.join(RELEASES))
 }
 

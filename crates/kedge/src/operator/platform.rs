@@ -174,6 +174,7 @@ pub(super) fn finish_issuer(
     };
     let folder = machine::create_folder(out, |folder| {
         machine::copy_releases(&operator.releases(), &folder.join(machine::RELEASES))?;
+        operator.memory()?.copy_to(folder)?;
         issuer.save(&folder.join(ISSUER_PROFILE))
     })?;
     let Issuer { key, cap } = credential.issuer.statement;

@@ -9,8 +9,12 @@ use kedge_core::{
     crypto::{SecretKey, SigningKey},
     error::{Code, Error},
     trust::{AdminSet, RegistryRoot, Succession, TrustRoot},
+    view::View,
 };
-use kedge_server::files::{self, IssuerCredential, SealedRoot, Stored};
+use kedge_server::{
+    files::{self, IssuerCredential, SealedRoot, Stored},
+    genesis::Memory,
+};
 use serde::{Deserialize, Serialize};
 
 pub struct Operator {
@@ -115,6 +119,29 @@ impl Operator {
     pub fn admins<'a>(&'a self, successions: &'a [Succession]) -> &'a AdminSet {
         let newest = successions.last().map(|succession| &succession.admins);
         newest.unwrap_or(&self.trust().admins)
+    }
+
+    /// What the profile's folder remembers of the master secret.
+    pub fn memory(&self) -> Result<Memory> {
+        Memory::of(files::folder_of(self.path()), self.trust())
+    }
+
+    /// Notes what the registry's view says of the admins and the master secret.
+    pub fn learn_view(&mut self, view: &View) -> Result<()> {
+        self.memory()?.note(view);
+        self.learn(&view.policy.successions)
+    }
+
+    /// Orders must not make a restored registry, or a second master secret, fit for clients.
+    pub fn check_genesis(&self, view: &View) -> Result<()> {
+        let known = self.memory()?.memo().map(|it| it.secret);
+        match known.filter(|it| view.secret.anchored_hash() != Some(*it)) {
+            Some(known) => Err(anyhow!(
+                "the registry does not have this cluster's master secret, {known:.16}: it was restored \
+                 from an old copy; start the key nodes that have their disks, and run `kedge recover`"
+            )),
+            None => Ok(()),
+        }
     }
 
     /// Notes in the profile that the admins have been replaced, if they have.

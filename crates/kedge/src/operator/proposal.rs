@@ -76,6 +76,9 @@ pub fn propose(operator: &mut Operator, change: Change, out: Option<&Path>) -> R
 /// Proposes an action that only the registry has to carry out.
 pub fn order(operator: &mut Operator, action: Action) -> Result<Report> {
     let status = Registry::connect(operator)?.status(operator)?;
+    if !matches!(action, Action::Revoke(_)) {
+        operator.check_genesis(&status.view)?;
+    }
     // A replica of an older release could not even say why it does not answer.
     action
         .check_format(status.view.format)

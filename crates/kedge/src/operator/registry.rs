@@ -60,7 +60,7 @@ impl Registry {
         loop {
             let failure = match self.any_status() {
                 Ok(status) if status.confirmed => {
-                    operator.learn(&status.view.policy.successions)?;
+                    operator.learn_view(&status.view)?;
                     return Ok(status);
                 }
                 Ok(_) => unavailable("the registry has no quorum; `kedge status` says what to do"),
