@@ -1,9 +1,10 @@
 //! What key nodes say to each other. Any message may be lost or repeated.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     crypto::Sealed,
+    format::since_2,
     ids::Nonce,
     log::{Block, Head, Header},
     policy::Caller,
@@ -120,6 +121,8 @@ pub struct Spread {
     pub route: Route,
 }
 
+pub(crate) const HEARD_FOR: Duration = Duration::from_millis(500);
+
 /// The part of the tree below the receiver. It travels with each block, so that relays keep no
 /// state that could disagree.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,6 +133,9 @@ pub struct Route {
     pub prompt: Seats,
     /// Picks the relays among those.
     pub shuffle: u32,
+    /// The seats that the sequencer has heard from in the last [`HEARD_FOR`].
+    #[serde(with = "since_2")]
+    pub heard: Seats,
 }
 
 /// The seats that have stored one block, in the two grades of [`kedge_core::view::Storers`].

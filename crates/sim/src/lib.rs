@@ -6,6 +6,8 @@
 
 mod admin;
 mod clients;
+#[cfg(test)]
+mod cuts;
 mod disasters;
 mod faults;
 mod oracle;

@@ -174,16 +174,16 @@ fn full_disks_acknowledge_nothing_and_service_returns_with_the_space() -> Result
         unreachable!()
     };
     scene.cluster[first].shim().set_disk_full(true)?;
-    scene.expect_refusal(&[first], "No space left")?;
+    expect_only_keys(&scene, first)?;
     put(&scene.library, "one is full", "kept")?;
     put(&scene.plain(last)?, "one is full", "kept")?;
 
     scene.cluster[second].shim().set_disk_full(true)?;
+    expect_only_keys(&scene, second)?;
     for client in [scene.plain(last)?, scene.library.clone()] {
         let written = client.put("two are full", "unknown");
         assert!(written.is_err(), "one disk in three acknowledged a write");
     }
-    scene.expect_refusal(&[second], "No space left")?;
 
     for node in [first, second] {
         scene.cluster[node].shim().set_disk_full(false)?;
@@ -195,6 +195,17 @@ fn full_disks_acknowledge_nothing_and_service_returns_with_the_space() -> Result
     expect(&scene.plain(first)?, "one is full", Some("kept"))?;
     scene.cluster[last].start()?;
     scene.finish().map(drop)
+}
+
+/// Keys need no disk, so a node with a full one still gives the right ones, and nothing else.
+fn expect_only_keys(scene: &Scene, node: Id) -> Result<()> {
+    wait_for_refusal(&scene.cluster, node, "No space left")?;
+    let client = scene.plain(node)?;
+    assert!(found(client.get("rotated")).is_err());
+    assert!(client.put("refused", "").is_err());
+    let key = wait::for_ok("a key", || Ok(client.derive("db", "tenant")?))?;
+    assert_eq!(key, scene.cluster.reference()?.derive(APP, "db", "tenant"));
+    Ok(())
 }
 
 pub fn with_power_loss(nodes: usize) -> Spec {

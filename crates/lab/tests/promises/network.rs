@@ -1,5 +1,7 @@
 //! Partitions, and a sequencer whose host lets through only what keeps it in office.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
 use kedge_client::{Client, Config};
 use kedge_core::status::Refusal;
@@ -33,6 +35,30 @@ fn a_minority_partition_refuses_and_then_heals() -> Result<()> {
     for client in [&held, &scene.plain(inside[1])?] {
         expect(client, "meanwhile", Some("library"))?;
     }
+    scene.finish().map(drop)
+}
+
+#[test]
+fn a_minority_that_still_hears_the_registry_refuses_for_good() -> Result<()> {
+    let mut scene = Scene::start(three_regions(6))?;
+    let region = (scene.cluster[scene.cluster.sequencer()?].region + 1) % 3;
+    let inside = [Id::Node(region), Id::Node(region + 3)];
+    let outside = without(&scene.cluster.nodes(), &inside);
+    let (held, _) = scene.library_held_at(inside[0], 200)?;
+    let plain = scene.plain(inside[1])?;
+    let cut = scene.cluster.cut(&inside, &outside)?;
+
+    // The time is the promise's own. The majority's anchors go on all the while.
+    std::thread::sleep(Duration::from_secs(8));
+    let until = Instant::now() + Duration::from_secs(4);
+    while Instant::now() < until {
+        assert!(plain.derive("db", "tenant").is_err());
+        put(&scene.plain(outside[0])?, "meanwhile", "plain")?;
+    }
+    assert_gets_nothing(&held);
+
+    scene.cluster.mend(cut)?;
+    expect(&plain, "meanwhile", Some("plain"))?;
     scene.finish().map(drop)
 }
 

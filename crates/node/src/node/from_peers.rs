@@ -114,6 +114,7 @@ impl Node {
             return;
         }
         self.hear_of_term(spread.term);
+        (self.published.company).on_spread(&spread, parent.is_none(), &self.cx);
         self.relay.spread(parent, &spread, &mut self.cx);
         if let Some((ledger, block)) = self.ledger.as_mut().zip(spread.block) {
             let height = block.head().height;

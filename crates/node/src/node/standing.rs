@@ -1,9 +1,12 @@
 //! Whether this node serves, and telling the gate and the registry.
 
+mod company;
+
 use std::sync::atomic::Ordering::SeqCst;
 
 use kedge_core::status::{Refusal, Report};
 
+use self::company::Company;
 use super::{Node, Opening};
 use crate::gate::{RightToDerive, RightToRead, Standing};
 
@@ -13,10 +16,11 @@ pub(super) struct Published {
     pub derive_refusal: Option<Refusal>,
     /// The era and the first confirmed height with which this node last had the right to read.
     read_from: Option<(u32, Option<u64>)>,
+    pub company: Company,
     epoch: u64,
     could_sequence: bool,
     stalled_term: Option<u64>,
-    /// The budget is refilled once a majority has stored past this height and this round is answered.
+    /// The budget is refilled once there is more than this proof of a majority, and this round is answered.
     refill_after: (u64, u64),
 }
 
@@ -26,6 +30,7 @@ impl Default for Published {
             refusal: Some(Refusal::Registering),
             derive_refusal: Some(Refusal::Registering),
             read_from: None,
+            company: Company::default(),
             epoch: 0,
             could_sequence: false,
             stalled_term: None,
@@ -36,8 +41,13 @@ impl Default for Published {
 
 impl Node {
     pub(super) fn publish(&mut self) {
+        let company = &mut self.published.company;
+        company.follow(&self.knowledge.stamp, self.knowledge.confirmed_at);
+        let good_for = company.good_for(self.cx.now);
         let (derive_refusal, refusal) = self.refusals();
-        let good_for_ms = self.knowledge.good_for(self.cx.now).as_millis() as u64;
+        let good_for_ms = good_for
+            .min(self.knowledge.good_for(self.cx.now))
+            .as_millis() as u64;
         self.cx
             .gate
             .lapses_ms
@@ -63,10 +73,10 @@ impl Node {
             self.rounds.want_report();
         }
 
-        // † Time alone earns no answers: it takes a new anchor and a new confirm.
-        let (height, round) = published.refill_after;
-        if self.knowledge.stamp.stored != height && self.rounds.is_answered(round) {
-            published.refill_after = (self.knowledge.stamp.stored, self.rounds.next());
+        // † Time alone earns no answers: it takes new proof of a majority and a new confirm.
+        let (proofs, round) = published.refill_after;
+        if published.company.proofs != proofs && self.rounds.is_answered(round) {
+            published.refill_after = (published.company.proofs, self.rounds.next());
             self.cx.gate.refill();
         } else if derive_refusal.is_none()
             && !self.rounds.is_answered(round)
@@ -195,7 +205,8 @@ impl Node {
     /// Whether this node is one of a majority.
     fn check_company(&mut self) -> Result<(), Refusal> {
         require(
-            self.knowledge.sees_majority(&mut self.cx),
+            self.knowledge.sees_majority(&mut self.cx)
+                && self.published.company.is_proven(&mut self.cx),
             Refusal::NoMajority,
         )?;
         require(self.cx.is_member(), Refusal::CatchingUp)

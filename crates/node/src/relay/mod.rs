@@ -65,8 +65,7 @@ impl Relay {
         for (child, below) in children {
             let route = Route {
                 below: below.clone(),
-                prompt: self.route.prompt.clone(),
-                shuffle: self.route.shuffle,
+                ..self.route.clone()
             };
             cx.send(
                 *child,

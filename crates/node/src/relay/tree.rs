@@ -152,6 +152,7 @@ mod tests {
                 below: (1..nodes).collect(),
                 prompt,
                 shuffle: nodes.into(),
+                ..Route::default()
             };
             let edges = edges(0, &route, &view(nodes));
             assert!(
@@ -172,6 +173,7 @@ mod tests {
                 below: (1..60).collect(),
                 prompt,
                 shuffle: 7,
+                ..Route::default()
             };
             let children = split(&route, "0", &view(60)).into_iter();
             children
@@ -191,6 +193,7 @@ mod tests {
                 below: (1..nodes).collect(),
                 prompt: (0..nodes).collect(),
                 shuffle: 3,
+                ..Route::default()
             };
             let edges = edges(0, &route, &view(nodes));
             assert_eq!(

@@ -6,12 +6,17 @@ use std::{
 };
 
 use kedge_core::{
+    format::Format,
     log::Head,
     seats::{Seat, Seats},
     view::{SlotState, Storers, View},
 };
 
-use crate::{context::Context, message::Route, relay::Ack};
+use crate::{
+    context::Context,
+    message::{HEARD_FOR, Route},
+    relay::Ack,
+};
 
 /// A seat is late when its ack takes this long, or three times as long as a quorum's if that is more.
 const MIN_LATENESS: Duration = Duration::from_millis(250);
@@ -27,10 +32,14 @@ pub(super) struct Tally {
     sent: VecDeque<(Head, Duration)>,
     /// Each is from the process that has the seat in the present view.
     acks: BTreeMap<Seat, Ack>,
+    /// The seats that have acknowledged since the last review.
+    fresh: Seats,
+    /// For each seat, a time before its last ack. `None` while the format has no room for that.
+    heard_at: Option<BTreeMap<Seat, Duration>>,
+    reviewed_at: Duration,
     pub changed: bool,
     pub route: Route,
     quorum_wait: Duration,
-    next_review: Duration,
     next_shuffle: Duration,
     next_promotion: Duration,
 }
@@ -40,14 +49,16 @@ impl Tally {
         Self {
             sent: VecDeque::new(),
             acks: BTreeMap::new(),
+            fresh: Seats::default(),
+            heard_at: (cx.view.format >= Format::V2).then(BTreeMap::new),
+            reviewed_at: cx.now,
             changed: false,
             route: Route {
                 below: others(cx),
                 prompt,
-                shuffle: 0,
+                ..Route::default()
             },
             quorum_wait: Duration::ZERO,
-            next_review: Duration::ZERO,
             next_shuffle: cx.now + SHUFFLE_PAUSE,
             next_promotion: Duration::ZERO,
         }
@@ -66,6 +77,7 @@ impl Tally {
     }
 
     pub fn on_ack(&mut self, seat: Seat, ack: Ack) {
+        self.fresh.insert(seat);
         // † An ack counts for the block that it names, not for a height.
         if self
             .sent_at(ack.head.height)
@@ -91,15 +103,19 @@ impl Tally {
             .filter(|&seat| cx.view.seated_since(seat, old_epoch))
             .collect();
         self.route.below = others(cx);
+        if cx.view.format >= Format::V2 {
+            let heard_at = self.heard_at.get_or_insert_default();
+            heard_at.retain(|seat, _| self.acks.contains_key(seat));
+        }
         self.changed = true;
     }
 
     /// Makes leaves of the seats that have fallen behind, and relays of those that have caught up.
     pub fn review(&mut self, anchored: u64, now: Duration) {
-        if now < self.next_review {
+        if now < self.reviewed_at + REVIEW_PERIOD {
             return;
         }
-        self.next_review = now + REVIEW_PERIOD;
+        self.review_heard(now);
         while self.sent.len() > 1
             && self.sent[1].0.height <= anchored
             && now > self.sent[1].1 + MAX_LATENESS
@@ -136,6 +152,16 @@ impl Tally {
                 self.next_shuffle = now + SHUFFLE_PAUSE;
             }
             (self.route.prompt, self.changed) = (prompt, true);
+        }
+    }
+
+    fn review_heard(&mut self, now: Duration) {
+        let since = std::mem::replace(&mut self.reviewed_at, now);
+        let fresh = std::mem::take(&mut self.fresh);
+        if let Some(heard_at) = &mut self.heard_at {
+            heard_at.extend(fresh.iter().map(|seat| (seat, since)));
+            heard_at.retain(|_, at| now < *at + HEARD_FOR);
+            self.route.heard = heard_at.keys().copied().collect();
         }
     }
 

@@ -196,7 +196,7 @@ fn via_me(spread: Spread) -> Message {
     let route = Route {
         below: [OTHER].into_iter().collect(),
         prompt: [ME, OTHER].into_iter().collect(),
-        shuffle: 0,
+        ..Route::default()
     };
     Message::Spread(Spread { route, ..spread })
 }

@@ -325,7 +325,10 @@ impl Script {
             block: Some(block.clone()),
             anchored: self.stamp.head,
             stored: self.stamp.stored,
-            route: Route::default(),
+            route: Route {
+                heard: [ME].into_iter().collect(),
+                ..Route::default()
+            },
         }
     }
 

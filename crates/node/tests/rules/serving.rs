@@ -4,7 +4,7 @@ use kedge_core::{
     session::{Confirmed, ToNode},
     status::Refusal,
 };
-use kedge_node::{ANSWER_BUDGET, Event, Reply, Request};
+use kedge_node::{ANSWER_BUDGET, Event, Message, Reply, Request, Route, Spread};
 
 use crate::script::*;
 
@@ -157,6 +157,42 @@ fn eight_seconds_without_a_confirm_or_without_an_anchor_stop_the_service() {
     }
     assert_eq!(unconfirmed.refusal(), Some(Refusal::NoRegistry));
     assert_eq!(unanchored.refusal(), Some(Refusal::NoMajority));
+}
+
+#[test]
+fn anchors_that_the_tree_does_not_back_keep_no_node_serving() {
+    let unheard = |script: &Script, block| Spread {
+        route: Route::default(),
+        ..script.news_of(&block)
+    };
+    let (mut cut_off, mut mute) = (Script::serving(), Script::serving());
+    for _ in 0..9 {
+        let block = child_of(&cut_off.header);
+        mute.hear(
+            mute.process(SEQUENCER),
+            Message::Spread(unheard(&mute, block.clone())),
+        );
+        for script in [&mut cut_off, &mut mute] {
+            script.anchor(&block);
+            script.pass(SECOND);
+            script.confirm();
+        }
+    }
+    assert!(!may_derive(&cut_off, 1) && !may_derive(&mute, 1));
+    assert_eq!(mute.refusal(), Some(Refusal::NoMajority));
+}
+
+#[test]
+fn a_deposed_sequencers_news_does_not_back_the_next_terms_anchors() {
+    let mut script = Script::serving();
+    script.pass(5 * SECOND);
+    script.confirm();
+    let block = child_of(&script.header);
+    script.spread(&block);
+    script.anchor(&block);
+    script.begin_term(OTHER);
+    script.pass(4 * SECOND);
+    assert_eq!(script.refusal(), Some(Refusal::NoMajority));
 }
 
 fn request_permit(script: &mut Script, read: bool) {

@@ -1,0 +1,75 @@
+//! Proof that this node is one of a majority of key nodes.
+//!
+//! An anchor shows only that *some* majority stores blocks, and a node that is cut off from its peers
+//! still hears of it from the registry. So each anchor must meet news that came down the tree.
+
+use std::time::Duration;
+
+use kedge_core::{format::Format, session::Stamp};
+
+use crate::{Spread, context::Context, message::HEARD_FOR};
+
+/// A node serves only with proof that is younger than this.
+const GOOD_FOR: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub(crate) struct Company {
+    /// The era and the stored height that the registry last gave.
+    stored: Option<(u32, u64)>,
+    /// When the last round that showed no more than that started.
+    confirmed_at: Option<Duration>,
+    /// A term in which a majority stored a block, and a time before it did.
+    anchor: Option<(u64, Duration)>,
+    /// A term whose tree reached this node, and when.
+    fed: Option<(u64, Duration)>,
+    proven_at: Option<Duration>,
+    /// Rises with each proof, even while the clock stands still.
+    pub proofs: u64,
+}
+
+impl Company {
+    pub fn on_spread(&mut self, spread: &Spread, is_own: bool, cx: &Context) {
+        // † News that only comes in shows nothing: the sequencer must hear this node too.
+        if is_own || cx.view.format < Format::V2 {
+            self.fed = Some((spread.term, cx.now));
+        } else if cx
+            .seat
+            .is_some_and(|seat| spread.route.heard.contains(seat))
+        {
+            self.fed = Some((spread.term, cx.now.saturating_sub(HEARD_FOR)));
+        }
+    }
+
+    /// `confirmed_at` is when the last answered round started.
+    pub fn follow(&mut self, stamp: &Stamp, confirmed_at: Option<Duration>) {
+        match self.stored.replace((stamp.era, stamp.stored)) {
+            Some((era, _)) if era != stamp.era => (self.anchor, self.proven_at) = (None, None),
+            Some((_, stored)) if stored < stamp.stored => {
+                self.anchor = self.confirmed_at.map(|at| (stamp.term, at));
+            }
+            _ => {}
+        }
+        self.confirmed_at = confirmed_at;
+        // † The tree of an earlier term may be a minority's own.
+        if let Some(((term, stored_at), (fed_term, fed_at))) = self.anchor.zip(self.fed)
+            && fed_term >= term
+        {
+            (self.anchor, self.fed) = (None, None);
+            self.prove(stored_at.min(fed_at));
+        }
+    }
+
+    fn prove(&mut self, at: Duration) {
+        self.proven_at = self.proven_at.max(Some(at));
+        self.proofs += 1;
+    }
+
+    pub fn is_proven(&self, cx: &mut Context) -> bool {
+        self.proven_at.is_some_and(|at| !cx.due(at + GOOD_FOR))
+    }
+
+    /// How much longer the proof holds.
+    pub fn good_for(&self, now: Duration) -> Duration {
+        (self.proven_at).map_or(Duration::ZERO, |at| (at + GOOD_FOR).saturating_sub(now))
+    }
+}
