@@ -6,6 +6,7 @@ import os
 import uuid
 from collections.abc import Generator, Iterable, Sequence
 from dataclasses import asdict, dataclass, field
+from email.utils import formatdate
 from functools import partial
 from http.client import HTTPConnection, HTTPSConnection
 from pathlib import Path
@@ -237,4 +238,8 @@ def _query(**parameters: str | int | None) -> str:
 
 def _write_headers(if_version: int | None) -> dict[str, str]:
     condition = {} if if_version is None else {"If-Match": f'"{if_version}"'}
-    return {"Idempotency-Key": str(uuid.uuid4()), **condition}
+    return {
+        "Idempotency-Key": str(uuid.uuid4()),
+        "Date": formatdate(usegmt=True),
+        **condition,
+    }
