@@ -9,13 +9,13 @@ use kedge_core::{
 };
 use kedge_store::{
     CopyReply, CopyRequest, Disk, DiskError, Maintained, MaintenanceJob, ReadError, Reader, Store,
-    SyncDone, SyncJob, Tuning, read_sealed, write_sealed,
+    SyncDone, SyncJob, Tuning, read_sealed,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
 
-use crate::aside::Tidying;
+use crate::{aside::Tidying, kept_file};
 
 pub struct Job(pub(crate) Work);
 
@@ -26,7 +26,8 @@ pub(crate) enum Work {
     Keep {
         disk: Arc<dyn Disk>,
         name: &'static str,
-        key: SecretKey,
+        /// Newest last.
+        keys: Vec<SecretKey>,
         bytes: Zeroizing<Vec<u8>>,
         /// If not, the right bytes may be only in the cache, after a crash or a failed sync.
         was_durable: bool,
@@ -85,20 +86,19 @@ impl Job {
             Work::Keep {
                 disk,
                 name,
-                key,
+                keys,
                 bytes,
                 was_durable,
                 seed,
             } => {
-                let stored =
-                    read_sealed(&*disk, name, std::slice::from_ref(&key)).map(Zeroizing::new);
+                let stored = read_sealed(&*disk, name, &keys[keys.len() - 1..]).map(Zeroizing::new);
                 let result = match stored.as_ref() == Some(&bytes) {
                     true if was_durable => Ok(()),
                     true => disk.sync().map_err(DiskError::from),
-                    false => write_sealed(
+                    false => kept_file::replace(
                         &*disk,
                         name,
-                        &key,
+                        &keys,
                         &bytes,
                         &mut ChaCha20Rng::from_seed(*seed.expose()),
                     ),
@@ -160,7 +160,7 @@ impl fmt::Debug for Done {
 
 #[cfg(test)]
 mod tests {
-    use kedge_store::MemDisk;
+    use kedge_store::{MemDisk, write_sealed};
 
     use super::*;
 
@@ -175,7 +175,7 @@ mod tests {
         let keep = Work::Keep {
             disk: disk.clone(),
             name: "secret",
-            key: key.clone(),
+            keys: vec![key.clone()],
             bytes: b"kept".to_vec().into(),
             was_durable: false,
             seed: key.clone(),
@@ -183,5 +183,18 @@ mod tests {
         Job(keep).run();
         disk.crash();
         assert_eq!(read_sealed(&*disk, "secret", &[key]).unwrap(), b"kept");
+    }
+
+    #[test]
+    fn a_file_is_overwritten_only_if_one_of_our_keys_opens_it() {
+        let [foreign, old, new] = [1, 2, 3].map(|byte| SecretKey::from_bytes([byte; 32]));
+        let (disk, rng) = (MemDisk::new(), &mut ChaCha20Rng::seed_from_u64(0));
+        write_sealed(&*disk, "secret", &foreign, b"theirs", rng).unwrap();
+        let theirs = disk.contents().into_iter().next().unwrap().1;
+        for keys in [vec![old.clone()], vec![old, new]] {
+            kept_file::replace(&*disk, "secret", &keys, b"ours", rng).unwrap();
+            assert_eq!(disk.contents().len(), 2);
+            assert!(disk.contents().into_iter().any(|it| it.1 == theirs));
+        }
     }
 }

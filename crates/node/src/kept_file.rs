@@ -2,8 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kedge_core::{crypto::SecretKey, wire};
-use kedge_store::{Disk, DiskError, read_sealed};
+use kedge_core::{crypto::SecretKey, ids::Nonce, wire};
+use kedge_store::{Disk, DiskError, read_sealed, write_sealed};
+use rand::CryptoRng;
 use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
@@ -15,6 +16,8 @@ const RETRY: Duration = Duration::from_millis(500);
 pub(crate) struct KeptFile<T> {
     name: &'static str,
     disk: Arc<dyn Disk>,
+    /// All under which this node may have sealed it, newest last.
+    keys: Vec<SecretKey>,
     value: Option<T>,
     /// Whether `value` has changed since the last job started.
     changed: bool,
@@ -29,6 +32,7 @@ impl<T: Serialize + DeserializeOwned> KeptFile<T> {
         Self {
             name,
             disk: disk.clone(),
+            keys: keys.to_vec(),
             value: read(&**disk, name, keys),
             changed: false,
             running: false,
@@ -72,11 +76,18 @@ impl<T: Serialize + DeserializeOwned> KeptFile<T> {
             return;
         }
         (self.running, self.changed) = (true, false);
+        if self
+            .keys
+            .last()
+            .is_none_or(|last| last.expose() != key.expose())
+        {
+            self.keys.push(key.clone());
+        }
         let (bytes, seed) = (Zeroizing::new(wire::encode(&self.value)), cx.fresh_seed());
         cx.start(Work::Keep {
             disk: self.disk.clone(),
             name: self.name,
-            key: key.clone(),
+            keys: self.keys.clone(),
             bytes,
             was_durable: self.durable,
             seed,
@@ -91,4 +102,27 @@ pub(crate) fn read<T: DeserializeOwned>(
 ) -> Option<T> {
     let bytes = read_sealed(disk, name, keys).map(Zeroizing::new)?;
     wire::decode(&bytes).ok()?
+}
+
+/// Writes the file under the last of `keys`. One that none of them opens gets another name first.
+pub(crate) fn replace(
+    disk: &dyn Disk,
+    name: &str,
+    keys: &[SecretKey],
+    bytes: &[u8],
+    rng: &mut impl CryptoRng,
+) -> Result<(), DiskError> {
+    let has_bytes = || {
+        disk.open(name)
+            .and_then(|file| file.size())
+            .is_ok_and(|size| size > 0)
+    };
+    // † It may be damaged, or it may be another cluster's last copy of its secret.
+    if read_sealed(disk, name, keys).map(Zeroizing::new).is_none() && has_bytes() {
+        let aside = format!("{name}.unreadable-{:.8}", Nonce::random(rng));
+        disk.rename(name, &aside)?;
+        tracing::warn!("cannot open the file `{name}`, and keeps it as `{aside}`");
+    }
+    let key = keys.last().expect("a kept file needs a key");
+    write_sealed(disk, name, key, bytes, rng)
 }

@@ -11,6 +11,7 @@ use kedge_core::{
     view::{SignedView, View, ViewUpdate},
 };
 use kedge_store::DiskError;
+use kedge_store::{Disk, read_sealed};
 
 use crate::{Setup, context::Context, kept_file::KeptFile};
 
@@ -50,9 +51,18 @@ pub(crate) struct Knowledge {
     time_moved_at: [Option<Duration>; 2],
 }
 
+fn file_key(sealing_key: &SecretKey) -> SecretKey {
+    sealing_key.subkey("kedge view file", &[])
+}
+
+/// Whether the disk has a view that this platform, in this cluster, did not seal.
+pub fn has_foreign_view(disk: &dyn Disk, sealing_key: &SecretKey) -> bool {
+    disk.open(FILE).is_ok() && read_sealed(disk, FILE, &[file_key(sealing_key)]).is_none()
+}
+
 impl Knowledge {
     pub fn new(setup: &Setup) -> Self {
-        let file_key = setup.sealing_key.subkey("kedge view file", &[]);
+        let file_key = file_key(&setup.sealing_key);
         let file = KeptFile::<SignedView>::open(FILE, &setup.disk, std::slice::from_ref(&file_key));
         let mut genesis = Genesis::Unknown;
         genesis.learn(file.get().and_then(|it| it.view.secret.anchored_hash()));

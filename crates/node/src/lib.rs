@@ -39,6 +39,7 @@ pub use enrolment::disk_key;
 pub use gate::*;
 pub use intake::{HashedWrite, TakenWrite};
 pub use job::{Done, Job};
+pub use knowledge::has_foreign_view;
 pub use message::*;
 pub use node::Node;
 pub use secret::{exchange_binding, stored_secret};

@@ -18,7 +18,8 @@ use crate::{
 /// Positions count the bytes appended since the store was opened.
 pub struct Log {
     shared: Arc<Shared>,
-    key: SecretKey,
+    /// One for each generation, newest last.
+    keys: Vec<SecretKey>,
     rng: ChaCha20Rng,
     next_order: u64,
     active: Option<Arc<DataFile>>,
@@ -106,14 +107,14 @@ impl SyncDone {
 impl Log {
     pub fn new(
         shared: Arc<Shared>,
-        key: SecretKey,
+        keys: Vec<SecretKey>,
         rng: ChaCha20Rng,
         next_order: u64,
         replay: Replay,
     ) -> Self {
         Self {
             shared,
-            key,
+            keys,
             rng,
             next_order,
             active: None,
@@ -203,8 +204,13 @@ impl Log {
         !self.asides.is_empty()
     }
 
+    /// `None` unless this node made the name.
+    pub fn recognize(&self, name: &str) -> Option<DataFile> {
+        DataFile::recognize(name, &self.keys)
+    }
+
     pub fn set_key(&mut self, key: SecretKey) {
-        self.key = key;
+        self.keys.push(key);
         self.roll();
     }
 
@@ -215,8 +221,9 @@ impl Log {
     }
 
     pub fn new_file(&mut self, kind: Kind, order: u64) -> DataFile {
+        let key = self.keys.last().expect("a store needs a key");
         loop {
-            let file = DataFile::new(kind, order, Nonce::random(&mut self.rng), &self.key);
+            let file = DataFile::new(kind, order, Nonce::random(&mut self.rng), key);
             if !self.shared.state.read().segments.contains_key(&file.id) {
                 return file;
             }

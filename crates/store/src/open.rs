@@ -53,7 +53,6 @@ impl Store {
         seed: &SecretKey,
         tuning: Tuning,
     ) -> Result<Self, DiskError> {
-        let key = keys.last().expect("a store needs a key").clone();
         let files = open_files(&*disk, keys)?;
         let next_order = files.last().map_or(0, |file| file.order + 1);
         let (segments, mut checkpoints): (Vec<_>, Vec<_>) = files
@@ -92,7 +91,7 @@ impl Store {
         let mut rng = ChaCha20Rng::from_seed(*seed.subkey("store", &[]).expose());
         let mut store = Self {
             copy: Copy::new(rng.next_u64()),
-            log: Log::new(shared.clone(), key, rng, next_order, replay),
+            log: Log::new(shared.clone(), keys.to_vec(), rng, next_order, replay),
             maintenance: Maintenance::new(Checkpoints::new(checkpoint, !is_clean)),
             shared,
             digest_key,

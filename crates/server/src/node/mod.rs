@@ -29,7 +29,7 @@ use self::driver::{Driver, Events, Outlets};
 use crate::{
     boot::{Boot, fresh_seed},
     config::{ConfigFile, NodeConfig, check_slots},
-    data::DataLock,
+    data::{self, DataLock},
     metrics,
     process::{self, StopSignals},
 };
@@ -59,6 +59,13 @@ async fn serve(config: NodeConfig) -> Result<()> {
     );
     check_slots(&config.registry, &boot.root)?;
     let _lock = DataLock::take(&config.data).await?;
+    data::claim(&config.data, &boot.root.cluster(), || {
+        let disk = FsDisk::new(&config.data)?;
+        Ok(kedge_node::has_foreign_view(
+            &disk,
+            &boot.enclave.sealing_key(),
+        ))
+    })?;
     let peers = process::listen("peer.listen", config.peer.listen).await?;
     let clients = process::listen("client.listen", config.client.listen).await?;
     let monitor = metrics::listen(config.metrics).await?;

@@ -2,13 +2,14 @@
 
 use std::{
     fs::{self, File, OpenOptions},
-    io::{self, Write},
+    io::{self, Read, Write},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     thread,
 };
 
 use anyhow::{Context, Result};
+use kedge_core::ids::Nonce;
 use kedge_registry::Store;
 use kedge_store::make_folder;
 use tokio::sync::mpsc;
@@ -32,11 +33,17 @@ pub(super) fn read(data: &Path) -> Result<Vec<u8>> {
 pub(super) struct Writer(mpsc::UnboundedSender<Store>);
 
 impl Writer {
-    pub(super) fn start(data: PathBuf, done: mpsc::Sender<Input>) -> io::Result<Self> {
+    /// `own` is the log that was read, if this replica's keys opened it.
+    pub(super) fn start(
+        data: PathBuf,
+        own: Option<Vec<u8>>,
+        done: mpsc::Sender<Input>,
+    ) -> io::Result<Self> {
         // The registry has one write outstanding at a time, which bounds this queue.
         let (stores, mut queue) = mpsc::unbounded_channel::<Store>();
+        let start = own.map_or_else(Vec::new, |log| start_of(&log));
         thread::Builder::new().name("log".into()).spawn(move || {
-            let mut log = Log { data, file: None };
+            let mut log = Log { data, file: None, start };
             while let Some(store) = queue.blocking_recv() {
                 let written = log.write(store.replace, &store.bytes).with_context(|| {
                     let data = log.data.display();
@@ -56,12 +63,22 @@ impl Writer {
 struct Log {
     data: PathBuf,
     file: Option<File>,
+    /// The first bytes of the last file that this process opened or began.
+    start: Vec<u8>,
+}
+
+/// Enough to take in the salt, which no two files share.
+const START_BYTES: usize = 64;
+
+fn start_of(log: &[u8]) -> Vec<u8> {
+    log[..log.len().min(START_BYTES)].to_vec()
 }
 
 impl Log {
     fn write(&mut self, replace: bool, bytes: &[u8]) -> io::Result<()> {
         if replace {
             self.file = Some(self.replace(bytes)?);
+            self.start = start_of(bytes);
             return Ok(());
         }
         let file = self
@@ -85,9 +102,27 @@ impl Log {
             .open(&draft)?;
         file.write_all(bytes)?;
         file.sync_all()?;
+        self.spare_a_strange_log(&path)?;
         fs::rename(draft, path)?;
         File::open(&self.data)?.sync_all()?;
         Ok(file)
+    }
+
+    fn spare_a_strange_log(&self, path: &Path) -> io::Result<()> {
+        let mut found = Vec::new();
+        match File::open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            file => file?.take(START_BYTES as u64).read_to_end(&mut found)?,
+        };
+        let is_known = !self.start.is_empty() && found.starts_with(&self.start);
+        // † It may be damaged, or it may be a backup that someone has just put here.
+        if !is_known && !found.is_empty() {
+            let name = format!("log.unreadable-{:.8}", Nonce::random(&mut rand::rng()));
+            let aside = path.with_extension(name);
+            fs::rename(path, &aside)?;
+            tracing::warn!("keeps a log that it has not opened as {}", aside.display());
+        }
+        Ok(())
     }
 }
 
@@ -103,6 +138,7 @@ mod tests {
         let mut log = Log {
             data: data.clone(),
             file: None,
+            start: Vec::new(),
         };
         log.write(true, b"first").unwrap();
         log.write(false, b"+1").unwrap();
@@ -113,5 +149,24 @@ mod tests {
         log.write(false, b"+2").unwrap();
         assert_eq!(read(&data).unwrap(), b"second+2");
         assert_eq!(fs::read_dir(&data).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_log_that_this_process_neither_opened_nor_wrote_is_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut log = Log {
+            data: folder.path().into(),
+            file: None,
+            start: Vec::new(),
+        };
+        for strange in ["at the start", "while it runs"] {
+            fs::write(log_path(folder.path()), strange).unwrap();
+            log.write(true, b"ours").unwrap();
+        }
+        let files = fs::read_dir(&folder).unwrap();
+        let mut kept =
+            Vec::from_iter(files.map(|it| fs::read_to_string(it.unwrap().path()).unwrap()));
+        kept.sort();
+        assert_eq!(kept, ["at the start", "ours", "while it runs"]);
     }
 }

@@ -27,7 +27,7 @@ pub use self::log::log_path;
 use crate::{
     boot::{Boot, fresh_seed},
     config::{ConfigFile, ReplicaConfig, check_slots},
-    data::DataLock,
+    data::{self, DataLock},
     files::{SealedRoot, Stored},
     metrics,
     overview::page::Newest,
@@ -70,6 +70,11 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
     check_slots(&config.registry, &boot.root)?;
     let root = unseal_root(&config.sealed_root, &boot)?;
     let _lock = DataLock::take(&config.data).await?;
+    let stored = log::read(&config.data)?;
+    let is_own = kedge_registry::is_own_log(&root, &boot.enclave.sealing_key(), &stored);
+    data::claim(&config.data, &boot.root.cluster(), || {
+        Ok(!is_own && !stored.is_empty())
+    })?;
     let listener = process::listen("listen", config.listen).await?;
     let background = process::threads("background", config.threads.map_or(1, usize::from), 1)?;
     let health = Arc::<Health>::default();
@@ -94,7 +99,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
         attestation,
         seed: fresh_seed(),
     };
-    let registry = Registry::new(setup, &log::read(&config.data)?)?;
+    let registry = Registry::new(setup, &stored)?;
 
     let endpoint = boot
         .endpoint(Badge::Replica(registry.pass().clone()))
@@ -110,7 +115,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
     let network = Network::start(endpoint, listener, Inputs(inputs.clone()), background);
     let _ = health.network.set(network.clone());
     tokio::spawn(driver::keep_links(network.clone(), slot, config.registry));
-    let log = log::Writer::start(config.data, inputs.clone())?;
+    let log = log::Writer::start(config.data, is_own.then_some(stored), inputs.clone())?;
     let driver = Driver::new(registry, network.clone(), log, ca, health.clone());
     let driver = tokio::spawn(driver.run(queue));
 

@@ -198,13 +198,23 @@ impl Store {
             let mut ours: BTreeSet<String> =
                 self.files().iter().map(|file| file.name.clone()).collect();
             ours.extend(self.maintenance.checkpoints.draft_name());
-            for name in names
-                .into_iter()
-                .filter(|name| Kind::of(name).is_some() && !ours.contains(name))
-            {
-                self.maintenance.discard(name, None);
+            for name in names {
+                if !ours.contains(&name) && self.is_superseded(&name) {
+                    self.maintenance.discard(name, None);
+                }
             }
         }
+    }
+
+    /// For a file that is not in use: whether it is a draft of ours, or from before our checkpoint.
+    fn is_superseded(&self, name: &str) -> bool {
+        let draft = name.strip_suffix(".new");
+        // † Any other file may be a backup that someone has just put here.
+        self.log
+            .recognize(draft.unwrap_or(name))
+            .is_some_and(|file| {
+                draft.is_some() || file.order < self.maintenance.checkpoints.order()
+            })
     }
 
     fn files(&self) -> Vec<Arc<DataFile>> {

@@ -51,7 +51,7 @@ fn a_rolled_back_disk_is_the_older_state_under_its_own_header() {
 }
 
 #[test]
-fn another_nodes_files_are_ignored_and_go_once_there_is_a_state() {
+fn another_nodes_files_are_ignored_and_never_removed() {
     let truth = history(300, 1);
     let (source, mut node) = (Node::with(1, &truth), Node::new(2));
     node.disk.restore(&source.disk);
@@ -63,7 +63,33 @@ fn another_nodes_files_are_ignored_and_go_once_there_is_a_state() {
     node.store.begin_copy(&truth.header);
     node.copy_from(&source);
     node.settle();
-    assert_eq!(node.disk.used_bytes(), node.store.stats().disk_bytes + 1);
+    let planted = source.disk.used_bytes() + 1;
+    assert_eq!(
+        node.disk.used_bytes(),
+        node.store.stats().disk_bytes + planted
+    );
+}
+
+#[test]
+fn newer_files_of_its_own_that_are_put_back_while_it_runs_stay() {
+    let mut truth = history(100, 1);
+    let mut node = Node::with(1, &truth);
+    let old = (*node.disk).clone();
+    node.reopen();
+    truth.block(&puts(0..100));
+    node.follow(&truth);
+    node.settle();
+    let backup = node.disk.contents();
+    node.disk.restore(&old);
+    node.reopen();
+    let present = node.files("");
+    let put_back = Vec::from_iter(backup.into_iter().filter(|it| !present.contains(&it.0)));
+    for (name, bytes) in &put_back {
+        node.disk.plant(name, bytes.clone());
+    }
+    node.settle();
+    assert!(!put_back.is_empty());
+    assert!(put_back.iter().all(|it| node.files("").contains(&it.0)));
 }
 
 #[test]
