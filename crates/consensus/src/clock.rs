@@ -10,11 +10,38 @@ const MAX_STEP: Duration = Duration::from_millis(100);
 /// This many pings from one slot may arrive within one reading of a working clock.
 const PINGS_IN_A_BURST: u32 = 3;
 
-/// Never falls, and keeps moving while any peer's clock does.
+/// The sum of a host clock's steps, each cut short. It never falls.
 #[derive(Default)]
-pub(crate) struct Clock {
+pub struct Steady {
     now: Duration,
     reading: Duration,
+}
+
+impl Steady {
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    pub fn reading(&self) -> Duration {
+        self.reading
+    }
+
+    /// Returns whether the host's clock has moved.
+    pub fn read(&mut self, reading: Duration) -> bool {
+        self.now += reading.saturating_sub(self.reading).min(MAX_STEP);
+        std::mem::replace(&mut self.reading, reading) != reading
+    }
+
+    /// For time that others vouch for, while the host's clock stands still.
+    pub fn advance_to(&mut self, now: Duration) {
+        self.now = self.now.max(now);
+    }
+}
+
+/// Keeps moving while any peer's clock does.
+#[derive(Default)]
+pub(crate) struct Clock {
+    steady: Steady,
     /// Pings from each slot since the reading last changed.
     pings: [u32; MAX_SLOTS],
     /// How many ping intervals were added since then.
@@ -23,7 +50,7 @@ pub(crate) struct Clock {
 
 impl Clock {
     pub fn now(&self) -> Duration {
-        self.now
+        self.steady.now()
     }
 
     /// Whether time now comes from peers' pings.
@@ -32,13 +59,8 @@ impl Clock {
     }
 
     pub fn read(&mut self, reading: Duration) {
-        if reading != self.reading {
-            let now = self.now + reading.saturating_sub(self.reading).min(MAX_STEP);
-            *self = Self {
-                now,
-                reading,
-                ..Self::default()
-            };
+        if self.steady.read(reading) {
+            (self.pings, self.borrowed) = Default::default();
         }
     }
 
@@ -48,7 +70,7 @@ impl Clock {
         *pings = pings.saturating_add(1);
         if *pings > self.borrowed.saturating_add(PINGS_IN_A_BURST) {
             self.borrowed += 1;
-            self.now += PING_INTERVAL;
+            self.steady.advance_to(self.now() + PING_INTERVAL);
         }
     }
 }

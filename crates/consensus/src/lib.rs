@@ -27,6 +27,7 @@ mod tests;
 use std::time::Duration;
 
 pub use api::*;
+pub use clock::Steady;
 pub use disk::first_record;
 pub use message::Message;
 pub use replica::Replica;

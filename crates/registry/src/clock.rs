@@ -1,11 +1,9 @@
-//! Turns the host's clock, which may jump or stop, into one that timers can use.
+//! A replica's timer, which the key nodes' reports keep going too, so that a lone replica has one.
 
 use std::{collections::BTreeMap, time::Duration};
 
+use kedge_consensus::Steady;
 use kedge_core::ids::IncarnationId;
-
-/// A longer gap is a jump or a pause of this process, and says nothing about the others.
-const MAX_STEP: Duration = Duration::from_millis(100);
 
 /// The most that one message can move a stopped clock: a little over the gap between reports.
 const MAX_BORROWED_STEP: Duration = Duration::from_millis(500);
@@ -17,8 +15,7 @@ const STOPPED_AFTER_BATCHES: u32 = 4;
 /// Never falls. While the host's clock stands still, it follows those of nodes and other replicas.
 #[derive(Default)]
 pub(crate) struct Timer {
-    now: Duration,
-    reading: Duration,
+    steady: Steady,
     /// With a witness in them, since the reading last changed.
     batches: u32,
     batch_is_counted: bool,
@@ -28,17 +25,15 @@ pub(crate) struct Timer {
 
 impl Timer {
     pub fn now(&self) -> Duration {
-        self.now
+        self.steady.now()
     }
 
     pub fn reading(&self) -> Duration {
-        self.reading
+        self.steady.reading()
     }
 
     pub fn read(&mut self, reading: Duration) {
-        if reading != self.reading {
-            self.now += reading.saturating_sub(self.reading).min(MAX_STEP);
-            self.reading = reading;
+        if self.steady.read(reading) {
             self.batches = 0;
             self.witnesses.clear();
         }
@@ -54,9 +49,12 @@ impl Timer {
             self.batches += u32::from(!std::mem::replace(&mut self.batch_is_counted, true));
             return;
         }
-        let (last_ms, ours) = self.witnesses.entry(sender).or_insert((clock_ms, self.now));
+        let (last_ms, ours) = self
+            .witnesses
+            .entry(sender)
+            .or_insert((clock_ms, self.steady.now()));
         *ours += Duration::from_millis(clock_ms.saturating_sub(*last_ms)).min(MAX_BORROWED_STEP);
         *last_ms = clock_ms;
-        self.now = self.now.max(*ours);
+        self.steady.advance_to(*ours);
     }
 }

@@ -9,4 +9,5 @@ mod registry;
 mod revocation;
 mod scene;
 mod storms;
+mod time;
 mod upgrade;

@@ -1,0 +1,55 @@
+//! Every host lies about the time.
+
+use anyhow::{Result, ensure};
+use kedge_client::Client;
+use kedge_core::write::{Action, Condition, Write};
+use kedge_lab::cluster::{Cluster, Spec};
+use kedge_lab::wait;
+
+use crate::scene::*;
+
+const DAY: u32 = 86_400;
+
+#[test]
+fn a_faked_outage_hides_a_secret_and_the_admin_brings_it_back() -> Result<()> {
+    let mut cluster = Cluster::start(Spec::new(3))?;
+    let app = cluster.app(APP)?;
+    let config = (cluster.access).library(&cluster.instance(APP, 0, 0)?)?;
+    let writer = cluster.block_on(async { Client::new(config) });
+    let (value, ttl_seconds) = ("value".into(), Some(DAY));
+    let write = Write::new(
+        "token",
+        Action::Put { value, ttl_seconds },
+        Condition::Always,
+    );
+    wait::for_ok("the secret is written", || {
+        Ok(cluster.block_on(writer.write(write.clone()))?)
+    })?;
+
+    let servers = [cluster.replicas(), cluster.nodes()].concat();
+    cluster.kill_servers(&servers);
+    for &server in &servers {
+        (cluster[server].shim()).skew_wall_clock(f64::from(7 * DAY))?;
+    }
+    cluster.start_servers(&servers)?;
+    let library = cluster.library(&app)?;
+    expect(&library, "token", None)?;
+    put(&library, "since", "")?;
+    for &server in &servers {
+        cluster[server].shim().mend_clocks()?;
+    }
+    wait::for_ok("status names the remedy", || {
+        ensure!(
+            cluster
+                .operator
+                .run(&["status"])?
+                .contains("kedge time set")
+        );
+        Ok(())
+    })?;
+    expect(&library, "token", None)?;
+
+    admin(&cluster, &["time", "set"])?;
+    wait::for_ok("the secret is back", || Ok(library.get("token")?))?;
+    expect(&library, "token", Some("value"))
+}
