@@ -1,10 +1,12 @@
-//! What the registry knows of a key node's audit trail: its keys, and how far each chain reaches.
+//! What others know of a key node's audit trail: the registry its keys and heads, a block its writes.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
     crypto::SecretKey,
     ids::{Hash, Nonce},
+    wire,
+    write::Action,
 };
 
 /// The end of the chain of one boot.
@@ -32,5 +34,47 @@ impl AuditKey {
             generation,
             key: key.subkey("kedge audit key", &[]),
         })
+    }
+}
+
+/// Who made a write. From format 2 it travels in the write's own block, so that the write cannot be
+/// acknowledged, or survive, without it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteRecord<'a> {
+    pub time_ms: u64,
+    pub app: &'a str,
+    pub instance: &'a str,
+    pub verb: Verb,
+    pub name: &'a str,
+    pub version: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Verb {
+    Put,
+    Delete,
+}
+
+impl<'a> WriteRecord<'a> {
+    /// Those of [`crate::log::Block::audit`], in the order of the writes.
+    pub fn all(mut section: &'a [u8]) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || {
+            let record;
+            (record, section) = wire::decode_prefix(section).ok()?;
+            Some(record)
+        })
+    }
+
+    pub fn append_to(&self, section: &mut Vec<u8>) {
+        *section = wire::encode_onto(self, std::mem::take(section));
+    }
+}
+
+impl Verb {
+    pub fn of(action: &Action) -> Self {
+        match action {
+            Action::Put { .. } => Self::Put,
+            Action::Delete => Self::Delete,
+        }
     }
 }

@@ -92,7 +92,10 @@ impl Lane {
     /// Runs on the current runtime.
     pub fn start(index: usize, shared: Arc<Shared>, max_handshakes: usize) -> Arc<Self> {
         let (arrivals, arrived) = mpsc::channel(ARRIVALS);
-        let audit = shared.trail.log(index);
+        let audit = Arc::new(Log {
+            gate: shared.gate.clone(),
+            log: shared.trail.log(index),
+        });
         let turns = Arc::<Turns>::default();
         let lane = Arc::new(Self {
             rounds: Rounds::start(index, shared.clone(), audit.clone(), turns.clone()),

@@ -4,7 +4,7 @@
 //! `http` or `framed` parses it, and `client` answers it, after a confirm from `rounds` if it needs one.
 
 pub mod api;
-pub mod audit;
+mod audit;
 mod client;
 mod framed;
 mod gather;

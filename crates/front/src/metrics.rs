@@ -168,7 +168,7 @@ impl Node {
         counter("audit_records", "Audit records made.", trail.records())?;
         counter(
             "audit_records_lost",
-            "Audit records that were not written.",
+            "Audit records dropped because the disk was behind.",
             trail.records_lost(),
         )?;
         counter(
@@ -254,6 +254,11 @@ impl Node {
             "request_memory_bytes",
             "Memory held for requests in progress.",
             lanes().map(|lane| lane.memory.used() as u64).sum(),
+        )?;
+        gauge(
+            "audit_unwritten_bytes",
+            "Audit records that wait for the disk.",
+            shared.trail.unwritten_bytes() as u64,
         )?;
         gauge(
             "requests_in_line",

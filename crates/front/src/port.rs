@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use kedge_audit::{Room, Trail};
 use kedge_core::{log::Block, status::Refusal, trust::TrustRoot};
 use kedge_node::{Gate, Reply, Request};
 use prometheus_client::registry::Registry;
@@ -26,7 +27,7 @@ use tokio::{
 
 use crate::{
     api::{DEADLINE, listen},
-    audit::Trail,
+    audit::Audited,
     client::Order,
     gather::Gather,
     history::History,
@@ -43,6 +44,9 @@ const MAX_CONNECTIONS: u64 = 1 << 16;
 /// How long a draining node still takes requests, while it tells each client to move.
 const DRAIN_GRACE: Duration = Duration::from_secs(2);
 const DRAIN_POLL: Duration = Duration::from_millis(10);
+const TRAIL_PATIENCE: Duration = Duration::from_secs(1);
+/// Long enough for the node's next report to carry the trail's head.
+const REPORT_WAIT: Duration = Duration::from_millis(500);
 
 pub struct Setup {
     pub gate: Arc<Gate>,
@@ -88,7 +92,12 @@ impl Front {
             tls: Tls::new(setup.tls_key, &setup.root),
             gather: Gather::new(threads),
             history: History::default(),
-            trail: Trail::start(setup.audit, setup.gate.clone(), threads)?,
+            trail: Trail::start(
+                setup.audit,
+                Room::default(),
+                Audited(setup.gate.clone()),
+                threads,
+            )?,
             connections: Pool::new(files - handshakes),
             timings: metrics::Timings::default(),
             gate: setup.gate,
@@ -134,6 +143,7 @@ impl Front {
 
     pub fn applied(&self, block: &Block) {
         self.shared.history.apply(block);
+        self.shared.trail.applied(block);
     }
 
     /// Why clients should go elsewhere, if they should.
@@ -151,7 +161,20 @@ impl Front {
         self.until_all_have_gone(Order::Leave, DRAIN_GRACE).await;
         self.shared.stop_accepting.notify_one();
         self.until_all_have_gone(Order::Close, DEADLINE).await;
-        self.shared.trail.close().await;
+        self.close_trail().await;
+    }
+
+    /// Gives the chain's end a moment to reach the disk, and its head the registry.
+    async fn close_trail(&self) {
+        let (trail, deadline) = (&self.shared.trail, Instant::now() + TRAIL_PATIENCE);
+        trail.close();
+        if trail.records() == 0 {
+            return;
+        }
+        while !trail.is_closed() && Instant::now() < deadline {
+            sleep(DRAIN_POLL).await;
+        }
+        sleep(REPORT_WAIT).await;
     }
 
     async fn until_all_have_gone(&self, order: Order, patience: Duration) {

@@ -1,12 +1,8 @@
 //! Parsers that read a file themselves.
 
-#[allow(dead_code)]
-#[path = "../../front/src/audit/batch.rs"]
-mod batch;
-
 use std::{fs, io::Write, path::Path};
 
-use batch::Sealer;
+use kedge_audit::{Event, Folder, Name, Record, Sealer};
 use kedge_client::Profile;
 use kedge_core::{
     attest::PlatformCredential,
@@ -16,7 +12,6 @@ use kedge_core::{
     trust::TrustRoot,
     wire,
 };
-use kedge_front::audit::{Event, Folder, Record};
 use kedge_server::{
     config::{AuthorityConfig, ConfigFile, NodeConfig, ReplicaConfig},
     files::Stored,
@@ -47,7 +42,7 @@ pub fn audit_seeds() -> Vec<Vec<u8>> {
 
 fn read_trail(file: &[u8], check: impl Fn(Record<'_>)) {
     let (place, mut folder) = (tempfile::tempdir().unwrap(), Folder::default());
-    let name = sealer().seal(&[], 0, 0).0.file_name();
+    let name = Name::of(&sealer().seal(&[], 0, 0).0).to_string();
     fs::write(place.path().join(name), file).unwrap();
     folder.add(place.path()).unwrap();
     let chains = folder.read(NODE, &[audit_key()], &[], |entry| check(entry.record));

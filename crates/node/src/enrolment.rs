@@ -68,8 +68,8 @@ impl Enrolment {
         let new_keys = admission.node_keys.iter().skip(self.disk_keys.len());
         self.disk_keys
             .extend(new_keys.map(|key| disk_key(&setup.sealing_key, key)));
-        let audit_key = AuditKey::all(&admission.node_keys).last();
-        cx.gate.audit_key.store(audit_key.map(Arc::new));
+        let audit_keys = AuditKey::all(&admission.node_keys).collect();
+        cx.gate.audit_keys.store(Arc::new(audit_keys));
         cx.outputs
             .push_back(Output::Certificate(admission.certificate));
     }

@@ -6,7 +6,7 @@
 use std::{
     fmt,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst},
     },
 };
@@ -27,7 +27,7 @@ use kedge_core::{
     view::View,
     write::Write,
 };
-use kedge_store::{Page, ReadError, Reader, Which};
+use kedge_store::{Page, PastBlocks, ReadError, Reader, Which};
 
 use crate::intake::{Intake, TakenWrite};
 
@@ -46,7 +46,8 @@ pub struct Gate {
     pub(crate) lapses_ms: AtomicU64,
     pub(crate) out_of_touch: AtomicBool,
     pub(crate) intake: Intake,
-    pub(crate) audit_key: ArcSwapOption<AuditKey>,
+    pub(crate) audit_keys: ArcSwap<Vec<AuditKey>>,
+    past_blocks: Mutex<Option<PastBlocks>>,
     pub(crate) audit_head: ArcSwapOption<AuditHead>,
 }
 
@@ -132,7 +133,8 @@ impl Gate {
             lapses_ms: AtomicU64::new(0),
             out_of_touch: AtomicBool::new(false),
             intake: Intake::default(),
-            audit_key: ArcSwapOption::empty(),
+            audit_keys: ArcSwap::default(),
+            past_blocks: Mutex::default(),
             audit_head: ArcSwapOption::empty(),
         }
     }
@@ -186,9 +188,18 @@ impl Gate {
         (self.intake).take(caller, write, view.slots.len(), &right.digest_key)
     }
 
-    /// The newest, once the node is admitted.
-    pub fn audit_key(&self) -> Option<Arc<AuditKey>> {
-        self.audit_key.load_full()
+    /// Oldest first, and none until the node is admitted.
+    pub fn audit_keys(&self) -> Vec<AuditKey> {
+        self.audit_keys.load().to_vec()
+    }
+
+    /// For the audit trail: the blocks that had been applied when the store was opened.
+    pub fn take_past_blocks(&self) -> Option<PastBlocks> {
+        self.past_blocks.lock().expect("no holder panics").take()
+    }
+
+    pub(crate) fn set_past_blocks(&self, blocks: PastBlocks) {
+        *self.past_blocks.lock().expect("no holder panics") = Some(blocks);
     }
 
     /// The node's reports carry it to the registry.

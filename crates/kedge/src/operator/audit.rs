@@ -1,11 +1,14 @@
 //! `kedge audit`: checking and searching the key nodes' audit trails.
 
-use std::path::PathBuf;
+use std::{
+    collections::{BTreeMap, HashSet},
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use kedge_core::{error::Code, ids::NodeId};
-use kedge_front::audit::{Chain, Entry, Event, Folder, Record};
+use kedge_audit::{Chain, Entry, Event, Folder, Record, Writes};
+use kedge_core::{audit::Verb, error::Code, ids::NodeId};
 use kedge_registry::admin::Trail;
 use serde_json::{Value, json};
 
@@ -51,6 +54,27 @@ pub struct Filter {
     limit: usize,
 }
 
+/// What reading the trails showed.
+struct Checked {
+    chains: Vec<Chain>,
+    /// `None` if only some nodes' trails were read, which need not have every write.
+    writes: Option<Writes>,
+}
+
+/// The newest matching records. Every node has a copy of each write's, which is shown only once, and
+/// only if the record of the node that took the write is not there.
+#[derive(Default)]
+struct Newest {
+    limit: usize,
+    matches: usize,
+    /// By time, then by the order of reading.
+    found: BTreeMap<(u64, usize), Value>,
+    writes: HashSet<(Verb, u64)>,
+    /// The writes that count by a copy so far, with that copy's place in `found`.
+    copies: BTreeMap<(Verb, u64), (u64, usize)>,
+    read: usize,
+}
+
 impl Command {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
         match self {
@@ -61,7 +85,7 @@ impl Command {
 }
 
 impl Trails {
-    fn read(&self, operator: &mut Operator, mut each: impl FnMut(Entry<'_>)) -> Result<Vec<Chain>> {
+    fn read(&self, operator: &mut Operator, mut each: impl FnMut(Entry<'_>)) -> Result<Checked> {
         let registry = Registry::connect(operator)?;
         registry.status(operator)?;
         let named = self
@@ -73,12 +97,16 @@ impl Trails {
         trails.retain(|trail| self.nodes.is_empty() || self.nodes.contains(&trail.node));
         // Listed again, so that a running node's files are ahead of its head.
         let files = self.files()?;
-        let mut chains = Vec::new();
+        let (mut chains, mut writes) = (Vec::new(), Writes::default());
         for Trail { node, keys, heads } in trails {
-            let read = files.read(node, &keys, &heads, &mut each);
+            let read = files.read(node, &keys, &heads, |entry| {
+                writes.note(&entry.record);
+                each(entry);
+            });
             chains.extend(read.with_context(|| format!("cannot read the trail of node {node}"))?);
         }
-        Ok(chains)
+        let writes = self.nodes.is_empty().then_some(writes);
+        Ok(Checked { chains, writes })
     }
 
     fn files(&self) -> Result<Folder> {
@@ -97,13 +125,42 @@ impl Trails {
 impl Filter {
     fn allows(&self, record: &Record<'_>) -> bool {
         let is = |wanted: &Option<String>, found| wanted.is_none() || wanted.as_deref() == found;
-        is(&self.name, record.event.name())
+        !matches!(record.event, Event::Applied { write: None, .. })
+            && is(&self.name, record.event.name())
             && is(&self.app, Some(record.app))
             && is(&self.instance, Some(record.instance))
     }
 }
 
-fn verdict(chains: &[Chain]) -> Report {
+impl Newest {
+    fn add(&mut self, entry: &Entry<'_>) {
+        let place = (entry.record.time_ms, self.read);
+        self.read += 1;
+        if let Some((verb, _, version)) = entry.record.write() {
+            let (write, is_copy) = ((verb, version), entry.record.is_copy());
+            match (self.writes.insert(write), is_copy) {
+                (true, true) => drop(self.copies.insert(write, place)),
+                (false, true) => return,
+                (_, false) => {
+                    if let Some(copy) = self.copies.remove(&write) {
+                        self.found.remove(&copy);
+                        self.matches -= 1;
+                    }
+                }
+            }
+        }
+        self.matches += 1;
+        let oldest = self.found.first_key_value();
+        if self.found.len() < self.limit || oldest.is_some_and(|(oldest, _)| *oldest < place) {
+            self.found.insert(place, describe(entry));
+        }
+        if self.found.len() > self.limit {
+            self.found.pop_first();
+        }
+    }
+}
+
+fn verdict(Checked { chains, writes }: &Checked) -> Report {
     let records = chains.iter().map(|chain| chain.records as usize).sum();
     let anchored: u64 = chains.iter().map(|chain| chain.anchored).sum();
     let mut text = format!(
@@ -129,14 +186,28 @@ fn verdict(chains: &[Chain]) -> Report {
             "Node {node}, chain {chain}: not closed. Unless that boot still runs, it was killed, and its last records may be lost.\n"
         );
     }
-    let whole = chains.iter().all(|chain| chain.problems.is_empty());
+    let gaps: Vec<_> = writes.iter().flat_map(Writes::gaps).collect();
+    let unrecorded: u64 = gaps.iter().map(|gap| gap.end() - gap.start() + 1).sum();
+    let span = writes.as_ref().and_then(Writes::span);
+    if let Some((first, last)) = span.as_ref().map(|span| (span.start(), span.end())) {
+        text += &match gaps.last() {
+            None => format!("Every write from version {first} to {last} has its record.\n"),
+            Some(gap) => format!(
+                "Of versions {first} to {last}, {unrecorded} have no record from a block; the newest is {}.\n",
+                gap.end()
+            ),
+        };
+    }
+    let writes =
+        span.map(|it| json!({"first": it.start(), "last": it.end(), "unrecorded": unrecorded}));
+    let whole = gaps.is_empty() && chains.iter().all(|chain| chain.problems.is_empty());
     text += match whole {
         true => "No sealed record is altered or missing.",
         false => {
-            "Name the folders that hold the rest, or choose nodes with --node. Otherwise a crash, a failing disk or the host has taken those records."
+            "Name the folders that hold the rest, or choose nodes with --node. Otherwise what the node did not remove was taken by a crash, a failing disk or the host."
         }
     };
-    let json = json!({"whole": whole, "records": records, "anchored": anchored, "chains": chains});
+    let json = json!({"whole": whole, "records": records, "anchored": anchored, "chains": chains, "writes": writes});
     Report {
         text,
         json,
@@ -145,23 +216,16 @@ fn verdict(chains: &[Chain]) -> Report {
 }
 
 fn find(operator: &mut Operator, filter: &Filter, trails: &Trails) -> Result<Report> {
-    let (mut matches, mut found) = (0, Vec::new());
-    let keep_newest = |found: &mut Vec<(u64, Value)>| {
-        found.sort_by_key(|(time_ms, _)| *time_ms);
-        found.drain(..found.len().saturating_sub(filter.limit));
+    let mut newest = Newest {
+        limit: filter.limit,
+        ..Newest::default()
     };
-    let chains = trails.read(operator, |entry| {
+    let checked = trails.read(operator, |entry| {
         if filter.allows(&entry.record) {
-            matches += 1;
-            found.push((entry.record.time_ms, describe(&entry)));
-            if found.len() / 2 > filter.limit {
-                keep_newest(&mut found);
-            }
+            newest.add(&entry);
         }
     })?;
-    keep_newest(&mut found);
-
-    let found: Vec<_> = found.into_iter().map(|(_, record)| record).collect();
+    let (matches, found) = (newest.matches, Vec::from_iter(newest.found.into_values()));
     let cell = |value: &Value| match value {
         Value::String(text) => text.clone(),
         Value::Null => "-".into(),
@@ -176,7 +240,7 @@ fn find(operator: &mut Operator, filter: &Filter, trails: &Trails) -> Result<Rep
     let header = [
         "TIME", "NODE", "APP", "INSTANCE", "EVENT", "NAME", "RESULT", "DETAIL",
     ];
-    let mut report = verdict(&chains);
+    let mut report = verdict(&checked);
     let shown = format!(
         "Showing {} of {}.",
         found.len(),
@@ -203,6 +267,11 @@ fn describe(
         Event::Put { name, version } => versioned("put", name, version),
         Event::Delete { name, version } => versioned("delete", name, version),
         Event::Get { name, version } => versioned("get", name, version),
+        Event::Applied { write, .. } => match write {
+            Some((Verb::Put, name, version)) => versioned("put", name, Ok(version)),
+            Some((Verb::Delete, name, version)) => versioned("delete", name, Ok(version)),
+            None => ("upkeep", None, None, Value::Null),
+        },
         Event::List { prefix } => ("list", Some(prefix), None, Value::Null),
         Event::Watch { prefix } => ("watch", Some(prefix), None, Value::Null),
         Event::Derives { keys } => ("derive", None, None, json!(keys)),
@@ -219,6 +288,7 @@ fn describe(
         "node": node,
         "chain": chain,
         "number": number,
+        "from_block": record.is_copy(),
         "app": record.app,
         "instance": record.instance,
         "event": event,

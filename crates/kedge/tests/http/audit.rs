@@ -115,7 +115,8 @@ fn a_stop_closes_the_chain_and_a_kill_leaves_it_open() {
     for node in [0, 1] {
         Plain::new(&cluster, "demo", node).put("a", "1").ok();
     }
-    await_anchored(&cluster, 2);
+    // One from the node that took each write, and one from every node.
+    await_anchored(&cluster, 2 + 2 * cluster.manifest.nodes.len() as u64);
     let (stopped, killed) = (
         cluster.manifest.nodes[0].clone(),
         cluster.manifest.nodes[1].clone(),
@@ -135,14 +136,14 @@ fn a_stop_closes_the_chain_and_a_kill_leaves_it_open() {
 }
 
 #[test]
-fn a_cut_tail_a_deleted_boot_and_a_failing_sink_all_show() {
+fn a_cut_tail_and_a_deleted_boot_show_and_a_failing_disk_loses_nothing() {
     let mut cluster = Cluster::start();
     let mut client = Plain::new(&cluster, "demo", 0);
-    client.put("a", "1").ok();
+    client.get("a").fails(404, "not_found");
     await_anchored(&cluster, 1);
     let file = only_file(&cluster);
     let early = fs::read(&file).unwrap();
-    client.get("a").ok();
+    client.get("a").fails(404, "not_found");
     await_anchored(&cluster, 2);
     assert_eq!(problems(&cluster), json!([]));
 
@@ -163,15 +164,42 @@ fn a_cut_tail_a_deleted_boot_and_a_failing_sink_all_show() {
 
     fs::write(folder, "not a folder").unwrap();
     let mut client = Plain::new(&cluster, "demo", 0);
-    client.get("a").ok();
-    wait_until("the loss to be counted", || {
-        metric(&cluster, 0, "kedge_audit_records_lost_total") == 1.0
-    });
-    fs::remove_file(folder).unwrap();
-    client.get("a").ok();
-    await_anchored(&cluster, 4);
+    client.get("a").fails(404, "not_found");
+    await_anchored(&cluster, 3);
     assert_eq!(
         problems(&cluster)[1],
-        json!({"missing": {"first": 1, "last": 1}})
+        json!({"cut": {"first": 1, "last": 1}})
     );
+    assert!(metric(&cluster, 0, "kedge_audit_unwritten_bytes") > 0.0);
+    fs::remove_file(folder).unwrap();
+    wait_until("the record to be written", || {
+        problems(&cluster) == json!([{"cut": {"first": 1, "last": 2}}])
+    });
+    assert_eq!(metric(&cluster, 0, "kedge_audit_records_lost_total"), 0.0);
+}
+
+#[test]
+fn a_write_has_one_record_after_every_node_is_killed_and_the_one_that_took_it_is_lost() {
+    let mut cluster = Cluster::start();
+    let pem = issue(&cluster, "writer", &["--write"]);
+    let mut writer = Plain::connect(&cluster, Some(&pem), 0, HTTP_1).unwrap();
+    let mut expected: Vec<_> = (0..20)
+        .map(|number| format!("name-{number}"))
+        .map(|name| json!(["put", name, writer.put(&name, "value").version()]))
+        .collect();
+    let nodes = cluster.manifest.nodes.clone();
+    nodes.iter().for_each(|node| cluster.kill(node));
+    fs::remove_dir_all(&nodes[0].data).unwrap();
+    fs::create_dir(&nodes[0].data).unwrap();
+    nodes.iter().for_each(|node| cluster.restart(node));
+
+    expected.sort_by_key(Value::to_string);
+    wait_until("a record of each write", || {
+        let report = audit(&cluster, &["find", "--instance", "writer"]).json();
+        let found = report["found"].as_array().unwrap().iter();
+        let brief = |it: &Value| json!([it["event"], it["name"], it["detail"]]);
+        let mut found: Vec<_> = found.map(brief).collect();
+        found.sort_by_key(Value::to_string);
+        found == expected && report["matches"] == 20 && report["writes"]["unrecorded"] == 0
+    });
 }

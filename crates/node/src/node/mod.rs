@@ -289,6 +289,7 @@ impl Node {
                 self.opening = Opening::Failed(error, now + OPEN_RETRY)
             }
             (Finished::Opened(Ok(opened)), _) => {
+                self.cx.gate.set_past_blocks(opened.store.past_blocks());
                 let ledger = self.ledger.insert(Ledger::new(opened));
                 ledger.enter_era(self.cx.view.era);
                 tracing::info!(

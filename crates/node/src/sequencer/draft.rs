@@ -9,6 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use kedge_core::{
+    audit::{Verb, WriteRecord},
     format::Format,
     ids::{AppId, Hash, Nonce},
     limits::MIN_IDEMPOTENCY_KEYS,
@@ -45,6 +46,8 @@ pub(super) struct Draft {
     header: Header,
     effects: Vec<Effect>,
     receipts: Vec<Receipt>,
+    /// The block's audit records.
+    audit: Vec<u8>,
     pub bytes: usize,
     /// The newest record of each key that an unapplied effect touches, with that effect's version.
     overlay: HashMap<Key, (u64, Option<Record>)>,
@@ -67,6 +70,7 @@ impl Draft {
             },
             effects: Vec::new(),
             receipts: Vec::new(),
+            audit: Vec::new(),
             bytes: 0,
             overlay: HashMap::new(),
             answers: VecDeque::new(),
@@ -104,9 +108,13 @@ impl Draft {
                 Some(_) => Outcome::IdReused,
                 None if job.id.birth < facts.receipts_since => Outcome::IdTooOld,
                 None => {
+                    let effects = self.effects.len();
                     let Some(outcome) = self.decide(job, app, facts) else {
                         return;
                     };
+                    if self.effects.len() > effects {
+                        self.record_author(job, outcome, facts);
+                    }
                     outcome
                 }
             };
@@ -125,10 +133,11 @@ impl Draft {
             floor,
             ..self.header.clone()
         };
-        let block = Block::new(
+        let block = Block::with_audit(
             self.header.clone(),
             std::mem::take(&mut self.effects),
             std::mem::take(&mut self.receipts),
+            std::mem::take(&mut self.audit).into(),
         );
         (self.header.parent, self.bytes) = (block.head().hash, 0);
         block
@@ -153,6 +162,24 @@ impl Draft {
 
     pub fn forget(&mut self, receipt: &Receipt) {
         self.decided.remove(&receipt.write);
+    }
+
+    /// † A write's audit record is in its own block, so neither outlives the other.
+    fn record_author(&mut self, job: &ClientWrite, outcome: Outcome, facts: &Facts<'_>) {
+        if let Outcome::Done { version } = outcome
+            && facts.format >= Format::V2
+        {
+            let (caller, write) = (&job.caller, &job.hashed.write);
+            let record = WriteRecord {
+                time_ms: facts.time_ms,
+                app: caller.app.as_str(),
+                instance: &caller.instance,
+                verb: Verb::of(&write.action),
+                name: &write.name,
+                version,
+            };
+            record.append_to(&mut self.audit);
+        }
     }
 
     fn decide(

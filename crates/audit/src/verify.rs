@@ -2,28 +2,28 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, File},
-    io::{self, BufReader, Read},
+    io,
+    ops::Range,
     path::{Path, PathBuf},
 };
 
 use kedge_core::{
     audit::{AuditHead, AuditKey},
     ids::{Hash, NodeId, Nonce},
-    wire,
 };
+use rangemap::RangeSet;
 use serde::Serialize;
 
-use super::{
+use crate::{
     Record,
-    batch::{EXTENSION, Header, PREFIX_BYTES},
-    trail::MAX_LOG_BYTES,
+    files::{self, Batch, Batches, Name},
+    kept::Remnant,
 };
 
 /// The trails' files in some folders, of any number of nodes.
 #[derive(Default)]
 pub struct Folder {
-    files: BTreeMap<(NodeId, Nonce), BTreeSet<(u64, PathBuf)>>,
+    files: BTreeSet<(Name, PathBuf)>,
 }
 
 /// One boot's chain, as found.
@@ -54,6 +54,8 @@ pub enum Problem {
     Damaged { file: PathBuf, offset: u64 },
     #[error("batch {0} does not match the hash that the next one, or the registry, has for it")]
     Forked(u64),
+    #[error("the node removed {records} old records to make room, and kept the others around them")]
+    Removed { records: u64 },
 }
 
 pub struct Entry<'a> {
@@ -66,24 +68,16 @@ pub struct Entry<'a> {
 impl Folder {
     /// Adds the trail files that are directly in `folder`.
     pub fn add(&mut self, folder: &Path) -> io::Result<()> {
-        for entry in fs::read_dir(folder)? {
-            let path = entry?.path();
-            if let Some((node, chain, first)) = parse_name(&path) {
-                self.files
-                    .entry((node, chain))
-                    .or_default()
-                    .insert((first, path));
-            }
-        }
+        self.files.extend(files::list(folder)?);
         Ok(())
     }
 
     pub fn nodes(&self) -> BTreeSet<NodeId> {
-        self.files.keys().map(|(node, _)| *node).collect()
+        self.files.iter().map(|(name, _)| name.node).collect()
     }
 
-    /// Checks each chain of `node` that is on disk or among `heads`, and passes on its authentic
-    /// records in order. Ask the registry for `heads` first, so that a running node is ahead of them.
+    /// Checks each chain of `node` that is on disk or among `heads`, and passes on each authentic
+    /// record once. Ask the registry for `heads` first, so that a running node is ahead of them.
     pub fn read(
         &self,
         node: NodeId,
@@ -91,104 +85,100 @@ impl Folder {
         heads: &[AuditHead],
         mut each: impl FnMut(Entry<'_>),
     ) -> io::Result<Vec<Chain>> {
-        let on_disk = self
-            .files
-            .keys()
-            .filter(|(of, _)| *of == node)
-            .map(|(_, chain)| *chain);
-        let unanchored = on_disk.filter(|chain| heads.iter().all(|head| head.chain != *chain));
-        let mut chains = Vec::new();
-        for chain in heads.iter().map(|head| head.chain).chain(unanchored) {
-            let mut reader = Reader {
-                keys,
-                anchor: heads.iter().find(|head| head.chain == chain).copied(),
-                at: AuditHead {
-                    chain,
-                    batches: 0,
-                    records: 0,
-                    hash: Hash::default(),
-                },
-                found: Chain {
-                    node,
-                    chain,
-                    records: 0,
-                    anchored: 0,
-                    closed: false,
-                    problems: Vec::new(),
-                },
-            };
-            for (_, path) in self.files.get(&(node, chain)).into_iter().flatten() {
-                reader.file(path, &mut each)?;
-            }
-            chains.push(reader.finish());
+        let mut readers = Readers {
+            node,
+            places: BTreeMap::new(),
+            readers: Vec::new(),
+        };
+        for head in heads {
+            readers.of(head.chain).anchor = Some(*head);
         }
-        Ok(chains)
+        // Whole files sort before kept ones, which then only fill the gaps.
+        for (name, path) in self.files.iter().filter(|(name, _)| name.node == node) {
+            let batches = match Batches::open(path, *name, keys) {
+                // A running node has thinned it since. What that took shows as missing.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                batches => batches?,
+            };
+            if !name.is_kept {
+                readers.of(name.chain);
+            }
+            for batch in batches {
+                let (offset, batch) = batch?;
+                let read = batch.and_then(|batch| match name.is_kept {
+                    true => Remnant::of(&batch).map(|it| readers.of(it.chain).fill(it, &mut each)),
+                    false => readers.of(name.chain).follow(&batch, &mut each),
+                });
+                if read.is_none() {
+                    let (file, found) = (path.clone(), &mut readers.of(name.chain).found);
+                    found.problems.push(Problem::Damaged { file, offset });
+                }
+            }
+        }
+        Ok(readers.readers.into_iter().map(Reader::finish).collect())
     }
 }
 
-struct Reader<'a> {
-    keys: &'a [AuditKey],
+/// In the order in which their chains were first met.
+struct Readers {
+    node: NodeId,
+    places: BTreeMap<Nonce, usize>,
+    readers: Vec<Reader>,
+}
+
+struct Reader {
     anchor: Option<AuditHead>,
     at: AuditHead,
+    /// The numbers of the records that were read, or that the node said it dropped.
+    accounted: RangeSet<u64>,
+    /// Those that no whole batch has, but of which the node said what it kept.
+    thinned: RangeSet<u64>,
     found: Chain,
 }
 
-impl Reader<'_> {
-    /// Half a batch at the end is no problem in itself, since it may be being written. If it was
-    /// whole once, the next file or the registry's head shows the gap.
-    fn file(&mut self, path: &Path, each: &mut impl FnMut(Entry<'_>)) -> io::Result<()> {
-        let (mut file, mut offset) = (BufReader::new(File::open(path)?), 0);
-        loop {
-            let mut batch = Vec::new();
-            file.by_ref()
-                .take(PREFIX_BYTES as u64)
-                .read_to_end(&mut batch)?;
-            let Some(length) = batch
-                .first_chunk()
-                .map(|prefix| u32::from_le_bytes(*prefix) as usize)
-            else {
-                return Ok(());
-            };
-            let plausible = (1..2 * MAX_LOG_BYTES).contains(&length);
-            if plausible && file.by_ref().take(length as u64).read_to_end(&mut batch)? < length {
-                return Ok(());
-            }
-            if self.batch(&batch, each).is_none() {
-                self.found.problems.push(Problem::Damaged {
-                    file: path.into(),
-                    offset,
-                });
-                if Header::of(&batch).is_none() {
-                    return Ok(());
-                }
-            }
-            offset += batch.len() as u64;
+impl Readers {
+    fn of(&mut self, chain: Nonce) -> &mut Reader {
+        let place = *self.places.entry(chain).or_insert(self.readers.len());
+        if place == self.readers.len() {
+            self.readers.push(Reader::new(self.node, chain));
+        }
+        &mut self.readers[place]
+    }
+}
+
+impl Reader {
+    fn new(node: NodeId, chain: Nonce) -> Self {
+        Self {
+            anchor: None,
+            at: AuditHead {
+                chain,
+                batches: 0,
+                records: 0,
+                hash: Hash::default(),
+            },
+            accounted: RangeSet::new(),
+            thinned: RangeSet::new(),
+            found: Chain {
+                node,
+                chain,
+                records: 0,
+                anchored: 0,
+                closed: false,
+                problems: Vec::new(),
+            },
         }
     }
 
-    fn batch(&mut self, batch: &[u8], each: &mut impl FnMut(Entry<'_>)) -> Option<()> {
-        let Chain { node, chain, .. } = self.found;
-        let header =
-            Header::of(batch).filter(|header| (header.node, header.chain) == (node, chain))?;
-        let key = self
-            .keys
-            .iter()
-            .find(|key| key.generation == header.generation)?;
-        let plain = header.open(batch, key)?;
+    fn follow(&mut self, batch: &Batch, each: &mut impl FnMut(Entry<'_>)) -> Option<()> {
+        let (header, problems) = (&batch.header, &mut self.found.problems);
         // Copies of one file, made at different times, overlap.
         if header.number < self.at.batches {
             return Some(());
         }
-        let problems = &mut self.found.problems;
-        if header.number > self.at.batches {
-            problems.push(Problem::Missing {
-                first: self.at.records + 1,
-                last: header.first_record,
-            });
-        } else if header.previous != self.at.hash {
+        if header.number == self.at.batches && header.previous != self.at.hash {
             problems.push(Problem::Forked(header.number.saturating_sub(1)));
         }
-        (self.at, self.found.closed) = (header.head(batch), header.closes);
+        (self.at, self.found.closed) = (batch.head, header.closes);
         if self
             .anchor
             .is_some_and(|anchor| anchor.batches == self.at.batches && anchor != self.at)
@@ -201,25 +191,55 @@ impl Reader<'_> {
                 last: self.at.records,
             });
         }
-        let mut rest = &plain[..];
-        for number in (1..=header.records).map(|place| header.first_record + place) {
-            let record;
-            (record, rest) = wire::decode_prefix(rest).ok()?;
-            self.found.records += 1;
-            each(Entry {
-                node,
-                chain,
-                number,
-                record,
-            });
+        if !batch.numbers().is_empty() {
+            self.accounted.insert(batch.numbers());
+        }
+        for (number, record) in batch.records()? {
+            self.pass_on(number, record, each);
         }
         Some(())
     }
 
+    fn fill(&mut self, remnant: Remnant<'_>, each: &mut impl FnMut(Entry<'_>)) {
+        self.thinned.extend(self.accounted.gaps(&remnant.numbers));
+        if remnant.numbers.end > self.at.records {
+            self.at.records = remnant.numbers.end - 1;
+            self.found.closed |= remnant.closes;
+        }
+        for (number, record) in remnant.records {
+            if !self.accounted.contains(&number) {
+                self.accounted.insert(number..number + 1);
+                self.pass_on(number, record, each);
+            }
+        }
+    }
+
+    fn pass_on(&mut self, number: u64, record: Record<'_>, each: &mut impl FnMut(Entry<'_>)) {
+        self.found.records += 1;
+        each(Entry {
+            node: self.found.node,
+            chain: self.found.chain,
+            number,
+            record,
+        });
+    }
+
     fn finish(mut self) -> Chain {
+        let (problems, made) = (&mut self.found.problems, 1..self.at.records + 1);
+        // Even if none was removed, since the chain's hashes no longer vouch for those kept.
+        if !self.thinned.is_empty() {
+            let gaps = self.thinned.iter().flat_map(|it| self.accounted.gaps(it));
+            let records = gaps.map(|gap| gap.end - gap.start).sum();
+            problems.push(Problem::Removed { records });
+        }
+        self.accounted.extend(self.thinned);
+        problems.extend(self.accounted.gaps(&made).map(|Range { start, end }| {
+            let (first, last) = (start, end - 1);
+            Problem::Missing { first, last }
+        }));
         self.found.anchored = self.anchor.map_or(0, |anchor| anchor.records);
         if self.found.anchored > self.at.records {
-            self.found.problems.push(Problem::Cut {
+            problems.push(Problem::Cut {
                 first: self.at.records + 1,
                 last: self.found.anchored,
             });
@@ -228,23 +248,14 @@ impl Reader<'_> {
     }
 }
 
-fn parse_name(path: &Path) -> Option<(NodeId, Nonce, u64)> {
-    let name = path
-        .file_name()?
-        .to_str()?
-        .strip_suffix(EXTENSION)?
-        .strip_suffix('.')?;
-    let (node, rest) = name.split_once('-')?;
-    let (chain, first) = rest.split_once('-')?;
-    Some((node.parse().ok()?, chain.parse().ok()?, first.parse().ok()?))
-}
-
 #[cfg(test)]
 mod tests {
-    use kedge_core::crypto::SecretKey;
+    use std::fs;
+
+    use kedge_core::{crypto::SecretKey, wire};
 
     use super::*;
-    use crate::audit::{Event, batch::Sealer};
+    use crate::{Event, batch::Sealer, files::Name};
 
     const NODE: NodeId = NodeId([1; 16]);
 
@@ -273,7 +284,7 @@ mod tests {
             .map(|dropped| sealer.seal(&plain, 2, dropped))
             .into_iter()
             .unzip();
-        (headers[0].file_name(), batches, sealer.head())
+        (Name::of(&headers[0]).to_string(), batches, sealer.head())
     }
 
     fn read(file_name: &str, bytes: &[u8], head: AuditHead) -> (Vec<u64>, Vec<Problem>) {

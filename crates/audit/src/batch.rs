@@ -10,7 +10,6 @@ use kedge_core::{
 use serde::{Deserialize, Serialize};
 
 pub const PREFIX_BYTES: usize = size_of::<u32>();
-pub const EXTENSION: &str = "audit";
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
@@ -135,14 +134,6 @@ impl Header {
             .len();
         secret.truncate(length);
         Some(secret)
-    }
-
-    /// For a file that starts with this batch. A chain's files sort in order.
-    pub fn file_name(&self) -> String {
-        format!(
-            "{}-{}-{:012}.{EXTENSION}",
-            self.node, self.chain, self.number
-        )
     }
 }
 

@@ -1,0 +1,148 @@
+//! The record of every write in the cluster, which each node takes from the blocks that it applies.
+//!
+//! So a write's record outlives the node that took it, and the block. A node that was killed before
+//! its last records were written takes them again from the blocks that its store still has.
+
+use std::{
+    collections::{HashMap, HashSet},
+    fs, io,
+    path::Path,
+};
+
+use kedge_core::{
+    audit::{Verb, WriteRecord},
+    ids::{AppId, AppName, Hash},
+    log::{Block, ERA_SHIFT, Effect},
+    write::Outcome,
+};
+
+use crate::{Event, Owner, Record, files, thin::each_remnant};
+
+/// A chain's last file may hold only its close. Looking further back would only save some repeats.
+const FILES_SEARCHED: usize = 3;
+
+#[derive(Default)]
+pub struct Recorder {
+    /// The last block's hash and version.
+    last: Option<(Hash, u64)>,
+    app_names: HashMap<AppId, AppName>,
+}
+
+impl Recorder {
+    /// Notes a block whose records the trail has already.
+    pub fn skip(&mut self, block: &Block) {
+        self.last = Some((block.head().hash, block.header().version));
+    }
+
+    pub fn record(&mut self, block: &Block, owner: &dyn Owner, mut each: impl FnMut(&Record<'_>)) {
+        let (header, last) = (block.header(), self.last);
+        self.skip(block);
+        if block.effects().is_empty() {
+            return;
+        }
+        let mut writes: Vec<_> = WriteRecord::all(block.audit()).collect();
+        if writes.is_empty() {
+            writes = self.without_instances(block, owner);
+        }
+        if !owner.has_format_2() {
+            for write in writes {
+                let event = Event::of_write(write.verb, write.name, Ok(write.version));
+                each(&record_of(&write, event));
+            }
+            return;
+        }
+        let mut after = match last {
+            Some((hash, version)) if hash == header.parent => {
+                version.max(header.version >> ERA_SHIFT << ERA_SHIFT)
+            }
+            _ => (writes.first()).map_or(header.version, |first| first.version.saturating_sub(1)),
+        };
+        for (place, write) in writes.iter().enumerate() {
+            let through = match place + 1 == writes.len() {
+                true => header.version,
+                false => write.version.max(after),
+            };
+            let event = Event::Applied {
+                after: std::mem::replace(&mut after, through),
+                through,
+                write: Some((write.verb, write.name, write.version)),
+            };
+            each(&record_of(write, event));
+        }
+        if after < header.version {
+            each(&Record {
+                time_ms: owner.time_ms(),
+                app: "",
+                instance: "",
+                event: Event::Applied {
+                    after,
+                    through: header.version,
+                    write: None,
+                },
+            });
+        }
+    }
+
+    /// A block at format 1 does not say who wrote, but its receipts tell writes from expiries.
+    fn without_instances<'a>(
+        &'a mut self,
+        block: &'a Block,
+        owner: &dyn Owner,
+    ) -> Vec<WriteRecord<'a>> {
+        let done = block.receipts().iter().filter_map(|it| match it.outcome {
+            Outcome::Done { version } => Some(version),
+            _ => None,
+        });
+        let done: HashSet<_> = done.collect();
+        let written = || (block.effects().iter()).filter(|it| done.contains(&it.version()));
+        if written().any(|it| !self.app_names.contains_key(&it.key().app)) {
+            self.app_names = owner.app_names();
+        }
+        let (app_names, time_ms) = (&self.app_names, owner.time_ms());
+        let record = |effect: &'a Effect| WriteRecord {
+            time_ms,
+            app: app_names.get(&effect.key().app).map_or("", AppName::as_str),
+            instance: "",
+            verb: match effect {
+                Effect::Put { .. } => Verb::Put,
+                _ => Verb::Delete,
+            },
+            name: &effect.key().name,
+            version: effect.version(),
+        };
+        written().map(record).collect()
+    }
+}
+
+/// The highest version whose record this node has taken from a block and written. The host's word
+/// on which files are newest can only make it too low, and records repeat.
+pub fn recorded_through(folder: &Path, owner: &dyn Owner) -> io::Result<u64> {
+    let mut files = files::list(folder)?;
+    files.retain(|(name, _)| name.node == owner.node() && !name.is_kept);
+    files.sort_by_cached_key(|(_, path)| fs::metadata(path).and_then(|it| it.modified()).ok());
+    for (name, path) in files.iter().rev().take(FILES_SEARCHED) {
+        let mut highest = None;
+        each_remnant(name, path, &owner.keys(), |remnant| {
+            for (_, record) in remnant.records.iter().filter(|(_, it)| it.is_copy()) {
+                highest = highest.max(match record.event {
+                    Event::Applied { through, .. } => Some(through),
+                    _ => record.write().map(|(.., version)| version),
+                });
+            }
+            Ok(())
+        })?;
+        if let Some(version) = highest {
+            return Ok(version);
+        }
+    }
+    Ok(0)
+}
+
+fn record_of<'a>(write: &WriteRecord<'a>, event: Event<'a>) -> Record<'a> {
+    Record {
+        time_ms: write.time_ms,
+        app: write.app,
+        instance: write.instance,
+        event,
+    }
+}

@@ -1,0 +1,165 @@
+//! The trail's files: their names, and the authentic batches in them.
+
+use std::{
+    fmt,
+    fs::{self, File},
+    io::{self, BufReader, Read as _},
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use kedge_core::{
+    audit::{AuditHead, AuditKey},
+    ids::{NodeId, Nonce},
+    wire,
+};
+
+use crate::{
+    Record,
+    batch::{Header, PREFIX_BYTES},
+    kept, log,
+};
+
+/// A chain's files sort in order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Name {
+    pub node: NodeId,
+    /// If so, it is a chain by itself, and each of its batches is a [`kept::Remnant`].
+    pub is_kept: bool,
+    pub chain: Nonce,
+    pub first_batch: u64,
+}
+
+/// Each batch's offset, and the batch unless it is damaged.
+///
+/// Half a batch at the end is no damage in itself, since it may be being written. If it was whole
+/// once, the next file or the registry's head shows the gap.
+pub struct Batches {
+    file: Option<BufReader<File>>,
+    name: Name,
+    keys: Vec<AuditKey>,
+    offset: u64,
+}
+
+pub struct Batch {
+    pub header: Header,
+    pub head: AuditHead,
+    pub plain: Vec<u8>,
+}
+
+/// The trail files that are directly in `folder`.
+pub fn list(folder: &Path) -> io::Result<Vec<(Name, PathBuf)>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        files.extend(Name::parse(&path).map(|name| (name, path)));
+    }
+    Ok(files)
+}
+
+impl Name {
+    /// For a file that starts with this batch.
+    pub fn of(first: &Header) -> Self {
+        Self {
+            node: first.node,
+            is_kept: false,
+            chain: first.chain,
+            first_batch: first.number,
+        }
+    }
+
+    fn parse(path: &Path) -> Option<Self> {
+        let stem = path.file_name()?.to_str()?.strip_suffix(".audit")?;
+        let kept = stem.strip_suffix(".kept");
+        let (node, rest) = kept.unwrap_or(stem).split_once('-')?;
+        let (chain, first_batch) = rest.split_once('-')?;
+        Some(Self {
+            node: node.parse().ok()?,
+            is_kept: kept.is_some(),
+            chain: chain.parse().ok()?,
+            first_batch: first_batch.parse().ok()?,
+        })
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kind = if self.is_kept { ".kept" } else { "" };
+        let Self { node, chain, .. } = self;
+        write!(f, "{node}-{chain}-{:012}{kind}.audit", self.first_batch)
+    }
+}
+
+impl Batches {
+    pub fn open(path: &Path, name: Name, keys: &[AuditKey]) -> io::Result<Self> {
+        Ok(Self {
+            file: Some(BufReader::new(File::open(path)?)),
+            keys: match name.is_kept {
+                true => keys.iter().map(kept::key).collect(),
+                false => keys.to_vec(),
+            },
+            name,
+            offset: 0,
+        })
+    }
+
+    fn read(&mut self) -> io::Result<Option<(u64, Option<Batch>)>> {
+        let Some(mut file) = self.file.take() else {
+            return Ok(None);
+        };
+        let mut bytes = Vec::new();
+        let mut read = |count, bytes: &mut _| file.by_ref().take(count as u64).read_to_end(bytes);
+        read(PREFIX_BYTES, &mut bytes)?;
+        let Some(length) = bytes
+            .first_chunk()
+            .map(|it| u32::from_le_bytes(*it) as usize)
+        else {
+            return Ok(None);
+        };
+        if (1..2 * log::CAPACITY).contains(&length) && read(length, &mut bytes)? < length {
+            return Ok(None);
+        }
+        let (offset, header) = (self.offset, Header::of(&bytes));
+        self.offset += bytes.len() as u64;
+        self.file = header.is_some().then_some(file);
+        let batch = header.and_then(|header| self.authentic(header, &bytes));
+        Ok(Some((offset, batch)))
+    }
+
+    fn authentic(&self, header: Header, bytes: &[u8]) -> Option<Batch> {
+        let is_named = (header.node, header.chain) == (self.name.node, self.name.chain);
+        let mut keys = self.keys.iter();
+        let key = keys.find(|key| is_named && key.generation == header.generation)?;
+        Some(Batch {
+            plain: header.open(bytes, key)?,
+            head: header.head(bytes),
+            header,
+        })
+    }
+}
+
+impl Iterator for Batches {
+    type Item = io::Result<(u64, Option<Batch>)>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.read().transpose()
+    }
+}
+
+impl Batch {
+    /// Of its records, and of those that were dropped after them.
+    pub fn numbers(&self) -> Range<u64> {
+        self.header.first_record + 1..self.head.records + 1
+    }
+
+    pub fn records(&self) -> Option<Vec<(u64, Record<'_>)>> {
+        let mut rest = &self.plain[..];
+        let next = |number| {
+            let record;
+            (record, rest) = wire::decode_prefix(rest).ok()?;
+            Some((number, record))
+        };
+        let numbers = self.numbers().take(self.header.records as usize);
+        numbers.map(next).collect()
+    }
+}

@@ -1,0 +1,159 @@
+//! Files of the records that were kept when others around them were removed.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write as _},
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use kedge_core::{
+    audit::AuditKey,
+    ids::{NodeId, Nonce},
+    wire,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Record,
+    batch::Sealer,
+    files::{Batch, Name},
+};
+
+/// A remnant that has reached this takes in no more of its neighbours.
+const REMNANT_BYTES: usize = 1 << 20;
+/// No reader takes it for part of the trail, and the next draft overwrites it.
+const DRAFT: &str = "thinning.tmp";
+
+/// All that is left of an unbroken run of one chain's records.
+pub struct Remnant<'a> {
+    pub chain: Nonce,
+    pub numbers: Range<u64>,
+    pub closes: bool,
+    /// The time of the run's first record, kept or not.
+    pub from_ms: u64,
+    pub records: Vec<(u64, Record<'a>)>,
+}
+
+/// Starts a batch, whose rest is the numbered records.
+#[derive(Serialize, Deserialize)]
+struct Run {
+    chain: Nonce,
+    numbers: Range<u64>,
+    closes: bool,
+    from_ms: u64,
+}
+
+/// A kept file in the making.
+pub struct Draft {
+    folder: PathBuf,
+    name: Name,
+    file: File,
+    sealer: Sealer,
+    open: Option<(Run, Vec<u8>)>,
+    pub bytes: u64,
+}
+
+/// So that neither kind of file opens under the other's name.
+pub fn key(key: &AuditKey) -> AuditKey {
+    AuditKey {
+        generation: key.generation,
+        key: key.key.subkey("kept", &[]),
+    }
+}
+
+impl<'a> Remnant<'a> {
+    /// From a kept file's batch.
+    pub fn of(batch: &'a Batch) -> Option<Self> {
+        let (run, mut rest): (Run, _) = wire::decode_prefix(&batch.plain).ok()?;
+        let mut records = Vec::new();
+        while !rest.is_empty() {
+            let numbered: (u64, _);
+            (numbered, rest) = wire::decode_prefix(rest).ok()?;
+            records.push(run.numbers.contains(&numbered.0).then_some(numbered)?);
+        }
+        (run.numbers.end > 0).then_some(Self {
+            chain: run.chain,
+            numbers: run.numbers,
+            closes: run.closes,
+            from_ms: run.from_ms,
+            records,
+        })
+    }
+
+    /// From a batch of either kind of file.
+    pub fn of_any(name: &Name, batch: &'a Batch) -> Option<Self> {
+        if name.is_kept {
+            return Self::of(batch);
+        }
+        let records = batch.records()?;
+        Some(Self {
+            chain: name.chain,
+            numbers: batch.numbers(),
+            closes: batch.header.closes,
+            from_ms: records.first().map_or(u64::MAX, |(_, it)| it.time_ms),
+            records,
+        })
+    }
+}
+
+impl Draft {
+    pub fn new(folder: &Path, node: NodeId, newest: &AuditKey) -> io::Result<Self> {
+        let chain = Nonce::random(&mut rand::rng());
+        Ok(Self {
+            folder: folder.into(),
+            name: Name {
+                node,
+                is_kept: true,
+                chain,
+                first_batch: 0,
+            },
+            file: File::create(folder.join(DRAFT))?,
+            sealer: Sealer::new(node, &key(newest), chain),
+            open: None,
+            bytes: 0,
+        })
+    }
+
+    pub fn add(&mut self, remnant: Remnant<'_>) -> io::Result<()> {
+        let follows = |(run, records): &(Run, Vec<u8>)| {
+            (run.chain, run.numbers.end) == (remnant.chain, remnant.numbers.start)
+                && records.len() < REMNANT_BYTES
+        };
+        if !self.open.as_ref().is_some_and(follows) {
+            self.seal()?;
+        }
+        let (run, records) = self.open.get_or_insert_with(|| {
+            let run = Run {
+                chain: remnant.chain,
+                numbers: remnant.numbers.clone(),
+                closes: false,
+                from_ms: remnant.from_ms,
+            };
+            (run, Vec::new())
+        });
+        (run.numbers.end, run.closes) = (remnant.numbers.end, remnant.closes);
+        for numbered in &remnant.records {
+            *records = wire::encode_onto(numbered, std::mem::take(records));
+        }
+        Ok(())
+    }
+
+    /// Returns once the file is durable under its name.
+    pub fn finish(mut self) -> io::Result<()> {
+        self.seal()?;
+        self.file.sync_all()?;
+        let path = self.folder.join(self.name.to_string());
+        fs::rename(self.folder.join(DRAFT), path)?;
+        File::open(&self.folder)?.sync_all()
+    }
+
+    fn seal(&mut self) -> io::Result<()> {
+        let Some((run, records)) = self.open.take() else {
+            return Ok(());
+        };
+        let (_, batch) = (self.sealer).seal(&[wire::encode(&run), records].concat(), 0, 0);
+        self.bytes += batch.len() as u64;
+        self.file.write_all(&batch)
+    }
+}

@@ -1,0 +1,27 @@
+//! A key node's audit trail: who wrote, read or was denied what, in encrypted, hash-chained batches.
+//!
+//! Each boot starts a chain. A request only appends to its thread's `log`, and `blocks` adds every
+//! write of the cluster. `trail` seals them into a `batch` and gives it to the `sink`. When the `files`
+//! outgrow their room, `thin` takes the largest accounts' oldest records, and the rest are `kept`.
+//! `verify` reads it all back against the registry's heads, and `writes` says if a write has no record.
+
+mod batch;
+mod blocks;
+mod files;
+mod kept;
+mod log;
+mod record;
+mod sink;
+mod thin;
+mod trail;
+mod verify;
+mod writes;
+
+pub use batch::Sealer;
+pub use files::Name;
+pub use log::Log;
+pub use record::{Event, Record};
+pub use thin::Room;
+pub use trail::{Owner, Trail};
+pub use verify::{Chain, Entry, Folder, Problem};
+pub use writes::Writes;

@@ -1,0 +1,105 @@
+//! One thread's records, from when they are made until they are on disk.
+
+use std::{
+    collections::HashMap,
+    mem,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    thread::Thread,
+};
+
+use kedge_core::wire;
+use parking_lot::Mutex;
+
+use crate::{Record, record::Account};
+
+/// Ten minutes of a busy node's records.
+pub const CAPACITY: usize = 16 << 20;
+/// So that a flood fills the log only if the disk is slower than the flood.
+const SEAL_EARLY_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub struct Log {
+    pub(crate) made: AtomicU64,
+    /// Gathered, or sealed and not yet written.
+    pub(crate) unwritten_bytes: AtomicUsize,
+    pub(crate) sealer: OnceLock<Thread>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    gathered: Gathered,
+    /// What each account has added since the log became half full.
+    taken: HashMap<Account, usize>,
+}
+
+#[derive(Default)]
+pub(crate) struct Gathered {
+    pub bytes: Vec<u8>,
+    pub records: u64,
+    pub dropped: u64,
+}
+
+impl Log {
+    /// Never waits for the disk. While that is behind, the largest accounts' records are dropped.
+    pub fn record(&self, record: &Record<'_>) {
+        self.made.fetch_add(1, Relaxed);
+        let State { gathered, taken } = &mut *self.state.lock();
+        let start = gathered.bytes.len();
+        gathered.bytes = wire::encode_onto(record, mem::take(&mut gathered.bytes));
+        let bytes = gathered.bytes.len() - start;
+        if self.is_half_full() {
+            let free = CAPACITY.saturating_sub(self.unwritten_bytes.load(Relaxed));
+            let taken = taken.entry(record.account()).or_default();
+            // † No account takes more than it leaves free, so there is room for a modest one.
+            if *taken + bytes > free {
+                gathered.bytes.truncate(start);
+                gathered.dropped += 1;
+                return;
+            }
+            *taken += bytes;
+        } else if !taken.is_empty() {
+            *taken = HashMap::new();
+        }
+        gathered.records += 1;
+        self.unwritten_bytes.fetch_add(bytes, Relaxed);
+        if (start + 1..=start + bytes).contains(&SEAL_EARLY_BYTES) {
+            self.sealer.get().inspect(|sealer| sealer.unpark());
+        }
+    }
+
+    pub(crate) fn is_half_full(&self) -> bool {
+        self.unwritten_bytes.load(Relaxed) > CAPACITY / 2
+    }
+
+    pub(crate) fn take(&self) -> Gathered {
+        mem::take(&mut self.state.lock().gathered)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Event;
+
+    #[test]
+    fn floods_before_a_stuck_disk_leave_room_for_a_modest_app() {
+        let (log, name) = (Log::default(), "n".repeat(500));
+        let record = |app| Record {
+            time_ms: 1,
+            app,
+            instance: "web",
+            event: Event::List { prefix: &name },
+        };
+        for app in ["first", "second", "third"] {
+            (0..CAPACITY / 400).for_each(|_| log.record(&record(app)));
+            assert!(log.take().dropped > 0);
+        }
+        (0..100).for_each(|_| log.record(&record("modest")));
+        assert_eq!(log.take().records, 100);
+        assert!(log.unwritten_bytes.load(Relaxed) <= CAPACITY);
+    }
+}

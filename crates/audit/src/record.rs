@@ -1,0 +1,118 @@
+//! What the trail says.
+
+use std::{
+    hash::{BuildHasher as _, RandomState},
+    net::IpAddr,
+    sync::LazyLock,
+};
+
+use kedge_core::{audit::Verb, error::Code};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record<'a> {
+    /// In cluster time, which moves in steps of up to a second.
+    pub time_ms: u64,
+    /// Both empty if the client's certificate was refused.
+    pub app: &'a str,
+    pub instance: &'a str,
+    #[serde(borrow)]
+    pub event: Event<'a>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event<'a> {
+    Put {
+        name: &'a str,
+        version: Result<u64, Code>,
+    },
+    Delete {
+        name: &'a str,
+        version: Result<u64, Code>,
+    },
+    Get {
+        name: &'a str,
+        version: Result<u64, Code>,
+    },
+    List {
+        prefix: &'a str,
+    },
+    Watch {
+        prefix: &'a str,
+    },
+    /// On one connection, since its last such record.
+    Derives {
+        keys: u64,
+    },
+    /// A request that names no secret was forbidden.
+    Denied {
+        request: &'a str,
+        why: &'a str,
+    },
+    CertificateRefused {
+        from: IpAddr,
+        why: &'a str,
+    },
+    /// From a block, at format 2. No write but this one has a version above `after` and up to `through`.
+    Applied {
+        after: u64,
+        through: u64,
+        write: Option<(Verb, &'a str, u64)>,
+    },
+}
+
+/// Whose room a record takes. An app's reads and refusals never displace its own writes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Account {
+    app: u64,
+    is_write: bool,
+}
+
+impl<'a> Record<'a> {
+    /// The verb, name and version of a write that was done.
+    pub fn write(&self) -> Option<(Verb, &'a str, u64)> {
+        match self.event {
+            Event::Put { name, version } => Some((Verb::Put, name, version.ok()?)),
+            Event::Delete { name, version } => Some((Verb::Delete, name, version.ok()?)),
+            Event::Applied { write, .. } => write,
+            _ => None,
+        }
+    }
+
+    /// Whether it comes from a block, so that other nodes' trails have it too. A block at format 1
+    /// names no instance.
+    pub fn is_copy(&self) -> bool {
+        matches!(self.event, Event::Applied { .. })
+            || (self.instance.is_empty() && self.write().is_some())
+    }
+
+    pub(crate) fn account(&self) -> Account {
+        static KEYS: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+        Account {
+            app: KEYS.hash_one(self.app),
+            is_write: self.is_copy() || self.write().is_some(),
+        }
+    }
+}
+
+impl<'a> Event<'a> {
+    /// A write's outcome, as the node that took it knows it.
+    pub fn of_write(verb: Verb, name: &'a str, version: Result<u64, Code>) -> Self {
+        match verb {
+            Verb::Put => Self::Put { name, version },
+            Verb::Delete => Self::Delete { name, version },
+        }
+    }
+
+    /// The secret that it is about.
+    pub fn name(&self) -> Option<&'a str> {
+        match *self {
+            Self::Put { name, .. } | Self::Delete { name, .. } | Self::Get { name, .. } => {
+                Some(name)
+            }
+            Self::Applied { write, .. } => write.map(|(_, name, _)| name),
+            _ => None,
+        }
+    }
+}

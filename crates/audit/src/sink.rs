@@ -1,0 +1,59 @@
+//! Appending sealed batches to the trail's newest file.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write as _},
+    os::unix::fs::MetadataExt as _,
+    path::PathBuf,
+    sync::{Arc, mpsc::SyncSender},
+};
+
+use parking_lot::Mutex;
+
+use crate::{batch::Header, files::Name};
+
+pub struct Sink {
+    pub folder: PathBuf,
+    pub file_bytes: u64,
+    /// Asks for room. It waits while thinning is two files behind, so the folder cannot outrun it.
+    pub thin: SyncSender<()>,
+    pub growing: Arc<Mutex<Option<Name>>>,
+    pub file: Option<(Name, File)>,
+}
+
+impl Sink {
+    /// Takes batches of one chain. After a failure the file may end in half a batch, so the next
+    /// call, with the same batches first, starts another.
+    pub fn append<'a>(
+        &mut self,
+        first: &Header,
+        mut batches: impl Iterator<Item = &'a [u8]>,
+    ) -> io::Result<()> {
+        let (name, mut file) = match self.file.take() {
+            Some((name, file)) if name.chain == first.chain && self.has_room(&file)? => {
+                (name, file)
+            }
+            _ => self.create(Name::of(first))?,
+        };
+        batches.try_for_each(|batch| file.write_all(batch))?;
+        file.sync_data()?;
+        self.file = Some((name, file));
+        Ok(())
+    }
+
+    /// A file that has the name already is a failed try at the same batches.
+    fn create(&self, name: Name) -> io::Result<(Name, File)> {
+        fs::create_dir_all(&self.folder)?;
+        *self.growing.lock() = Some(name);
+        let _ = self.thin.send(());
+        let file = File::create(self.folder.join(name.to_string()))?;
+        File::open(&self.folder)?.sync_all()?;
+        Ok((name, file))
+    }
+
+    /// A file that has been deleted has no room either.
+    fn has_room(&self, file: &File) -> io::Result<bool> {
+        let facts = file.metadata()?;
+        Ok(facts.len() < self.file_bytes && facts.nlink() > 0)
+    }
+}

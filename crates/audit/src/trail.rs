@@ -1,0 +1,262 @@
+//! The trail's threads. One seals what the logs have gathered and reports the chain's head; others
+//! write, thin, and follow the blocks. So a stuck disk stops neither requests nor the head.
+
+use std::{
+    collections::HashMap,
+    io, mem,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+        mpsc,
+    },
+    thread,
+    time::Duration,
+};
+
+use kedge_core::{
+    audit::{AuditHead, AuditKey},
+    ids::{AppId, AppName, NodeId, Nonce},
+    log::Block,
+};
+use parking_lot::Mutex;
+
+use crate::{
+    Log, Room,
+    batch::{Header, Sealer},
+    blocks::{self, Recorder},
+    files::Name,
+    sink::Sink,
+    thin::Thinner,
+};
+
+/// Also the most that a crash can lose without a trace, besides the way to the registry.
+const SEAL_EVERY: Duration = Duration::from_millis(250);
+const TAKE_BLOCKS_EVERY: Duration = Duration::from_millis(100);
+const WRITE_RETRY: Duration = Duration::from_millis(500);
+
+/// The node whose trail it is.
+pub trait Owner: Send + Sync + 'static {
+    fn node(&self) -> NodeId;
+    /// Oldest first, and none until the node is admitted.
+    fn keys(&self) -> Vec<AuditKey>;
+    /// For the registry.
+    fn report(&self, head: AuditHead);
+    fn time_ms(&self) -> u64;
+    fn has_format_2(&self) -> bool;
+    fn app_names(&self) -> HashMap<AppId, AppName>;
+    /// Given once, when the store has been opened: the applied blocks that it has, newest first.
+    fn past_blocks(&self) -> Option<Box<dyn Iterator<Item = Block>>>;
+}
+
+/// No method blocks.
+pub struct Trail {
+    state: Arc<State>,
+    applied: mpsc::Sender<Block>,
+}
+
+struct State {
+    owner: Box<dyn Owner>,
+    folder: PathBuf,
+    /// One for each of the clients' threads.
+    logs: Vec<Arc<Log>>,
+    from_blocks: Arc<Log>,
+    lost: AtomicU64,
+    unwritten_batches: AtomicU64,
+    is_stopping: AtomicBool,
+    is_closed: AtomicBool,
+}
+
+struct Sealed {
+    header: Header,
+    bytes: Vec<u8>,
+    /// Whose room it takes until it is written, and how much.
+    held: (Arc<Log>, usize),
+}
+
+impl Trail {
+    pub fn start(folder: PathBuf, room: Room, owner: impl Owner, logs: usize) -> io::Result<Self> {
+        let state = Arc::new(State {
+            owner: Box::new(owner),
+            folder: folder.clone(),
+            logs: std::iter::repeat_with(Arc::default).take(logs).collect(),
+            from_blocks: Arc::default(),
+            lost: AtomicU64::new(0),
+            unwritten_batches: AtomicU64::new(0),
+            is_stopping: AtomicBool::new(false),
+            is_closed: AtomicBool::new(false),
+        });
+        let ((sealed, to_write), (applied, to_record)) = (mpsc::channel(), mpsc::channel());
+        let ((thin, to_thin), growing) = (mpsc::sync_channel(1), Arc::default());
+        let sink = Sink {
+            folder,
+            file_bytes: room.file_bytes,
+            thin,
+            growing: Arc::clone(&growing),
+            file: None,
+        };
+        let sealer = state.spawn("seal", move |state| state.seal(&sealed))?;
+        for log in state.all_logs() {
+            log.sealer.get_or_init(|| sealer.clone());
+        }
+        state.spawn("write", move |state| state.write(sink, &to_write))?;
+        state.spawn("thin", move |state| state.thin(room, &growing, &to_thin))?;
+        state.spawn("blocks", move |state| state.follow(&to_record))?;
+        Ok(Self { state, applied })
+    }
+
+    pub fn log(&self, index: usize) -> Arc<Log> {
+        self.state.logs[index].clone()
+    }
+
+    /// Takes every block that the node applies, in order.
+    pub fn applied(&self, block: &Block) {
+        let _ = self.applied.send(block.clone());
+    }
+
+    pub fn records(&self) -> u64 {
+        self.state.all_logs().map(|it| it.made.load(SeqCst)).sum()
+    }
+
+    pub fn records_lost(&self) -> u64 {
+        self.state.lost.load(SeqCst)
+    }
+
+    pub fn unwritten_bytes(&self) -> usize {
+        let logs = self.state.all_logs();
+        logs.map(|log| log.unwritten_bytes.load(SeqCst)).sum()
+    }
+
+    /// Ends the chain at the next seal. The next boot records the blocks that come later.
+    pub fn close(&self) {
+        self.state.is_stopping.store(true, SeqCst);
+    }
+
+    /// Whether the chain's end is on disk.
+    pub fn is_closed(&self) -> bool {
+        self.state.is_closed.load(SeqCst) && self.state.unwritten_batches.load(SeqCst) == 0
+    }
+}
+
+impl State {
+    fn spawn(
+        self: &Arc<Self>,
+        job: &str,
+        run: impl FnOnce(&Self) + Send + 'static,
+    ) -> io::Result<thread::Thread> {
+        let (state, thread) = (self.clone(), thread::Builder::new());
+        let thread = thread.name(format!("audit-{job}"));
+        Ok(thread.spawn(move || run(&state))?.thread().clone())
+    }
+
+    fn all_logs(&self) -> impl Iterator<Item = &Arc<Log>> {
+        self.logs.iter().chain([&self.from_blocks])
+    }
+
+    fn seal(&self, sealed: &mpsc::Sender<Sealed>) {
+        loop {
+            match self.owner.keys().last() {
+                Some(key) => self.seal_chain(key, sealed),
+                None => thread::sleep(SEAL_EVERY),
+            }
+        }
+    }
+
+    /// Returns once the node has a newer key, since a revoked release may have seen this one.
+    fn seal_chain(&self, key: &AuditKey, sealed: &mpsc::Sender<Sealed>) {
+        let mut sealer = Sealer::new(self.owner.node(), key, Nonce::random(&mut rand::rng()));
+        let pass_on = |(header, bytes), head, log: &Arc<Log>, held| {
+            self.owner.report(head);
+            self.unwritten_batches.fetch_add(1, SeqCst);
+            let held = (log.clone(), held);
+            let _ = sealed.send(Sealed {
+                header,
+                bytes,
+                held,
+            });
+        };
+        let mut is_open = false;
+        loop {
+            thread::park_timeout(SEAL_EVERY);
+            let is_stopping = self.is_stopping.load(SeqCst);
+            let from_blocks = (!self.is_closed.load(SeqCst)).then_some(&self.from_blocks);
+            for log in self.logs.iter().chain(from_blocks) {
+                let gathered = log.take();
+                if gathered.records + gathered.dropped > 0 {
+                    self.lost.fetch_add(gathered.dropped, SeqCst);
+                    let batch = sealer.seal(&gathered.bytes, gathered.records, gathered.dropped);
+                    pass_on(batch, sealer.head(), log, gathered.bytes.len());
+                    is_open = true;
+                }
+            }
+            let is_stale = (self.owner.keys().iter()).any(|it| it.generation > key.generation);
+            if (is_stopping || is_stale) && mem::take(&mut is_open) {
+                pass_on(sealer.close(), sealer.head(), &self.from_blocks, 0);
+            }
+            self.is_closed.store(is_stopping, SeqCst);
+            if is_stale {
+                return;
+            }
+        }
+    }
+
+    fn write(&self, mut sink: Sink, sealed: &mpsc::Receiver<Sealed>) {
+        while let Ok(first) = sealed.recv() {
+            let waiting: Vec<_> = [first].into_iter().chain(sealed.try_iter()).collect();
+            for run in waiting.chunk_by(|a, b| a.header.chain == b.header.chain) {
+                let mut append = || sink.append(&run[0].header, run.iter().map(|it| &it.bytes[..]));
+                if let Err(error) = append() {
+                    tracing::error!(%error, "audit records wait in memory; mend the data directory's disk");
+                    while append().is_err() {
+                        thread::sleep(WRITE_RETRY);
+                    }
+                }
+                for (log, bytes) in run.iter().map(|it| &it.held) {
+                    log.unwritten_bytes.fetch_sub(*bytes, SeqCst);
+                }
+                self.unwritten_batches.fetch_sub(run.len() as u64, SeqCst);
+            }
+        }
+    }
+
+    fn thin(&self, room: Room, growing: &Mutex<Option<Name>>, asked: &mpsc::Receiver<()>) {
+        let mut thinner = Thinner::new(self.folder.clone(), self.owner.node(), room);
+        while asked.recv().is_ok() {
+            if let Err(error) = thinner.make_room(&self.owner.keys(), || *growing.lock()) {
+                tracing::warn!(%error, "could not make room in the audit trail; check the disk");
+            }
+        }
+    }
+
+    /// Looks now and then, so that applying a block wakes nobody.
+    fn follow(&self, applied: &mpsc::Receiver<Block>) {
+        let mut recorder = Recorder::default();
+        loop {
+            thread::sleep(TAKE_BLOCKS_EVERY);
+            // Taken first, since the past is given before any block that follows it.
+            let blocks: Vec<_> = applied.try_iter().collect();
+            if let Some(past) = self.owner.past_blocks() {
+                self.catch_up(&mut recorder, past);
+            }
+            for block in blocks {
+                recorder.record(&block, &*self.owner, |it| self.from_blocks.record(it));
+            }
+        }
+    }
+
+    /// † What a crash kept from reaching the trail is recorded again from the store's blocks.
+    fn catch_up(&self, recorder: &mut Recorder, newest_first: impl Iterator<Item = Block>) {
+        let recorded = blocks::recorded_through(&self.folder, &*self.owner).unwrap_or(0);
+        let mut unrecorded = Vec::new();
+        for block in newest_first {
+            if block.header().version <= recorded {
+                recorder.skip(&block);
+                break;
+            }
+            unrecorded.push(block);
+        }
+        for block in unrecorded.into_iter().rev() {
+            recorder.record(&block, &*self.owner, |it| self.from_blocks.record(it));
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! Whether every write has its record in one trail or another.
+
+use std::ops::RangeInclusive;
+
+use kedge_core::log::ERA_SHIFT;
+use rangemap::RangeInclusiveSet;
+
+use crate::{Event, Record};
+
+/// The versions that records from blocks account for.
+#[derive(Default)]
+pub struct Writes(RangeInclusiveSet<u64>);
+
+impl Writes {
+    pub fn note(&mut self, record: &Record<'_>) {
+        if let Event::Applied { after, through, .. } = record.event
+            && after < through
+        {
+            self.0.insert(after + 1..=through);
+        }
+    }
+
+    /// From the oldest to the newest.
+    pub fn span(&self) -> Option<RangeInclusive<u64>> {
+        Some(*self.0.first()?.start()..=*self.0.last()?.end())
+    }
+
+    /// The versions within the span that no record accounts for. A recovery skips to its era's first.
+    pub fn gaps(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+        let pairs = self.0.iter().zip(self.0.iter().skip(1));
+        pairs
+            .map(|(before, after)| {
+                let era_start = after.start() >> ERA_SHIFT << ERA_SHIFT;
+                era_start.max(*before.end()) + 1..=after.start() - 1
+            })
+            .filter(|gap| !gap.is_empty())
+    }
+}

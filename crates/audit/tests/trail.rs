@@ -1,0 +1,256 @@
+//! A whole trail, with its threads and files, for a node that is only a list of blocks.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    fs,
+    path::Path,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use kedge_audit::{Chain, Event, Folder, Owner, Problem, Record, Room, Trail, Writes};
+use kedge_core::{
+    audit::{AuditHead, AuditKey, Verb, WriteRecord},
+    crypto::SecretKey,
+    ids::{AppId, AppName, NodeId},
+    log::{Block, ERA_SHIFT, Effect, Header, Key},
+    write::{Outcome, Receipt},
+};
+use tempfile::TempDir;
+
+const NODE: NodeId = NodeId([1; 16]);
+const ROOM: Room = Room {
+    folder_bytes: 1 << 20,
+    file_bytes: 1 << 17,
+};
+
+#[derive(Default)]
+struct Node {
+    is_at_format_1: bool,
+    past: Mutex<Option<Vec<Block>>>,
+    head: Arc<Mutex<Option<AuditHead>>>,
+}
+
+impl Owner for Node {
+    fn node(&self) -> NodeId {
+        NODE
+    }
+
+    fn keys(&self) -> Vec<AuditKey> {
+        AuditKey::all(&[SecretKey::from_bytes([2; 32])]).collect()
+    }
+
+    fn report(&self, head: AuditHead) {
+        *self.head.lock().unwrap() = Some(head);
+    }
+
+    fn time_ms(&self) -> u64 {
+        1
+    }
+
+    fn has_format_2(&self) -> bool {
+        !self.is_at_format_1
+    }
+
+    fn app_names(&self) -> HashMap<AppId, AppName> {
+        [(pay().id(), pay())].into()
+    }
+
+    fn past_blocks(&self) -> Option<Box<dyn Iterator<Item = Block>>> {
+        Some(Box::new(
+            self.past.lock().unwrap().take()?.into_iter().rev(),
+        ))
+    }
+}
+
+fn pay() -> AppName {
+    "pay".parse().unwrap()
+}
+
+fn until(is_so: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !is_so() {
+        assert!(Instant::now() < deadline);
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+fn close(trail: &Trail, records: u64) {
+    until(|| trail.records() == records);
+    trail.close();
+    until(|| trail.is_closed());
+}
+
+fn read(folders: &[&Path], heads: &[AuditHead], mut each: impl FnMut(Record<'_>)) -> Vec<Chain> {
+    let mut files = Folder::default();
+    folders.iter().for_each(|it| files.add(it).unwrap());
+    let read = files.read(NODE, &Node::default().keys(), heads, |it| each(it.record));
+    read.unwrap()
+}
+
+fn bytes_in(folder: &Path) -> u64 {
+    let files = fs::read_dir(folder).unwrap();
+    let sizes = files.filter_map(|file| file.ok()?.metadata().ok());
+    sizes.map(|it| it.len()).sum()
+}
+
+/// In each, the first delete is an expiry and the second a client's.
+fn blocks(count: u64, has_records: bool) -> Vec<Block> {
+    let next = |parent: &mut Header, _| {
+        let version = parent.version + 2;
+        let delete = |name, version| Effect::Delete {
+            key: Key::secret(pay().id(), name),
+            version,
+        };
+        let receipt = Receipt {
+            ticket: 0,
+            write: [0; 16],
+            request: [0; 16],
+            outcome: Outcome::Done { version },
+        };
+        let mut section = Vec::new();
+        let record = WriteRecord {
+            time_ms: 1,
+            app: "pay",
+            instance: "web",
+            verb: Verb::Delete,
+            name: "old",
+            version,
+        };
+        has_records.then(|| record.append_to(&mut section));
+        let header = Header {
+            height: parent.height + 1,
+            parent: parent.head().hash,
+            version,
+            ..Header::default()
+        };
+        let effects = vec![delete("expired", version - 1), delete("old", version)];
+        let block = Block::with_audit(header, effects, vec![receipt], section.into());
+        *parent = block.header().clone();
+        Some(block)
+    };
+    (0..count).scan(Header::genesis(), next).collect()
+}
+
+#[test]
+fn a_flood_displaces_only_its_own_oldest_reads() {
+    let (folder, archive, node) = (
+        TempDir::new().unwrap(),
+        TempDir::new().unwrap(),
+        Node::default(),
+    );
+    let foreign = folder
+        .path()
+        .join(format!("{NODE}-{}-0.audit", "07".repeat(16)));
+    fs::write(&foreign, [9; 100]).unwrap();
+    let head = node.head.clone();
+    let trail = Trail::start(folder.path().into(), ROOM, node, 1).unwrap();
+    let (log, name, rounds) = (trail.log(0), "n".repeat(500), 8);
+    for time_ms in 0..rounds {
+        let record = |app, event| Record {
+            time_ms,
+            app,
+            instance: "web",
+            event,
+        };
+        let version = Ok(time_ms);
+        log.record(&record("pay", Event::Get { name: "a", version }));
+        log.record(&record("noisy", Event::Put { name: "a", version }));
+        (0..600).for_each(|_| log.record(&record("noisy", Event::List { prefix: &name })));
+        until(|| trail.unwritten_bytes() == 0);
+        for file in fs::read_dir(folder.path()).unwrap().flatten() {
+            let _ = fs::copy(file.path(), archive.path().join(file.file_name()));
+        }
+    }
+    close(&trail, 602 * rounds);
+    until(|| bytes_in(folder.path()) <= ROOM.folder_bytes);
+    assert_eq!(fs::read(&foreign).unwrap(), [9; 100]);
+
+    let heads = [head.lock().unwrap().unwrap()];
+    let (mut modest, mut flood_times) = (0, BTreeSet::new());
+    let chains = read(&[folder.path()], &heads, |record| match record.event {
+        Event::List { .. } => drop(flood_times.insert(record.time_ms)),
+        _ => modest += 1,
+    });
+    assert_eq!(modest, 2 * rounds);
+    let oldest = *flood_times.first().unwrap();
+    assert!(oldest > 0 && flood_times.into_iter().eq(oldest..rounds));
+    let records = 602 * rounds - chains[0].records;
+    assert_eq!(chains[0].problems, [Problem::Removed { records }]);
+
+    let with_copies = read(&[folder.path(), archive.path()], &heads, |_| {}).remove(0);
+    assert_eq!(
+        (with_copies.records, with_copies.problems),
+        (602 * rounds, vec![])
+    );
+
+    for file in fs::read_dir(folder.path()).unwrap().flatten() {
+        if file.path().to_string_lossy().ends_with(".kept.audit") {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+    let problems = read(&[folder.path()], &heads, |_| {}).remove(0).problems;
+    assert!(matches!(problems[..], [Problem::Missing { first: 1, .. }]));
+}
+
+#[test]
+fn a_boot_records_the_blocks_that_the_last_one_did_not() {
+    let (folder, blocks) = (TempDir::new().unwrap(), blocks(6, true));
+    let boot = |past: &[Block], live: &[Block], records| {
+        let node = Node {
+            past: Some(past.to_vec()).into(),
+            ..Node::default()
+        };
+        let trail = Trail::start(folder.path().into(), ROOM, node, 1).unwrap();
+        live.iter().for_each(|block| trail.applied(block));
+        close(&trail, records);
+    };
+    boot(&[], &blocks[..2], 2);
+    boot(&blocks[..5], &blocks[5..], 4);
+
+    let (mut writes, mut versions) = (Writes::default(), Vec::new());
+    read(&[folder.path()], &[], |record| {
+        writes.note(&record);
+        assert_eq!((record.app, record.instance), ("pay", "web"));
+        versions.extend(record.write().map(|(.., version)| version));
+    });
+    versions.sort();
+    assert_eq!(versions, [2, 4, 6, 8, 10, 12]);
+    assert_eq!((writes.span(), writes.gaps().count()), (Some(2..=12), 0));
+}
+
+#[test]
+fn at_format_1_a_block_gives_a_record_that_the_first_release_can_read() {
+    let (folder, mut found) = (TempDir::new().unwrap(), Vec::new());
+    let node = Node {
+        is_at_format_1: true,
+        ..Node::default()
+    };
+    let trail = Trail::start(folder.path().into(), ROOM, node, 1).unwrap();
+    trail.applied(&blocks(1, false)[0]);
+    close(&trail, 1);
+    read(&[folder.path()], &[], |record| {
+        let (name, version) = ("old", Ok(2));
+        found.push(record.app == "pay" && record.event == Event::Delete { name, version });
+    });
+    assert_eq!(found, [true]);
+}
+
+#[test]
+fn versions_without_a_record_show_but_those_that_a_recovery_skips_do_not() {
+    let (mut writes, era) = (Writes::default(), 1 << ERA_SHIFT);
+    for (after, through) in [(0, 3), (5, 6), (era, era + 1), (2 * era + 2, 2 * era + 3)] {
+        let write = None;
+        writes.note(&Record {
+            time_ms: 1,
+            app: "",
+            instance: "",
+            event: Event::Applied {
+                after,
+                through,
+                write,
+            },
+        });
+    }
+    assert!(writes.gaps().eq([4..=5, 2 * era + 1..=2 * era + 2]));
+}

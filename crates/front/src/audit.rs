@@ -1,0 +1,71 @@
+//! The node as its audit trail sees it.
+
+use std::{collections::HashMap, sync::Arc};
+
+pub use kedge_audit::Event;
+use kedge_audit::{Owner, Record};
+use kedge_core::{
+    audit::{AuditHead, AuditKey},
+    format::Format,
+    ids::{AppId, AppName, NodeId},
+    log::Block,
+    policy::Caller,
+};
+use kedge_node::Gate;
+
+pub struct Audited(pub Arc<Gate>);
+
+/// One thread's part of the trail.
+pub struct Log {
+    pub gate: Arc<Gate>,
+    pub log: Arc<kedge_audit::Log>,
+}
+
+impl Log {
+    pub fn record(&self, caller: Option<&Caller>, event: Event<'_>) {
+        let (app, instance) =
+            caller.map_or(("", ""), |caller| (caller.app.as_str(), &caller.instance));
+        self.log.record(&Record {
+            time_ms: self.gate.time_ms(),
+            app,
+            instance,
+            event,
+        });
+    }
+}
+
+impl Owner for Audited {
+    fn node(&self) -> NodeId {
+        self.0.node
+    }
+
+    fn keys(&self) -> Vec<AuditKey> {
+        self.0.audit_keys()
+    }
+
+    fn report(&self, head: AuditHead) {
+        self.0.set_audit_head(head);
+    }
+
+    fn time_ms(&self) -> u64 {
+        self.0.time_ms()
+    }
+
+    fn has_format_2(&self) -> bool {
+        let standing = self.0.standing();
+        (standing.view.as_ref()).is_some_and(|view| view.format >= Format::V2)
+    }
+
+    fn app_names(&self) -> HashMap<AppId, AppName> {
+        let standing = self.0.standing();
+        let apps = standing
+            .view
+            .iter()
+            .flat_map(|view| view.policy.apps.iter());
+        apps.map(|(name, app)| (app.id, name.clone())).collect()
+    }
+
+    fn past_blocks(&self) -> Option<Box<dyn Iterator<Item = Block>>> {
+        Some(Box::new(self.0.take_past_blocks()?))
+    }
+}
