@@ -3,6 +3,7 @@
 use std::{
     fmt,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use base64::{Engine, prelude::BASE64_STANDARD};
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::{
-    Config, Credential, CredentialError, Trust,
+    Config, Credential, CredentialError, Trust, driver,
     files::{self, FileError},
 };
 
@@ -20,7 +21,7 @@ const FORMAT: u32 = 1;
 
 #[derive(Clone)]
 pub struct Profile {
-    /// `HOST:PORT` of some key nodes.
+    /// `HOST:PORT` of some key nodes, and `registry@HOST:PORT` of each replica.
     pub seeds: Vec<String>,
     pub trust_root: TrustRoot,
     /// The certificate and key as PEM text, or else the path of such a file, from the profile's folder.
@@ -113,6 +114,18 @@ impl Profile {
             region: self.region.clone(),
             ..Config::new(seeds, trust, credential)
         })
+    }
+
+    /// Adds the addresses of present members to the seeds, if a replica among the seeds answers in time.
+    pub async fn refresh_seeds(&mut self, patience: Duration) {
+        let replicas: Vec<_> = driver::replicas_among(&self.seeds).collect();
+        let Ok(trust) = Trust::new(&self.trust_root) else {
+            return;
+        };
+        let found = tokio::time::timeout(patience, driver::find_nodes(&replicas, &trust)).await;
+        let mut found = found.unwrap_or_default();
+        found.retain(|address| !self.seeds.contains(address));
+        self.seeds.splice(..0, found);
     }
 
     /// The credential that the profile's files hold now.

@@ -31,26 +31,43 @@ async fn a_new_client_follows_directions_for_a_lease_and_for_nothing_else() {
 
 #[tokio::test]
 async fn a_stall_of_the_whole_cluster_costs_no_connection() {
-    // On a busy machine the stall may outlast the 3 s after which a silent node is replaced.
-    until("a stall has cost none", async || {
-        let cluster = Cluster::start(&["a"; 12]).await;
-        let client = cluster.client();
-        until("it is warm", async || cluster.connections() >= 2).await;
-        sleep(Duration::from_secs(3)).await;
-        let old = cluster.nodes.iter().filter(|node| node.connections() > 0);
-        let old: Vec<_> = old.collect();
-        let set = |mood| cluster.nodes.iter().for_each(|node| node.set(mood));
-        set(Mood::Paused);
-        let resume = async {
-            sleep(Duration::from_millis(2500)).await;
-            set(Mood::Well);
-        };
-        let (key, ()) = tokio::join!(client.derive("path", "context", 16), resume);
-        sleep(Duration::from_millis(100)).await;
-        let kept = old.iter().filter(|node| node.connections() > 0).count();
-        key.is_ok() && kept == old.len()
-    })
-    .await;
+    let cluster = Cluster::start(&["a"; 12]).await;
+    let client = cluster.client();
+    client.ready().await.unwrap();
+    until("it is warm", async || cluster.connections() >= 2).await;
+    let set = |mood| cluster.nodes.iter().for_each(|node| node.set(mood));
+    let open = || cluster.nodes.iter().map(|node| node.connections());
+    let old: Vec<_> = open().collect();
+    set(Mood::Paused);
+    let resume = async {
+        // Twice the silence after which one node alone would be replaced.
+        sleep(Duration::from_secs(6)).await;
+        set(Mood::Well);
+    };
+    let (key, ()) = tokio::join!(client.derive("path", "context", 16), resume);
+    key.unwrap();
+    sleep(Duration::from_millis(100)).await;
+    assert!(open().zip(old).all(|(now, before)| now >= before));
+}
+
+#[tokio::test]
+async fn retries_that_bring_nothing_run_dry_and_those_that_win_do_not() {
+    const CALLS: usize = 2000;
+    let cluster = Cluster::start(&["a", "a", "a"]).await;
+    let client = cluster.client();
+    client.ready().await.unwrap();
+    let set = |mood| cluster.nodes.iter().for_each(|node| node.set(mood));
+    let asked = || -> usize { cluster.nodes.iter().map(|it| it.seen.lock().requests).sum() };
+    set(Mood::Refusing(Code::Unavailable));
+    let mut calls = JoinSet::new();
+    for client in vec![client.clone(); CALLS] {
+        calls.spawn(async move { client.derive("path", "context", 16).await.is_ok() });
+    }
+    until("each was sent", async || asked() >= CALLS).await;
+    sleep(Duration::from_secs(1)).await;
+    assert!(asked() < CALLS + CALLS / 10, "{}", asked());
+    set(Mood::Well);
+    assert_eq!(calls.join_all().await, [true; CALLS]);
 }
 
 #[tokio::test]

@@ -55,11 +55,7 @@ impl Lease {
         cluster: &ClusterId,
     ) -> Result<&LeaseTerms, BadSignature> {
         let terms = self.terms.verify(registry, cluster)?;
-        let root = self
-            .path
-            .0
-            .iter()
-            .fold(nonce_leaf(nonce), |hash, sibling| join(&hash, sibling));
+        let root = self.path.root_above(nonce_leaf(nonce));
         (root == terms.nonces).then_some(terms).ok_or(BadSignature)
     }
 }
@@ -70,6 +66,14 @@ pub fn nonce_leaf(nonce: &Nonce) -> Hash {
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MerklePath(Vec<Hash>);
+
+impl MerklePath {
+    pub fn root_above(&self, leaf: Hash) -> Hash {
+        self.0
+            .iter()
+            .fold(leaf, |hash, sibling| join(&hash, sibling))
+    }
+}
 
 pub struct MerkleTree {
     levels: Vec<Vec<Hash>>,

@@ -9,11 +9,12 @@
 //! | Who may take part | [`trust`], [`attest`], [`policy`], [`view`], [`seats`] |
 //! | The data | [`write`](mod@write), [`log`], [`carry`] |
 //! | A node and the registry | [`session`], [`status`], [`audit`] |
-//! | A client and a node | [`frames`], [`lease`], [`limits`], [`error`] |
+//! | A client and a node | [`frames`], [`lease`], [`beacon`], [`limits`], [`error`] |
 //! | Names, time and encoding | [`ids`], [`clock`], [`wire`], [`format`](mod@format), [`frozen`] |
 
 pub mod attest;
 pub mod audit;
+pub mod beacon;
 pub mod carry;
 pub mod clock;
 pub mod crypto;

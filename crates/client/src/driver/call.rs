@@ -41,6 +41,8 @@ pub(super) struct Call {
     deadline: Instant,
     /// In the order made.
     attempts: SmallVec<[Attempt; 2]>,
+    /// Attempts so far, which stops counting at its limit.
+    made: u8,
     rounds: u8,
     second_opinions: u8,
     trouble: Option<Box<Error>>,
@@ -69,6 +71,7 @@ impl Call {
             started: now,
             deadline,
             attempts: SmallVec::new(),
+            made: 0,
             rounds: 0,
             second_opinions: 0,
             trouble: None,
@@ -88,6 +91,10 @@ impl Call {
         } else if let Some(until) = self.queued_until(pool).filter(|&until| until > now) {
             self.starved = false;
             until
+        } else if self.is_extra()
+            && let Some(until) = pool.budget.spent_until(self.made > 1, now)
+        {
+            until
         } else if let Some((link, patience)) = pool.choose(pace, now, untried) {
             let epoch = lease.epoch();
             let request = self.operation.request(link, lease);
@@ -96,15 +103,19 @@ impl Call {
                 link: link.id,
                 open: true,
             });
+            if self.is_extra() {
+                pool.budget.spend();
+            }
+            self.made = self.made.saturating_add(1);
             self.starved = false;
-            match pool.has_offer() {
+            match pace == Pace::Lease && pool.has_offer() {
                 true => now,
                 false => now + pace.wait_after(open, patience),
             }
         } else if open > 0 && now < self.started + DIAL_AFTER {
             self.started + DIAL_AFTER
         } else {
-            let reach_at = pool.reach_further(lease.is_good(), now);
+            let reach_at = pool.reach_further(lease.is_held(), now);
             let refused = self.attempts.len() > open;
             self.attempts.retain(|attempt| attempt.open);
             self.rounds = self.rounds.saturating_add(1);
@@ -133,6 +144,16 @@ impl Call {
 
     /// Ends the attempt on `winner`, and blames the nodes that had the request before it.
     pub fn won(&mut self, winner: LinkId, pool: &mut Pool, now: Instant) {
+        let first = self
+            .attempts
+            .first()
+            .filter(|first| first.open && first.link == winner);
+        let is_first = first.is_some() && self.attempts.len() == usize::from(self.made);
+        pool.budget.earn(if is_first {
+            0
+        } else {
+            self.made.saturating_sub(1).min(3)
+        });
         for link in self.open().take_while(|&link| link != winner) {
             if let Some(index) = pool.index_of(link) {
                 pool.blame(index, self.operation.pace(), Health::Slow, now);
@@ -186,8 +207,20 @@ impl Call {
             Some(cause) => format!(" ({cause})"),
             None => String::new(),
         };
+        if !lease.is_good() && pool.is_lost() {
+            let why = format!(
+                "no seed in the profile is a serving node{cause}, and no registry replica named one; check the network, or get current seeds with `kedge app issue`"
+            );
+            return Error::new(Code::Unavailable, why);
+        }
         let why = format!("no node answered in time{cause}; check the network and `kedge status`");
         Error::new(Code::Unavailable, why)
+    }
+
+    /// Whether the next attempt comes out of the budget. Leases and second opinions have limits of their own.
+    fn is_extra(&self) -> bool {
+        let is_second_opinion = self.second_opinions > 0 && self.second_opinions == self.made;
+        self.made > 0 && self.caller.is_some() && !is_second_opinion
     }
 
     /// While a node goes on finishing writes, this one is only in a queue that a copy would lengthen.

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
+    beacon::Lead,
     error::Code,
     frames::{Request, RosterUpdate},
     ids::Nonce,
@@ -23,6 +24,8 @@ const RETRY: Duration = Duration::from_millis(500);
 pub(super) struct Leaseholder {
     trust: Arc<Trust>,
     held: Option<Held>,
+    /// Stands in for the first lease.
+    vouched: Option<(Lead, Duration)>,
     good: bool,
     /// `None` while a renewal is under way.
     renew_at: Option<Instant>,
@@ -59,6 +62,7 @@ impl Leaseholder {
         Self {
             trust,
             held: None,
+            vouched: None,
             good: false,
             renew_at: Some(now),
             asked: Vec::new(),
@@ -68,19 +72,40 @@ impl Leaseholder {
 
     /// Looks at the clock. Call it after reading replies, and before sending requests.
     pub fn check(&mut self) {
-        self.good = self.held.as_ref().is_some_and(|held| uptime() < held.ends);
+        let ends = self.held.as_ref().map(|held| held.ends);
+        let ends = ends.or(self.vouched.as_ref().map(|(_, ends)| *ends));
+        self.good = ends.is_some_and(|ends| uptime() < ends);
     }
 
     pub fn is_good(&self) -> bool {
         self.good
     }
 
+    /// Whether it is good, and a whole lease.
+    pub fn is_held(&self) -> bool {
+        self.good && self.held.is_some()
+    }
+
     pub fn epoch(&self) -> u64 {
-        self.held.as_ref().map_or(0, |held| held.terms.epoch)
+        let vouched = self.vouched.as_ref().map_or(0, |(lead, _)| lead.epoch);
+        self.held.as_ref().map_or(vouched, |held| held.terms.epoch)
     }
 
     pub fn height(&self) -> u64 {
-        self.held.as_ref().map_or(0, |held| held.terms.height)
+        let vouched = self.vouched.as_ref().map_or(0, |(lead, _)| lead.height);
+        self.held.as_ref().map_or(vouched, |held| held.terms.height)
+    }
+
+    /// Returns whether its members now replace those vouched for before.
+    pub fn accept_vouched(&mut self, challenge: Challenge, lead: &Lead) -> bool {
+        let ends = challenge.made + LEASE_LIFETIME;
+        let is_newer = |(old, old_ends): &(Lead, _)| ends > *old_ends && lead.epoch >= old.epoch;
+        let is_taken = self.held.is_none() && self.vouched.as_ref().is_none_or(is_newer);
+        if is_taken {
+            self.vouched = Some((lead.clone(), ends));
+            self.check();
+        }
+        is_taken
     }
 
     pub fn renew_at(&self) -> Option<Instant> {

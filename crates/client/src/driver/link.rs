@@ -88,6 +88,8 @@ pub(super) struct Link {
     pub address: String,
     pub connection: Box<Connection>,
     pub member: Option<Member>,
+    /// Until the first lease: who it is, if a quorum of the registry has vouched for it.
+    pub vouched: Option<NodeId>,
     /// The nonce that went with the handshake, until its lease is asked for or another has come.
     pub offered: Option<Challenge>,
     pub health: Health,
@@ -119,6 +121,7 @@ impl Link {
             address,
             connection,
             member: None,
+            vouched: None,
             offered: None,
             health: Health::Untried,
             since: now,
@@ -141,6 +144,19 @@ impl Link {
         self.connection.incarnation == node && !self.outdated
     }
 
+    /// `None` if it may not serve.
+    pub fn node(&self) -> Option<NodeId> {
+        self.member.map(|member| member.node).or(self.vouched)
+    }
+
+    /// How long a ping has gone without any reply.
+    pub fn silence(&self, now: Instant) -> Duration {
+        match self.awaits_pong {
+            true => now - self.heard.max(self.pinged),
+            false => Duration::ZERO,
+        }
+    }
+
     pub fn is_home(&self) -> bool {
         self.member.is_some_and(|member| member.rank.0.is_zero())
     }
@@ -151,7 +167,7 @@ impl Link {
     }
 
     pub fn can_take(&self, pace: Pace) -> bool {
-        (self.member.is_some() || pace == Pace::Lease)
+        (self.node().is_some() || pace == Pace::Lease)
             && self.broken.is_none()
             && self.connection.outbox.len() < MAX_OUTBOX_BYTES
     }
@@ -162,12 +178,13 @@ impl Link {
         let rank = self.member.map_or((Duration::MAX, 0), |member| member.rank);
         let refuses = self.health >= Health::Refusing;
         (
-            self.offered.is_none(),
+            pace == Pace::Lease && self.offered.is_none(),
             refuses,
             stalled,
             self.health,
             self.outdated,
             rank,
+            self.member.is_none().then_some(self.connection.handshake),
         )
     }
 

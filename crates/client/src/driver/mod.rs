@@ -2,9 +2,12 @@
 //! request takes no lock, and all that is ready goes out in one write.
 //!
 //! Invariant: apart from lease requests and pings, nothing is sent to a node, and nothing is accepted
-//! from one, unless the lease is good at that moment and its roster has that node's key.
+//! from one, unless the lease is good at that moment and its roster has that node's key. Until
+//! the first lease, a quorum of the registry may vouch for a key instead.
 
 mod atlas;
+mod beacon;
+mod budget;
 mod call;
 mod connection;
 mod lease;
@@ -17,12 +20,14 @@ mod throttle;
 use std::{
     future::poll_fn,
     pin::{Pin, pin},
+    sync::Arc,
     task::{Context, Poll},
     time::Duration,
 };
 
 use kedge_core::{error::Code, lease::LEASE_LIFETIME};
 pub(crate) use operation::{Answer, Derive, Operation};
+pub(crate) use pool::replicas_among;
 use rustc_hash::FxHashMap;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -30,13 +35,14 @@ use tokio::{
 };
 
 use self::{
+    beacon::{Beacon, News},
     call::{Call, Caller},
     lease::Leaseholder,
     link::{LinkId, Pace},
     pool::Pool,
     throttle::{Throttle, Turn},
 };
-use crate::{Changes, Config, Credential, Error};
+use crate::{Changes, Config, Credential, Error, Trust};
 
 /// Fills a 140 ms path at 100,000 requests a second. Further callers wait their turn.
 const MAX_CALLS: usize = 16_384;
@@ -76,6 +82,11 @@ pub(crate) fn spawn(config: Config) -> mpsc::Sender<Command> {
     sender
 }
 
+/// Addresses of some present members, from the first replica that answers.
+pub(crate) async fn find_nodes(replicas: &[String], trust: &Arc<Trust>) -> Vec<String> {
+    Beacon::start(replicas, trust, None).directions().await
+}
+
 struct Driver {
     commands: mpsc::Receiver<Command>,
     timeout: Duration,
@@ -97,6 +108,7 @@ impl Driver {
         burst: &mut Vec<Command>,
     ) -> Poll<()> {
         // Replies come first, so that a stall of this process does not look like a slow node.
+        self.hear_beacon(cx);
         let mut again = self.receive(cx);
         let room = self.room().min(BURST);
         if room > 0 {
@@ -126,6 +138,9 @@ impl Driver {
                 }
             }
         }
+        if self.pool.budget.take_relief() {
+            self.wake_starved(now);
+        }
         self.run_timers(now);
         self.release_writes(now);
         again |= self.pool.flush(cx) || (room == 0 && self.room() > 0);
@@ -141,6 +156,21 @@ impl Driver {
             cx.waker().wake_by_ref();
         }
         Poll::Pending
+    }
+
+    fn hear_beacon(&mut self, cx: &mut Context<'_>) {
+        while let Some(news) = self.pool.poll_beacon(cx) {
+            let now = Instant::now();
+            match news {
+                News::Directions(addresses) => self.pool.listed(addresses, now),
+                News::Vouched(challenge, vouched) => {
+                    if self.lease.accept_vouched(challenge, &vouched.lead) {
+                        self.pool.set_vouched(vouched.members);
+                    }
+                }
+            }
+            self.wake_starved(now);
+        }
     }
 
     fn room(&self) -> usize {

@@ -3,6 +3,7 @@
 //! At rest there are three: one in use and a warm spare in the home region, and a refuge in the next
 //! nearest. More are opened only when a request has run out of nodes to ask, and closed when they fall idle.
 
+mod seeds;
 mod upkeep;
 
 use std::{
@@ -13,12 +14,21 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{error::Code, frames::MAX_DIRECTIONS, ids::IncarnationId, lease::Roster};
+use kedge_core::{
+    error::Code,
+    frames::MAX_DIRECTIONS,
+    ids::{IncarnationId, NodeId},
+    lease::Roster,
+};
 use rustls::ClientConfig;
 use tokio::time::Instant;
 
+use self::seeds::Seeds;
+pub(crate) use self::seeds::replicas_among;
 use super::{
     atlas::Atlas,
+    beacon::{Beacon, News},
+    budget::Budget,
     connection::{Connection, explain},
     jittered,
     lease::Challenge,
@@ -50,13 +60,16 @@ pub(super) struct Pool {
     pub links: Vec<Link>,
     /// Why the last connection failed.
     pub trouble: Option<Error>,
+    pub budget: Budget,
     dials: Vec<Dial>,
     atlas: Atlas,
     trust: Arc<Trust>,
     tls: Arc<ClientConfig>,
     source: Option<IpAddr>,
-    seeds: Arc<[String]>,
-    next_seed: usize,
+    seeds: Seeds,
+    /// While there is no lease, and the first node has not given one.
+    beacon: Option<Beacon>,
+    vouched: Vec<(IncarnationId, NodeId)>,
     /// The first that a node gave. They are followed once, so that no node can keep the client from its seeds.
     directions: Option<Vec<String>>,
     last_id: LinkId,
@@ -69,6 +82,8 @@ pub(super) struct Pool {
     warm_up_at: Option<Instant>,
     survey_at: Instant,
     refuge_at: Instant,
+    /// When all links were last found silent together.
+    deaf_at: Instant,
 }
 
 struct Dial {
@@ -89,9 +104,12 @@ impl Pool {
             tls: config.trust.tls(&config.credential),
             trust: config.trust,
             source: config.source,
-            next_seed: 0,
+            budget: Budget::new(now),
+            beacon: None,
+            vouched: Vec::new(),
+            deaf_at: now,
             directions: None,
-            seeds: config.seeds,
+            seeds: Seeds::new(config.seeds),
             last_id: 0,
             failures: 0,
             unpolled: false,
@@ -117,7 +135,7 @@ impl Pool {
         let peers = usable().filter(|(_, link)| link.health <= best.health);
         let usual = peers.filter_map(|(_, link)| link.usual_wait(pace)).min();
         let (least, most) = pace.patience();
-        let patience = match self.atlas.is_blank() {
+        let patience = match self.atlas.is_blank() && pace == Pace::Lease {
             true => (FIRST_LEASE_PATIENCE + 2 * best.connection.handshake).min(most),
             false => usual.unwrap_or(most / 2).clamp(least, most),
         };
@@ -143,6 +161,48 @@ impl Pool {
 
     /// Opens one more link, for a request that has tried them all. Returns when to ask again.
     pub fn reach_further(&mut self, leased: bool, now: Instant) -> Instant {
+        // A client that has had a lease needs the beacon only if it has lost every node.
+        let is_adrift = !leased && (self.atlas.is_blank() || self.links.is_empty());
+        if is_adrift && self.seeds.are_in_doubt() && self.beacon.is_none() {
+            self.beacon = Some(Beacon::start(
+                &self.seeds.replicas(),
+                &self.trust,
+                self.source,
+            ));
+            self.unpolled = true;
+        }
+        self.beacon.take_if(|_| !is_adrift);
+        let again_at = self.dial_further(leased, now);
+        if let Some(beacon) = &self.beacon {
+            let dials = self.dials.iter().rev().map(|dial| &dial.address[..]);
+            beacon.ask_about(dials.chain(self.links.iter().map(|link| &link.address[..])));
+        }
+        again_at
+    }
+
+    pub fn poll_beacon(&mut self, cx: &mut Context<'_>) -> Option<News> {
+        self.beacon.as_mut()?.poll(cx)
+    }
+
+    /// The registry's directions take the place of seeds that lead nowhere.
+    pub fn listed(&mut self, addresses: Vec<String>, now: Instant) {
+        let is_first = self.seeds.set_listed(addresses);
+        if is_first && self.directions.is_none() {
+            self.reach_at = now;
+        }
+    }
+
+    pub fn set_vouched(&mut self, members: Vec<(IncarnationId, NodeId)>) {
+        self.vouched = members;
+        self.rank_links();
+    }
+
+    /// Whether it has never found a member.
+    pub fn is_lost(&self) -> bool {
+        self.atlas.is_blank() && self.directions.is_none() && !self.seeds.has_listed()
+    }
+
+    fn dial_further(&mut self, leased: bool, now: Instant) -> Instant {
         // Requests are piling up behind the first lease, so all regions race for it.
         let directions = self.directions.as_mut().map(std::mem::take);
         for address in directions.into_iter().flatten() {
@@ -187,7 +247,10 @@ impl Pool {
 
     /// Links to nodes that are not in the roster are closed.
     pub fn set_roster(&mut self, roster: Arc<Roster>, now: Instant) {
-        self.directions = None;
+        (self.directions, self.beacon) = (None, None);
+        self.vouched = Vec::new();
+        self.seeds.forget_listed();
+        self.budget.restore();
         self.links.iter_mut().for_each(|link| link.offered = None);
         if self.atlas.set_roster(roster) {
             self.rank_links();
@@ -222,6 +285,7 @@ impl Pool {
             true => link.set_health(Health::Sound, now),
         }
         if link.health == Health::Sound {
+            self.budget.restore();
             self.atlas.forgive(link.connection.incarnation);
             self.failures = 0;
         }
@@ -359,8 +423,7 @@ impl Pool {
 
     /// A seed may be dialled twice, since it may be a load balancer.
     fn dial_seed(&mut self) -> bool {
-        let seed = self.seeds.get(self.next_seed).cloned();
-        self.next_seed = (self.next_seed + 1) % self.seeds.len().max(1);
+        let seed = self.seeds.next();
         seed.map(|seed| self.dial(seed, None)).is_some()
     }
 
@@ -379,15 +442,17 @@ impl Pool {
 
     fn add_link(&mut self, dial: Dial, connection: Box<Connection>, epoch: u64, now: Instant) {
         let node = connection.incarnation;
-        if self.links.iter().any(|link| link.is_current_to(node)) {
-            return;
+        match self.links.iter_mut().find(|link| link.is_current_to(node)) {
+            Some(old) if old.silence(now) > SILENCE => old.retire(),
+            Some(_) => return,
+            None => {}
         }
         self.last_id = self.last_id.wrapping_add(1);
         let mut link = Link::new(self.last_id, dial.address, connection, now);
         link.offered = dial.offered.filter(|_| self.atlas.is_blank());
-        link.member = self.atlas.member(node);
         link.ping(epoch, now);
         self.links.push(link);
+        self.rank_links();
         // If this node refuses at once, the next need not wait for a dial that has already ended.
         if self.dials.is_empty() || !self.atlas.is_blank() {
             self.reach_at = self.reach_at.min(now + self.backoff());
@@ -429,7 +494,9 @@ impl Pool {
 
     fn rank_links(&mut self) {
         for link in &mut self.links {
-            link.member = self.atlas.member(link.connection.incarnation);
+            let key = link.connection.incarnation;
+            link.member = self.atlas.member(key);
+            link.vouched = self.vouched.iter().find(|it| it.0 == key).map(|it| it.1);
         }
     }
 }

@@ -92,7 +92,7 @@ impl Driver {
             link.wrote = Some(now);
         }
         // Only a node in a roster that is leased now may answer.
-        let member = link.member.filter(|_| self.lease.is_good());
+        let member = link.node().filter(|_| self.lease.is_good());
         let link = link.id;
         match reply {
             Reply::GoingAway => return self.pool.going_away(index, now),
@@ -111,7 +111,7 @@ impl Driver {
         if pace == Pace::Lease {
             return self.handle_lease(index, id, reply, now);
         }
-        let Some(node) = member.map(|member| member.node) else {
+        let Some(node) = member else {
             let lapsed = Error::new(Code::OutcomeUnknown, "the lease lapsed before the answer");
             return self.attempt_failed(id, link, lapsed, now);
         };
@@ -218,13 +218,13 @@ impl Driver {
 
     fn feed(&mut self, index: usize, id: u64, changes: Vec<Change>, through: u64) {
         let link = &mut self.pool.links[index];
-        let member = link.member.filter(|_| self.lease.is_good());
+        let member = link.node().filter(|_| self.lease.is_good());
         let fed = self.watches.get(&(link.id, id)).zip(member);
         let fed = fed.is_some_and(|(feed, member)| {
             let changes = Changes {
                 changes,
                 through,
-                node: member.node,
+                node: member,
             };
             feed.try_send(changes).is_ok()
         });

@@ -19,6 +19,8 @@ const LINGER: Duration = Duration::from_secs(5);
 const UPKEEP_IDLE: Duration = Duration::from_secs(2);
 const WARM_UP_SPREAD: Duration = Duration::from_secs(2);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(60);
+/// While no node answers, none is to blame, and new links would only bring handshakes when they wake.
+const STALL: Duration = Duration::from_secs(12);
 const WARM_LINKS: usize = 2;
 
 impl Pool {
@@ -41,10 +43,17 @@ impl Pool {
             .iter()
             .filter(|link| link.health == Health::Leaving);
         let stopgap = leaving.map(|link| (link.is_home(), link.id)).max();
+        if self.links.iter().all(|link| now - link.heard > SILENCE) {
+            self.deaf_at = now;
+        }
+        let allowed = if now - self.deaf_at > PROBATION {
+            SILENCE
+        } else {
+            STALL
+        };
         for link in &mut self.links {
             let is_surplus =
                 link.health == Health::Leaving && stopgap.is_some_and(|(_, id)| id != link.id);
-            let quiet = now - link.heard.max(link.pinged);
             let is_refuge = refuge.is_some_and(|node| link.is_current_to(node));
             let done = match link.outdated || link.health == Health::Leaving {
                 true => warm > 0 || is_surplus,
@@ -52,7 +61,7 @@ impl Pool {
             };
             // A young link is pinged again, since a distance measured in a rush of dials is too long.
             let unsure = !sound(link) || (!link.is_home() && now - link.opened < LINGER);
-            if link.awaits_pong && quiet > SILENCE {
+            if link.silence(now) > allowed {
                 let why = format!("{:?}: it has stopped answering", link.address);
                 link.broken = Some(Error::new(Code::Unavailable, why));
             } else if !is_wanted(link) && !is_refuge && done && !is_awaited(link.id) {

@@ -1,0 +1,193 @@
+//! Asks the registry's [beacon](kedge_core::beacon) while the client has trouble getting a lease.
+
+use std::{
+    collections::VecDeque,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use kedge_core::{
+    beacon::{self, Answer, DATAGRAM_BYTES, MAX_NODES, Query, Tally, Vouched},
+    wire,
+};
+use tokio::{
+    net::{UdpSocket, lookup_host},
+    sync::{mpsc, watch},
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
+
+use super::{jittered, lease::Challenge};
+use crate::Trust;
+
+/// Often enough to notice the end of an election, for as long as one may take. Then seldom, since
+/// the registry is down and a whole fleet may be asking.
+const EAGER_PAUSE: Duration = Duration::from_millis(40);
+const EAGER_FOR: Duration = Duration::from_millis(1500);
+const PAUSE: Duration = Duration::from_secs(1);
+/// Covers the longest round trip at the eager pace.
+const OPEN_ROUNDS: usize = 12;
+
+pub(super) enum News {
+    Directions(Vec<String>),
+    Vouched(Challenge, Vouched),
+}
+
+/// Asks until it is dropped.
+pub(super) struct Beacon {
+    places: watch::Sender<Vec<[u8; 8]>>,
+    news: mpsc::Receiver<News>,
+    _tasks: JoinSet<()>,
+}
+
+impl Beacon {
+    pub fn start(replicas: &[String], trust: &Arc<Trust>, source: Option<IpAddr>) -> Self {
+        let (places, wanted) = watch::channel(Vec::new());
+        let (tell, news) = mpsc::channel(OPEN_ROUNDS);
+        let (query, queries) = watch::channel(Vec::new());
+        let (heard, answers) = mpsc::channel(OPEN_ROUNDS);
+        let mut tasks = JoinSet::new();
+        for replica in replicas {
+            tasks.spawn(talk(
+                replica.clone(),
+                source,
+                queries.clone(),
+                heard.clone(),
+            ));
+        }
+        tasks.spawn(count(trust.clone(), wanted, query, answers, tell));
+        Self {
+            places,
+            news,
+            _tasks: tasks,
+        }
+    }
+
+    /// The nodes about which to ask. A change starts a round at once.
+    pub fn ask_about<'a>(&self, addresses: impl Iterator<Item = &'a str>) {
+        let mut places: Vec<_> = addresses.take(MAX_NODES).map(beacon::place).collect();
+        places.sort_unstable();
+        self.places.send_if_modified(|old| {
+            let is_news = places.iter().any(|place| !old.contains(place));
+            *old = places;
+            is_news
+        });
+    }
+
+    pub fn poll(&mut self, cx: &mut Context<'_>) -> Option<News> {
+        match self.news.poll_recv(cx) {
+            Poll::Ready(news) => news,
+            Poll::Pending => None,
+        }
+    }
+
+    /// The first directions that any replica gives.
+    pub async fn directions(mut self) -> Vec<String> {
+        while let Some(news) = self.news.recv().await {
+            if let News::Directions(addresses) = news {
+                return addresses;
+            }
+        }
+        Vec::new()
+    }
+}
+
+async fn count(
+    trust: Arc<Trust>,
+    mut places: watch::Receiver<Vec<[u8; 8]>>,
+    query: watch::Sender<Vec<u8>>,
+    mut answers: mpsc::Receiver<Answer>,
+    tell: mpsc::Sender<News>,
+) {
+    let mut rounds = VecDeque::<(Challenge, Tally, bool)>::new();
+    let began = Instant::now();
+    loop {
+        let challenge = Challenge::new();
+        let asked = Query {
+            cluster: trust.cluster,
+            nonce: challenge.nonce,
+            places: places.borrow_and_update().clone(),
+        };
+        query.send_replace(asked.encode());
+        rounds.push_front((challenge, Tally::default(), false));
+        rounds.truncate(OPEN_ROUNDS);
+        let mut next = Instant::now();
+        next += if next < began + EAGER_FOR {
+            EAGER_PAUSE
+        } else {
+            jittered(PAUSE)
+        };
+        loop {
+            let answer = tokio::select! {
+                Some(answer) = answers.recv() => answer,
+                Ok(()) = places.changed() => break,
+                () = sleep_until(next) => break,
+            };
+            let round = rounds
+                .iter_mut()
+                .find(|it| it.0.nonce == answer.finding.nonce);
+            let Some((challenge, tally, has_directed)) = round else {
+                continue;
+            };
+            let Some((testimony, finding)) = answer.verify(&trust.registry, &trust.cluster) else {
+                continue;
+            };
+            // The first answer is the nearest replica's.
+            if !finding.directions.is_empty() && !std::mem::replace(has_directed, true) {
+                let _ = tell.try_send(News::Directions(finding.directions.clone()));
+            }
+            if let Some(vouched) = tally.record(testimony, finding) {
+                let _ = tell.try_send(News::Vouched(*challenge, vouched.clone()));
+            }
+        }
+    }
+}
+
+/// Each replica has a task, so that a name that is slow to resolve holds up no other.
+async fn talk(
+    replica: String,
+    source: Option<IpAddr>,
+    mut queries: watch::Receiver<Vec<u8>>,
+    heard: mpsc::Sender<Answer>,
+) {
+    let (socket, target) = loop {
+        match open(&replica, source).await {
+            Some(opened) => break opened,
+            None => tokio::time::sleep(jittered(PAUSE)).await,
+        }
+    };
+    let mut datagram = vec![0; DATAGRAM_BYTES];
+    loop {
+        tokio::select! {
+            Ok(()) = queries.changed() => {
+                let query = queries.borrow_and_update().clone();
+                let _ = socket.send_to(&query, target).await;
+            }
+            // Not connected, since a replica with several addresses may answer from another.
+            Ok((length, _)) = socket.recv_from(&mut datagram) => {
+                if let Ok(answer) = wire::decode(&datagram[..length]) {
+                    let _ = heard.try_send(answer);
+                }
+            }
+            else => return,
+        }
+    }
+}
+
+async fn open(replica: &str, source: Option<IpAddr>) -> Option<(UdpSocket, SocketAddr)> {
+    for target in lookup_host(replica).await.ok()? {
+        let any = match target {
+            SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        };
+        let local = source.unwrap_or(any);
+        if local.is_ipv4() == target.is_ipv4()
+            && let Ok(socket) = UdpSocket::bind((local, 0)).await
+        {
+            return Some((socket, target));
+        }
+    }
+    None
+}

@@ -1,0 +1,80 @@
+//! Where to dial without a roster: the profile's seeds, in turn with what the registry lists.
+
+use std::sync::Arc;
+
+use kedge_core::beacon::SEED_PREFIX;
+
+pub(super) struct Seeds {
+    all: Arc<[String]>,
+    tried: usize,
+    /// Best last.
+    listed: Option<Vec<String>>,
+    is_listeds_turn: bool,
+}
+
+pub(crate) fn replicas_among(seeds: &[String]) -> impl Iterator<Item = String> {
+    let replicas = seeds
+        .iter()
+        .filter_map(|seed| seed.strip_prefix(SEED_PREFIX));
+    replicas.map(String::from)
+}
+
+impl Seeds {
+    pub fn new(all: Arc<[String]>) -> Self {
+        Self {
+            all,
+            tried: 0,
+            listed: None,
+            is_listeds_turn: true,
+        }
+    }
+
+    pub fn replicas(&self) -> Vec<String> {
+        replicas_among(&self.all).collect()
+    }
+
+    /// Whether the registry is worth asking. A client whose first seed serves it never does.
+    pub fn are_in_doubt(&self) -> bool {
+        let has_replicas = self.nodes().count() < self.all.len();
+        has_replicas && (self.tried > 0 || self.nodes().next().is_none())
+    }
+
+    /// Returns whether it is the first list.
+    pub fn set_listed(&mut self, mut addresses: Vec<String>) -> bool {
+        addresses.reverse();
+        let is_first = self.listed.is_none();
+        // A list is used up before the next, or only the nearest region would ever be tried.
+        if self.listed.as_ref().is_none_or(Vec::is_empty) {
+            self.listed = Some(addresses);
+        }
+        is_first
+    }
+
+    pub fn has_listed(&self) -> bool {
+        self.listed.is_some()
+    }
+
+    pub fn forget_listed(&mut self) {
+        self.listed = None;
+    }
+
+    pub fn next(&mut self) -> Option<String> {
+        let count = self.nodes().count();
+        if (self.is_listeds_turn || count == 0)
+            && let Some(address) = self.listed.as_mut().and_then(Vec::pop)
+        {
+            self.is_listeds_turn = false;
+            return Some(address);
+        }
+        self.is_listeds_turn = true;
+        let seed = self.nodes().nth(self.tried.checked_rem(count)?).cloned();
+        self.tried += 1;
+        seed
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = &String> {
+        self.all
+            .iter()
+            .filter(|seed| !seed.starts_with(SEED_PREFIX))
+    }
+}
