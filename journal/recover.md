@@ -89,3 +89,28 @@ Its admin now passes `--accept-loss` after 10 s of that one doubt. A second read
 Other orders name an era and a count of actions, and the registry remembers them. A rollback erases exactly that memory,
 so a recorded `recover --accept-loss` could be played again. It carries a challenge from one replica's memory instead.
 The new group's number comes from the admin's clock, since a lost disk may name a higher group than any replica knows.
+
+## Resuming from height 0 beside two whole disks
+With two of five members left, `--accept-loss` waited 15 s at the view, adopted it, and resumed from the empty log in the next
+tick. One timer served both steps, and the survivors had not yet been given their disk keys. Restarting the timer would only
+move the race to a disk that takes 16 s to open. Now no loss is accepted while a node that answers has yet to show its disk, and
+no recovery ends without a member and a whole state.
+
+## Being told
+A flag that is signed before the nodes answer can't be consent to what they show. So a loss that can be named takes a second
+order that names it.
+
+| Option | Why not, or why |
+|---|---|
+| Always two orders | Admins would sign twice to lose nothing |
+| A second order whenever the best chain is below the head | An idle cluster anchors an empty block five times a second, so survivors are often a block short |
+| Anchors carry the block's version; a second order if the chain is below that | Chosen. It also counts the loss in versions |
+
+## Setting aside
+A node can't always tell whether a recovery kept its chain: it may return a week later, and copy. Keeping only the dropped blocks
+fails for applied ones, whose older values are compacted away. Files are append-only, so hard links keep a whole state for the
+cost of a few dozen system calls. The node always links, and unlinks on proof: the recovered chain reaches the same digest.
+
+The same fault was in the state copy. It breaks up the old state as soon as a peer offers a newer one. If that peer is the last
+current node and dies, no whole state is left anywhere, and a loss of minutes becomes the loss of everything. `remove` and `leave`
+delete nothing, and end only in an anchor that the remaining members have stored, so they needed no change.

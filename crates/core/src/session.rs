@@ -9,6 +9,7 @@ use crate::{
     attest::Attestation,
     carry::CarriedBlock,
     crypto::SecretKey,
+    format::since_2,
     ids::{Hash, IncarnationId, Nonce},
     lease::Lease,
     log::{Head, Header},
@@ -88,6 +89,9 @@ pub struct Anchor {
     /// The height that the sequencer knows to be anchored already.
     pub known_height: u64,
     pub storers: Storers,
+    /// The highest version in the head's block, by which a recovery tells writes from empty blocks.
+    #[serde(with = "since_2")]
+    pub version: Option<u64>,
     /// The earliest cluster time from which a lifetime counts, in the blocks that this would anchor.
     pub lifetimes_from_ms: Option<u64>,
 }

@@ -142,3 +142,59 @@ fn a_real_loss_is_accepted_only_when_told_to() {
     (0..5).for_each(|node| expect(&cluster, node, "name", "old"));
     assert!(put(&cluster, "name", "later") > version);
 }
+
+#[test]
+fn two_survivors_of_five_keep_what_they_hold_when_the_registry_is_empty() {
+    let mut cluster = Cluster::with(&["--nodes", "5"]);
+    put(&cluster, "name", "value");
+    put(&cluster, "other", "so that the first is on their disks");
+    (0..2).for_each(|node| {
+        expect(
+            &cluster,
+            node,
+            "other",
+            "so that the first is on their disks",
+        )
+    });
+    let all = servers(&cluster);
+    kill(&mut cluster, &all);
+    (all[..3].iter()).for_each(|replica| fs::remove_dir_all(&replica.data).unwrap());
+    restart(&mut cluster, &all[..5]);
+    await_advice(&cluster, "--accept-empty");
+
+    (cluster.admin(&["recover", "--accept-empty", "--accept-loss"])).ok();
+    (cluster.admin(&["node", "remove", &all[5].id, &all[6].id, &all[7].id])).ok();
+    (0..2).for_each(|node| expect(&cluster, node, "name", "value"));
+}
+
+#[test]
+fn a_loss_is_shown_first_and_can_be_undone_from_what_a_node_has_set_aside() {
+    let mut cluster = Cluster::start();
+    put(&cluster, "name", "old");
+    let nodes = cluster.manifest.nodes.clone();
+    kill(&mut cluster, &nodes);
+    keep_disks(&nodes);
+    restart(&mut cluster, &nodes[..2]);
+    put(&cluster, "name", "lost");
+    let nodes = cluster.manifest.nodes.clone();
+    kill(&mut cluster, &nodes[..2]);
+    roll_back(&nodes[1..]);
+    restart(&mut cluster, &nodes[1..]);
+
+    (cluster.admin(&["recover", "--accept-loss"])).fails(0, "loses every write after version");
+    restart(&mut cluster, &nodes[..1]);
+    expect(&cluster, 0, "name", "old");
+
+    let nodes = cluster.manifest.nodes.clone();
+    kill(&mut cluster, &nodes);
+    let data = &nodes[0].data;
+    let mut asides = fs::read_dir(data.join("set-aside")).unwrap();
+    let aside = asides.next().unwrap().unwrap().path();
+    fs::rename(aside, data.with_extension("aside")).unwrap();
+    fs::rename(data, data.with_extension("recovered")).unwrap();
+    fs::rename(data.with_extension("aside"), data).unwrap();
+    restart(&mut cluster, &nodes[..1]);
+    cluster.admin(&["recover", "--accept-loss"]).ok();
+    restart(&mut cluster, &nodes[1..]);
+    (0..3).for_each(|node| expect(&cluster, node, "name", "lost"));
+}

@@ -2,12 +2,14 @@
 //!
 //! A request may be lost. Repeat it, unchanged, until the answer is not [`Answer::Pending`].
 
+mod loss;
+
 use std::{fmt, sync::Arc};
 
 use kedge_core::{
     audit::{AuditHead, AuditKey},
     crypto::{Signature, SigningKey, Statement},
-    format::Format,
+    format::{Format, since_2},
     ids::{AppName, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::{ClientCa, Quota},
     session::Stamp,
@@ -15,6 +17,7 @@ use kedge_core::{
     trust::{Endorsed, Succession},
     view::View,
 };
+pub use loss::Loss;
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -87,6 +90,8 @@ pub enum Answer {
     /// What the order waits for. It may still be carried out.
     Pending(String),
     Audit(Vec<Trail>),
+    /// A recovery that may accept a loss has found this one, and waits for an order that names it.
+    WouldLose(Loss),
 }
 
 /// What it takes to read one key node's audit trail, and to see that none of it is missing.
@@ -200,6 +205,12 @@ pub struct Recover {
     pub accept_empty: bool,
     /// Go on although acknowledged writes may be missing.
     pub accept_loss: bool,
+    /// The hash of the only master secret that it may keep, if the admin knows it.
+    #[serde(with = "since_2")]
+    pub secret: Option<Hash>,
+    /// From [`Answer::WouldLose`]. No other known loss is accepted.
+    #[serde(with = "since_2")]
+    pub told: Option<Loss>,
 }
 
 /// What the admin who drafted the order saw.
@@ -391,11 +402,14 @@ impl fmt::Display for Action {
             ),
             Self::RaiseFormat(format) => write!(f, "raise the format to {format}"),
             Self::Revoke(revocation) => write!(f, "revoke {revocation}"),
-            Self::Recover(recover) => write!(
-                f,
-                "recover (dead slots: {:?}, accept empty disks: {}, accept loss: {})",
-                recover.dead, recover.accept_empty, recover.accept_loss
-            ),
+            Self::Recover(recover) => {
+                write!(
+                    f,
+                    "recover (dead slots: {:?}, accept empty disks: {}, accept loss: {})",
+                    recover.dead, recover.accept_empty, recover.accept_loss
+                )?;
+                (recover.told).map_or(Ok(()), |loss| write!(f, ", and lose {loss}"))
+            }
         }
     }
 }

@@ -12,7 +12,9 @@ use kedge_core::{
 
 use crate::{
     Clock, Output, Registry,
-    admin::{Action, Answer, Call, Recover, Reply, Request, Session, SessionLink, Trail},
+    admin::{
+        Action, Answer, Call, Loss, Order, Recover, Reply, Request, Session, SessionLink, Trail,
+    },
     candidate::{Lineage, MAX_SLOTS},
     message::Errand,
     state::SignedOrder,
@@ -262,6 +264,9 @@ impl Registry {
         if let Some(record) = state.record_of(&order.hash) {
             return match &record.refusal {
                 Some(why) => Some(Answer::Refused(why.clone())),
+                None if let Some(loss) = self.loss_for(&order.signed.order) => {
+                    Some(Answer::WouldLose(loss))
+                }
                 None if is_recovery => state.is_open().then_some(Answer::Done {
                     epoch: state.view.epoch,
                 }),
@@ -278,6 +283,13 @@ impl Registry {
             self.submit(order, RESEND_AFTER);
         }
         None
+    }
+
+    fn loss_for(&self, order: &Order) -> Option<Loss> {
+        let (attempt, loss) = self.loss?;
+        let may_lose = matches!(&order.action, Action::Recover(it) if it.accept_loss);
+        (may_lose && attempt == order.nonce && self.state().attempt() == Some(attempt))
+            .then_some(loss)
     }
 
     fn submit(&mut self, order: &mut Pending, resend_after: Duration) {

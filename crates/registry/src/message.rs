@@ -3,7 +3,8 @@
 use kedge_core::{
     attest::Attestation,
     crypto::Signed,
-    ids::{Hash, IncarnationId, NodeId},
+    format::since_2,
+    ids::{Hash, IncarnationId, NodeId, Nonce},
     session::{Anchor, Fenced},
     status::Report,
     trust::ReplicaPass,
@@ -11,7 +12,7 @@ use kedge_core::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    admin::{Outsider, ReplicaStatus},
+    admin::{Loss, Outsider, ReplicaStatus},
     candidate::Candidate,
     state::{Carry, SignedOrder},
 };
@@ -53,6 +54,9 @@ pub(crate) struct Gossip {
     pub outsiders: Vec<Outsider>,
     /// From the leader: what a recovery waits for.
     pub recovery: Option<String>,
+    /// From the leader: an attempt at recovery, and the loss for which it needs the admins' word.
+    #[serde(with = "since_2")]
+    pub loss: Option<(Nonce, Loss)>,
     /// The slots that run twice. Two processes of one slot have no link to each other.
     pub cloned: Vec<ReplicaStatus>,
 }

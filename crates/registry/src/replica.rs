@@ -8,6 +8,7 @@ use std::{
 use kedge_consensus::{Event, POLL_INTERVAL, ProcessStatus, Replica, Role};
 use kedge_core::{
     crypto::Signed,
+    genesis::Genesis,
     ids::{IncarnationId, Nonce},
     trust::{RegistryRoot, ReplicaPass, TrustRoot},
 };
@@ -16,7 +17,7 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::{
     Clock, Config, Output, PeerMessage, StartError, Ticket,
-    admin::ReplicaProcess,
+    admin::{Loss, ReplicaProcess},
     breaks::Breaks,
     census::Census,
     clock::Timer,
@@ -63,6 +64,8 @@ pub struct Registry {
     pub(crate) news: Gossip,
     /// What the leader last said that a recovery waits for.
     pub(crate) recovery_note: Option<String>,
+    pub(crate) loss: Option<(Nonce, Loss)>,
+    pub(crate) genesis: Genesis,
     /// The processes of this slot, when another replica last saw several.
     pub(crate) clones: Option<(Vec<ReplicaProcess>, Duration)>,
     /// By address: whether it attested this process at the last try, and when that was.
@@ -119,6 +122,8 @@ impl Registry {
             pace: Pace::default(),
             news: Gossip::default(),
             recovery_note: None,
+            loss: None,
+            genesis: Genesis::Unknown,
             clones: None,
             authorities: BTreeMap::new(),
             outputs: VecDeque::new(),
@@ -135,6 +140,11 @@ impl Registry {
             census,
             log_file,
         })
+    }
+
+    /// With this, it leads no second genesis, whatever its log says.
+    pub fn knowing(self, genesis: Genesis) -> Self {
+        Self { genesis, ..self }
     }
 
     /// To show to nodes and admins on each link.
@@ -423,6 +433,7 @@ impl Registry {
         if let Some(leader) = &self.leader {
             gossip.recovery = leader.recovery_note();
             self.recovery_note.clone_from(&gossip.recovery);
+            (gossip.loss, self.loss) = (leader.loss(), leader.loss());
         }
         let message = PeerMessage(Body::Gossip(gossip));
         let fellows = self.fellows.iter();
@@ -450,7 +461,7 @@ impl Registry {
             .leader()
             .is_some_and(|it| it.incarnation == from.0)
         {
-            self.recovery_note = gossip.recovery;
+            (self.recovery_note, self.loss) = (gossip.recovery, gossip.loss);
         }
     }
 

@@ -78,6 +78,7 @@ fn a_term_extends_the_head_that_its_grant_found() {
     for (base, height) in [(Header::genesis().head(), 1), (state.head, 2)] {
         let anchor = Anchor {
             lifetimes_from_ms: None,
+            version: None,
             term: 2,
             base,
             ..first_terms_anchor(2, &[0, 1, 2], epoch)
@@ -198,6 +199,7 @@ fn anchor(state: &mut State, height: u64, seats: &[Seat], epoch: u64) {
 fn first_terms_anchor(height: u64, seats: &[Seat], epoch: u64) -> Anchor {
     Anchor {
         lifetimes_from_ms: None,
+        version: None,
         known_height: 0,
         term: 1,
         base: Header::genesis().head(),

@@ -139,6 +139,10 @@ impl World {
                 self.admin.doubts_overruled += 1;
                 (recover.accept_loss, errand.order) = (true, None);
             }
+            (Answer::WouldLose(loss), Action::Recover(recover)) => {
+                tracing::info!("the admin agrees to lose {loss}");
+                (recover.told, errand.order) = (Some(loss), None);
+            }
             (Answer::Pending(why), action) => tracing::debug!("{action} waits: {why}"),
             _ => {}
         }

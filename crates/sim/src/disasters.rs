@@ -57,6 +57,8 @@ pub(crate) fn order_recovery(world: &mut World, accept_empty: bool) {
         dead: Vec::new(),
         accept_empty,
         accept_loss: false,
+        secret: None,
+        told: None,
     }));
 }
 

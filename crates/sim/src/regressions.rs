@@ -116,6 +116,8 @@ fn a_loss_breaks_a_promise_even_if_the_admin_has_accepted_it() -> Checked {
         dead: Vec::new(),
         accept_empty: false,
         accept_loss: true,
+        secret: None,
+        told: None,
     }));
     let violation = world.demand_progress(PATIENCE).unwrap_err();
     assert_eq!(violation.promise, Promise::P2Saved, "{violation}");

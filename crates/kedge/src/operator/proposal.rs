@@ -226,6 +226,9 @@ impl Change {
 }
 
 pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report> {
+    if let Action::Recover(recover) = &order.statement.action {
+        return super::recover::submit(operator, order, recover);
+    }
     let registry = Registry::connect(operator)?;
     let epoch = registry.carry_out(order)?;
     let action = &order.statement.action;

@@ -1,11 +1,16 @@
 //! `kedge recover`: rebuilds the registry. It accepts only the risks that its flags name.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::{
+    io::{IsTerminal, stderr, stdin},
+    time::{SystemTime, UNIX_EPOCH},
+};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
-use kedge_registry::admin::{self, Action};
+use kedge_core::{format::Format, trust::Endorsed};
+use kedge_registry::admin::{self, Action, Loss, Order};
 use kedge_server::overview::{Overview, findings::Health};
+use serde_json::json;
 
 use super::{
     Operator, Registry,
@@ -21,7 +26,7 @@ pub struct Recover {
     /// Go on although the registry's disks are empty
     #[arg(long)]
     accept_empty: bool,
-    /// Go on although acknowledged writes may be lost for good
+    /// Go on without silent key nodes. A loss that is certain is shown first, and needs its own signatures
     #[arg(long)]
     accept_loss: bool,
 }
@@ -29,22 +34,97 @@ pub struct Recover {
 impl Recover {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
         let status = unsafe_status(operator)?;
-        operator.learn(&status.view.policy.successions)?;
+        operator.learn_view(&status.view)?;
+        if status.view.secret.is_anchored() {
+            operator
+                .check_genesis(&status.view)
+                .context("see \"Two master secrets\" in docs/recovery.md")?;
+        }
+        let known = operator.memory()?.memo().map(|it| it.secret);
         let recover = admin::Recover {
             challenge: status.challenge,
-            clock_ms: SystemTime::now()
-                .duration_since(UNIX_EPOCH)?
-                .as_millis()
-                .try_into()?,
+            clock_ms: clock_ms()?,
             dead: self.dead,
             accept_empty: self.accept_empty,
             accept_loss: self.accept_loss,
+            secret: known.filter(|_| status.view.format >= Format::V2),
+            told: None,
         };
-        let mut order = proposal::draft(Action::Recover(recover), &status);
-        // A registry that was rolled back may know older admins than the profile does.
-        order.successions = operator.successions()?;
-        proposal::propose(operator, Change::Order(order), None)
+        propose(operator, recover, &status)
     }
+}
+
+/// Carries out a signed recovery. One that finds a loss stops short of it, and a second names it.
+pub(super) fn submit(
+    operator: &mut Operator,
+    order: &Endorsed<Order>,
+    recover: &admin::Recover,
+) -> Result<Report> {
+    let registry = Registry::connect(operator)?;
+    let epoch = match registry
+        .carry_out(order)
+        .map_err(anyhow::Error::downcast::<Loss>)
+    {
+        Ok(epoch) => epoch,
+        Err(Ok(loss)) => return agree(operator, &registry, recover, loss),
+        Err(Err(error)) => return Err(error),
+    };
+    let status = registry.status(operator)?;
+    operator.check_genesis(&status.view)?;
+    let action = &order.statement.action;
+    let height = status.stamp.head.height;
+    let text = format!(
+        "Done: {action}\nThe log is at block {height}. `kedge status` says whether the cluster serves; \
+         if most key nodes are gone for good, it needs `kedge node remove` first."
+    );
+    let json = json!({"done": action.to_string(), "epoch": epoch, "lost": recover.told});
+    Ok(Report::new(text, json))
+}
+
+fn agree(
+    operator: &mut Operator,
+    registry: &Registry,
+    earlier: &admin::Recover,
+    loss: Loss,
+) -> Result<Report> {
+    eprintln!(
+        "kedge: going on loses {loss}. A key node that has any of that keeps it in its set-aside folder."
+    );
+    if stdin().is_terminal() && stderr().is_terminal() {
+        eprint!(
+            "To agree, type `lose it`. Otherwise the recovery waits for a node with a current disk: "
+        );
+        let mut typed = String::new();
+        stdin().read_line(&mut typed)?;
+        ensure!(
+            typed.trim() == "lose it",
+            "nothing is lost, and the recovery waits"
+        );
+    }
+    let status = registry.any_status()?;
+    let recover = admin::Recover {
+        challenge: status.challenge,
+        clock_ms: clock_ms()?,
+        told: Some(loss),
+        ..earlier.clone()
+    };
+    propose(operator, recover, &status)
+}
+
+fn propose(
+    operator: &mut Operator,
+    recover: admin::Recover,
+    status: &admin::Status,
+) -> Result<Report> {
+    let mut order = proposal::draft(Action::Recover(recover), status);
+    // A registry that was rolled back may know older admins than the profile does.
+    order.successions = operator.successions()?;
+    proposal::propose(operator, Change::Order(order), None)
+}
+
+fn clock_ms() -> Result<u64> {
+    let since = SystemTime::now().duration_since(UNIX_EPOCH)?;
+    Ok(since.as_millis().try_into()?)
 }
 
 /// A verdict of "safe" can rest on reports from just before a failure, so only new anchors bear it out.

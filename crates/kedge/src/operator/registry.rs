@@ -100,6 +100,7 @@ impl Registry {
             let obstacle = match self.call(slot, Call::Order(Box::new(order.clone()))) {
                 Ok(Answer::Done { epoch }) => return Ok(epoch),
                 Ok(Answer::Pending(obstacle)) => obstacle,
+                Ok(Answer::WouldLose(loss)) => return Err(loss.into()),
                 Ok(other) => return Err(unexpected(other)),
                 Err(_) if matches!(order.statement.action, Action::RaiseFormat(_)) => {
                     "no replica answers it, as when all still run release 0.1.0".into()

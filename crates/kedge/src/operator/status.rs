@@ -49,7 +49,7 @@ impl Status {
             }
             thread::sleep(Duration::from_millis(200));
         };
-        operator.learn(&status.view.policy.successions)?;
+        operator.learn_view(&status.view)?;
         let least = if self.wait.is_some() {
             Health::Safe
         } else {

@@ -5,6 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use kedge_core::{
     carry::{CarryKey, MAX_CARRIED_BYTES},
+    format::Format,
     log::{Block, Head},
     session::{Anchor, Stamp, ToRegistry},
 };
@@ -69,6 +70,7 @@ impl Anchoring {
 
     pub fn anchor(
         &mut self,
+        flight: &VecDeque<Block>,
         tally: &mut Tally,
         stamp: &Stamp,
         replicas: &Replicas,
@@ -91,7 +93,10 @@ impl Anchoring {
         };
         (self.requested, self.stored) = (Some((head.height, since)), self.stored.max(head.height));
         cx.due(since + RETRY);
+        let block = flight.get(flight.partition_point(|it| it.head().height < head.height));
+        let block = block.filter(|_| cx.view.format >= Format::V2);
         let anchor = ToRegistry::Anchor(Anchor {
+            version: block.map(|it| it.header().version),
             term: self.term,
             base: self.base,
             head,

@@ -241,7 +241,8 @@ impl Sequencer {
     }
 
     pub fn tell_registry(&mut self, stamp: &Stamp, replicas: &Replicas, cx: &mut Context) {
-        self.anchoring.anchor(&mut self.tally, stamp, replicas, cx);
+        self.anchoring
+            .anchor(&self.flight, &mut self.tally, stamp, replicas, cx);
         self.anchoring
             .carry(&self.flight, &self.tally, stamp.leader, cx);
         if self.has_news() {

@@ -8,10 +8,12 @@ use std::{
 };
 
 use kedge_core::{
+    format::Format,
+    genesis::Genesis,
     ids::{Hash, IncarnationId, NodeId, Nonce},
     log::{ERA_SHIFT, Head, Header},
     session::{DiskReport, Fenced, Stamp},
-    view::{SignedView, SlotState, View, ViewSeal},
+    view::{SignedView, Slot, SlotState, View, ViewSeal},
 };
 
 use super::{
@@ -19,31 +21,54 @@ use super::{
     chains::{Chain, Chains, Member},
 };
 use crate::{
+    admin::{Action, Loss, Recover},
     candidate::MAX_SLOTS,
     state::{Adoption, Command, Recovery, Resumption, keep_revocations},
 };
 
 /// Unless every member has answered, each step waits until nothing new has come for this long.
 const SETTLE: Duration = Duration::from_secs(3);
-/// A loss is accepted only after this long, in which a node can restart and check a large disk.
+/// A loss is accepted only once no new node has answered for this long, in which one can restart.
 const SETTLE_FOR_LOSS: Duration = Duration::from_secs(15);
+/// Every running node answers within this time, also one that the best view does not name.
+const MUSTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Inquiry {
     pub attempt: Nonce,
     /// What it waits for, with the next step.
     pub note: Option<String>,
+    /// What it would lose, if it waits only for the admins to agree to that.
+    pub loss: Option<Loss>,
     witnesses: BTreeMap<NodeId, Witness>,
+    /// The anchored secret of every view shown, with those who showed it.
+    secrets: BTreeMap<Hash, BTreeSet<NodeId>>,
     own: ViewSeal,
     /// The newest view that a node has shown.
     newest: Option<(ViewSeal, Arc<View>)>,
     /// Holds the revocations of every view shown; the rest of it means nothing.
     revoked: View,
     verified: BTreeSet<Hash>,
+    began_at: Duration,
+    /// When a node first answered, and when one did that or first showed its disk.
+    met_at: Duration,
     news_at: Duration,
+}
+
+/// Why there is no next step yet.
+struct Wait {
+    note: String,
+    loss: Option<Loss>,
+}
+
+impl From<String> for Wait {
+    fn from(note: String) -> Self {
+        Self { note, loss: None }
+    }
 }
 
 struct Witness {
     id: IncarnationId,
+    heard_at: Duration,
     has_view: bool,
     stamp: Option<Stamp>,
     disk: Option<DiskReport>,
@@ -54,11 +79,15 @@ impl Inquiry {
         Self {
             attempt: recovery.attempt(),
             note: None,
+            loss: None,
+            secrets: BTreeMap::new(),
             witnesses: BTreeMap::new(),
             own: recovery.own_view.seal(),
             newest: None,
             revoked: View::clone(&recovery.own_view),
             verified: BTreeSet::new(),
+            began_at: now,
+            met_at: now,
             news_at: now,
         }
     }
@@ -71,13 +100,21 @@ impl Inquiry {
         if fenced.attempt != self.attempt || is_outranked || self.witnesses.len() > 2 * MAX_SLOTS {
             return;
         }
+        let secret = (fenced.view.as_ref()).and_then(|it| it.view.secret.anchored_hash());
         let witness = Witness {
             id,
+            heard_at: cx.now,
             has_view: fenced.view.is_some_and(|view| self.record_view(cx, view)),
             stamp: fenced.stamp,
             disk: fenced.disk,
         };
+        if let Some(secret) = secret.filter(|_| witness.has_view) {
+            self.secrets.entry(secret).or_default().insert(node);
+        }
         let known = self.witnesses.get(&node);
+        if known.is_none() {
+            self.met_at = cx.now;
+        }
         if known.is_none_or(|known| known.disk.is_none() && witness.disk.is_some()) {
             self.news_at = cx.now;
         }
@@ -104,17 +141,22 @@ impl Inquiry {
 
     pub fn review(&mut self, cx: &Context) -> Option<Command> {
         let step = self.next_step(cx, cx.state().recovery.as_ref()?);
-        self.note = step.as_ref().err().cloned();
+        let wait = step.as_ref().err();
+        (self.note, self.loss) = (wait.map(|it| it.note.clone()), wait.and_then(|it| it.loss));
         step.ok()
     }
 
-    fn next_step(&self, cx: &Context, recovery: &Recovery) -> Result<Command, String> {
+    fn next_step(&self, cx: &Context, recovery: &Recovery) -> Result<Command, Wait> {
         let (source, view) = self.best_view(cx, recovery)?;
+        self.require_one_secret(cx, recovery, view)?;
         (recovery.order.check_signers(&view.policy))
             .map_err(|why| format!("the key nodes know of newer admins: {why}"))?;
         if recovery.adopted.as_ref() != Some(source) || self.has_new_revocations(&cx.state().view) {
             let has_view = |witness: &Witness| witness.has_view;
             self.require_members(cx, recovery, view, "shown their view", |_| true, has_view)?;
+            if cx.since(self.began_at) < MUSTER {
+                return Err(String::from("the key nodes are being fenced").into());
+            }
             let mut view = View::clone(view);
             keep_revocations(&mut view, &self.revoked);
             return Ok(Command::Adopt(Adoption {
@@ -126,18 +168,21 @@ impl Inquiry {
         let has_disk = |it: &Witness| it.disk.is_some() && cx.census.seated.contains_key(&it.id);
         let has_data = |it: &Witness| has_disk(it) && it.tip().is_some();
         let view = &cx.state().view;
-        self.require_members(cx, recovery, view, "shown their data", has_disk, has_data)?;
         let chains = self.chains(view, has_disk);
+        self.require_survivor(cx, view, &chains)?;
+        self.require_members(cx, recovery, view, "shown their data", has_disk, has_data)?;
         let (tip, doubt) = (chains.choose()).map_or((Header::genesis(), None), |(tip, doubt)| {
             (tip.clone(), doubt)
         });
-        if let Some(anchored) = self.skipped_head(view, &chains, &tip) {
+        let skipped = self.skipped_head(view, &chains, &tip);
+        if let Some(anchored) = skipped {
             self.accept_loss(cx, recovery, format!(
                 "block {anchored} was anchored, but a later term has gone on without it: find out \
                  who restored the registry's disks"
             ))?;
         }
-        if let Some(lost) = self.missing_head(cx, recovery, &tip) {
+        let missing = self.missing_head(cx, recovery, &tip);
+        if let Some(lost) = missing {
             let (anchored, held) = (lost.height, tip.height);
             self.accept_loss(cx, recovery, format!(
                 "block {anchored} was anchored, but the best chain on the nodes that answer, which \
@@ -146,6 +191,16 @@ impl Inquiry {
         }
         if let Some(risk) = doubt {
             self.accept_loss(cx, recovery, risk)?;
+        }
+        let is_void = cx.state().blank && tip.height == 0 && view.secret.is_anchored();
+        if is_void {
+            let risk = "no node that answers has any data: bring back a node with a current disk";
+            self.accept_loss(cx, recovery, risk.into())?;
+        }
+        let missing = missing.filter(|head| !lacks_only_empty_blocks(cx, recovery, head, &tip));
+        let anchored = skipped.max(missing.map(|head| head.height));
+        if anchored.is_some() || is_void {
+            require_agreement(cx, recovery, &tip, anchored)?;
         }
         let stamps = || self.witnesses.values().filter_map(|it| it.stamp);
         let newest = self.newest.as_ref().map(|(_, view)| view).unwrap_or(view);
@@ -178,6 +233,90 @@ impl Inquiry {
             }
             None if is_blank => Err("no key node has shown a view: start the key nodes".into()),
             _ => Ok((&self.own, &recovery.own_view)),
+        }
+    }
+
+    /// † Nothing in two views says which secret came first, so no recovery chooses between them.
+    fn require_one_secret(
+        &self,
+        cx: &Context,
+        recovery: &Recovery,
+        best: &View,
+    ) -> Result<(), String> {
+        let mut sources: BTreeMap<Hash, Vec<String>> = BTreeMap::new();
+        for (secret, nodes) in &self.secrets {
+            let nodes = nodes.iter().map(|node| format!("node {node}"));
+            sources.insert(*secret, nodes.collect());
+        }
+        let remembered = match cx.genesis {
+            Genesis::Made(secret) => Some(secret),
+            Genesis::Unknown | Genesis::Past => None,
+        };
+        for (secret, source) in [
+            (
+                recovery.own_view.secret.anchored_hash(),
+                "the registry's log",
+            ),
+            (remembered, "the registry's genesis file"),
+            (
+                terms(recovery).and_then(|it| it.secret),
+                "the admin's genesis file",
+            ),
+        ] {
+            if let Some(secret) = secret {
+                sources.entry(secret).or_default().push(source.into());
+            }
+        }
+        let describe = |(secret, who): (&Hash, &Vec<String>)| {
+            format!("{secret:.16} according to {}", who.join(", "))
+        };
+        let all = Vec::from_iter(sources.iter().map(describe)).join("; and ");
+        let may_be_new = sources.is_empty() && cx.genesis == Genesis::Unknown;
+        if sources.len() > 1 {
+            Err(format!(
+                "there is more than one master secret: {all}. See \"Two master secrets\" in docs/recovery.md"
+            ))
+        } else if !best.secret.is_anchored() && !may_be_new {
+            Err("no key node has shown a view with the master secret: start the key nodes".into())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// † Without a member to sequence, and a state to resume from, the cluster could never serve again.
+    fn require_survivor(&self, cx: &Context, view: &View, chains: &Chains) -> Result<(), String> {
+        let has_member = (chains.members.iter()).any(|it| !matches!(it, Member::Silent));
+        if !view.secret.is_anchored() || (has_member && !chains.shown.is_empty()) {
+            return Ok(());
+        }
+        let runs = |slot: &Arc<Slot>| slot.state == SlotState::Member && slot.incarnation.is_some();
+        if !view.slots.values().any(runs) {
+            return Err(
+                "every member is revoked, or its release is: undo that, or start them \
+                        with an allowed release"
+                    .into(),
+            );
+        }
+        self.require_disks(cx)?;
+        Err(
+            "no member that answers has both the master secret and a whole state: bring one back"
+                .into(),
+        )
+    }
+
+    /// † A node gets the keys to its disk only after the adoption, and may take long to read it.
+    fn require_disks(&self, cx: &Context) -> Result<(), String> {
+        let is_expected = |(node, it): &(&NodeId, &Witness)| {
+            let has_shown = it.disk.is_some() && cx.census.seated.contains_key(&it.id);
+            !has_shown
+                && cx.since(it.heard_at) < SETTLE
+                && cx.state().view.seat_of_node(node).is_some()
+        };
+        match self.witnesses.iter().find(is_expected) {
+            Some((node, _)) if cx.state().takes_reboots() => Err(format!(
+                "node {node} has not yet shown its data: wait, or stop it to go on without it"
+            )),
+            _ => Ok(()),
         }
     }
 
@@ -249,12 +388,17 @@ impl Inquiry {
     }
 
     fn accept_loss(&self, cx: &Context, recovery: &Recovery, risk: String) -> Result<(), String> {
+        // An order that names its loss follows one that has had the long wait.
+        let is_told = terms(recovery).is_some_and(|it| it.told.is_some());
+        let patience = if is_told { SETTLE } else { SETTLE_FOR_LOSS };
         if !recovery.accept_loss {
             Err(format!("{risk}, or run `kedge recover --accept-loss`"))
-        } else if cx.since(self.news_at) < SETTLE_FOR_LOSS {
-            Err(format!("{risk} now; the loss will be accepted in a moment"))
+        } else if cx.since(self.met_at) < patience || cx.since(self.news_at) < SETTLE {
+            Err(format!(
+                "{risk} now; the recovery will go on without in a moment"
+            ))
         } else {
-            Ok(())
+            self.require_disks(cx)
         }
     }
 
@@ -302,6 +446,49 @@ impl Witness {
             term_ends: &disk.term_ends,
         })
     }
+}
+
+fn terms(recovery: &Recovery) -> Option<&Recover> {
+    match &recovery.order.order.action {
+        Action::Recover(recover) => Some(recover),
+        _ => None,
+    }
+}
+
+/// Whether the registry's own record shows that no write was acknowledged between `tip` and `head`.
+fn lacks_only_empty_blocks(cx: &Context, recovery: &Recovery, head: &Head, tip: &Header) -> bool {
+    let (state, own) = (cx.state(), &recovery.own_stamp);
+    (own.era, own.head, state.head_term) == (state.view.era, *head, tip.term)
+        && state.stored_version.is_some_and(|it| it <= tip.version)
+}
+
+/// † A loss that can be named is taken only on an order that names it. Format 1's orders can't.
+fn require_agreement(
+    cx: &Context,
+    recovery: &Recovery,
+    tip: &Header,
+    anchored: Option<u64>,
+) -> Result<(), Wait> {
+    let stored =
+        (cx.state().stored_version).filter(|it| it >> ERA_SHIFT == tip.version >> ERA_SHIFT);
+    let loss = Loss {
+        keeps: tip.head(),
+        version: tip.version,
+        anchored,
+        versions: stored
+            .and_then(|it| it.checked_sub(tip.version))
+            .filter(|&it| it > 0),
+    };
+    if cx.state().view.format < Format::V2 || terms(recovery).and_then(|it| it.told) == Some(loss) {
+        return Ok(());
+    }
+    Err(Wait {
+        note: format!(
+            "going on would lose {loss}: bring back a node with a current disk, or run \
+             `kedge recover --accept-loss` and agree to that"
+        ),
+        loss: Some(loss),
+    })
 }
 
 fn rank(view: &View) -> (bool, u32, u64) {

@@ -16,7 +16,8 @@ use genesis::Genesis;
 use inquiry::Inquiry;
 use kedge_consensus::{ProposalId, Replica};
 use kedge_core::{
-    ids::{Hash, IncarnationId},
+    genesis::Genesis as Known,
+    ids::{Hash, IncarnationId, Nonce},
     trust::TrustRoot,
     view::SecretState,
     wire,
@@ -27,6 +28,7 @@ use window::Window;
 
 use crate::{
     Registry,
+    admin::Loss,
     census::Census,
     fellows::{Fellow, Fellows},
     message::Errand,
@@ -68,6 +70,7 @@ pub(crate) struct Context<'a> {
     fellows: &'a Fellows,
     me: &'a Fellow,
     trust: &'a TrustRoot,
+    genesis: Known,
     now: Duration,
     vote_ms: u64,
 }
@@ -82,6 +85,7 @@ impl Registry {
                 fellows: &self.fellows,
                 me: &self.me,
                 trust: &self.trust,
+                genesis: self.genesis,
                 now: self.timer.now(),
                 vote_ms: self.pace.vote_ms(),
             };
@@ -132,6 +136,11 @@ impl Leader {
         self.inquiry.as_ref()?.note.clone()
     }
 
+    pub fn loss(&self) -> Option<(Nonce, Loss)> {
+        let inquiry = self.inquiry.as_ref()?;
+        Some((inquiry.attempt, inquiry.loss?))
+    }
+
     pub fn run(&mut self, cx: &mut Context, errand: Errand) {
         let state = cx.state();
         match errand {
@@ -147,6 +156,8 @@ impl Leader {
             {
                 cx.propose(&Command::Carry(carry));
             }
+            // † A log that was restored from before the genesis would take a second secret.
+            Errand::Claim(..) if cx.genesis != Known::Unknown => {}
             Errand::Claim(from, hash)
                 if state.may_claim(&hash) && !self.genesis.is_held_back(&from, cx.now) =>
             {

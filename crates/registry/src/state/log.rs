@@ -54,6 +54,7 @@ impl State {
         if !self.may_anchor(from, anchor) || !(completes_removal || self.view.is_quorum(storers)) {
             return false;
         }
+        self.stored_version = anchor.version;
         self.carried
             .retain(|block| block.head.height > anchor.head.height);
         if self.carried.is_empty() {

@@ -21,6 +21,7 @@ use kedge_consensus::{BadSnapshot, StateMachine};
 use kedge_core::{
     audit::AuditHead,
     carry::CarriedBlock,
+    format::since_2,
     ids::{Hash, IncarnationId, NodeId},
     log::{Head, Header},
     session::{Anchor, Stamp},
@@ -46,6 +47,9 @@ pub(crate) struct State {
     pub head: Head,
     /// The term of the head's block.
     pub head_term: u64,
+    /// The highest version that a majority has stored, if the last anchor of this era said.
+    #[serde(with = "since_2")]
+    pub stored_version: Option<u64>,
     /// The newest blocks up to the head, which no majority is yet known to have stored.
     pub carried: VecDeque<CarriedBlock>,
     /// The head that came with the term.
@@ -127,6 +131,7 @@ impl State {
             sequencer: None,
             head,
             head_term: 0,
+            stored_version: None,
             carried: VecDeque::new(),
             base: head,
             time_ms: 0,
@@ -185,7 +190,10 @@ impl State {
             Command::Order(order) => self.obey(*order),
             Command::Slots(changes) => self.change_slots(changes),
             Command::Adopt(adoption) => self.adopt(adoption),
-            Command::Resume(resumption) => self.resume(resumption),
+            Command::Resume(resumption) => {
+                self.stored_version = None;
+                self.resume(resumption)
+            }
             Command::AuditHeads(heads) => self.anchor_audit_heads(heads),
             _ if !self.is_open() => {}
             Command::Term { after, sequencer } => self.grant(after, sequencer),

@@ -1,4 +1,7 @@
-use kedge_core::{log::Header, session::TermEnd, status::Refusal, trust::Endorsed};
+use kedge_core::{
+    genesis::Genesis, log::Header, session::TermEnd, status::Refusal, trust::Endorsed,
+    view::SecretState,
+};
 use kedge_registry::admin::*;
 
 use crate::{
@@ -32,6 +35,23 @@ fn stays_pending(world: &mut World, order: &Endorsed<Order>, because: &str) {
         matches!(&answer, Answer::Pending(why) if why.contains(because)),
         "{answer:?}"
     );
+}
+
+/// Has a recovery show its loss, and agrees to that.
+#[track_caller]
+fn accept_named_loss(world: &mut World) -> Loss {
+    let (order, era) = (world.recovery(|it| it.accept_loss = true), world.view().era);
+    let Answer::WouldLose(loss) = world.submit(&order, 40) else {
+        panic!("no loss was shown");
+    };
+    let version = loss.version + 1;
+    let order =
+        world.recovery(|it| (it.accept_loss, it.told) = (true, Some(Loss { version, ..loss })));
+    assert!(matches!(world.submit(&order, 40), Answer::WouldLose(again) if again == loss));
+    assert_eq!(world.view().era, era);
+    let order = world.recovery(|it| (it.accept_loss, it.told) = (true, Some(loss)));
+    await_done(world, &order);
+    loss
 }
 
 fn highest_tip(world: &World) -> Header {
@@ -198,8 +218,7 @@ fn a_loss_is_accepted_only_when_told_to() {
         world.submit(&order, 2);
         (0..3).for_each(|node| drop(world.reboot(node)));
         stays_pending(&mut world, &order, "--accept-loss");
-        let order = world.recovery(|it| it.accept_loss = true);
-        await_done(&mut world, &order);
+        assert_eq!(accept_named_loss(&mut world).keeps, tip.head());
         assert_eq!(world.stamp().head, tip.head());
     }
 }
@@ -368,7 +387,98 @@ fn an_applied_block_that_a_longer_chain_has_replaced_is_a_loss() {
     (world.nodes[4].applied, world.nodes[4].tip) = (Some(write.head()), Some(write));
     let order = world.recovery(|_| {});
     stays_pending(&mut world, &order, "a later term has gone on without it");
-    let order = world.recovery(|it| it.accept_loss = true);
-    await_done(&mut world, &order);
+    assert_eq!(
+        accept_named_loss(&mut world).anchored,
+        Some(base.height + 1)
+    );
     assert_eq!(world.stamp().head, tip.head());
+}
+
+#[test]
+fn only_missing_writes_need_a_second_order_and_not_empty_blocks() {
+    for versions in [0, 7] {
+        let mut world = World::serving(3);
+        let old = highest_tip(&world);
+        world.version = Some(versions);
+        world.run(2000);
+        world.stop_nodes(0..3);
+        (world.nodes[0].tip, world.nodes[0].script.anchors) = (Some(old.clone()), false);
+        let order = world.recovery(|it| it.accept_loss = true);
+        world.submit(&order, 2);
+        world.reboot(0);
+        match versions {
+            0 => await_done(&mut world, &order),
+            _ => assert_eq!(accept_named_loss(&mut world).versions, Some(versions)),
+        }
+        assert_eq!(world.stamp().head, old.head());
+    }
+}
+
+#[test]
+fn a_loss_waits_for_a_survivor_that_is_still_reading_its_disk() {
+    let (mut world, head) = at_rest();
+    world.stop_nodes(0..5);
+    restart_from(&mut world, vec![Vec::new(); 5]);
+    (world.nodes[0].tip, world.nodes[0].applied) = (Some(block(head.term, 1)), None);
+    world.nodes[1].script.opens = false;
+    (0..2).for_each(|node| drop(world.reboot(node)));
+    let order = world.recovery(|it| (it.accept_empty, it.accept_loss) = (true, true));
+    stays_pending(&mut world, &order, "has not yet shown its data");
+    world.nodes[1].script.opens = true;
+    await_done(&mut world, &order);
+    assert_eq!(world.stamp().head, head.head());
+}
+
+#[test]
+fn no_recovery_ends_without_a_member_that_has_a_whole_state() {
+    for are_revoked in [false, true] {
+        let (mut world, _) = at_rest();
+        let order = world.recovery(|it| it.accept_loss = true);
+        world.stop_nodes(0..5);
+        world.submit(&order, 2);
+        for node in 0..5 {
+            match are_revoked {
+                true => world.must(Action::Revoke(Revocation::Node(world.nodes[node].id()))),
+                false => world.nodes[node].tip = None,
+            }
+            world.reboot(node);
+        }
+        let why = if are_revoked {
+            "every member is revoked"
+        } else {
+            "a whole state"
+        };
+        stays_pending(&mut world, &order, why);
+    }
+}
+
+#[test]
+fn a_first_log_makes_a_second_secret_only_if_nothing_remembers_and_no_recovery_keeps_that() {
+    for remembers in [true, false] {
+        let world = World::with_replicas(5);
+        let first_logs = disks(&world);
+        let mut world = world.with_members(3);
+        let first = world.view().secret;
+        world.stop_nodes(0..3);
+        if remembers {
+            world.genesis = Genesis::Made(first.hash().unwrap());
+        }
+        restart_from(&mut world, first_logs);
+        world.add_nodes(3);
+        world.run(10_000);
+        assert_eq!(world.view().secret == SecretState::Unclaimed, remembers);
+        let order = world.recovery(|it| it.accept_loss = true);
+        if remembers {
+            stays_pending(&mut world, &order, "a view with the master secret");
+        }
+        world.script(0..6, |it| it.anchors = false);
+        world.submit(&order, 1);
+        (0..3).for_each(|node| drop(world.reboot(node)));
+        if remembers {
+            await_done(&mut world, &order);
+            assert_eq!(world.view().secret, first);
+        } else {
+            stays_pending(&mut world, &order, "more than one master secret");
+        }
+    }
 }

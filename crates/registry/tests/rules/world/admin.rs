@@ -90,6 +90,8 @@ impl World {
             dead: Vec::new(),
             accept_empty: false,
             accept_loss: false,
+            secret: None,
+            told: None,
         };
         edit(&mut recover);
         let order = self.draft(Action::Recover(recover));

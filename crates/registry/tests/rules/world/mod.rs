@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use kedge_core::{
     attest::{Enclave, PlatformCredential, Role},
     format::Format,
+    genesis::Genesis,
     ids::*,
     log::Header,
     session::*,
@@ -40,6 +41,10 @@ pub struct World {
     packets: BTreeMap<(u64, u64), Packet>,
     counter: u64,
     replies: Vec<Reply>,
+    /// What a replica's folder remembers when it starts.
+    pub genesis: Genesis,
+    /// What anchors say.
+    pub version: Option<u64>,
 }
 
 pub struct Replica {
@@ -115,6 +120,8 @@ impl World {
             packets: BTreeMap::new(),
             counter: 0,
             replies: Vec::new(),
+            genesis: Genesis::Unknown,
+            version: None,
             keys,
             rng,
         };
@@ -157,7 +164,9 @@ impl World {
             ),
             seed: seed("boot", self.counter as usize),
         };
-        let mut registry = Registry::new(config, &self.replicas[slot].disk).unwrap();
+        let mut registry = Registry::new(config, &self.replicas[slot].disk)
+            .unwrap()
+            .knowing(self.genesis);
         for (other, process) in self.replicas.iter_mut().flat_map(|it| &mut it.process) {
             process.replica_connected(id);
             registry.replica_connected(*other);
@@ -464,6 +473,7 @@ impl World {
             .take_if(|(anchor, _)| anchor.term != stamp.term);
         let first = Anchor {
             lifetimes_from_ms: None,
+            version: None,
             term: stamp.term,
             base: stamp.head,
             head: stamp.head,
@@ -477,7 +487,7 @@ impl World {
         let header = block(stamp.term, anchor.head.height + 1);
         (anchor.head, *due) = (header.head(), now + 200);
         let (mut anchor, from, home) = (anchor.clone(), node.boot.id, node.boot.home);
-        anchor.storers.epoch = view.epoch;
+        (anchor.storers.epoch, anchor.version) = (view.epoch, self.version);
         for node in self
             .nodes
             .iter_mut()

@@ -40,6 +40,7 @@ pub struct Script {
     pub claims: bool,
     pub holds: bool,
     pub acks: bool,
+    pub opens: bool,
     pub anchors: bool,
     pub stalled_term: Option<u64>,
     pub clock_ahead_ms: u64,
@@ -76,6 +77,7 @@ impl Default for Script {
             claims: true,
             holds: true,
             acks: true,
+            opens: true,
             anchors: true,
             stalled_term: None,
             clock_ahead_ms: 0,
@@ -286,7 +288,7 @@ impl Node {
             attempt,
             view: self.view.clone(),
             stamp: self.boot.stamp,
-            disk: (!self.boot.keys.is_empty()).then_some(disk),
+            disk: (!self.boot.keys.is_empty() && self.script.opens).then_some(disk),
         }))
     }
 }

@@ -1,0 +1,40 @@
+//! What a recovery would give up, as the admins are shown it and sign for it.
+
+use std::fmt;
+
+use kedge_core::log::Head;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The block to resume from.
+    pub keeps: Head,
+    /// The highest version that it has.
+    pub version: u64,
+    /// The height of the highest anchored block that it may lack. `None` if no record is left.
+    pub anchored: Option<u64>,
+    /// How many versions a majority had stored above `version`, if the registry remembers.
+    pub versions: Option<u64>,
+}
+
+impl std::error::Error for Loss {}
+
+impl fmt::Display for Loss {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.keeps.height {
+            0 => f.write_str("every stored secret")?,
+            height => write!(
+                f,
+                "every write after version {}, which is in block {height} ({:.8})",
+                self.version, self.keeps.hash
+            )?,
+        }
+        if let Some(anchored) = self.anchored {
+            write!(f, "; the log had reached block {anchored}")?;
+        }
+        match self.versions {
+            Some(count) => write!(f, ", with {count} more versions"),
+            None => Ok(()),
+        }
+    }
+}
