@@ -12,6 +12,7 @@ use tokio::{
 };
 
 use super::log::StandingLog;
+use crate::genesis::Memory;
 use crate::{metrics, process::Timer};
 
 /// Events between two polls. Those in one batch share a confirm or a block.
@@ -35,14 +36,16 @@ pub(super) struct Driver {
     outlets: Outlets,
     known_epoch: Option<u64>,
     log: StandingLog,
+    memory: Memory,
 }
 
 impl Driver {
-    pub(super) fn new(node: Node, outlets: Outlets) -> Self {
+    pub(super) fn new(node: Node, outlets: Outlets, memory: Memory) -> Self {
         Self {
             gate: node.gate().clone(),
             node,
             outlets,
+            memory,
             known_epoch: None,
             log: StandingLog::default(),
         }
@@ -86,6 +89,7 @@ impl Driver {
             && self.known_epoch.replace(view.epoch) != Some(view.epoch)
         {
             self.outlets.know(view);
+            self.memory.note(view);
         }
         self.log.note(standing.refusal(), now);
     }

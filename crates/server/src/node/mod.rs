@@ -30,6 +30,8 @@ use crate::{
     boot::{Boot, fresh_seed},
     config::{ConfigFile, NodeConfig, check_slots},
     data::{self, DataLock},
+    files,
+    genesis::Memory,
     metrics,
     process::{self, StopSignals},
 };
@@ -70,7 +72,9 @@ async fn serve(config: NodeConfig) -> Result<()> {
     let clients = process::listen("client.listen", config.client.listen).await?;
     let monitor = metrics::listen(config.metrics).await?;
 
+    let memory = Memory::of(files::folder_of(&config.trust_root), &boot.root)?;
     let node = new_node(&config, &boot, peers.local_addr()?, clients.local_addr()?)?;
+    let node = node.knowing(memory.genesis());
     let id = node.gate().node;
 
     let threads = config
@@ -132,7 +136,7 @@ async fn serve(config: NodeConfig) -> Result<()> {
         nonce,
         events: events.clone(),
     };
-    let driver = tokio::spawn(Driver::new(node, outlets).run(link_queue, local_queue));
+    let driver = tokio::spawn(Driver::new(node, outlets, memory).run(link_queue, local_queue));
 
     signals.next().await;
     tracing::info!("stopping once clients have their answers; signal again to stop at once");
