@@ -13,6 +13,8 @@ mod breaks;
 mod candidate;
 mod census;
 mod clock;
+#[cfg(test)]
+mod compatibility;
 mod desk;
 mod fellows;
 mod lead;

@@ -71,13 +71,24 @@ impl Cluster {
         cluster
     }
 
+    /// Like [`Self::start`], made and run by another `kedge`.
+    pub fn of_release(executable: &Path) -> Self {
+        let mut cluster = Self::launch_as(executable, &["--nodes", "3"]);
+        cluster.await_manifest();
+        cluster
+    }
+
     /// Does not wait.
     pub fn launch(arguments: &[&str]) -> Self {
+        Self::launch_as(KEDGE.as_ref(), arguments)
+    }
+
+    fn launch_as(executable: &Path, arguments: &[&str]) -> Self {
         // The space shows up any path that is not quoted.
         let folder = TempDir::with_prefix("kedge test ").unwrap();
         Self {
             manifest: Manifest::default(),
-            dev: run_dev(KEDGE.as_ref(), folder.path(), arguments),
+            dev: run_dev(executable, folder.path(), arguments),
             restarted: Vec::new(),
             folder,
         }

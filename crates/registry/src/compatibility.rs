@@ -1,0 +1,28 @@
+//! Replicas of two releases share one log, so at format 1 each command must do what it did in 0.1.0.
+//!
+//! Each line of the file is from that release's simulator or tests: a name, a snapshot, a command,
+//! and the hash of the snapshot after it.
+
+use kedge_consensus::StateMachine;
+use kedge_core::{ids::Hash, wire};
+
+use crate::state::State;
+
+#[test]
+fn each_command_of_the_first_release_does_what_it_did_there() {
+    let mut differing = Vec::new();
+    for line in include_str!("../tests/releases/0.1.0.txt").lines() {
+        let [name, before, command, after] = Vec::from_iter(line.split(' '))[..] else {
+            panic!("a line has four words");
+        };
+        let before = hex::decode(before).unwrap();
+        let mut state: State = wire::decode(&before).unwrap();
+        state.restore(&before).unwrap();
+        assert!(state.snapshot() == before, "{name}: the snapshot's layout");
+        state.apply(&hex::decode(command).unwrap());
+        if Hash::of_bytes(&state.snapshot()).to_string() != after {
+            differing.push(name);
+        }
+    }
+    assert_eq!(differing, [""; 0]);
+}

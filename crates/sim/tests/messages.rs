@@ -1,0 +1,34 @@
+//! Format 1's layout is frozen: each kind of message that release 0.1.0 sent reads and writes the same.
+
+use kedge_core::{
+    session::{ToNode, ToRegistry},
+    wire,
+};
+use kedge_node::Envelope;
+use kedge_registry::{
+    PeerMessage,
+    admin::{Reply, Request},
+};
+use serde::{Serialize, de::DeserializeOwned};
+
+fn written_again<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<Vec<u8>> {
+    Some(wire::encode(&wire::decode::<T>(bytes).ok()?))
+}
+
+#[test]
+fn each_message_of_the_first_release_keeps_its_bytes() {
+    for line in include_str!("releases/0.1.0.txt").lines() {
+        let (kind, bytes) = line.split_once(' ').unwrap();
+        let bytes = hex::decode(bytes).unwrap();
+        let again = match kind {
+            "Envelope" => written_again::<Envelope>(&bytes),
+            "ToRegistry" => written_again::<ToRegistry>(&bytes),
+            "ToNode" => written_again::<ToNode>(&bytes),
+            "PeerMessage" => written_again::<PeerMessage>(&bytes),
+            "Request" => written_again::<Request>(&bytes),
+            "Reply" => written_again::<Reply>(&bytes),
+            _ => panic!("{kind} is no kind of message"),
+        };
+        assert!(again == Some(bytes), "{line}");
+    }
+}
