@@ -145,6 +145,17 @@ impl fmt::Display for UriMapping {
     }
 }
 
+impl fmt::Display for Rates {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [derives, reads, writes] = [self.derives, self.reads, self.writes]
+            .map(|rate| rate.map_or("the default".into(), |rate| rate.to_string()));
+        write!(
+            f,
+            "{derives} derives, {reads} reads and {writes} writes a second"
+        )
+    }
+}
+
 impl Default for Quota {
     fn default() -> Self {
         Self {
@@ -255,12 +266,6 @@ impl Policy {
             return Err(Error::new(Code::Forbidden, why));
         }
         Ok(app)
-    }
-
-    pub fn keeps_revocations_of(&self, older: &Self) -> bool {
-        let mut merged = self.clone();
-        merged.keep_revocations_of_format_1(older);
-        merged == *self
     }
 
     /// Without the revoked clients' ids, which may be millions. It is fit only to be shown.

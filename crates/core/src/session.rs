@@ -94,6 +94,9 @@ pub struct Anchor {
     pub version: Option<u64>,
     /// The earliest cluster time from which a lifetime counts, in the blocks that this would anchor.
     pub lifetimes_from_ms: Option<u64>,
+    /// Of the head's block.
+    #[serde(with = "since_2")]
+    pub floor: u64,
 }
 
 /// The registry anchors no lifetime that counts from longer ago than this. So it does not matter what

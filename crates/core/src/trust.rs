@@ -230,6 +230,10 @@ impl RegistryRoot {
         self.0.subkey("kedge node ca", &[])
     }
 
+    pub fn admin_log_key(&self) -> SecretKey {
+        self.0.subkey("kedge admin log", &[])
+    }
+
     /// A node's keys, one for each generation up to `newest`.
     pub fn node_keys(&self, node: &NodeId, newest: u32) -> Vec<SecretKey> {
         let base = self.0.subkey("kedge node key", &node.0);

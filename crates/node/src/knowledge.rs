@@ -147,6 +147,7 @@ impl Knowledge {
 
     /// Returns the view that `update` leads to, if that is newer than this node's and truly sealed.
     pub fn next_view(&mut self, update: ViewUpdate, cx: &Context) -> Option<Arc<View>> {
+        let is_whole = matches!(update, ViewUpdate::Whole(_));
         let signed = match update {
             ViewUpdate::Whole(signed) => signed,
             ViewUpdate::Changes {
@@ -171,7 +172,7 @@ impl Knowledge {
         }
         let seal = signed.seal.verify(&self.registry, &cx.cluster).ok()?;
         // † Changes that lead from this node's view to another than the sealed one are from a fork.
-        if *seal != signed.view.seal() || self.is_retold(&signed.view, cx) {
+        if *seal != signed.view.seal() || self.is_retold(&signed.view, is_whole, cx) {
             tracing::error!(epoch = seal.epoch, "the registry has been rolled back");
             self.rolled_back = self.rolled_back.max(Some(signed.view.era));
             return None;
@@ -187,7 +188,7 @@ impl Knowledge {
 
     /// Whether a view cannot follow from the last one seen, although its epoch is higher: it has
     /// lost a revocation, or it seats this boot in an epoch that an earlier boot had already seen.
-    fn is_retold(&self, view: &View, cx: &Context) -> bool {
+    fn is_retold(&self, view: &View, is_whole: bool, cx: &Context) -> bool {
         let is_first = cx.view.epoch == 0;
         let seen = match self.signed_view() {
             Some(kept) if is_first => &kept.view,
@@ -197,10 +198,7 @@ impl Knowledge {
             view.seat_of(&cx.me)
                 .is_some_and(|seat| view.seated_since(seat, seen.epoch))
         };
-        let is_forgetful = || {
-            !Arc::ptr_eq(&view.policy, &seen.policy)
-                && !view.policy.keeps_revocations_of(&seen.policy)
-        };
+        let is_forgetful = || is_whole && !view.keeps_revocations_of(seen);
         view.era == seen.era && (is_forgetful() || (is_first && is_seated_early()))
     }
 

@@ -4,6 +4,8 @@
 
 mod loss;
 
+mod revocations;
+
 use std::{fmt, sync::Arc};
 
 use kedge_core::{
@@ -11,14 +13,18 @@ use kedge_core::{
     crypto::{Signature, SigningKey, Statement},
     format::{Format, since_2},
     ids::{AppName, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
-    policy::{ClientCa, Quota},
+    policy::{ClientCa, Quota, Rates},
     session::Stamp,
     status::{Refusal, Report},
     trust::{Endorsed, Succession},
     view::View,
 };
 pub use loss::Loss;
+pub use revocations::{Destruction, Instances, Revocation};
 use serde::{Deserialize, Serialize};
+
+/// What an order is pending for when [`Call::Insist`] can help.
+pub const NOT_TAKEN_UP: &str = "the sequencer has not yet taken it up";
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Request {
@@ -69,6 +75,11 @@ pub enum Call {
     Order(Box<Endorsed<Order>>),
     /// The audit trails of these nodes, and of all others that have reported one.
     Audit(Vec<NodeId>),
+    /// Some admin actions, oldest first, that end with the one of this number.
+    ActionsThrough(u64),
+    /// An order again, from an admin whose own clock says that it is taking too long. If it waits
+    /// for the sequencer to take it up, this ends the term.
+    Insist(Box<Endorsed<Order>>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -107,8 +118,8 @@ pub struct Trail {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Order {
     pub nonce: Nonce,
-    /// With `after`, from a [`Status`]. The order lapses at a recovery, or 1,024 actions later.
-    /// Permanent revocations and recoveries ignore both.
+    /// With `after`, from a [`Status`]. The order lapses at a recovery, or after 1,024
+    /// others that needed the threshold. Revocations and recoveries ignore both.
     pub era: u32,
     pub after: u64,
     pub action: Action,
@@ -157,12 +168,36 @@ pub enum Action {
     /// Ends the way back to releases that can't read this format.
     RaiseFormat(Format),
     SetTime(SetTime),
+    /// Undoes a revocation.
+    Restore(Revocation),
+    Destroy(AppName, Destruction),
+    SetRates(AppName, Rates),
 }
 
 impl Action {
+    /// † Only what the threshold can undo, and so nothing that destroys.
+    pub fn needs_one_admin(&self) -> bool {
+        matches!(
+            self,
+            Self::Revoke(_) | Self::Destroy(_, Destruction::CallOff)
+        )
+    }
+
+    /// Whether it can take away a client's right to write.
+    pub(crate) fn cuts_clients(&self) -> bool {
+        match self {
+            Self::Revoke(revocation) => revocation.cuts_clients(),
+            _ => matches!(self, Self::AddClientCa(_)),
+        }
+    }
+
     /// The format that the cluster must be at.
     pub fn format(&self) -> Format {
         match self {
+            Self::Revoke(Revocation::Instances(..))
+            | Self::Restore(_)
+            | Self::Destroy(..)
+            | Self::SetRates(..) => Format::V2,
             Self::CreateApps(_)
             | Self::SetQuota(..)
             | Self::AllowRelease(_)
@@ -179,18 +214,6 @@ impl Action {
             Self::SetTime(_) => Format::V2,
         }
     }
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Revocation {
-    App(AppName),
-    Instance(AppName, String),
-    Node(NodeId),
-    /// Also takes the slots of the platforms that it certified.
-    Issuer(PublicKey),
-    Release(Hash),
-    /// By the hash of its certificate. The only one that a later order can undo.
-    ClientCa(Hash),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -402,6 +425,9 @@ impl fmt::Display for Action {
             ),
             Self::RaiseFormat(format) => write!(f, "raise the format to {format}"),
             Self::Revoke(revocation) => write!(f, "revoke {revocation}"),
+            Self::Restore(revocation) => write!(f, "restore {revocation}"),
+            Self::Destroy(app, step) => step.describe(app, f),
+            Self::SetRates(app, rates) => write!(f, "limit app {app} at each node to {rates}"),
             Self::Recover(recover) => {
                 write!(
                     f,
@@ -416,17 +442,4 @@ impl fmt::Display for Action {
 
 fn plural(count: usize) -> &'static str {
     if count == 1 { "" } else { "s" }
-}
-
-impl fmt::Display for Revocation {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::App(app) => write!(f, "app {app}"),
-            Self::Instance(app, instance) => write!(f, "instance {instance:?} of app {app}"),
-            Self::Node(node) => write!(f, "node {node}"),
-            Self::Issuer(key) => write!(f, "issuer {key}"),
-            Self::Release(release) => write!(f, "release {release}"),
-            Self::ClientCa(hash) => write!(f, "client CA {hash}"),
-        }
-    }
 }

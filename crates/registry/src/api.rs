@@ -5,7 +5,7 @@ pub use kedge_core::clock::Clock;
 use kedge_core::{
     attest::{AttestError, Attestation},
     crypto::SecretKey,
-    ids::{IncarnationId, NodeId},
+    ids::{Hash, IncarnationId, NodeId},
     session::ToNode,
     trust::{RegistryRoot, TrustRoot},
 };
@@ -33,6 +33,9 @@ pub enum Output {
     ToAdmin(IncarnationId, admin::Reply),
     /// Write and sync, then call `stored`. If that fails, stop the process. One at a time.
     Store(Store),
+    /// Write and sync the admin log's file of this name, or without bytes read it. Then call
+    /// `shelved`, even if that fails.
+    Shelf(Hash, Option<Vec<u8>>),
 }
 
 #[derive(Debug)]

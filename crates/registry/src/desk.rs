@@ -1,6 +1,8 @@
 //! A replica's side of its talk with admins.
 
-use std::{collections::BTreeMap, time::Duration};
+mod shelf;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kedge_consensus::Authorisation;
 use kedge_core::{
@@ -9,11 +11,13 @@ use kedge_core::{
     trust::Endorsed,
     wire,
 };
+pub(crate) use shelf::Shelf;
 
 use crate::{
     Clock, Output, Registry,
     admin::{
-        Action, Answer, Call, Loss, Order, Recover, Reply, Request, Session, SessionLink, Trail,
+        Action, Answer, Call, Loss, NOT_TAKEN_UP, Order, Recover, Reply, Request, Session,
+        SessionLink, Trail,
     },
     candidate::{Lineage, MAX_SLOTS},
     message::Errand,
@@ -28,8 +32,8 @@ const RESEND_RECOVERY_AFTER: Duration = Duration::from_millis(10);
 /// As long as the group's own leave for a cold start lasts.
 const RECOVERY_LAPSES_AFTER: Duration = Duration::from_secs(60);
 /// Only admins get this far, and none waits for longer than `PATIENCE`.
-const MAX_CALLS: usize = 256;
-/// Enough to create 30,000 apps.
+const MAX_CALLS: usize = 1024;
+/// Enough to create 30,000 apps, or to revoke 130,000 instances.
 const MAX_ORDER_BYTES: usize = 1 << 20;
 const MAX_SUCCESSIONS: usize = 256;
 /// Group numbers count seconds from the start of 2026, and so last until 2094.
@@ -56,7 +60,8 @@ struct OpenCall {
 
 enum Wish {
     Status,
-    Actions,
+    /// Through this number.
+    Actions(u64),
     Audit(Vec<NodeId>),
     Order(Box<Pending>),
 }
@@ -65,6 +70,7 @@ struct Pending {
     signed: SignedOrder,
     hash: Hash,
     send_at: Duration,
+    insists: bool,
 }
 
 /// A recovery that answered this replica's challenge, until the new group has recorded it.
@@ -91,6 +97,7 @@ impl Pending {
             hash: signed.order.hash(),
             signed,
             send_at: Duration::ZERO,
+            insists: false,
         }
     }
 }
@@ -127,12 +134,14 @@ impl Registry {
         if !self.is_admin(from, session) {
             return Err(NO_ADMIN.into());
         }
+        let insists = matches!(call, Call::Insist(_));
         let endorsed = match call {
             Call::Status => return Ok(Wish::Status),
-            Call::Actions => return Ok(Wish::Actions),
+            Call::Actions => return Ok(Wish::Actions(u64::MAX)),
+            Call::ActionsThrough(last) => return Ok(Wish::Actions(last)),
             Call::Audit(nodes) if nodes.len() <= MAX_SLOTS => return Ok(Wish::Audit(nodes)),
             Call::Audit(_) => return Err("name at most 5,000 nodes at a time".into()),
-            Call::Order(endorsed) => endorsed,
+            Call::Order(endorsed) | Call::Insist(endorsed) => endorsed,
         };
         if wire::encode(&endorsed).len() > MAX_ORDER_BYTES {
             return Err("an order is at most 1 MiB: split it".into());
@@ -143,7 +152,7 @@ impl Registry {
         {
             self.take_recovery(&order, recover)?;
         }
-        Ok(Wish::Order(Box::new(order)))
+        Ok(Wish::Order(Box::new(Pending { insists, ..order })))
     }
 
     fn is_admin(&self, from: IncarnationId, session: &Session) -> bool {
@@ -227,11 +236,11 @@ impl Registry {
         let is_late = self.now() >= call.until;
         match &mut call.wish {
             Wish::Status if is_confirmed || is_late => {
-                Some(Answer::Status(Box::new(self.status_as(is_confirmed))))
+                let mut status = self.status_as(is_confirmed);
+                Arc::make_mut(&mut status.view).policy = Arc::new(status.view.policy.outline());
+                Some(Answer::Status(Box::new(status)))
             }
-            Wish::Actions if is_confirmed => {
-                Some(Answer::Actions(self.state().actions.clone().into()))
-            }
+            Wish::Actions(last) if is_confirmed && !is_late => self.records_through(*last),
             // Keys go only to one who is an admin in the confirmed state.
             Wish::Audit(_) if is_confirmed && !self.is_admin(call.from, &call.session) => {
                 Some(Answer::Refused(NO_ADMIN.into()))
@@ -239,7 +248,7 @@ impl Registry {
             Wish::Audit(nodes) if is_confirmed => Some(Answer::Audit(self.trails(nodes))),
             Wish::Order(order) if is_confirmed => self
                 .pursue(order)
-                .or_else(|| is_late.then(|| Answer::Pending(self.obstacle()))),
+                .or_else(|| is_late.then(|| Answer::Pending(self.obstacle_to(order)))),
             _ => is_late.then(|| Answer::Pending(self.obstacle())),
         }
     }
@@ -270,6 +279,15 @@ impl Registry {
                 None if is_recovery => state.is_open().then_some(Answer::Done {
                     epoch: state.view.epoch,
                 }),
+                // † Until then the sequencer may not know of it, and take the client's writes.
+                None if order.signed.order.action.cuts_clients()
+                    && !state.is_judged(record.epoch) =>
+                {
+                    if std::mem::take(&mut order.insists) {
+                        self.tell_leader(Errand::Insist(record.epoch));
+                    }
+                    None
+                }
                 None => Some(Answer::Done {
                     epoch: record.epoch,
                 }),
@@ -296,6 +314,13 @@ impl Registry {
         if self.now() >= order.send_at {
             order.send_at = self.now() + resend_after;
             self.tell_leader(Errand::Order(Box::new(order.signed.clone())));
+        }
+    }
+
+    fn obstacle_to(&self, order: &Pending) -> String {
+        match self.state().record_of(&order.hash) {
+            Some(_) if self.state().is_open() => NOT_TAKEN_UP.into(),
+            _ => self.obstacle(),
         }
     }
 

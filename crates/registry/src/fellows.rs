@@ -86,8 +86,8 @@ impl Fellows {
 
     pub fn disconnected(&mut self, id: &IncarnationId) {
         self.links.remove(id);
-        // A process stays known while there is room, so that revoking the release that the group
-        // runs stops new boots, and not the group at its next broken link.
+        // A process stays known while there is room, so that a group that is part way through an
+        // upgrade from a revoked release does not stop at its next broken link.
         if self.attested.len() > MAX_LINKS {
             self.attested.retain(|id, _| self.links.contains(id));
         }
@@ -113,9 +113,13 @@ impl Fellows {
             if !pass.is_ok_and(|pass| pass.incarnation == from) {
                 return Err("it does not hold the registry root".into());
             }
-            Lineage::of(&hello.attestation.release.successions)
-                .check_release(&fellow.release, policy)
-                .map_err(|why| format!("its release is not allowed ({why}): upgrade it"))?;
+            // It is no worse than this process, and the group must be able to restart and restore it.
+            let own = self.hello.attestation.verdict.unverified().0.measurement;
+            if self.format == Format::V1 || fellow.release != own {
+                Lineage::of(&hello.attestation.release.successions)
+                    .check_release(&fellow.release, policy)
+                    .map_err(|why| format!("its release is not allowed ({why}): upgrade it"))?;
+            }
             if fellow.reads < self.format {
                 return Err(format!("it can't read format {}: upgrade it", self.format));
             }

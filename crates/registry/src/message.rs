@@ -28,6 +28,9 @@ pub(crate) enum Body {
     Consensus(kedge_consensus::Message),
     Gossip(Gossip),
     Errand(Errand),
+    /// For the file of a volume of the admin log.
+    WantVolume(Hash),
+    Volume(Hash, Vec<u8>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -73,4 +76,7 @@ pub(crate) enum Errand {
     Fenced(NodeId, IncarnationId, Box<Fenced>),
     /// With the time from which its lifetimes count.
     Carry(Carry, Option<u64>),
+    /// An admin wants the revocations through this epoch to hold now.
+    Insist(u64),
+    Shelved(u8, Hash),
 }

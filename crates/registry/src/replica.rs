@@ -21,7 +21,7 @@ use crate::{
     breaks::Breaks,
     census::Census,
     clock::Timer,
-    desk::Desk,
+    desk::{Desk, Shelf},
     fellows::{Fellow, Fellows},
     lead::Leader,
     log_file::LogFile,
@@ -56,6 +56,7 @@ pub struct Registry {
     pub(crate) publisher: Publisher,
     pub(crate) nodes: Nodes,
     pub(crate) desk: Desk,
+    pub(crate) shelf: Shelf,
     pub(crate) leader: Option<Leader>,
     pub(crate) timer: Timer,
     pub(crate) breaks: Breaks,
@@ -115,6 +116,7 @@ impl Registry {
             publisher: Publisher::new(key, cluster, view.clone()),
             nodes: Nodes::new(config.seed.subkey("kedge attestation nonces", &[])),
             desk: Desk::new(Nonce::random(&mut rng), group.machine().action_count()),
+            shelf: Shelf::new(root.admin_log_key()),
             rounds: Rounds::default(),
             leader: None,
             timer: Timer::default(),
@@ -192,6 +194,8 @@ impl Registry {
                 self.group.receive(clock.since_boot, peer, message);
                 self.follow_view();
             }
+            (Body::WantVolume(name), Some(_)) => self.lend_volume(from, name),
+            (Body::Volume(name, file), Some(_)) => self.take_volume(name, &file),
             (Body::Gossip(gossip), Some(_)) => self.hear(from, gossip),
             (Body::Errand(errand), Some(_)) => self.lead(|leader, cx| leader.run(cx, errand)),
         }
@@ -360,6 +364,7 @@ impl Registry {
     fn tick(&mut self, now: Duration) {
         self.census.expire(now);
         self.lead(Leader::tick);
+        self.tend_shelf(now);
         if now >= self.greet_at {
             self.greet_at = now + GREET_EVERY;
             let links: Vec<_> = self.fellows.links().collect();

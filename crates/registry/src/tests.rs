@@ -121,9 +121,9 @@ fn a_fellow_needs_its_own_pass_an_allowed_release_and_the_pinned_platform() {
         View::first(&keys.trust),
         process(1),
     );
-    let hello = |platform: &str, signer: &SigningKey, incarnation| {
+    let hello_from = |release, platform: &str, signer: &SigningKey, incarnation| {
         let credential = keys.credential(seed(platform, 1), "a", Role::Replica { slot: 1 });
-        let enclave = keys.enclave(&credential, &keys.release(RELEASE));
+        let enclave = keys.enclave(&credential, &keys.release(release));
         let pass = ReplicaPass {
             slot: 1,
             incarnation,
@@ -134,6 +134,7 @@ fn a_fellow_needs_its_own_pass_an_allowed_release_and_the_pinned_platform() {
             pins: Pins::of(&view),
         }
     };
+    let hello = |platform, signer: &_, id| hello_from(RELEASE, platform, signer, id);
     let good = hello("replica", &registry, id);
     let is_heard = |hello, view: &View| {
         let mut fellows = Fellows::new(good.clone(), Format::NEWEST);
@@ -146,9 +147,14 @@ fn a_fellow_needs_its_own_pass_an_allowed_release_and_the_pinned_platform() {
     assert!(!is_heard(hello("unpinned", &registry, id), &view));
 
     let mut revoked = view.clone();
-    let revocation = PolicyChange::Release(RELEASE, ReleaseState::Revoked);
+    let other = Hash([2; 32]);
+    let revocation = PolicyChange::Release(other, ReleaseState::Revoked);
     revoked.advance(&[Change::Policy(revocation)]);
-    assert!(!is_heard(good.clone(), &revoked));
+    assert!(is_heard(hello_from(other, "replica", &registry, id), &view));
+    assert!(!is_heard(
+        hello_from(other, "replica", &registry, id),
+        &revoked
+    ));
 }
 
 fn keys() -> Keys {
@@ -198,6 +204,7 @@ fn anchor(state: &mut State, height: u64, seats: &[Seat], epoch: u64) {
 
 fn first_terms_anchor(height: u64, seats: &[Seat], epoch: u64) -> Anchor {
     Anchor {
+        floor: 0,
         lifetimes_from_ms: None,
         version: None,
         known_height: 0,

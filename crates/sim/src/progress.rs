@@ -158,7 +158,10 @@ impl World {
             return Some(refusals.join(", "));
         }
         let view = self.oracle.view()?;
-        let is_settled = view.slots.len() == self.in_service().count()
+        // A revoked member's slot stays while it makes up `min_nodes`.
+        let banned = view.slots.values().filter(|slot| view.is_banned(slot));
+        let kept = (self.in_service().count() + banned.count()).min(view.policy.min_nodes.into());
+        let is_settled = view.slots.len() == self.in_service().count().max(kept)
             && view.slots.values().all(|slot| !slot.leaving);
         if !is_settled {
             return Some("the view still has a slot that should go".to_owned());

@@ -108,7 +108,7 @@ impl Policy {
     }
 
     /// Format 1's revocations are for good, so merging them is a union.
-    pub fn keep_revocations_of_format_1(&mut self, other: &Self) {
+    pub(crate) fn keep_revocations_of_format_1(&mut self, other: &Self) {
         self.banned_platforms.extend(&other.banned_platforms);
         self.revoked_issuers.extend(&other.revoked_issuers);
         let releases = other.releases.iter();

@@ -1,13 +1,14 @@
 //! `kedge admin`: who the admins are, and what they have done.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Result, ensure};
 use clap::{Subcommand, value_parser};
 use kedge_core::{
+    format::Format,
     ids::PublicKey,
     trust::{AdminSet, Endorsed, Succession},
 };
@@ -41,7 +42,14 @@ pub enum Command {
         threshold: u8,
     },
     /// Show the newest admin actions
-    Log,
+    Log {
+        /// Show every one
+        #[arg(long)]
+        all: bool,
+        /// Show those from this number on
+        #[arg(long, value_name = "N", conflicts_with = "all")]
+        from: Option<u64>,
+    },
 }
 
 impl Command {
@@ -70,7 +78,10 @@ impl Command {
                 let admins = Endorsed::unsigned(admins, policy.successions.clone());
                 proposal::propose(operator, Change::Admins(admins), None)
             }
-            Self::Log => Ok(log(&Registry::connect(operator)?.actions()?)),
+            Self::Log { all, from } => {
+                let from = from.or(all.then_some(1));
+                Ok(log(&actions(&Registry::connect(operator)?, from)?))
+            }
         }
     }
 }
@@ -121,6 +132,33 @@ fn list(admins: &AdminSet, own: PublicKey) -> Report {
     Report::new(text, json)
 }
 
+/// Goes back along the chain from the newest, checking each link.
+fn actions(registry: &Registry, from: Option<u64>) -> Result<Vec<ActionRecord>> {
+    let mut records = VecDeque::from(registry.actions(None)?);
+    let Some(from) = from else {
+        return Ok(records.into());
+    };
+    let is_format_1 = registry.any_status()?.view.format == Format::V1;
+    while let Some(first) = records.front().filter(|it| it.number > from.max(1))
+        && !is_format_1
+    {
+        let (last, previous) = (first.number - 1, first.previous);
+        let earlier = registry.actions(Some(last))?;
+        // Format 1 had forgotten them.
+        let Some(link) = earlier.last() else { break };
+        ensure!(
+            link.hash() == previous,
+            "the admin log's chain breaks after order {last}; if `recover` just ran, try again"
+        );
+        earlier
+            .into_iter()
+            .rev()
+            .for_each(|it| records.push_front(it));
+    }
+    records.retain(|record| record.number >= from);
+    Ok(records.into())
+}
+
 fn log(records: &[ActionRecord]) -> Report {
     let rows = records.iter().map(|record| {
         let signers: Vec<_> = record
@@ -139,6 +177,9 @@ fn log(records: &[ActionRecord]) -> Report {
             record.description.clone() + &refusal.unwrap_or_default(),
         ]
     });
-    let text = table(["NUMBER", "TIME", "SIGNERS", "ACTION"], rows);
+    let mut text = table(["NUMBER", "TIME", "SIGNERS", "ACTION"], rows);
+    if records.first().is_some_and(|first| first.number > 1) {
+        text = format!("Older orders are left out; --all shows each that is kept.\n{text}");
+    }
     Report::new(text, json!({"actions": records}))
 }

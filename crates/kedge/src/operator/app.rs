@@ -1,22 +1,23 @@
-//! `kedge app`: applications, their quotas, and revoking their clients.
+//! `kedge app`: applications, their quotas, rates and standing.
 
-use std::io::{BufRead, IsTerminal, stderr, stdin};
+use std::num::NonZeroU32;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::{Args, Subcommand};
 use kedge_core::{
     error::{Code, Error},
     ids::AppName,
-    policy::{App, Policy, Quota, UriScheme},
+    policy::{App, Fate, Quota, Rates, RevokedClients, Scope},
+    view::View,
 };
-use kedge_registry::admin::{Action, Revocation, Status};
-use kedge_server::x509;
+use kedge_registry::admin::{Action, Status};
 use serde_json::json;
 
 use super::{
     Operator, Registry,
     issue::Issue,
-    proposal::{self, Change},
+    proposal,
+    revocation::{Destroy, Revoke, Target},
 };
 use crate::report::{Report, table};
 
@@ -31,13 +32,18 @@ pub enum Command {
     },
     /// Make a client's certificate and profile. Needs no network
     Issue(Issue),
-    /// Revoke one client for good, or the whole app with all its keys and secrets
-    Revoke {
+    /// Cut off some clients, or the whole app. One admin can, and nothing is deleted
+    Revoke(Revoke),
+    /// Undo a revocation
+    Restore(Target),
+    /// Erase a revoked app's secrets and end its keys, for good, after a wait
+    Destroy(Destroy),
+    /// Change how many requests a second an app may make at each node
+    Rates {
         #[arg(value_name = "NAME")]
         app: AppName,
-        /// Only this client: its instance name, or its whole URI if it is from your own CA
-        #[arg(long, value_parser = parse_instance)]
-        instance: Option<String>,
+        #[command(flatten)]
+        rates: NewRates,
     },
     /// Change what an app may store
     Quota {
@@ -60,25 +66,32 @@ pub struct Limits {
     max_bytes: Option<u64>,
 }
 
+#[derive(Args)]
+#[group(required = true)]
+pub struct NewRates {
+    /// Derived keys
+    #[arg(long, value_name = "N")]
+    derives: Option<NonZeroU32>,
+    #[arg(long, value_name = "N")]
+    reads: Option<NonZeroU32>,
+    #[arg(long, value_name = "N")]
+    writes: Option<NonZeroU32>,
+    /// Go back to the defaults
+    #[arg(long)]
+    reset: bool,
+}
+
 impl Command {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
         match self {
             Self::Create { apps, limits } => create(operator, apps, limits.over(Quota::default())),
             Self::Issue(issue) => issue.run(operator),
-            Self::Revoke { app, instance } => {
-                if instance.is_none() && stdin().is_terminal() && stderr().is_terminal() {
-                    confirm_revocation(&app, stdin().lock())?;
-                }
-                change(operator, &app, |policy, _| {
-                    Ok(Action::Revoke(match instance {
-                        Some(instance) => {
-                            check_instance(policy, &instance)?;
-                            Revocation::Instance(app.clone(), instance)
-                        }
-                        None => Revocation::App(app.clone()),
-                    }))
-                })
-            }
+            Self::Revoke(revoke) => revoke.run(operator),
+            Self::Restore(target) => target.restore(operator),
+            Self::Destroy(destroy) => destroy.run(operator),
+            Self::Rates { app, rates } => change(operator, &app, |_, now| {
+                Ok(Action::SetRates(app.clone(), rates.over(now.rates)))
+            }),
             Self::Quota { app, limits } => change(operator, &app, |_, now| {
                 Ok(Action::SetQuota(app.clone(), limits.over(now.quota)))
             }),
@@ -92,81 +105,57 @@ pub fn create(operator: &mut Operator, apps: Vec<AppName>, quota: Quota) -> Resu
     proposal::order(operator, Action::CreateApps(apps))
 }
 
-/// Forgetting `--instance` must not cost an app its keys.
-fn confirm_revocation(app: &AppName, mut input: impl BufRead) -> Result<()> {
-    eprint!("This ends all keys and secrets of {app}, for good. To go on, type its name: ");
-    let mut typed = String::new();
-    input.read_line(&mut typed)?;
-    ensure!(
-        typed.trim() == app.as_str(),
-        "nothing was revoked; to revoke one client, add --instance"
-    );
-    Ok(())
-}
-
-fn change(
+pub(super) fn change(
     operator: &mut Operator,
     name: &AppName,
-    action: impl FnOnce(&Policy, &App) -> Result<Action>,
+    action: impl FnOnce(&View, &App) -> Result<Action>,
 ) -> Result<Report> {
     let status = Registry::connect(operator)?.status(operator)?;
     let app = status.view.policy.apps.get(name).ok_or_else(|| {
         let why = format!("there is no app {name}; `kedge app list` shows them");
         Error::new(Code::NotFound, why)
     })?;
-    let order = proposal::draft(action(&status.view.policy, app)?, &status);
-    proposal::propose(operator, Change::Order(order), None)
-}
-
-/// A revocation that no certificate could match must fail, or the thief would seem to be cut off.
-fn parse_instance(text: &str) -> Result<String> {
-    ensure!(
-        !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic()),
-        "an instance is printable ASCII with no spaces or line ends, and this is {text:?}"
-    );
-    Ok(text.into())
-}
-
-/// Kedge's own certificates go by the instance in their URI, and other CAs' by the whole URI.
-fn check_instance(policy: &Policy, instance: &str) -> Result<()> {
-    if !instance.contains("://") {
-        return x509::check_instance_name(instance);
-    }
-    let is_mapped = |uris: &UriScheme| match uris {
-        UriScheme::Mapped(mappings) => mappings.iter().any(|it| it.pattern.starts_with("kedge://")),
-        UriScheme::Native => false,
-    };
-    ensure!(
-        !instance.starts_with("kedge://")
-            || policy.client_cas.values().any(|ca| is_mapped(&ca.uris)),
-        "of the URI kedge://APP/INSTANCE/ACCESS, give only INSTANCE"
-    );
-    ensure!(
-        !instance.split('/').any(|it| it == "*" || it == "{app}"),
-        "give one client's whole URI, not a pattern; `kedge ca add` replaces a CA's mappings"
-    );
-    Ok(())
+    proposal::order_at(operator, action(&status.view, app)?, &status)
 }
 
 fn list(status: &Status) -> Report {
-    let apps = &status.view.policy.apps;
-    let rows = apps.iter().map(|(name, app)| {
-        [
+    let policy = &status.view.policy;
+    let count = |scope| (policy.revoked_clients.get(&scope)).map_or(0, RevokedClients::count);
+    let (mut rows, mut json) = (Vec::new(), json!({"apps": policy.apps}));
+    for (name, app) in policy.apps.iter() {
+        let revoked = app.revoked_instances.len() + count(Scope::App(app.id));
+        json["apps"][name.as_str()]["revoked_clients"] = revoked.into();
+        let state = match (app.fate, app.revoked) {
+            (Fate::Destroyed, _) => "destroyed",
+            (Fate::Doomed { .. }, _) => "to be destroyed",
+            (Fate::Kept, true) => "revoked",
+            (Fate::Kept, false) => "active",
+        };
+        let rates = [app.rates.derives, app.rates.reads, app.rates.writes];
+        let rates = rates.map(|rate| rate.map_or("-".into(), |rate| rate.to_string()));
+        rows.push([
             name.to_string(),
-            if app.revoked { "revoked" } else { "active" }.into(),
+            state.into(),
             app.quota.secrets.to_string(),
             app.quota.bytes.to_string(),
-            app.revoked_instances.len().to_string(),
-        ]
-    });
+            revoked.to_string(),
+            rates.join("/"),
+        ]);
+    }
     let header = [
         "APP",
         "STATE",
         "MAX SECRETS",
         "MAX BYTES",
         "REVOKED CLIENTS",
+        "DERIVES/READS/WRITES",
     ];
-    Report::new(table(header, rows), json!({"apps": apps}))
+    let (mut text, uris) = (table(header, rows), count(Scope::Uris));
+    if uris > 0 {
+        text = format!("{}\nRevoked by URI, in every app: {uris}", text.trim_end());
+    }
+    json["revoked_uris"] = uris.into();
+    Report::new(text, json)
 }
 
 impl Limits {
@@ -178,14 +167,13 @@ impl Limits {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_its_name_confirms_an_apps_revocation() {
-        let confirms =
-            |typed: &str| confirm_revocation(&"pay".parse().unwrap(), typed.as_bytes()).is_ok();
-        assert_eq!(["pay\n", "y\n", ""].map(confirms), [true, false, false]);
+impl NewRates {
+    fn over(&self, rates: Rates) -> Rates {
+        let rates = if self.reset { Rates::default() } else { rates };
+        Rates {
+            derives: self.derives.map(u32::from).or(rates.derives),
+            reads: self.reads.map(u32::from).or(rates.reads),
+            writes: self.writes.map(u32::from).or(rates.writes),
+        }
     }
 }

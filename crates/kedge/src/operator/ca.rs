@@ -7,7 +7,7 @@ use clap::Subcommand;
 use kedge_client::files::read_text;
 use kedge_core::{
     ids::Hash,
-    policy::{ClientCa, UriMapping, UriScheme},
+    policy::{ClientCa, Policy, UriMapping, UriScheme},
 };
 use kedge_registry::admin::{Action, Revocation, Status};
 use serde_json::json;
@@ -36,7 +36,12 @@ pub enum Command {
         /// As `ca list` prints it
         id: Hash,
     },
-    /// List the trusted CAs
+    /// Trust a revoked CA again, with the mappings that it had
+    Restore {
+        /// As `ca list` prints it
+        id: Hash,
+    },
+    /// List the trusted CAs, and the revoked ones
     List,
 }
 
@@ -50,14 +55,40 @@ impl Command {
                 let der = read_ca(&certificate)
                     .with_context(|| format!("cannot use {} as a CA", certificate.display()))?;
                 let uris = UriScheme::Mapped(mappings);
-                proposal::order(operator, Action::AddClientCa(ClientCa { der, uris }))
+                let (ca, registry) = (ClientCa { der, uris }, Registry::connect(operator)?);
+                let status = registry.status(operator)?;
+                let is_own = ca.der == operator.trust().client_ca;
+                check_revives_none(&ca, is_own, &status.view.policy)?;
+                proposal::order_at(operator, Action::AddClientCa(ca), &status)
             }
             Self::Revoke { id } => {
                 proposal::order(operator, Action::Revoke(Revocation::ClientCa(id)))
             }
+            Self::Restore { id } => {
+                proposal::order(operator, Action::Restore(Revocation::ClientCa(id)))
+            }
             Self::List => Ok(list(&Registry::connect(operator)?.status(operator)?)),
         }
     }
+}
+
+/// In format 1 a revocation holds only for the app and the name that the client had at the time.
+fn check_revives_none(ca: &ClientCa, is_own: bool, policy: &Policy) -> Result<()> {
+    for (app, rules) in policy.apps.iter() {
+        for instance in &rules.revoked_instances {
+            let own = ["read", "write"].map(|it| format!("kedge://{app}/{instance}/{it}"));
+            for uri in own.iter().filter(|_| is_own).chain([instance]) {
+                let named = kedge_front::identity::name(&ca.uris, uri);
+                let now = named.and_then(|(app, ..)| policy.apps.get(&app));
+                ensure!(
+                    now.is_none_or(|it| it.revoked || it.revoked_instances.contains(uri)),
+                    "these mappings would let in the revoked instance {instance:?} of app {app}; \
+                     run `kedge format raise` first"
+                );
+            }
+        }
+    }
+    Ok(())
 }
 
 fn read_ca(path: &Path) -> Result<Vec<u8>> {
@@ -114,17 +145,26 @@ fn parse_mapping(text: &str) -> Result<UriMapping> {
 
 fn list(status: &Status) -> Report {
     let (mut rows, mut cas) = (Vec::new(), Vec::new());
-    for (id, ca) in &status.view.policy.client_cas {
+    let policy = &status.view.policy;
+    let mut revoked = Vec::new();
+    for (id, ca) in policy.client_cas.iter().chain(&policy.revoked_cas) {
         let parsed = x509_parser::parse_x509_certificate(&ca.der);
         let subject = parsed.map_or(String::new(), |(_, it)| it.subject().to_string());
         let mappings = match &ca.uris {
             UriScheme::Native => vec![ca.uris.to_string()],
             UriScheme::Mapped(mappings) => mappings.iter().map(UriMapping::to_string).collect(),
         };
-        rows.push([id.to_string(), subject.clone(), mappings.join(" ")]);
-        cas.push(json!({"id": id, "subject": subject, "mappings": mappings}));
+        let (uris, list) = match policy.revoked_cas.contains_key(id) {
+            true => ("(revoked)".into(), &mut revoked),
+            false => (mappings.join(" "), &mut cas),
+        };
+        rows.push([id.to_string(), subject.clone(), uris]);
+        list.push(json!({"id": id, "subject": subject, "mappings": mappings}));
     }
-    Report::new(table(["CA", "SUBJECT", "URIS"], rows), json!({"cas": cas}))
+    Report::new(
+        table(["CA", "SUBJECT", "URIS"], rows),
+        json!({"cas": cas, "revoked": revoked}),
+    )
 }
 
 #[cfg(test)]

@@ -16,6 +16,7 @@ mod recover;
 mod registry;
 pub mod release;
 mod replica;
+mod revocation;
 mod status;
 mod time;
 

@@ -31,13 +31,18 @@ const SHORTEST_PREFIX: usize = 6;
 pub enum Command {
     /// List the key nodes, and those that want to join
     List,
-    /// Cut a node off at once, and ban its platform for good
+    /// Cut a node off at once, and ban its platform
     Revoke {
         /// The node's id, or its first 6 digits or more
         id: String,
         /// Ban a platform that the registry does not list. Needs the whole id
         #[arg(long)]
         unlisted: bool,
+    },
+    /// Undo a revocation. The node then needs a restart
+    Restore {
+        /// The node's id, or its first 6 digits or more
+        id: String,
     },
     /// Remove nodes, alive or dead, once the others are shown to hold all the data
     Remove {
@@ -64,6 +69,10 @@ impl Command {
                 true => id.parse()?,
                 false => find(&status, &id)?,
             })),
+            Self::Restore { id } => {
+                let node = id.parse().or_else(|_| find(&status, &id))?;
+                Action::Restore(Revocation::Node(node))
+            }
             Self::Remove { cancel: true, .. } => Action::CancelRemoval,
             Self::Remove { ids, .. } => {
                 let ids = ids.iter().map(|id| find(&status, id));

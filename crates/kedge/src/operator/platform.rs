@@ -52,7 +52,7 @@ pub enum Command {
         #[arg(long, value_name = "FOLDER")]
         out: PathBuf,
     },
-    /// Revoke an issuer for good, and every node that it has certified
+    /// Revoke an issuer, and every node that it has certified
     RevokeIssuer {
         /// As `platform delegate` and `node list --json` print it
         key: PublicKey,
@@ -60,6 +60,8 @@ pub enum Command {
         #[arg(long)]
         unlisted: bool,
     },
+    /// Undo an issuer's revocation. Its nodes then need a restart
+    RestoreIssuer { key: PublicKey },
 }
 
 #[derive(Args, Clone, Serialize, Deserialize)]
@@ -91,6 +93,9 @@ impl Command {
                 let key = SigningKey::from_seed(&seed).public();
                 let issuer = Endorsed::unsigned(Issuer { key, cap }, operator.successions()?);
                 proposal::propose(operator, Change::Issuer(seed, issuer), Some(&out))
+            }
+            Self::RestoreIssuer { key } => {
+                proposal::order(operator, Action::Restore(Revocation::Issuer(key)))
             }
             Self::RevokeIssuer { key, unlisted } => {
                 let status = Registry::connect(operator)?.status(operator)?;

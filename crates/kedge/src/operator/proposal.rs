@@ -24,7 +24,7 @@ use serde_json::json;
 use super::{
     Operator, Registry, admins, machine,
     platform::{self, NodeOptions},
-    release, replica,
+    release, replica, revocation,
 };
 use crate::{
     exit,
@@ -83,7 +83,12 @@ pub fn order(operator: &mut Operator, action: Action) -> Result<Report> {
     action
         .check_format(status.view.format)
         .map_err(anyhow::Error::msg)?;
-    propose(operator, Change::Order(draft(action, &status)), None)
+    order_at(operator, action, &status)
+}
+
+/// Like [`order`], for an action that was made from `status`.
+pub fn order_at(operator: &mut Operator, action: Action, status: &Status) -> Result<Report> {
+    propose(operator, Change::Order(draft(action, status)), None)
 }
 
 pub fn draft(action: Action, status: &Status) -> Endorsed<Order> {
@@ -236,7 +241,9 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
         super::node::await_removal(&registry, operator, nodes)?;
     }
     let json = json!({"done": action.to_string(), "epoch": epoch});
-    Ok(Report::new(format!("Done: {action}"), json))
+    let next = revocation::next_step(action).map(|step| format!("\n{step}"));
+    let text = format!("Done: {action}{}", next.unwrap_or_default());
+    Ok(Report::new(text, json))
 }
 
 /// One statement that the admins sign.
@@ -263,7 +270,7 @@ impl<T: Effect> Part for Endorsed<T> {
     }
 
     fn needed(&self, admins: &AdminSet) -> usize {
-        match self.statement.is_revocation() {
+        match self.statement.needs_one_admin() {
             true => 1,
             false => admins.threshold.into(),
         }
@@ -277,7 +284,7 @@ impl<T: Effect> Part for Endorsed<T> {
 trait Effect: Statement {
     fn effect(&self) -> String;
 
-    fn is_revocation(&self) -> bool {
+    fn needs_one_admin(&self) -> bool {
         false
     }
 }
@@ -287,8 +294,8 @@ impl Effect for Order {
         self.action.to_string()
     }
 
-    fn is_revocation(&self) -> bool {
-        matches!(self.action, Action::Revoke(_))
+    fn needs_one_admin(&self) -> bool {
+        self.action.needs_one_admin()
     }
 }
 

@@ -12,7 +12,9 @@ use kedge_core::{
     ids::{NodeId, Nonce},
     trust::Endorsed,
 };
-use kedge_registry::admin::{Action, ActionRecord, Answer, Call, Order, Status, Trail};
+use kedge_registry::admin::{
+    Action, ActionRecord, Answer, Call, NOT_TAKEN_UP, Order, Status, Trail,
+};
 use kedge_server::admin::Admin;
 use tokio::runtime::{self, Runtime};
 
@@ -23,6 +25,8 @@ use crate::report::one_line;
 const PATIENCE: Duration = Duration::from_secs(15);
 /// A recovery also waits for the key nodes to check their disks.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(30);
+/// No host can stop this clock, and what follows fits in the rest of a revocation's 10 s.
+const INSIST_AFTER: Duration = Duration::from_secs(4);
 const NOTICEABLE: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -74,8 +78,9 @@ impl Registry {
         }
     }
 
-    pub fn actions(&self) -> Result<Vec<ActionRecord>> {
-        match self.call(None, Call::Actions)? {
+    /// The newest, or some that end with number `last`.
+    pub fn actions(&self, last: Option<u64>) -> Result<Vec<ActionRecord>> {
+        match self.call(None, last.map_or(Call::Actions, Call::ActionsThrough))? {
             Answer::Actions(records) => Ok(records),
             other => Err(unexpected(other)),
         }
@@ -97,7 +102,11 @@ impl Registry {
         };
         let (start, mut told) = (Instant::now(), String::new());
         loop {
-            let obstacle = match self.call(slot, Call::Order(Box::new(order.clone()))) {
+            let call = match told == NOT_TAKEN_UP && start.elapsed() > INSIST_AFTER {
+                true => Call::Insist,
+                false => Call::Order,
+            };
+            let obstacle = match self.call(slot, call(Box::new(order.clone()))) {
                 Ok(Answer::Done { epoch }) => return Ok(epoch),
                 Ok(Answer::Pending(obstacle)) => obstacle,
                 Ok(Answer::WouldLose(loss)) => return Err(loss.into()),
@@ -109,8 +118,8 @@ impl Registry {
             };
             if start.elapsed() > NOTICEABLE && obstacle != told && io::stderr().is_terminal() {
                 eprintln!("Waiting: {}", one_line(&obstacle));
-                told.clone_from(&obstacle);
             }
+            told.clone_from(&obstacle);
             if start.elapsed() > patience {
                 let why = format!("this may still take effect, but has not yet: {obstacle}");
                 bail!(Error::new(Code::OutcomeUnknown, why));

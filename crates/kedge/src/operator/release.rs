@@ -40,8 +40,10 @@ pub enum Command {
     },
     /// Let a release restart on the machines in the cluster, but add no new ones
     Deprecate(Named),
-    /// Stop every key node that runs a release, for good, and each such replica once most run another
+    /// Stop every key node that runs a release, and each such replica once most run another
     Revoke(Named),
+    /// Undo a revocation, which leaves the release allowed. Its nodes then need a restart
+    Restore(Named),
 }
 
 #[derive(Args)]
@@ -64,6 +66,9 @@ impl Command {
                 allow(&mut operator()?, measured(&release)?, offline)
             }
             Self::Deprecate(named) => named.order(&mut operator()?, Action::DeprecateRelease),
+            Self::Restore(named) => named.order(&mut operator()?, |release| {
+                Action::Restore(Revocation::Release(release))
+            }),
             Self::Revoke(named) => named.order(&mut operator()?, |release| {
                 Action::Revoke(Revocation::Release(release))
             }),

@@ -102,6 +102,8 @@ impl Anchoring {
             head,
             known_height: stamp.head.height,
             storers,
+            // † The block's own: the sequencer's view may be newer than what judged its writers.
+            floor: block.map_or(0, |it| it.header().floor),
             lifetimes_from_ms: self.lifetimes_from_ms(head.height),
         });
         let held = self.held.take();

@@ -36,6 +36,8 @@ pub(crate) const MAX_FLIGHT_BLOCKS: usize = 512;
 const SPACING_PER_NODE: Duration = Duration::from_micros(100);
 /// With one block being synced and one waiting, a third would only join the second's sync.
 const BUSY_SPACING: Duration = Duration::from_millis(2);
+/// A client's revocation is done only once a block made under it is anchored.
+const NEWS_PERIOD: Duration = Duration::from_millis(10);
 const IDLE_PERIOD: Duration = Duration::from_millis(200);
 
 pub(crate) struct Sequencer {
@@ -52,6 +54,8 @@ pub(crate) struct Sequencer {
     /// The heights of blocks whose results some node waits to hear of.
     awaited: VecDeque<u64>,
     made_at: Option<Duration>,
+    /// Of the last block.
+    floor: u64,
     next_expiry: Duration,
     /// When a block last went out, or left the flight.
     stirred_at: Duration,
@@ -79,6 +83,7 @@ impl Sequencer {
             applied: base.height,
             awaited: VecDeque::new(),
             made_at: None,
+            floor: 0,
             next_expiry: Duration::ZERO,
             stirred_at: cx.now,
         }
@@ -184,9 +189,13 @@ impl Sequencer {
         }
         // Empty blocks show that a majority is there. They go on while earlier ones are on their
         // way, but stop when anchors do.
+        let period = match self.floor < cx.view.epoch {
+            true => NEWS_PERIOD,
+            false => IDLE_PERIOD,
+        };
         let is_beat_due = self
             .made_at
-            .is_none_or(|at| self.flight.len() < 3 && cx.due(at + IDLE_PERIOD));
+            .is_none_or(|at| self.flight.len() < 3 && cx.due(at + period));
         let mut spacing = SPACING_PER_NODE * cx.view.slots.len() as u32;
         if (self.flight.iter().nth_back(1))
             .is_some_and(|it| it.head().height > self.anchoring.stored)
@@ -232,7 +241,7 @@ impl Sequencer {
         self.flight.push_back(block.clone());
         self.awaited
             .extend((!block.is_empty()).then_some(block.head().height));
-        self.made_at = Some(cx.now);
+        (self.made_at, self.floor) = (Some(cx.now), block.header().floor);
         block
     }
 

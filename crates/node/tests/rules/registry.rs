@@ -5,7 +5,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use kedge_core::{
     ids::NodeId,
     log::Header,
-    policy::PolicyChange,
+    policy::{Moment, PolicyChange, Standing, Subject},
     session::{Confirmed, Stamp, TermEnd, ToNode},
     status::Refusal,
     view::{SignedView, ViewUpdate},
@@ -71,7 +71,8 @@ fn a_view_other_than_the_sealed_one_is_a_fork() {
 fn a_newer_view_that_has_lost_a_revocation_is_a_fork() {
     let mut script = Script::serving();
     let before = script.view.clone();
-    script.change_policy(PolicyChange::BanPlatform(NodeId([9; 16])));
+    let (node, at) = (Subject::Node(NodeId([9; 16])), Moment::default());
+    script.change_policy(PolicyChange::Standing(node, Standing { at, revoked: true }));
     script.confirm();
     script.view = before;
     script.replace(OTHER);

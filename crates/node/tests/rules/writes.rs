@@ -5,6 +5,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use kedge_core::{
     ids::{Hash, Nonce},
     log::{Block, Head},
+    policy::PolicyChange,
     session::{ToNode, ToRegistry},
     status::Refusal,
     write::{Action, Condition, Outcome, Receipt, Write, WriteId},
@@ -55,6 +56,23 @@ fn a_result_waits_for_its_anchor_although_a_majority_has_stored_it() {
     script.anchor(&block);
     script.confirm();
     assert!(has_result(&script));
+}
+
+#[test]
+fn an_anchor_names_the_view_that_judged_its_block_and_not_the_newest() {
+    let (mut script, block) = written();
+    script.change_policy(PolicyChange::MinNodes(1));
+    script.confirm();
+    script.hear(script.process(OTHER), script.ack_of(OTHER, block.head()));
+    script.pass(SECOND / 10);
+    let floor = script.outputs.iter().find_map(|output| match output {
+        Output::Registry {
+            message: ToRegistry::Anchor(anchor),
+            ..
+        } if anchor.head == block.head() => Some(anchor.floor),
+        _ => None,
+    });
+    assert_eq!(floor, Some(script.view.epoch - 1));
 }
 
 #[test]

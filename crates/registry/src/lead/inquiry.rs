@@ -23,7 +23,7 @@ use super::{
 use crate::{
     admin::{Action, Loss, Recover},
     candidate::MAX_SLOTS,
-    state::{Adoption, Command, Recovery, Resumption, keep_revocations},
+    state::{Adoption, Command, Recovery, Resumption},
 };
 
 /// Unless every member has answered, each step waits until nothing new has come for this long.
@@ -132,7 +132,7 @@ impl Inquiry {
             return false;
         }
         self.verified.insert(seal.hash);
-        keep_revocations(&mut self.revoked, &view);
+        self.revoked.keep_revocations(&view);
         if (self.newest.as_ref()).is_none_or(|(_, newest)| rank(&view) > rank(newest)) {
             self.newest = Some((seal.clone(), view));
         }
@@ -158,7 +158,7 @@ impl Inquiry {
                 return Err(String::from("the key nodes are being fenced").into());
             }
             let mut view = View::clone(view);
-            keep_revocations(&mut view, &self.revoked);
+            view.keep_revocations(&self.revoked);
             return Ok(Command::Adopt(Adoption {
                 attempt: self.attempt,
                 source: source.clone(),
@@ -353,7 +353,7 @@ impl Inquiry {
 
     fn has_new_revocations(&self, view: &View) -> bool {
         let mut merged = view.clone();
-        keep_revocations(&mut merged, &self.revoked);
+        merged.keep_revocations(&self.revoked);
         merged != *view
     }
 

@@ -3,6 +3,7 @@
 mod chains;
 mod genesis;
 mod inquiry;
+mod judging;
 mod terms;
 mod time;
 mod window;
@@ -14,6 +15,7 @@ use std::{
 
 use genesis::Genesis;
 use inquiry::Inquiry;
+use judging::Judging;
 use kedge_consensus::{ProposalId, Replica};
 use kedge_core::{
     genesis::Genesis as Known,
@@ -42,6 +44,7 @@ pub(crate) struct Leader {
     since: Duration,
     audit_at: Duration,
     terms: Terms,
+    judging: Judging,
     time: Time,
     window: Window,
     genesis: Genesis,
@@ -115,6 +118,7 @@ impl Leader {
             audit_at: now,
             terms: Terms::new(state, census, now),
             time: Time::default(),
+            judging: Judging::default(),
             window: Window::new(now),
             genesis: Genesis::default(),
             inquiry: None,
@@ -176,6 +180,10 @@ impl Leader {
             Errand::Order(order) if state.record_of(&order.order.hash()).is_none() => {
                 cx.propose(&Command::Order(order));
             }
+            Errand::Insist(epoch) => {
+                self.decide(cx, Lane::Term, |_, cx| judging::insist(cx.state(), epoch));
+            }
+            Errand::Shelved(slot, name) => _ = cx.propose(&Command::Shelved(slot, name)),
             Errand::Fenced(node, from, fenced) => {
                 if let Some(inquiry) = &mut self.inquiry {
                     inquiry.record(cx, node, from, *fenced);
@@ -193,6 +201,7 @@ impl Leader {
         self.decide(cx, Lane::Slots, Self::slot_changes);
         if cx.state().is_open() {
             self.decide(cx, Lane::Term, |it, cx| it.terms.review(cx, it.since));
+            self.decide(cx, Lane::Term, |it, cx| it.judging.review(cx));
             self.decide(cx, Lane::Secret, |it, cx| it.genesis.review(cx));
             self.time.count_votes(cx);
             self.decide(cx, Lane::Time, |it, cx| it.time.review(cx));

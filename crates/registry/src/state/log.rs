@@ -67,6 +67,7 @@ impl State {
             }
         }
         self.promote(storers);
+        self.judge_by(anchor.floor);
         true
     }
 
@@ -74,6 +75,7 @@ impl State {
         for seat in self.seats_where(|slot| slot.state == SlotState::Joining) {
             if storers.whole.contains(seat) && self.view.seated_since(seat, storers.epoch) {
                 self.edit(seat, |slot| slot.state = SlotState::Member);
+                self.retire_banned();
             }
         }
     }
@@ -89,5 +91,6 @@ impl State {
         self.term += 1;
         self.sequencer = sequencer;
         self.base = self.head;
+        self.judge_by(self.view.epoch);
     }
 }

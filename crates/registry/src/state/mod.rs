@@ -6,9 +6,13 @@
 //! - Within an era the head only moves along one chain, and an anchored secret never changes.
 
 mod audit;
+mod destruction;
+mod judging;
 mod log;
 mod orders;
+mod records;
 mod recovery;
+mod revocations;
 mod slots;
 mod time;
 
@@ -24,6 +28,7 @@ use kedge_core::{
     format::since_2,
     ids::{Hash, IncarnationId, NodeId},
     log::{Head, Header},
+    policy::{Expiry, PolicyChange},
     session::{Anchor, Stamp},
     status::Refusal,
     trust::TrustRoot,
@@ -31,7 +36,8 @@ use kedge_core::{
     wire,
 };
 pub(crate) use orders::SignedOrder;
-pub(crate) use recovery::{Adoption, Recovery, Resumption, keep_revocations};
+use records::{RecordIndex, Volumes};
+pub(crate) use recovery::{Adoption, Recovery, Resumption};
 use serde::{Deserialize, Serialize};
 
 use crate::{admin::ActionRecord, candidate::Candidate};
@@ -69,6 +75,19 @@ pub(crate) struct State {
     pub blank: bool,
     /// It missed a command that it could not read, so it is no longer the group's state.
     pub broken: bool,
+    /// The epoch of the last order that cut clients off.
+    #[serde(with = "since_2")]
+    pub cut_off: u64,
+    /// See [`State::is_judged`].
+    #[serde(with = "since_2")]
+    judged: u64,
+    #[serde(with = "since_2")]
+    pub volumes: Volumes,
+    /// Revocations and restorations since a recovery fell due. They outrank any view that it adopts.
+    #[serde(with = "since_2")]
+    said_meanwhile: Vec<PolicyChange>,
+    #[serde(skip)]
+    record_index: RecordIndex,
     /// The batches that led to `view`, newest last.
     #[serde(skip)]
     pub history: VecDeque<Arc<Vec<Change>>>,
@@ -95,6 +114,8 @@ pub(crate) enum Command {
     Resume(Resumption),
     AuditHeads(Vec<(NodeId, AuditHead)>),
     Carry(Carry),
+    /// A registry slot has this volume of the admin log on its disk.
+    Shelved(u8, Hash),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -143,6 +164,11 @@ impl State {
             recovery: None,
             blank: false,
             broken: false,
+            cut_off: 0,
+            judged: 0,
+            volumes: Volumes::default(),
+            said_meanwhile: Vec::new(),
+            record_index: RecordIndex::new(),
             history: VecDeque::new(),
             batch: Vec::new(),
         }
@@ -195,6 +221,7 @@ impl State {
                 self.resume(resumption)
             }
             Command::AuditHeads(heads) => self.anchor_audit_heads(heads),
+            Command::Shelved(slot, name) => self.note_shelved(slot, name),
             _ if !self.is_open() => {}
             Command::Term { after, sequencer } => self.grant(after, sequencer),
             Command::Claim(from, hash) => self.claim(from, hash),
@@ -236,7 +263,11 @@ impl StateMachine for State {
     fn apply(&mut self, command: &[u8]) -> Self::Output {
         let command = wire::decode(command);
         self.broken |= command.is_err();
+        let hour = Expiry::before(self.time_ms);
         let decided = self.execute(command.ok().filter(|_| !self.broken)?);
+        if Expiry::before(self.time_ms) > hour {
+            self.lapse_clients();
+        }
         self.close_batch();
         decided
     }
@@ -247,6 +278,7 @@ impl StateMachine for State {
 
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), BadSnapshot> {
         *self = wire::decode(snapshot).map_err(|error| BadSnapshot(error.to_string()))?;
+        self.index_records();
         Ok(())
     }
 

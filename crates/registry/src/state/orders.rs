@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_core::{
-    format::since_2,
+    format::{Format, since_2},
     ids::{AppName, Hash, NodeId, PublicKey},
-    policy::{Policy, PolicyChange, Quota, ReleaseState},
-    status::Refusal,
+    policy::{Policy, PolicyChange, Quota, ReleaseState, Subject},
     trust::{Endorsed, Succession, TrustRoot},
     view::{Change, SlotState},
 };
@@ -19,16 +18,13 @@ use crate::{
     readers::check_nodes,
 };
 
-/// An order lapses this many actions after it was made, while its record is still kept.
-const ORDER_LIFETIME: u64 = 1024;
-const MAX_RECORDS: usize = 4096;
-const MAX_DESCRIPTION_BYTES: usize = 1024;
+const MAX_DESCRIPTION_BYTES_IN_FORMAT_1: usize = 1024;
+const MAX_DESCRIPTION_BYTES: usize = 64 << 10;
 
 /// Every node holds the whole view, and a snapshot is one message.
 const MAX_APPS: usize = 100_000;
 const MAX_CLIENT_CAS: usize = 64;
 const MAX_ADMINS: usize = 64;
-const MAX_INSTANCE_BYTES: usize = 2048;
 
 /// An order whose signatures a replica has verified.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -70,12 +66,16 @@ impl SignedOrder {
         if (self.heirs.as_ref()).is_some_and(|heirs| heirs.is_current(policy)) {
             return Ok(());
         }
-        let needed = match self.order.action {
-            // A succession carries the threshold's signatures itself.
-            Action::Revoke(_) | Action::ReplaceAdmins(_) => 1,
-            _ => policy.admins.threshold,
+        let needed = match self.needs_one_admin() {
+            true => 1,
+            false => policy.admins.threshold,
         };
         enough(&self.signers, needed, policy, "this order")
+    }
+
+    fn needs_one_admin(&self) -> bool {
+        // A succession carries the threshold's signatures itself.
+        self.order.action.needs_one_admin() || matches!(self.order.action, Action::ReplaceAdmins(_))
     }
 }
 
@@ -89,19 +89,11 @@ fn enough(signers: &[PublicKey], needed: u8, policy: &Policy, what: &str) -> Res
     )
 }
 
-fn require(holds: bool, why: impl Into<String>) -> Result<(), String> {
+pub(super) fn require(holds: bool, why: impl Into<String>) -> Result<(), String> {
     if holds { Ok(()) } else { Err(why.into()) }
 }
 
 impl State {
-    pub fn action_count(&self) -> u64 {
-        self.actions.back().map_or(0, |record| record.number)
-    }
-
-    pub fn record_of(&self, order: &Hash) -> Option<&ActionRecord> {
-        self.actions.iter().rfind(|record| record.order == *order)
-    }
-
     /// What fails here leaves no record, so the same order can come again with more signatures.
     pub fn check_order(&self, signed: &SignedOrder) -> Result<(), String> {
         signed.check_signers(&self.view.policy)?;
@@ -109,30 +101,45 @@ impl State {
         order.action.check_format(self.view.format)?;
         let may_lapse = match &order.action {
             Action::Recover(_) => return Ok(()),
-            Action::Revoke(revocation) => matches!(revocation, Revocation::ClientCa(_)),
+            Action::Revoke(revocation) => {
+                matches!(revocation, Revocation::ClientCa(_)) && self.view.format == Format::V1
+            }
+            // A recovery may be waiting for the very nodes that one admin has revoked.
+            Action::Restore(_) => true,
             _ if !self.is_open() => {
                 return Err("the registry is being recovered: finish `kedge recover` first".into());
             }
             _ => true,
         };
-        let age = self.action_count().checked_sub(order.after);
-        let is_fresh = order.era == self.view.era && age.is_some_and(|age| age < ORDER_LIFETIME);
         require(
-            is_fresh || !may_lapse,
+            self.is_fresh(order) || !may_lapse,
             "this order has lapsed: make and sign it again",
         )
     }
 
     pub(super) fn obey(&mut self, signed: SignedOrder) {
-        let order = signed.order.hash();
+        let (order, action) = (signed.order.hash(), &signed.order.action);
         if self.record_of(&order).is_some() || self.check_order(&signed).is_err() {
             return;
         }
-        let mut description = signed.order.action.to_string();
-        description.truncate(description.floor_char_boundary(MAX_DESCRIPTION_BYTES));
-        let signers = signed.signers.clone();
-        let refusal = self.act(signed).err();
+        let mut description = action.to_string();
+        let mut signers = signed.signers.clone();
+        let is_format_1 = self.view.format == Format::V1;
+        let most = if is_format_1 {
+            MAX_DESCRIPTION_BYTES_IN_FORMAT_1
+        } else {
+            signers.extend(&signed.appointers);
+            signers.sort_unstable();
+            signers.dedup();
+            MAX_DESCRIPTION_BYTES
+        };
+        description.truncate(description.floor_char_boundary(most));
+        let (is_weighty, cuts_clients) = (!signed.needs_one_admin(), action.cuts_clients());
+        let refusal = self.act(signed, order).err();
         self.close_batch();
+        if cuts_clients && !is_format_1 {
+            self.cut_off = self.view.epoch;
+        }
         let record = ActionRecord {
             number: self.action_count() + 1,
             previous: (self.actions.back()).map_or_else(Hash::default, ActionRecord::hash),
@@ -143,14 +150,11 @@ impl State {
             epoch: self.view.epoch,
             refusal,
         };
-        if self.actions.len() == MAX_RECORDS {
-            self.actions.pop_front();
-        }
-        self.actions.push_back(record);
+        self.record(record, is_weighty);
     }
 
     /// Changes nothing if it fails.
-    fn act(&mut self, signed: SignedOrder) -> Result<(), String> {
+    fn act(&mut self, signed: SignedOrder, hash: Hash) -> Result<(), String> {
         let policy = self.view.policy.clone();
         match signed.order.action.clone() {
             Action::CreateApps(apps) => self.create_apps(apps)?,
@@ -170,6 +174,10 @@ impl State {
                     policy.client_cas.len() < MAX_CLIENT_CAS,
                     "there are already 64 client CAs: revoke one first",
                 )?;
+                let subject = Subject::ClientCa(Hash::of_bytes(&ca.der));
+                if policy.is_revoked(&subject) {
+                    self.pronounce(subject, false);
+                }
                 self.set(PolicyChange::AddClientCa(ca));
             }
             Action::ReplaceAdmins(succession) => {
@@ -191,6 +199,7 @@ impl State {
             Action::SetMinNodes(count) => {
                 require(count > 0, "min_nodes must be at least 1")?;
                 self.set(PolicyChange::MinNodes(count));
+                self.retire_banned();
             }
             Action::Remove(nodes) => self.remove(&nodes)?,
             Action::CancelRemoval => {
@@ -212,12 +221,18 @@ impl State {
                 self.change(Change::Format(format));
             }
             Action::Revoke(revocation) => self.revoke(revocation)?,
+            Action::Restore(revocation) => self.restore_standing(revocation)?,
+            Action::Destroy(name, step) => self.destroy(name, step, hash)?,
+            Action::SetRates(name, rates) => {
+                app_is_revoked(&policy, &name)?;
+                self.set(PolicyChange::Rates(name, rates));
+            }
             Action::Recover(recover) => self.begin_recovery(signed, recover.accept_loss),
         }
         Ok(())
     }
 
-    fn set(&mut self, change: PolicyChange) {
+    pub(super) fn set(&mut self, change: PolicyChange) {
         self.change(Change::Policy(change));
     }
 
@@ -257,7 +272,10 @@ impl State {
         let before = self.view.policy.releases.get(&release).copied();
         require(
             before != Some(ReleaseState::Revoked),
-            "that release is revoked for good: build another",
+            match self.view.format {
+                Format::V1 => "that release is revoked for good: build another",
+                _ => "that release is revoked: restore it, or build another",
+            },
         )?;
         if before != Some(state) {
             self.set(PolicyChange::Release(release, state));
@@ -280,81 +298,6 @@ impl State {
             self.start_removal(seat);
         }
         Ok(())
-    }
-
-    fn revoke(&mut self, revocation: Revocation) -> Result<(), String> {
-        let policy = self.view.policy.clone();
-        // While a recovery is due, the registry may have forgotten an app that exists.
-        let check_app = |name| match app_is_revoked(&policy, name) {
-            Err(unknown) if self.is_open() => Err(unknown),
-            _ => Ok(()),
-        };
-        let change = match revocation {
-            Revocation::App(ref name) => {
-                check_app(name)?;
-                PolicyChange::RevokeApp(name.clone())
-            }
-            Revocation::Instance(ref name, ref instance) => {
-                check_app(name)?;
-                require(
-                    instance.len() <= MAX_INSTANCE_BYTES,
-                    "an instance's name is at most 2,048 bytes",
-                )?;
-                PolicyChange::RevokeInstance(name.clone(), instance.clone())
-            }
-            Revocation::Node(node) => PolicyChange::BanPlatform(node),
-            Revocation::Issuer(key) => PolicyChange::RevokeIssuer(key),
-            Revocation::Release(release) => PolicyChange::Release(release, ReleaseState::Revoked),
-            Revocation::ClientCa(hash) => {
-                require(
-                    policy.client_cas.contains_key(&hash) || self.recovery.is_some(),
-                    format!("no client CA has the hash {hash}"),
-                )?;
-                if let Some(recovery) = &mut self.recovery {
-                    recovery.revoked_cas.push(hash);
-                }
-                PolicyChange::RemoveClientCa(hash)
-            }
-        };
-        let rotates = matches!(change, PolicyChange::Release(release, _)
-            if policy.releases.get(&release) != Some(&ReleaseState::Revoked));
-        // † Hosts can keep the new view from every node, and the sequencer judges writers by its own.
-        if matches!(
-            change,
-            PolicyChange::RevokeApp(_)
-                | PolicyChange::RevokeInstance(..)
-                | PolicyChange::RemoveClientCa(_)
-        ) {
-            self.begin_term(self.sequencer);
-        }
-        self.set(change);
-        if rotates {
-            self.change(Change::RotateKeys);
-        }
-        self.evict_revoked();
-        Ok(())
-    }
-
-    /// A revoked platform loses its slot. A revoked release loses only its processes.
-    pub(super) fn evict_revoked(&mut self) {
-        let policy = self.view.policy.clone();
-        for (seat, slot) in self.view.slots.clone() {
-            let release = slot.incarnation.as_ref().map(|current| &current.release);
-            let release = release.and_then(|release| policy.releases.get(release));
-            if policy.banned_platforms.contains(&slot.node)
-                || (slot.issuer).is_some_and(|key| policy.revoked_issuers.contains(&key))
-            {
-                self.vacate(seat, Some(Refusal::Revoked));
-            } else if release == Some(&ReleaseState::Revoked) && slot.state == SlotState::Joining {
-                // No data depends on it, and without a process nothing could send it back to waiting.
-                self.vacate(seat, Some(Refusal::Revoked));
-            } else if release == Some(&ReleaseState::Revoked) {
-                self.dismiss(seat, Refusal::Revoked);
-                self.edit(seat, |slot| {
-                    (slot.incarnation, slot.holds_claim) = (None, false)
-                });
-            }
-        }
     }
 }
 

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use kedge_core::{
+    format::Format,
     ids::{Hash, Nonce},
     log::Header,
     policy::PolicyChange,
     session::Stamp,
-    view::{View, ViewSeal},
+    view::{Change, View, ViewSeal},
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +26,7 @@ pub(crate) struct Recovery {
     pub own_stamp: Stamp,
     /// Names the view that the present one was made from.
     pub adopted: Option<ViewSeal>,
-    /// Revoked while it runs. A view keeps no trace of that, so adopting one would undo it.
+    /// Revoked while it runs. A view of format 1 keeps no trace of that, so adopting one would undo it.
     pub revoked_cas: Vec<Hash>,
 }
 
@@ -86,7 +87,16 @@ impl State {
         for &ca in &recovery.revoked_cas {
             Arc::make_mut(&mut view.policy).apply(PolicyChange::RemoveClientCa(ca));
         }
-        keep_revocations(&mut view, &self.view);
+        view.keep_revocations(&self.view);
+        let mut newest = self.said_meanwhile.clone();
+        // A registry that has lost its state may have lost its format too.
+        if self.blank && self.view.format == Format::V1 && view.format > Format::V1 {
+            newest.extend(self.view.policy.revocations_of_format_1());
+        }
+        // † Cluster time stands still meanwhile, so by their times alone these could seem older.
+        newest
+            .into_iter()
+            .for_each(|change| view.apply(Change::Policy(change)));
         view.era = view.era.max(self.view.era);
         view.epoch = view.epoch.max(self.view.epoch);
         self.view = Arc::new(view);
@@ -112,11 +122,6 @@ impl State {
         self.term = self.term.max(resumption.term) + LEAP;
         self.begin_term(None);
         self.blank = false;
+        self.said_meanwhile.clear();
     }
-}
-
-/// Adds to `view` all that `other` has revoked for good.
-pub(crate) fn keep_revocations(view: &mut View, other: &View) {
-    Arc::make_mut(&mut view.policy).keep_revocations_of_format_1(&other.policy);
-    view.keep_revocations(other);
 }

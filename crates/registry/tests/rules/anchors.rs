@@ -1,4 +1,4 @@
-use kedge_core::{carry::*, log::Head, session::*, status::Refusal, view::*};
+use kedge_core::{carry::*, format::Format, log::Head, session::*, status::Refusal, view::*};
 use kedge_registry::admin::{Action, Revocation};
 
 use crate::world::{World, block};
@@ -249,13 +249,16 @@ fn a_carried_block_is_kept_until_a_majority_has_stored_it() {
 
 #[test]
 fn nothing_decided_before_a_clients_revocation_is_anchored_after_it() {
-    let mut world = World::serving(5);
-    world.must(crate::orders::create(&["a"]));
-    let (sequencer, anchor) = next_anchor(&mut world);
-    let stolen = Revocation::Instance("a".parse().unwrap(), "stolen".into());
-    world.must(Action::Revoke(stolen));
-    assert!(!is_anchored(&mut world, sequencer, &anchor));
-    assert_eq!(world.sequencer(), Some(sequencer));
+    for format in [Format::V1, Format::V2] {
+        let mut world = World::at_format(5, format).with_members(5);
+        world.must(crate::orders::create(&["a"]));
+        let (sequencer, anchor) = next_anchor(&mut world);
+        let stolen = Revocation::Instance("a".parse().unwrap(), "stolen".into());
+        world.must(Action::Revoke(stolen));
+        assert!(!is_anchored(&mut world, sequencer, &anchor));
+        // In format 2 the order waited, until this sequencer was replaced for its silence.
+        assert_eq!(world.sequencer() == Some(sequencer), format == Format::V1);
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Each of the registry's rules, on real replicas in one process, with scripted key nodes.
 
+mod admin_log;
 mod anchors;
 mod confirms;
 mod formats;
@@ -7,6 +8,7 @@ mod joining;
 mod orders;
 mod recovery;
 mod registration;
+mod revocations;
 mod terms;
 mod time;
 mod world;

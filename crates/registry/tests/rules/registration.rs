@@ -117,7 +117,7 @@ fn revoking_a_release_keeps_its_slots_and_rotates_the_keys() {
             .collect::<Vec<_>>(),
         [2, 1, 2]
     );
-    world.must_refuse(Action::AllowRelease(OTHER_RELEASE), "for good");
+    world.must_refuse(Action::AllowRelease(OTHER_RELEASE), "is revoked");
 
     world.reboot(1);
     world.until(1000, |it| it.denial(1) == Some(Refusal::Revoked));

@@ -4,7 +4,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use kedge_core::{
-    ids::IncarnationId,
+    ids::{Hash, IncarnationId},
     session::{Admission, ToNode, ToRegistry},
     status::Refusal,
     wire,
@@ -14,7 +14,7 @@ use kedge_registry::{Admit, Clock, Output, PeerMessage, Registry, Ticket, admin}
 use serde::Serialize;
 use tokio::sync::mpsc;
 
-use super::{Health, QUEUE, STRANGER_MESSAGE_BYTES, log};
+use super::{Health, QUEUE, STRANGER_MESSAGE_BYTES, log, shelf::Shelf};
 use crate::{
     ask::PATIENCE, boot::Question, config::host_of, metrics, overview::page, process::Timer,
     x509::Ca,
@@ -30,6 +30,7 @@ pub(super) enum Input {
     ReplicaLinked(IncarnationId),
     Unlinked(IncarnationId),
     Stored(Result<Ticket>),
+    Shelved(Hash, Option<Vec<u8>>),
     Authority { address: String, attests: bool },
     HandOver,
 }
@@ -38,6 +39,7 @@ pub(super) struct Driver {
     registry: Registry,
     network: Network,
     log: log::Writer,
+    shelf: Shelf,
     ca: Ca,
     health: Arc<Health>,
     /// Linked nodes whose attestation the registry has accepted.
@@ -49,6 +51,7 @@ impl Driver {
         registry: Registry,
         network: Network,
         log: log::Writer,
+        shelf: Shelf,
         ca: Ca,
         health: Arc<Health>,
     ) -> Self {
@@ -56,6 +59,7 @@ impl Driver {
             registry,
             network,
             log,
+            shelf,
             ca,
             health,
             attested: HashSet::new(),
@@ -111,6 +115,7 @@ impl Driver {
             Input::Authority { address, attests } => {
                 self.registry.tried_authority(address, attests)
             }
+            Input::Shelved(name, file) => self.registry.shelved(name, file),
             Input::HandOver => self.registry.hand_over(),
         }
         Ok(())
@@ -128,6 +133,7 @@ impl Driver {
             }
             Output::ToReplica(to, message) => self.send(to, &message),
             Output::ToAdmin(to, reply) => self.send(to, &reply),
+            Output::Shelf(name, write) => self.shelf.run(name, write),
             Output::Store(store) => self.log.write(store),
         }
     }

@@ -2,6 +2,7 @@
 
 mod driver;
 mod log;
+mod shelf;
 
 use std::{
     path::Path,
@@ -115,8 +116,9 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
     let network = Network::start(endpoint, listener, Inputs(inputs.clone()), background);
     let _ = health.network.set(network.clone());
     tokio::spawn(driver::keep_links(network.clone(), slot, config.registry));
+    let shelf = shelf::Shelf::start(&config.data, inputs.clone())?;
     let log = log::Writer::start(config.data, is_own.then_some(stored), inputs.clone())?;
-    let driver = Driver::new(registry, network.clone(), log, ca, health.clone());
+    let driver = Driver::new(registry, network.clone(), log, shelf, ca, health.clone());
     let driver = tokio::spawn(driver.run(queue));
 
     let stop = async {

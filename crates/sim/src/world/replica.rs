@@ -165,6 +165,12 @@ impl World {
                     Event::ToAdmin(wire::encode(&reply)),
                 );
             }
+            Output::Shelf(name, write) => {
+                let process = &mut self.processes[pid];
+                if let Program::Replica(replica) = &mut process.program {
+                    replica.registry.shelved(name, write);
+                }
+            }
             Output::Store(store) => {
                 if let Program::Replica(replica) = &mut self.processes[pid].program {
                     assert!(replica.storing.replace(store).is_none(), "one at a time");

@@ -51,6 +51,8 @@ pub struct Replica {
     pub credential: PlatformCredential,
     pub release: Hash,
     pub disk: Vec<u8>,
+    /// `None` if it can't be written.
+    pub shelf: Option<BTreeMap<Hash, Vec<u8>>>,
     pub process: Option<(IncarnationId, Registry)>,
     /// From the other replicas only.
     pub is_cut_off: bool,
@@ -102,6 +104,7 @@ impl World {
                 .sealing_key();
             Replica {
                 disk: first_log(&keys.trust, &keys.root, &sealing_key, &mut rng),
+                shelf: Some(BTreeMap::new()),
                 credential,
                 release: RELEASE,
                 process: None,
@@ -447,6 +450,13 @@ impl World {
                 return self.post(delay, Packet::Peer(me, to, wire::encode(&message)));
             }
             Output::ToAdmin(_, reply) => return self.replies.push(reply),
+            Output::Shelf(name, write) => {
+                let file = self.replicas[slot].shelf.as_mut().and_then(|shelf| {
+                    shelf.extend(write.map(|bytes| (name, bytes)));
+                    shelf.get(&name).cloned()
+                });
+                return self.process(slot).unwrap().shelved(name, file);
+            }
             Output::Store(store) => return self.post(2, Packet::Disk(me, store)),
         };
         if let Some(node) = self.nodes.iter().find(|it| it.boot.id == to) {
@@ -479,6 +489,7 @@ impl World {
             head: stamp.head,
             known_height: stamp.head.height,
             storers: Storers::default(),
+            floor: 0,
         };
         let (anchor, due) = node.boot.chain.get_or_insert((first, now));
         if now < *due {
@@ -488,6 +499,9 @@ impl World {
         (anchor.head, *due) = (header.head(), now + 200);
         let (mut anchor, from, home) = (anchor.clone(), node.boot.id, node.boot.home);
         (anchor.storers.epoch, anchor.version) = (view.epoch, self.version);
+        if view.format >= Format::V2 {
+            anchor.floor = view.epoch.min(self.nodes[number].script.judges_by);
+        }
         for node in self
             .nodes
             .iter_mut()

@@ -42,6 +42,8 @@ pub struct Script {
     pub acks: bool,
     pub opens: bool,
     pub anchors: bool,
+    /// As the sequencer, it makes blocks under no newer epoch than this.
+    pub judges_by: u64,
     pub stalled_term: Option<u64>,
     pub clock_ahead_ms: u64,
     pub audit: Option<AuditHead>,
@@ -79,6 +81,7 @@ impl Default for Script {
             acks: true,
             opens: true,
             anchors: true,
+            judges_by: u64::MAX,
             stalled_term: None,
             clock_ahead_ms: 0,
             audit: None,

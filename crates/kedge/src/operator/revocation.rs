@@ -1,0 +1,246 @@
+//! `kedge app revoke`, `restore` and `destroy`.
+
+use std::{
+    io::{BufRead, IsTerminal, stderr, stdin},
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use kedge_core::{
+    format::Format,
+    ids::AppName,
+    policy::{Expiry, Fate, UriScheme},
+    view::View,
+};
+use kedge_registry::admin::{Action, Destruction, Instances, Revocation};
+use kedge_server::x509;
+
+use super::{Operator, app::change};
+use crate::report::{Report, timestamp};
+
+/// As hashes, they fit in one order.
+const MAX_LISTED: usize = 125_000;
+const MAX_LIST_MEBIBYTES: u64 = 32;
+
+/// A whole app, or some of its clients.
+#[derive(Args)]
+pub struct Target {
+    #[arg(value_name = "NAME")]
+    app: AppName,
+    /// Only this client: its instance name, or its whole URI if it is from your own CA. Repeat for several
+    #[arg(long = "instance", group = "clients", value_parser = parse_instance)]
+    instances: Vec<String>,
+    /// Only the clients in this file, one on each line
+    #[arg(long, group = "clients", value_name = "FILE")]
+    from_file: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct Revoke {
+    #[command(flatten)]
+    target: Target,
+    /// Their last certificate expires within this time, such as 90d, and they get no new one. The entries go then [default: they stay]
+    #[arg(long, requires = "clients", value_name = "TIME", value_parser = humantime::parse_duration)]
+    expires_within: Option<Duration>,
+}
+
+#[derive(Args)]
+pub struct Destroy {
+    #[arg(value_name = "NAME")]
+    app: AppName,
+    /// How long the admins must wait before they can confirm it
+    #[arg(long, default_value = "7d", value_name = "TIME", value_parser = humantime::parse_duration)]
+    wait: Duration,
+    /// Destroy it now, once the wait is over
+    #[arg(long, conflicts_with_all = ["wait", "cancel"])]
+    confirm: bool,
+    /// Call it off, which one admin can do. The app stays revoked
+    #[arg(long, conflicts_with = "wait")]
+    cancel: bool,
+}
+
+impl Revoke {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        let Self { target, .. } = &self;
+        let names = target.names()?;
+        let expiry = (self.expires_within).map_or(Expiry::NEVER, |it| Expiry::after(unix_ms(it)));
+        change(operator, &target.app, |view, _| {
+            if names.is_empty() && stdin().is_terminal() && stderr().is_terminal() {
+                confirm_revocation(&target.app, view.format, stdin().lock())?;
+            }
+            Ok(Action::Revoke(target.revocation(view, names, expiry)?))
+        })
+    }
+}
+
+impl Target {
+    pub fn restore(self, operator: &mut Operator) -> Result<Report> {
+        let names = self.names()?;
+        change(operator, &self.app, |view, _| {
+            let revocation = self.revocation(view, names, Expiry::NEVER)?;
+            Ok(Action::Restore(revocation))
+        })
+    }
+
+    /// None stands for the whole app.
+    fn names(&self) -> Result<Vec<String>> {
+        match &self.from_file {
+            Some(path) => read_list(path).with_context(|| format!("in {}", path.display())),
+            None => Ok(self.instances.clone()),
+        }
+    }
+
+    fn revocation(&self, view: &View, names: Vec<String>, expiry: Expiry) -> Result<Revocation> {
+        for name in &names {
+            check_instance(view, name).with_context(|| format!("cannot use {name:?}"))?;
+        }
+        let app = self.app.clone();
+        Ok(match &names[..] {
+            [] => Revocation::App(app),
+            [name] if expiry == Expiry::NEVER => Revocation::Instance(app, name.clone()),
+            _ => Revocation::Instances(app, Instances::new(&self.app, names), expiry),
+        })
+    }
+}
+
+impl Destroy {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        let (name, clock_ms) = (&self.app, unix_ms(Duration::ZERO));
+        change(operator, name, |_, app| {
+            let step = match app.fate {
+                _ if self.cancel => Destruction::CallOff,
+                Fate::Doomed { from_ms, .. } if self.confirm && clock_ms < from_ms => {
+                    bail!("the wait is not over until {}", timestamp(from_ms))
+                }
+                Fate::Doomed { order, .. } if self.confirm => {
+                    Destruction::Confirm { order, clock_ms }
+                }
+                Fate::Destroyed => bail!("app {name} was destroyed"),
+                _ if self.confirm => bail!("announce it first: `kedge app destroy {name}`"),
+                _ => Destruction::Announce {
+                    wait_ms: self.wait.as_millis().try_into().unwrap_or(u64::MAX),
+                    clock_ms,
+                },
+            };
+            Ok(Action::Destroy(name.clone(), step))
+        })
+    }
+}
+
+/// What an admin must know once an action is done.
+pub(super) fn next_step(action: &Action) -> Option<String> {
+    match action {
+        Action::Destroy(app, Destruction::Announce { .. }) => Some(format!(
+            "Nothing is gone yet. After the wait, which `kedge status` shows, run \
+             `kedge app destroy {app} --confirm`.\nAny admin can call it off with --cancel."
+        )),
+        Action::Restore(Revocation::Node(_) | Revocation::Issuer(_) | Revocation::Release(_)) => {
+            Some("Restart the nodes that were cut off.".into())
+        }
+        _ => None,
+    }
+}
+
+fn unix_ms(from_now: Duration) -> u64 {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    (now.saturating_add(from_now).as_millis().try_into()).unwrap_or(u64::MAX)
+}
+
+/// Forgetting `--instance` must not stop a whole app.
+fn confirm_revocation(app: &AppName, format: Format, mut input: impl BufRead) -> Result<()> {
+    let until = match format {
+        Format::V1 => "for good, since the cluster is at format 1",
+        _ => "until the admins restore it",
+    };
+    eprint!("This cuts off every client of {app}, {until}. To go on, type its name: ");
+    let mut typed = String::new();
+    input.read_line(&mut typed)?;
+    ensure!(
+        typed.trim() == app.as_str(),
+        "nothing was revoked; to revoke one client, add --instance"
+    );
+    Ok(())
+}
+
+fn read_list(path: &Path) -> Result<Vec<String>> {
+    parse_list(&kedge_client::files::read_text_within(
+        path,
+        MAX_LIST_MEBIBYTES,
+    )?)
+}
+
+fn parse_list(text: &str) -> Result<Vec<String>> {
+    let lines = (1..).zip(text.lines().map(str::trim));
+    let names = lines
+        .filter(|(_, line)| !line.is_empty() && !line.starts_with('#'))
+        .map(|(number, line)| parse_instance(line).with_context(|| format!("line {number}")));
+    let names: Vec<_> = names.collect::<Result<_>>()?;
+    // An empty list would stand for the whole app.
+    ensure!(!names.is_empty(), "no instance is listed");
+    ensure!(
+        names.len() <= MAX_LISTED,
+        "one order takes at most 125,000 instances; split the file"
+    );
+    Ok(names)
+}
+
+/// A revocation that no certificate could match must fail, or the thief would seem to be cut off.
+fn parse_instance(text: &str) -> Result<String> {
+    let shown: String = text.chars().take(200).collect();
+    ensure!(
+        !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic()),
+        "an instance is printable ASCII with no spaces or line ends, and this is {shown:?}"
+    );
+    Ok(text.into())
+}
+
+/// Kedge's own certificates go by the instance in their URI, and other CAs' by the whole URI.
+fn check_instance(view: &View, instance: &str) -> Result<()> {
+    let Some((scheme, _)) = instance.split_once("://") else {
+        return x509::check_instance_name(instance);
+    };
+    let is_mapped = |uris: &UriScheme| match uris {
+        UriScheme::Mapped(mappings) => mappings.iter().any(|it| it.pattern.starts_with("kedge://")),
+        UriScheme::Native => false,
+    };
+    ensure!(
+        scheme != "kedge"
+            || view
+                .policy
+                .client_cas
+                .values()
+                .any(|ca| is_mapped(&ca.uris)),
+        "of the URI kedge://APP/INSTANCE/ACCESS, give only INSTANCE"
+    );
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"+-.".contains(&byte);
+    ensure!(
+        scheme.bytes().all(is_plain) && !instance.contains('"') && !instance.ends_with([',', ';']),
+        "give the URI alone, with no quotes, commas or other columns"
+    );
+    ensure!(
+        !instance.split('/').any(|it| it == "*" || it == "{app}"),
+        "give one client's whole URI, not a pattern; `kedge ca add` replaces a CA's mappings"
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_its_name_confirms_an_apps_revocation() {
+        let app = "pay".parse().unwrap();
+        let confirms = |typed: &str| confirm_revocation(&app, Format::V2, typed.as_bytes()).is_ok();
+        assert_eq!(["pay\n", "y\n", ""].map(confirms), [true, false, false]);
+    }
+
+    #[test]
+    fn a_list_is_read_as_people_save_it_and_is_never_empty() {
+        assert_eq!(parse_list("# stolen\r\n a \r\n\r\nb").unwrap(), ["a", "b"]);
+        assert!(parse_list("# none\n\n").is_err());
+        assert!(format!("{:#}", parse_list("a\nb c\n").unwrap_err()).starts_with("line 2: "));
+    }
+}

@@ -1,0 +1,108 @@
+//! The orders that cut something off, and the one that destroys an app.
+
+use std::{collections::BTreeMap, fmt};
+
+use kedge_core::{
+    ids::{AppName, Hash, NodeId, PublicKey},
+    policy::{ClientId, Expiry, Scope},
+};
+use serde::{Deserialize, Serialize};
+
+/// A longer list travels as hashes, so that 100,000 clients fit in one order.
+const MAX_NAMED_BYTES: usize = 48 << 10;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Revocation {
+    App(AppName),
+    Instance(AppName, String),
+    Node(NodeId),
+    /// With the platforms that it certified.
+    Issuer(PublicKey),
+    Release(Hash),
+    /// By the hash of its certificate.
+    ClientCa(Hash),
+    /// Until their last certificate has expired. A restoration ignores that time.
+    Instances(AppName, Instances, Expiry),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Instances {
+    Named(Vec<String>),
+    Hashed(BTreeMap<Scope, Vec<ClientId>>),
+}
+
+/// Each `clock_ms` is the Unix time of the admin who made the order.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Destruction {
+    /// Destroys nothing yet.
+    Announce { wait_ms: u64, clock_ms: u64 },
+    /// Names the order that announced it.
+    Confirm { order: Hash, clock_ms: u64 },
+    /// Needs one admin, whatever the threshold.
+    CallOff,
+}
+
+impl Instances {
+    pub fn new(app: &AppName, names: Vec<String>) -> Self {
+        let bytes: usize = names.iter().map(|name| name.len() + 3).sum();
+        let named = Self::Named(names);
+        match bytes <= MAX_NAMED_BYTES {
+            true => named,
+            false => Self::Hashed(named.into_ids(app)),
+        }
+    }
+
+    pub(crate) fn into_ids(self, app: &AppName) -> BTreeMap<Scope, Vec<ClientId>> {
+        match self {
+            Self::Named(names) => ClientId::by_scope(app.id(), names.iter().map(String::as_str)),
+            Self::Hashed(ids) => ids,
+        }
+    }
+}
+
+impl Destruction {
+    pub(super) fn describe(&self, app: &AppName, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let what = format_args!("every secret of app {app}, and every key that it can derive");
+        match self {
+            Self::Announce { wait_ms, .. } => {
+                let seconds = wait_ms / 1000;
+                write!(f, "wait {seconds} s for leave to destroy {what}")
+            }
+            Self::Confirm { .. } => write!(f, "destroy for good {what}"),
+            Self::CallOff => write!(f, "call off the destruction of app {app}"),
+        }
+    }
+}
+
+impl fmt::Display for Revocation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::App(app) => write!(f, "app {app}"),
+            Self::Instance(app, instance) => write!(f, "instance {instance:?} of app {app}"),
+            Self::Node(node) => write!(f, "node {node}"),
+            Self::Issuer(key) => write!(f, "issuer {key}"),
+            Self::Release(release) => write!(f, "release {release}"),
+            Self::ClientCa(hash) => write!(f, "client CA {hash}"),
+            Self::Instances(app, instances, expiry) => {
+                write!(f, "instances of app {app}")?;
+                if *expiry != Expiry::NEVER {
+                    write!(f, ", until Unix time {}", expiry.unix_ms() / 1000)?;
+                }
+                write!(f, ":{instances}")
+            }
+        }
+    }
+}
+
+impl fmt::Display for Instances {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Named(names) => names.iter().try_for_each(|name| write!(f, " {name:?}")),
+            Self::Hashed(ids) => {
+                let count: usize = ids.values().map(Vec::len).sum();
+                let hash = Hash::of("kedge instances", ids);
+                write!(f, " the list of {count} with the hash {hash}")
+            }
+        }
+    }
+}

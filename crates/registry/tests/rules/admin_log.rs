@@ -1,0 +1,124 @@
+//! Every order stays, though the registry's state holds only the newest.
+
+use kedge_core::{
+    crypto::Cipher,
+    policy::Expiry,
+    trust::{AdminSet, Succession},
+    wire,
+};
+use kedge_registry::admin::*;
+
+use crate::{orders::create, world::World};
+
+/// Each order's record is 40 KB, so five fill a volume.
+fn fill_log(world: &mut World, orders: usize) {
+    for order in 0..orders {
+        let names = (0..40).map(|it| format!("{order}-{it:01000}")).collect();
+        let list = Instances::Named(names);
+        let revocation = Revocation::Instances("pay".parse().unwrap(), list, Expiry::NEVER);
+        world.must(Action::Revoke(revocation));
+    }
+    world.run(1000);
+}
+
+fn through(world: &mut World, last: u64) -> Result<Vec<ActionRecord>, String> {
+    match world.call(Call::ActionsThrough(last)) {
+        Answer::Actions(records) => Ok(records),
+        other => Err(format!("{other:?}")),
+    }
+}
+
+fn whole_log(world: &mut World) -> Vec<ActionRecord> {
+    let mut log = through(world, u64::MAX).unwrap();
+    while log[0].number > 1 {
+        log.splice(..0, through(world, log[0].number - 1).unwrap());
+    }
+    assert!(log.windows(2).all(|it| it[1].previous == it[0].hash()));
+    log
+}
+
+fn with_app() -> World {
+    let mut world = World::with_replicas(3);
+    world.must(create(&["pay"]));
+    world
+}
+
+#[test]
+fn old_records_leave_the_state_and_a_replica_gets_back_those_that_it_loses() {
+    let mut world = with_app();
+    fill_log(&mut world, 40);
+    assert!(through(&mut world, u64::MAX).unwrap().len() < 25);
+    let log = whole_log(&mut world);
+    assert_eq!((log.len(), &*log[0].description), (41, "create app pay"));
+
+    world.replicas[2].shelf.as_mut().unwrap().clear();
+    world.replicas[2].disk.clear();
+    world.start_replica(2);
+    world.run(8000);
+    assert_eq!(world.replicas[2].shelf, world.replicas[0].shelf);
+    assert_eq!(whole_log(&mut world), log);
+}
+
+#[test]
+fn records_stay_in_the_state_until_a_majority_has_them_on_disk() {
+    let mut world = with_app();
+    (0..2).for_each(|slot| world.replicas[slot].shelf = None);
+    fill_log(&mut world, 30);
+    assert_eq!(through(&mut world, u64::MAX).unwrap().len(), 31);
+    world.replicas[0].shelf = Some(Default::default());
+    world.run(3000);
+    assert!(through(&mut world, u64::MAX).unwrap().len() < 25);
+}
+
+#[test]
+fn an_admin_who_has_the_key_cannot_rewrite_a_volume() {
+    let mut world = with_app();
+    fill_log(&mut world, 30);
+    let log = whole_log(&mut world);
+    let key = world.keys.root.admin_log_key();
+    for (name, file) in world.replicas[2].shelf.iter_mut().flatten() {
+        let cipher = Cipher::new(&key.subkey("volume", &name.0));
+        let plain = cipher.open(0, &[], file.clone()).unwrap();
+        let mut records: Vec<ActionRecord> = wire::decode(&plain).unwrap();
+        records[0].signers.clear();
+        *file = wire::encode(&records);
+        cipher.seal(0, &[], file, 0);
+    }
+    assert!(through(&mut world, 1).is_err_and(|why| why.contains("admin-log/")));
+    world.run(1000);
+    assert_eq!(through(&mut world, 1).unwrap(), log[..1]);
+}
+
+#[test]
+fn a_change_of_admins_names_all_who_signed_it() {
+    let mut world = with_app();
+    let old = world.keys.admins.clone();
+    let admins = AdminSet {
+        generation: 1,
+        keys: vec![old[0].public()],
+        threshold: 1,
+    };
+    let signatures = world.keys.sign(admins.clone(), &old).signatures;
+    let order = world.draft(Action::ReplaceAdmins(Succession { admins, signatures }));
+    world.submit(&world.keys.sign(order, &old[..1]), 3);
+    let record = whole_log(&mut world).pop().unwrap();
+    assert!(old.iter().all(|it| record.signers.contains(&it.public())));
+}
+
+#[test]
+fn no_number_of_revocations_makes_a_proposal_lapse_or_lets_an_order_count_twice() {
+    let mut world = World::with_replicas(1);
+    world.must(create(&["pay"]));
+    let [done, waiting] = [9, 8].map(|count| world.draft(Action::SetMinNodes(count)));
+    let [done, waiting] = [done, waiting].map(|order| world.keys.endorse(order));
+    world.submit(&done, 3);
+    fill_log(&mut world, 30);
+    for number in 0..1024 {
+        let revocation = Revocation::Instance("pay".parse().unwrap(), number.to_string());
+        world.must(Action::Revoke(revocation));
+    }
+    for order in [waiting, done] {
+        assert!(matches!(world.submit(&order, 3), Answer::Done { .. }));
+    }
+    assert_eq!(world.view().policy.min_nodes, 8);
+}
