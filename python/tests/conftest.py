@@ -39,11 +39,11 @@ def running(*command, **options):
 
 
 @contextmanager
-def agent_for(cluster, *arguments):
+def agent_for(cluster, *arguments, profile=None):
     command = [
         KEDGE,
         "--profile",
-        cluster["apps"]["demo"]["profile"],
+        profile or cluster["apps"]["demo"]["profile"],
         "--json",
         "agent",
     ]
@@ -80,6 +80,11 @@ def http_url(cluster, token_file):
         cluster, "--listen", "127.0.0.1:0", "--token-file", token_file
     ) as url:
         yield url
+
+
+@pytest.fixture
+def agent(http_url, token_file):
+    return hvac.Client(http_url, token_file.read_text().strip())
 
 
 @pytest.fixture

@@ -11,11 +11,6 @@ from conftest import KEDGE
 from hvac.exceptions import Forbidden, InvalidPath, InvalidRequest
 
 
-@pytest.fixture
-def agent(http_url, token_file):
-    return hvac.Client(http_url, token_file.read_text().strip())
-
-
 @pytest.fixture(params=["agent", "real_vault"])
 def kv(request):
     """A test that takes this shows that the agent and Vault behave alike."""
@@ -86,7 +81,7 @@ def test_a_delete_can_be_undone_until_it_is_destroyed(kv, folder):
 
     kv.destroy_secret_versions(folder, [old])
     kept = kv.read_secret_metadata(folder)["data"]["versions"]
-    assert str(old) not in kept or kept[str(old)]["destroyed"]
+    assert kept[str(old)]["destroyed"] and not kept[str(new)]["destroyed"]
     kv.delete_metadata_and_all_versions(folder)
     with pytest.raises(InvalidPath):
         kv.read_secret_metadata(folder)
@@ -116,14 +111,10 @@ def test_both_interfaces_see_the_same_secrets(agent, direct, folder):
 
 def test_what_is_not_supported_says_so_and_changes_nothing(agent, folder):
     kv = agent.secrets.kv.v2
-    deleted = kv.create_or_update_secret(folder, {"k": "u"})["data"]["version"]
-    kv.delete_latest_version_of_secret(folder)
     version = kv.create_or_update_secret(folder, {"k": "v"})["data"]["version"]
     for unsupported in (
-        lambda: kv.destroy_secret_versions(folder, [version]),
-        lambda: kv.delete_secret_versions(folder, [deleted]),
-        lambda: kv.undelete_secret_versions(folder, [deleted]),
-        lambda: kv.update_metadata(folder, max_versions=5),
+        lambda: kv.update_metadata(folder, delete_version_after="1h"),
+        lambda: agent.write_data(f"secret/metadata/{folder}", data={"max_version": 1}),
         lambda: kv.create_or_update_secret(folder, {"k": "w"}, mount_point="other"),
         lambda: agent.read(f"secret/data/{folder}", wrap_ttl="1m"),
         lambda: read(
@@ -178,7 +169,7 @@ def test_vaults_command_line(request, listener, vault_program, agent, folder):
     assert "does not support" in vault("get", "other/path", code=2)
     last = json.loads(vault("get", "-format=json", path))["data"]["metadata"]["version"]
     vault("delete", path)
-    assert "No value found" in vault("get", path, code=2)
+    assert json.loads(vault("get", "-format=json", path))["data"]["data"] is None
     vault("undelete", f"-versions={last}", path)
     assert vault("get", "-field=password", path) == "one"
 

@@ -16,6 +16,7 @@ use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 use hyper::{Method, Request, body::Incoming, service::service_fn};
 use hyper_util::rt::TokioIo;
 use kedge_client::Client;
+pub use kedge_core::revise::COPIES_FOLDER as DELETED_FOLDER;
 use kedge_front::api::{
     Response, listen,
     places::{Place, Places},
@@ -25,7 +26,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::sync::watch;
 
 use crate::{backend::Backend, listener::Stream, token::Token};
-pub use crate::{backend::Caching, listener::Listener, vault::trash::FOLDER as DELETED_FOLDER};
+pub use crate::{backend::Caching, listener::Listener};
 
 /// Each can hold a request's body in memory. Beyond it the oldest that has not shown the token goes,
 /// and if all have, more wait in the kernel's backlog.
@@ -52,8 +53,9 @@ pub async fn serve(listener: Listener, client: Client, caching: Caching, stop: i
             places.spawn(converse).await;
         }
     };
+    let adopt = agent.backend.copies.adopt_all(&agent.backend);
     tokio::select! {
-        _ = accept => {}
+        _ = async { tokio::join!(accept, adopt) } => {}
         _ = stop => {}
     }
     drop(listener);
@@ -97,9 +99,9 @@ impl Agent {
         }
         let response = match (admitted, vault::is_meant(&head)) {
             (Ok(()), false) => native::answer(&self.backend, &head, body, &self.stopped).await,
-            (Ok(()), true) => vault::answer(&self.backend, &head, body).await,
             (Err(error), false) => render::error(&error),
-            (Err(error), true) => vault::Failure::from(error).into(),
+            (Err(error), true) if !vault::is_public(&head) => vault::Failure::from(error).into(),
+            (_, true) => vault::answer(&self.backend, &head, body).await,
         };
         match head.method {
             Method::HEAD => render::without_body(response),

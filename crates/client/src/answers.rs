@@ -3,7 +3,7 @@
 use std::{fmt, ops::Deref};
 
 use bytes::Bytes;
-use kedge_core::{error::Code, frames::Listed, ids::NodeId};
+use kedge_core::{error::Code, frames::Listed, ids::NodeId, revise::Added};
 use zeroize::Zeroizing;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -89,6 +89,8 @@ pub struct Secret {
 #[derive(Debug, Clone, Copy)]
 pub struct Written {
     pub version: u64,
+    /// From a [`Revise::Add`](kedge_core::revise::Revise::Add).
+    pub added: Option<Added>,
     pub node: NodeId,
 }
 

@@ -6,8 +6,10 @@ use bytes::Bytes;
 use kedge_core::{
     derive::DeriveRequest,
     error::Code,
-    frames::Which,
+    frames::{Page, Which},
     limits,
+    log::Settings,
+    query::{Found, History, Query, Values},
     write::{Action, Condition, Write},
 };
 use tokio::sync::{mpsc, oneshot};
@@ -197,6 +199,40 @@ impl Client {
         };
         match self.call(list).await? {
             Answer::Listing(listing) => Ok(listing),
+            _ => unreachable!("the driver matches answers to operations"),
+        }
+    }
+
+    /// A secret's revisions, deleted ones too, or `None` if it has no history.
+    pub async fn history(&self, name: &str, values: Values) -> Result<Option<History>, Error> {
+        let name = name.into();
+        match self.query(Query::History { name, values }).await? {
+            Found::History(history) => Ok(history),
+            _ => unreachable!("the driver matches answers to operations"),
+        }
+    }
+
+    /// One page of the names that have a history, whether or not a read would find them.
+    pub async fn names(&self, prefix: &str, after: Option<&str>) -> Result<Page, Error> {
+        let (prefix, after) = (prefix.into(), after.map(Into::into));
+        match self.query(Query::Names { prefix, after }).await? {
+            Found::Names(page) => Ok(page),
+            _ => unreachable!("the driver matches answers to operations"),
+        }
+    }
+
+    /// The app's own, or `None` while the cluster is at format 1.
+    pub async fn settings(&self) -> Result<Option<Settings>, Error> {
+        match self.query(Query::Settings).await? {
+            Found::Settings(settings) => Ok(settings),
+            _ => unreachable!("the driver matches answers to operations"),
+        }
+    }
+
+    async fn query(&self, query: Query) -> Result<Found, Error> {
+        query.check()?;
+        match self.call(Operation::Query(Box::new(query))).await? {
+            Answer::Found(found) => Ok(*found),
             _ => unreachable!("the driver matches answers to operations"),
         }
     }

@@ -72,9 +72,9 @@ impl<'a> WriteRecord<'a> {
 
 impl Verb {
     pub fn of(action: &Action) -> Self {
-        match action {
-            Action::Put { .. } => Self::Put,
-            Action::Delete => Self::Delete,
+        match action.removes() {
+            true => Self::Delete,
+            false => Self::Put,
         }
     }
 }

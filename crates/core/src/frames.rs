@@ -15,6 +15,7 @@ use crate::{
     error::Error,
     ids::{Hash, NodeId, Nonce},
     lease::{Lease, Roster, RosterEntry},
+    query::{Found, Query},
     wire::{self, DecodeError},
     write::{Outcome, Write, WriteId},
 };
@@ -72,6 +73,8 @@ pub enum Request<'a> {
     Status,
     /// Answered at once by [`Reply::Pong`], or by an error if the node would refuse a derive.
     Ping,
+    /// Answered by [`Reply::Found`]. A node of release 0.1.0 can't read it.
+    Query(Query),
 }
 
 /// Which of a secret's two values to read.
@@ -120,6 +123,7 @@ pub enum Reply<'a> {
     /// Unasked, with id 0: where else to ask for a first lease, one address for each region. Like
     /// seeds, they are only places to dial, and earn no trust.
     Directions(Vec<String>),
+    Found(Found),
 }
 
 /// One page of a listing, in name order.

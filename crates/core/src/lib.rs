@@ -7,7 +7,7 @@
 //! |---|---|
 //! | Keys | [`derive`](mod@derive), [`genesis`], [`crypto`] |
 //! | Who may take part | [`trust`], [`attest`], [`policy`], [`view`], [`seats`] |
-//! | The data | [`write`](mod@write), [`log`], [`carry`] |
+//! | The data | [`write`](mod@write), [`revise`], [`query`], [`log`], [`carry`] |
 //! | A node and the registry | [`session`], [`status`], [`audit`] |
 //! | A client and a node | [`frames`], [`lease`], [`beacon`], [`limits`], [`error`] |
 //! | Names, time and encoding | [`ids`], [`clock`], [`wire`], [`format`](mod@format), [`frozen`] |
@@ -29,6 +29,8 @@ pub mod lease;
 pub mod limits;
 pub mod log;
 pub mod policy;
+pub mod query;
+pub mod revise;
 pub mod seats;
 pub mod session;
 pub mod status;

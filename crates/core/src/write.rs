@@ -9,6 +9,7 @@ use crate::{
     error::{Code, Error},
     ids::Nonce,
     limits,
+    revise::{Added, Revise},
 };
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +27,7 @@ pub enum Action {
         ttl_seconds: Option<u32>,
     },
     Delete,
+    Revise(Revise),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +65,24 @@ impl Action {
             ttl_seconds: None,
         }
     }
+
+    /// The bytes that it stores.
+    pub fn value(&self) -> Option<&Bytes> {
+        match self {
+            Self::Put { value, .. } => Some(value),
+            Self::Delete => None,
+            Self::Revise(revise) => revise.value(),
+        }
+    }
+
+    /// Whether it only takes values away, from sight or for good.
+    pub fn removes(&self) -> bool {
+        use Revise::{Delete, Destroy, Purge};
+        matches!(
+            self,
+            Self::Delete | Self::Revise(Delete(_) | Destroy(_) | Purge)
+        )
+    }
 }
 
 impl Write {
@@ -76,7 +96,10 @@ impl Write {
     }
 
     pub fn check(&self) -> Result<(), Error> {
-        limits::check_name(&self.name)?;
+        match &self.action {
+            Action::Revise(revise) => revise.check(&self.name)?,
+            _ => limits::check_name(&self.name)?,
+        }
         if let Some(key) = &self.idempotency_key {
             limits::check_idempotency_key(key)?;
         }
@@ -85,18 +108,17 @@ impl Write {
                 ttl_seconds: Some(0),
                 ..
             } => Err(Error::new(Code::Invalid, "a lifetime is at least 1 second")),
-            Action::Put { value, .. } => limits::check_value_len(value.len()),
-            Action::Delete => Ok(()),
+            action => limits::check_value_len(action.value().map_or(0, Bytes::len)),
         }
     }
 
     /// Roughly the memory that it holds, for bounding queues.
     pub fn weight(&self) -> usize {
-        let value = match &self.action {
-            Action::Put { value, .. } => value.len(),
-            Action::Delete => 0,
+        let numbers = match &self.action {
+            Action::Revise(revise) => size_of_val(revise.numbers()),
+            _ => 0,
         };
-        256 + self.name.len() + value
+        256 + self.name.len() + self.action.value().map_or(0, Bytes::len) + numbers
     }
 }
 
@@ -162,13 +184,26 @@ pub enum Outcome {
     /// client whose every other attempt certainly failed too may try again under a new id.
     IdTooOld,
     TooManyIdempotencyKeys,
+    /// Only a [`Revise::Add`] gets these two.
+    Added {
+        version: u64,
+        added: Added,
+    },
+    MustFollow,
 }
 
 impl Outcome {
+    pub fn added(self) -> Option<Added> {
+        match self {
+            Self::Added { added, .. } => Some(added),
+            _ => None,
+        }
+    }
+
     /// The new version, or the error that the client gets.
     pub fn into_result(self) -> Result<u64, Error> {
         let (code, message) = match self {
-            Self::Done { version } => return Ok(version),
+            Self::Done { version } | Self::Added { version, .. } => return Ok(version),
             Self::VersionMismatch {
                 current: Some(version),
             } => {
@@ -180,6 +215,11 @@ impl Outcome {
             Self::VersionMismatch { current: None } => {
                 (Code::VersionMismatch, "the secret does not exist")
             }
+            // Vault's clients look for these words.
+            Self::MustFollow => (
+                Code::Invalid,
+                "check-and-set parameter required for this call",
+            ),
             Self::NotFound => (Code::NotFound, "no secret has this name"),
             Self::QuotaExceeded => (
                 Code::QuotaExceeded,

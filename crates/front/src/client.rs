@@ -18,6 +18,7 @@ use kedge_core::{
     frames::{Listed, Page, Which},
     limits,
     policy::Caller,
+    query::{Found, Query},
     status::Refusal,
     write::{Outcome, Write, WriteId},
 };
@@ -132,6 +133,30 @@ impl Client {
             next: page.next,
             version: page.version,
         })
+    }
+
+    pub async fn query(&self, query: &Query, deadline: Instant) -> Result<Found, Error> {
+        query.check()?;
+        let mut round = self.confirmed_turn(Need::Head, 4);
+        let found = round.permit_by(deadline).await?.query(&self.caller, query);
+        let record = |event| self.lane.audit.record(Some(&self.caller), event);
+        let record_get = |name, version| record(Event::Get { name, version });
+        match (query, &found) {
+            (Query::History { name, .. }, Ok(Found::History(Some(history)))) => {
+                let given = history.revisions.iter().filter(|it| it.value.is_some());
+                given.for_each(|it| record_get(name, Ok(it.version)));
+                if history.revisions.iter().all(|it| it.value.is_none()) {
+                    record(Event::List { prefix: name });
+                }
+            }
+            (Query::History { name, .. }, other) => {
+                let error = other.as_ref().err();
+                record_get(name, Err(error.map_or(Code::NotFound, |it| it.code)));
+            }
+            (Query::Names { prefix, .. }, Ok(_)) => record(Event::List { prefix }),
+            _ => {}
+        }
+        found.inspect(|found| self.charge(found.weight() as u64 / 1024))
     }
 
     /// Returns the floor for a write of `name`: the lease's epoch, or without one a confirmed epoch.

@@ -13,7 +13,7 @@ use kedge_core::{
     lease::{Lease, MerkleTree, Roster, nonce_leaf},
     policy::Caller,
     status::Refusal,
-    write::{Action, Outcome, WriteId},
+    write::{Outcome, WriteId},
 };
 use kedge_node::{Permit, Reply, Request, TakenWrite};
 use parking_lot::{Mutex, MutexGuard};
@@ -351,7 +351,7 @@ impl Courier {
         let forwarded = Forwarded {
             caller: caller.clone(),
             name: write.write().name.clone(),
-            deletes: write.write().action == Action::Delete,
+            deletes: write.write().action.removes(),
             at: Instant::now(),
             done,
             _held: held,

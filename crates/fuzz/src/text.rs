@@ -59,6 +59,9 @@ pub fn vault_document(input: &[u8]) {
     if let Some(merged) = document::merge(next(), &next()) {
         let value = document::to_value(&merged);
         assert_eq!(document::to_value(&document::from_value(&value)), value);
+        assert!(document::is_same(&merged, &document::from_value(&value)));
+        let shape = document::shape(&merged, u64::MAX);
+        assert_eq!(shape.as_object().map(|it| it.len()), Some(merged.len()));
     }
 }
 

@@ -17,15 +17,18 @@ use kedge_core::{
     audit::{AuditHead, AuditKey},
     derive::{DeriveRequest, Deriver},
     error::{Code, Error},
+    format::Format,
     ids::{AppId, AppName, NodeId},
     lease::{Lease, Roster},
     limits,
     log::{DigestKey, Key},
     policy::Caller,
+    query::{Found, Query},
+    revise::COPIES_FOLDER,
     session::MAX_LIFETIME_LAG_MS,
     status::Refusal,
     view::View,
-    write::Write,
+    write::{Action, Write},
 };
 use kedge_store::{Page, PastBlocks, ReadError, Reader, Which};
 
@@ -185,6 +188,10 @@ impl Gate {
     pub fn take_write(&self, caller: &Caller, write: Write) -> Result<TakenWrite, Error> {
         let standing = self.standing();
         let (right, view) = standing.reading()?;
+        if matches!(write.action, Action::Revise(_)) && view.format < Format::V2 {
+            let why = "secrets have no history until an admin runs `kedge format raise`; nothing was changed";
+            return Err(Error::new(Code::Invalid, why));
+        }
         (self.intake).take(caller, write, view.slots.len(), &right.digest_key)
     }
 
@@ -279,6 +286,7 @@ impl Permit {
     /// Returns the version and the value.
     pub fn get(&self, caller: &Caller, name: &str, which: Which) -> Result<(u64, Bytes), Error> {
         limits::check_name(name)?;
+        check_not_deleted(caller, name)?;
         let found = self.read(caller, |reader, app| {
             reader.get(&Key::secret(app, name), which)
         })?;
@@ -299,6 +307,17 @@ impl Permit {
         limit: usize,
     ) -> Result<Page, Error> {
         self.read(caller, |reader, app| reader.list(app, prefix, after, limit))
+    }
+
+    pub fn query(&self, caller: &Caller, query: &Query) -> Result<Found, Error> {
+        if let Query::History { name, .. } = query {
+            check_not_deleted(caller, name)?;
+        }
+        let found = self.read(caller, |reader, app| reader.query(app, query))?;
+        Ok(match (found, &self.gate.standing().view) {
+            (Found::Settings(_), Some(view)) if view.format < Format::V2 => Found::Settings(None),
+            (found, _) => found,
+        })
     }
 
     fn read<T>(
@@ -325,6 +344,15 @@ impl Permit {
             )
         })
     }
+}
+
+/// An agent of release 0.1.0 keeps deleted values as secrets. Only those who could undelete them may read them.
+fn check_not_deleted(caller: &Caller, name: &str) -> Result<(), Error> {
+    if name.starts_with(COPIES_FOLDER) && !caller.may_write {
+        let why = "this is a deleted value, which only a certificate that may write can read";
+        return Err(Error::new(Code::Forbidden, why));
+    }
+    Ok(())
 }
 
 impl fmt::Debug for Permit {

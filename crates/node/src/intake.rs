@@ -17,7 +17,7 @@ use kedge_core::{
     log::DigestKey,
     policy::Caller,
     wire,
-    write::{Action, Write},
+    write::Write,
 };
 use serde::{Deserialize, Serialize};
 
@@ -100,10 +100,7 @@ impl Intake {
         let encoded = wire::encode_onto(&write, Vec::with_capacity(write.weight()));
         let write = Arc::new(HashedWrite {
             request_hash: key.value_hash(&encoded),
-            value_hash: match &write.action {
-                Action::Put { value, .. } => key.value_hash(value),
-                Action::Delete => [0; 16],
-            },
+            value_hash: (write.action.value()).map_or([0; 16], |value| key.value_hash(value)),
             write,
         });
         Ok(TakenWrite {

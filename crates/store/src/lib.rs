@@ -24,6 +24,7 @@ mod log;
 mod maintenance;
 mod open;
 mod past;
+mod queries;
 mod reader;
 mod sealed;
 mod state;

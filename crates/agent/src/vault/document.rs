@@ -3,10 +3,16 @@
 use std::collections::BTreeMap;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{
+    Value,
+    value::{RawValue, to_raw_value},
+};
 
 /// Far deeper than any secret, and keeps a patch from using up the stack.
 const MAX_DEPTH: usize = 64;
+
+pub(super) const TEXT_FIELD: &str = "value";
+pub(super) const BINARY_FIELD: &str = "value_base64";
 
 pub(super) type Document = BTreeMap<String, Box<RawValue>>;
 
@@ -14,8 +20,8 @@ pub(super) type Document = BTreeMap<String, Box<RawValue>>;
 pub(super) fn from_value(value: &[u8]) -> Document {
     serde_json::from_slice(value).unwrap_or_else(|_| {
         let (field, text) = match str::from_utf8(value) {
-            Ok(text) => ("value", text.into()),
-            Err(_) => ("value_base64", BASE64_STANDARD.encode(value)),
+            Ok(text) => (TEXT_FIELD, text.into()),
+            Err(_) => (BINARY_FIELD, BASE64_STANDARD.encode(value)),
         };
         Document::from([(field.into(), raw(&text))])
     })
@@ -45,6 +51,45 @@ fn merge_at(mut target: Document, patch: &Document, depth: usize) -> Option<Docu
     Some(target)
 }
 
+/// Whether two documents differ only in spacing, escapes and the order of fields.
+pub(super) fn is_same(a: &Document, b: &Document) -> bool {
+    has_same_fields(a, b, MAX_DEPTH)
+}
+
+fn has_same_fields(a: &Document, b: &Document, depth: usize) -> bool {
+    a.keys().eq(b.keys())
+        && a.values()
+            .zip(b.values())
+            .all(|(a, b)| is_same_at(a, b, depth))
+}
+
+fn is_same_at(a: &RawValue, b: &RawValue, depth: usize) -> bool {
+    fn both<T: serde::de::DeserializeOwned>(a: &RawValue, b: &RawValue) -> Option<(T, T)> {
+        (serde_json::from_str(a.get()).ok()).zip(serde_json::from_str(b.get()).ok())
+    }
+    if a.get() == b.get() || depth == 0 {
+        a.get() == b.get()
+    } else if let Some((a, b)) = both::<Document>(a, b) {
+        has_same_fields(&a, &b, depth - 1)
+    } else if let Some((a, b)) = both::<Vec<Box<RawValue>>>(a, b) {
+        a.len() == b.len() && a.iter().zip(&b).all(|(a, b)| is_same_at(a, b, depth - 1))
+    } else {
+        both::<String>(a, b).is_some_and(|(a, b)| a == b)
+    }
+}
+
+/// The fields down to `depth`, with `null` in place of each value.
+pub(super) fn shape(document: &Document, depth: u64) -> Value {
+    let depth = depth.min(MAX_DEPTH as u64);
+    let fields = document.iter().map(|(field, value)| {
+        let inner = serde_json::from_str::<Document>(value.get()).ok();
+        let inner = inner.filter(|inner| depth > 1 && !inner.is_empty());
+        let inner = inner.map(|inner| shape(&inner, depth - 1));
+        (field.clone(), inner.unwrap_or_default())
+    });
+    Value::Object(fields.collect())
+}
+
 fn raw(value: &impl serde::Serialize) -> Box<RawValue> {
     to_raw_value(value).expect("text and documents are valid JSON")
 }
@@ -70,6 +115,18 @@ mod tests {
         let patch = from_value(br#"{"a":{"b":null,"e":[null]},"d":null,"f":{"g":null}}"#);
         let expected = r#"{"a":{"c":2,"e":[null]},"f":{},"n":123456789012345678901234567890}"#;
         assert_eq!(text(&merge(target, &patch).unwrap()), expected);
+    }
+
+    #[test]
+    fn documents_are_the_same_despite_their_form_but_not_despite_a_far_digit() {
+        let same = |a: &str, b: &str| is_same(&from_value(a.as_bytes()), &from_value(b.as_bytes()));
+        let pretty = "{\n \"b\": [1, {\"y\": 2, \"x\": \"<\"}],\n \"a\": null\n}";
+        assert!(same(pretty, r#"{"a":null,"b":[1,{"x":"\u003c","y":2}]}"#));
+        assert!(!same(pretty, r#"{"a":null,"b":[1,{"x":"<","y":2},3]}"#));
+        assert!(!same(
+            r#"{"n":123456789012345678901234567890}"#,
+            r#"{"n":123456789012345678901234567891}"#
+        ));
     }
 
     #[test]

@@ -1,17 +1,22 @@
-//! Vault's KV v2, under the mount `secret/`: which request means what, and Vault's form of errors.
+//! Vault's KV v2, under the mount `secret/`: which request means what. Its versions are Kedge's revisions.
 
+mod answer;
+mod copies;
+mod data;
 mod document;
-mod kv;
-pub(crate) mod trash;
+mod fields;
+mod metadata;
+mod plain;
+mod system;
 
-use hyper::{StatusCode, body::Incoming, http::request::Parts};
-use kedge_core::{
-    error::{Code, Error},
-    limits,
-};
-use kedge_front::api::{Response, decode_path, decode_query, render};
-use serde::Serialize;
-use serde_json::json;
+pub(crate) use answer::Failure;
+use answer::{Answer, invalid, unsupported};
+pub(crate) use copies::Copies;
+use fields::Fields;
+use hyper::{body::Incoming, http::request::Parts};
+use kedge_core::{limits, revise::Revise};
+use kedge_front::api::{Response, check_coding, decode_path, decode_query};
+pub(crate) use system::is_public;
 
 use crate::{backend::Backend, native::read_body};
 
@@ -36,7 +41,7 @@ pub(crate) async fn answer(backend: &Backend, head: &Parts, body: Incoming) -> R
         .unwrap_or_else(Response::from)
 }
 
-async fn route(backend: &Backend, head: &Parts, body: Incoming) -> Result<Response, Failure> {
+async fn route(backend: &Backend, head: &Parts, body: Incoming) -> Answer {
     // Ignoring either would hand out something other than what was asked for.
     let header = |name| head.headers.get(name).filter(|value| !value.is_empty());
     if header("x-vault-wrap-ttl").is_some() {
@@ -47,138 +52,95 @@ async fn route(backend: &Backend, head: &Parts, body: Incoming) -> Result<Respon
             "namespaces; unset VAULT_NAMESPACE, since the agent's app is the namespace",
         ));
     }
-    let [list, version] = decode_query(head.uri.query(), ["list", "version"])?;
-    let method = match (head.method.as_str(), list.as_deref()) {
-        ("GET", Some("true" | "True" | "1")) => "LIST",
-        ("HEAD", _) => "GET",
-        ("PUT", _) => "POST",
-        (method, _) => method,
+    let method = match head.method.as_str() {
+        "HEAD" => "GET",
+        "PUT" => "POST",
+        method => method,
     };
     let path = decode_path(head.uri.path())?;
     let path = path.strip_prefix("/v1/").unwrap_or_default();
     let Some(rest) = path.strip_prefix("secret/") else {
-        return outside_the_mount(method, path);
+        return system::answer(backend, head, method, path).await;
     };
     let (section, name) = rest.split_once('/').unwrap_or((rest, ""));
-    let body = read_body(body, MAX_BODY_BYTES).await?;
-    let versions = || kv::parse_versions(&body);
-    let done = |()| {
-        render::with_status(
-            StatusCode::NO_CONTENT,
-            render::whole("application/json", ""),
-        )
+    check_coding(&head.headers)?;
+    let fields = Fields::parse(&read_body(body, MAX_BODY_BYTES).await?)?;
+    match method {
+        "GET" | "LIST" => read(backend, head, section, name).await,
+        // Vault would delete the newest version, whichever the query names.
+        _ if head.uri.query().is_some_and(|query| !query.is_empty()) => Err(invalid(
+            "a write takes no query; name versions in the body, and `cas` in its `options`",
+        )),
+        _ => write(backend, method, section, name, fields).await,
+    }
+}
+
+async fn read(backend: &Backend, head: &Parts, section: &str, name: &str) -> Answer {
+    let [list, version, depth] = decode_query(head.uri.query(), ["list", "version", "depth"])?;
+    let number = |text: Option<String>| match text.as_deref() {
+        None | Some("") => Ok(None),
+        Some(text) => (text.parse::<i64>())
+            .map(|number| u64::try_from(number).ok().filter(|it| *it > 0))
+            .map_err(|_| invalid("`version` and `depth` are whole numbers")),
     };
-    match (method, section) {
-        ("GET", "data") => kv::read(backend, name, version.as_deref()).await,
-        ("POST", "data") => kv::write(backend, name, &body).await,
-        ("PATCH", "data") => kv::patch(backend, name, &body).await,
-        ("DELETE", "data") => trash::delete(backend, name, None).await.map(done),
-        ("DELETE", "metadata") => trash::destroy_all(backend, name).await.map(done),
-        ("POST", "delete") => trash::delete(backend, name, Some(&versions()?))
-            .await
-            .map(done),
-        ("POST", "undelete") => trash::undelete(backend, name, &versions()?).await.map(done),
-        ("POST", "destroy") => trash::destroy(backend, name, &versions()?).await.map(done),
-        ("GET", "metadata") => kv::metadata(backend, name).await,
-        ("LIST", "metadata") => kv::list(backend, name).await,
-        ("GET", "config") if name.is_empty() => Ok(data(&json!({
-            "cas_required": false,
-            "delete_version_after": "0s",
-            "max_versions": 2,
-        }))),
-        (_, "metadata" | "config") => Err(unsupported(
-            "changing metadata or settings; keep such fields in the secret's data",
-        )),
-        _ => Err(unsupported(
-            "this request; use KV v2's paths, secret/data/NAME and secret/metadata/NAME",
-        )),
+    let (version, depth) = (number(version)?, number(depth)?);
+    let lists = head.method == "LIST" || matches!(list.as_deref(), Some("true" | "True" | "1"));
+    match (section, lists) {
+        ("metadata", true) => return metadata::list(backend, name).await,
+        ("config", false) if name.is_empty() => return metadata::read_config(backend).await,
+        ("data" | "subkeys" | "metadata", false) => backend.copies.settle(backend, name).await?,
+        _ => return Err(unknown()),
+    }
+    match section {
+        "data" => data::read(backend, name, version).await,
+        "subkeys" => data::subkeys(backend, name, version, depth).await,
+        _ => metadata::read(backend, name).await,
     }
 }
 
-/// What Vault's clients ask before they use the mount.
-fn outside_the_mount(method: &str, path: &str) -> Result<Response, Failure> {
-    let mount = path.strip_prefix("sys/internal/ui/mounts/");
-    match (
-        method,
-        path,
-        mount.and_then(|mount| mount.split('/').next()),
-    ) {
-        ("GET", _, Some("secret")) => Ok(data(&json!({
-            "path": "secret/",
-            "type": "kv",
-            "options": {"version": "2"},
-        }))),
-        ("GET", "auth/token/lookup-self", _) => Ok(data(&json!({
-            "display_name": "kedge-agent",
-            "policies": ["default"],
-            "renewable": false,
-            "ttl": 0,
-        }))),
-        _ => Err(unsupported(
-            "this path; it serves only KV v2, under the mount secret/",
-        )),
+async fn write(
+    backend: &Backend,
+    method: &str,
+    section: &str,
+    name: &str,
+    mut fields: Fields,
+) -> Answer {
+    if (method, section, name) == ("POST", "config", "") {
+        return metadata::write_config(backend, fields).await;
     }
-}
-
-fn data<T: Serialize>(data: &T) -> Response {
-    #[derive(Serialize)]
-    struct Envelope<'a, T> {
-        request_id: &'a str,
-        lease_id: &'a str,
-        renewable: bool,
-        lease_duration: u32,
-        data: &'a T,
-        wrap_info: (),
-        warnings: (),
-        auth: (),
+    limits::check_name(name)?;
+    match section {
+        "undelete" | "destroy" => copies::adopt_name(backend, name).await?,
+        _ => backend.copies.settle(backend, name).await?,
     }
-    render::json(&Envelope {
-        request_id: "",
-        lease_id: "",
-        renewable: false,
-        lease_duration: 0,
-        data,
-        wrap_info: (),
-        warnings: (),
-        auth: (),
-    })
-}
-
-pub(crate) struct Failure(Error);
-
-/// Not 404, which clients take for a missing secret and whose message they drop.
-fn unsupported(what: &str) -> Failure {
-    invalid(format!("the Kedge agent does not support {what}"))
-}
-
-fn invalid(why: impl Into<String>) -> Failure {
-    Failure(Error::new(Code::Invalid, why))
-}
-
-impl From<Error> for Failure {
-    fn from(error: Error) -> Self {
-        Self(error)
-    }
-}
-
-impl From<kedge_client::Error> for Failure {
-    fn from(error: kedge_client::Error) -> Self {
-        Self(error.into())
-    }
-}
-
-impl From<Failure> for Response {
-    fn from(Failure(error): Failure) -> Self {
-        let (status, errors) = match error.code {
-            Code::NotFound => (404, vec![]),
-            // Programs look for these words.
-            Code::VersionMismatch => {
-                let why = "check-and-set parameter did not match the current version";
-                (400, vec![why.into()])
+    let revise = match (method, section) {
+        ("POST", "data") => return data::write(backend, name, fields).await,
+        ("PATCH", "data") => return data::patch(backend, name, fields).await,
+        ("POST", "metadata") => return metadata::write(backend, name, fields).await,
+        ("PATCH", "metadata") => return metadata::patch(backend, name, fields).await,
+        ("POST", "delete") => Revise::Delete(Some(fields.versions()?)),
+        ("POST", "undelete") => Revise::Undelete(fields.versions()?),
+        ("POST", "destroy") => Revise::Destroy(fields.versions()?),
+        ("DELETE", "data" | "metadata") if !fields.rest().is_empty() => {
+            return Err(invalid(
+                "this delete takes no body; to name versions, use secret/delete/NAME or secret/destroy/NAME",
+            ));
+        }
+        ("DELETE", "data") => Revise::Delete(None),
+        ("DELETE", "metadata") => {
+            copies::erase(backend, name).await?;
+            if !backend.keeps_histories().await? {
+                copies::delete(backend, name).await?;
+                return Ok(answer::done());
             }
-            code => (code.http_status(), vec![error.message]),
-        };
-        let status = StatusCode::from_u16(status).expect("each code has a status");
-        render::with_status(status, render::json(&json!({"errors": errors})))
-    }
+            Revise::Purge
+        }
+        _ => return Err(unknown()),
+    };
+    backend.revise(name, revise).await?;
+    Ok(answer::done())
+}
+
+fn unknown() -> Failure {
+    unsupported("this request; use KV v2's paths, secret/data/NAME and secret/metadata/NAME")
 }

@@ -5,6 +5,7 @@ use kedge_core::{
     derive::DeriveRequest,
     frames::{Reply, Request, Which},
     ids::NodeId,
+    query::{Found, Query},
     write::{Write, WriteId},
 };
 use tokio::sync::mpsc;
@@ -33,6 +34,7 @@ pub(crate) enum Operation {
         prefix: Box<str>,
         after: Option<u64>,
     },
+    Query(Box<Query>),
     Status,
     Ping,
     Lease,
@@ -51,6 +53,7 @@ pub(crate) enum Answer {
     Written(Written),
     Watch(Changes, mpsc::Receiver<Changes>),
     Status(Status),
+    Found(Box<Found>),
     Nothing,
 }
 
@@ -92,7 +95,9 @@ impl Operation {
     pub(super) fn pace(&self) -> Pace {
         match self {
             Self::Derive(_) | Self::Batch(_) | Self::Status | Self::Ping => Pace::Instant,
-            Self::Get { .. } | Self::List { .. } | Self::Watch { .. } => Pace::Read,
+            Self::Get { .. } | Self::List { .. } | Self::Watch { .. } | Self::Query(_) => {
+                Pace::Read
+            }
             Self::Write(_) => Pace::Write,
             Self::Lease => Pace::Lease,
         }
@@ -127,6 +132,7 @@ impl Operation {
                 prefix,
                 after: *after,
             },
+            Self::Query(query) => Request::Query(Query::clone(query)),
             Self::Status => Request::Status,
             Self::Ping => Request::Ping,
             Self::Lease => lease.request(link),
@@ -158,6 +164,9 @@ impl Operation {
                 json: json.into(),
                 node,
             })),
+            (Self::Query(query), Reply::Found(found)) if found.answers(query) => {
+                Some(Answer::Found(Box::new(found)))
+            }
             (Self::Ping, Reply::Pong) => Some(Answer::Nothing),
             _ => None,
         }

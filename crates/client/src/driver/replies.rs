@@ -133,7 +133,14 @@ impl Driver {
                 let version = outcome
                     .into_result()
                     .map_err(|error| Error::from(error).by(node));
-                version.map(|version| Answer::Written(Written { version, node }))
+                let added = outcome.added();
+                version.map(|version| {
+                    Answer::Written(Written {
+                        version,
+                        added,
+                        node,
+                    })
+                })
             }
             (Reply::Changes { changes, through }, Operation::Watch { .. }) => {
                 let (feed, rest) = mpsc::channel(WATCH_BACKLOG);

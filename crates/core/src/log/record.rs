@@ -181,6 +181,7 @@ impl Revision {
 
     /// The value, unless it is deleted or destroyed.
     pub fn readable(&self) -> Option<ValueRef> {
+        // † No read gives a deleted value, whoever asks.
         self.value.filter(|_| self.deleted_s.is_none())
     }
 }

@@ -8,7 +8,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use hyper::body::{Frame, Incoming, SizeHint};
+use hyper::{
+    HeaderMap,
+    body::{Frame, Incoming, SizeHint},
+    header::{CONTENT_ENCODING, TRANSFER_ENCODING},
+};
 use kedge_core::error::{Code, Error};
 use tokio::{sync::mpsc, time::Instant};
 
@@ -107,6 +111,24 @@ impl<B: hyper::body::Body<Data = Bytes> + Unpin> BodyReader<B> {
         }
         Poll::Ready(Ok(()))
     }
+}
+
+/// Nothing is decompressed, so a compressed body would be stored, or parsed, as the wrong bytes.
+pub fn check_coding(headers: &HeaderMap) -> Result<(), Error> {
+    for (header, plain) in [
+        (CONTENT_ENCODING, "identity"),
+        (TRANSFER_ENCODING, "chunked"),
+    ] {
+        let values = headers.get_all(&header).into_iter();
+        let mut codings = values.flat_map(|value| value.as_bytes().split(|byte| *byte == b','));
+        let is_plain = |it: &[u8]| it.is_empty() || it.eq_ignore_ascii_case(plain.as_bytes());
+        if !codings.all(|coding| is_plain(coding.trim_ascii())) {
+            return Err(invalid(format!(
+                "a body is taken as it is, so {header} can only be `{plain}`; send it uncompressed"
+            )));
+        }
+    }
+    Ok(())
 }
 
 fn too_large(limit: usize) -> Error {

@@ -16,7 +16,7 @@ mod target;
 
 use std::time::Duration;
 
-pub use body::{Body, BodyReader, Response};
+pub use body::{Body, BodyReader, Response, check_coding};
 pub use conditions::{Preconditions, Verdict};
 pub use derives::{DeriveJson, parse_batch, parse_derive};
 use kedge_core::error::{Code, Error};

@@ -10,7 +10,7 @@ use kedge_core::{
 };
 
 use super::{
-    Preconditions, invalid,
+    Preconditions, check_coding, invalid,
     target::{decode_path, decode_query, whole_number},
 };
 
@@ -136,6 +136,7 @@ fn put(name: &str, head: &Parts) -> Result<Route, Error> {
     if head.headers.contains_key(CONTENT_RANGE) {
         return Err(invalid("a value is written whole; drop Content-Range"));
     }
+    check_coding(&head.headers)?;
     let [ttl] = decode_query(head.uri.query(), ["ttl"])?;
     Ok(Route::Put(PendingWrite {
         name: secret_name(name)?,
@@ -231,6 +232,18 @@ mod tests {
         let route = parse("GET", "/v1/secrets?prefix=&after=&limit=");
         assert!(matches!(route, Some(Ok(Route::List { limit: 1000, .. }))));
         assert!(route == parse("GET", "/v1/secrets"));
+    }
+
+    #[test]
+    fn a_compressed_value_is_refused() {
+        let is_taken = |header, coding| {
+            let request = Request::put("/v1/secrets/a").header(header, coding);
+            Route::parse(&request.body(()).unwrap().into_parts().0).is_ok()
+        };
+        assert!(is_taken("Content-Encoding", "Identity"));
+        assert!(is_taken("Transfer-Encoding", "chunked"));
+        assert!(!is_taken("Content-Encoding", "identity, br"));
+        assert!(!is_taken("Transfer-Encoding", "gzip, chunked"));
     }
 
     #[test]

@@ -17,9 +17,9 @@ use kedge_core::{
     error::{Code, Error},
     frames::{self, Change, Reply, ReplyFrame, Request, RequestFrame},
     limits,
+    query::Query,
     status::Refusal,
     view::{SlotState, View},
-    write::Action,
 };
 use kedge_node::Keys;
 use rand::seq::SliceRandom as _;
@@ -260,6 +260,12 @@ impl<'a> Answers<'a> {
                     Ok(boxed(Reply::Page(page)))
                 });
             }
+            Request::Query(query) => self.push(id, op, async move {
+                let _held = held;
+                let found = client.query(&query, deadline).await?;
+                check_view(client, epoch)?;
+                Ok(boxed(Reply::Found(found)))
+            }),
             Request::Write {
                 id: write_id,
                 write,
@@ -403,8 +409,9 @@ fn op_of(request: &Request<'_>) -> Op {
         Request::Batch(_) => Op::Batch,
         Request::Lease { .. } => Op::Lease,
         Request::Get { .. } => Op::Get,
-        Request::List { .. } => Op::List,
-        Request::Write { write, .. } if write.action == Action::Delete => Op::Delete,
+        Request::List { .. } | Request::Query(Query::Names { .. }) => Op::List,
+        Request::Query(_) => Op::Get,
+        Request::Write { write, .. } if write.action.removes() => Op::Delete,
         Request::Write { .. } => Op::Put,
         Request::Watch { .. } | Request::Cancel => Op::Watch,
         Request::Status | Request::Ping => Op::Status,

@@ -171,6 +171,7 @@ impl Plain {
             .call(request, value.unwrap_or_default(), Code::OutcomeUnknown)
             .await?;
         Ok(Written {
+            added: None,
             version: reply.json::<Body>()?.version,
             node: reply.node,
         })

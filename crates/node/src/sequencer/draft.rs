@@ -1,6 +1,8 @@
 //! Deciding writes against the state that the blocks in flight will make, and drafting blocks.
 
 mod lifetimes;
+mod revisions;
+mod secrets;
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -13,16 +15,15 @@ use kedge_core::{
     format::Format,
     ids::{AppId, Hash, Nonce},
     limits::MIN_IDEMPOTENCY_KEYS,
-    log::{Block, DigestKey, ERA_SHIFT, Effect, Header, Key, Record, Space, ValueRef},
-    policy::{App, Policy, Quota},
+    log::{Block, DigestKey, ERA_SHIFT, Effect, Header, Key, Record, Settings, Space, ValueRef},
+    policy::{App, Policy},
     wire,
-    write::{Action, Outcome, Receipt},
+    write::{Outcome, Receipt},
 };
 use kedge_store::{Store, Usage};
 use lifetimes::Lifetimes;
 
 use crate::{
-    HashedWrite,
     message::{ClientWrite, Forwarded},
     receipts::Receipts,
 };
@@ -54,6 +55,7 @@ pub(super) struct Draft {
     /// The unapplied values of idempotency records, by version.
     answers: VecDeque<(u64, Bytes)>,
     usage: HashMap<AppId, Usage>,
+    settings: HashMap<AppId, Settings>,
     lifetimes: Lifetimes,
     decided: HashMap<WriteKey, ([u8; 16], Outcome)>,
 }
@@ -75,6 +77,7 @@ impl Draft {
             overlay: HashMap::new(),
             answers: VecDeque::new(),
             usage: HashMap::new(),
+            settings: HashMap::new(),
             lifetimes: Lifetimes::default(),
             decided: decisions
                 .map(|receipt| (receipt.write, (receipt.request, receipt.outcome)))
@@ -166,7 +169,7 @@ impl Draft {
 
     /// † A write's audit record is in its own block, so neither outlives the other.
     fn record_author(&mut self, job: &ClientWrite, outcome: Outcome, facts: &Facts<'_>) {
-        if let Outcome::Done { version } = outcome
+        if let Outcome::Done { version } | Outcome::Added { version, .. } = outcome
             && facts.format >= Format::V2
         {
             let (caller, write) = (&job.caller, &job.hashed.write);
@@ -225,45 +228,6 @@ impl Draft {
         let version = self.put(key, old, hashed, Some(expires_ms), facts);
         self.answers.push_back((version, answer));
         Some(outcome)
-    }
-
-    fn write(
-        &mut self,
-        app: AppId,
-        quota: Quota,
-        HashedWrite {
-            write, value_hash, ..
-        }: &HashedWrite,
-        facts: &Facts<'_>,
-    ) -> Option<Outcome> {
-        self.settle(app, write, facts)?;
-        let key = Key::secret(app, &write.name);
-        let old = self.record(&key, facts);
-        let current = old.as_ref().and_then(Record::current).map(|it| it.version);
-        if !write.condition.holds(current) {
-            return Some(Outcome::VersionMismatch { current });
-        }
-        let version = match &write.action {
-            Action::Delete if old.is_none() => return Some(Outcome::NotFound),
-            Action::Delete => self.delete(key, old, facts),
-            Action::Put { value, ttl_seconds } => {
-                let usage = *self.usage(app, facts);
-                let growth = (value.len() as u64)
-                    .saturating_sub(old.as_ref().map_or(0, Record::charged_bytes));
-                // An app over its quota may still shrink or replace what it has.
-                if (old.is_none() && usage.secrets >= quota.secrets)
-                    || (growth > 0 && usage.bytes + growth > quota.bytes)
-                {
-                    return Some(Outcome::QuotaExceeded);
-                }
-                let expires_ms = match ttl_seconds {
-                    Some(seconds) => Some(self.lifetimes.end_after((*seconds).into(), facts)?),
-                    None => None,
-                };
-                self.put(key, old, (value.clone(), *value_hash), expires_ms, facts)
-            }
-        };
-        Some(Outcome::Done { version })
     }
 
     fn put(

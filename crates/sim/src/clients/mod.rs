@@ -310,9 +310,9 @@ impl Operation {
 impl Kind {
     fn describe(&self) -> String {
         match self {
-            Self::Write(write) => match write.action {
-                kedge_core::write::Action::Put { .. } => format!("put {} {write:?}", write.name),
-                kedge_core::write::Action::Delete => format!("delete {} {write:?}", write.name),
+            Self::Write(write) => match write.action.removes() {
+                true => format!("delete {} {write:?}", write.name),
+                false => format!("put {} {write:?}", write.name),
             },
             other => format!("{other:?}"),
         }

@@ -69,7 +69,7 @@ fn expiry_follows_overwrites_deletes_and_restarts() {
     node.crash();
     assert_eq!(node.all_due(2, 10), []);
     let mut due = node.all_due(99, 1000);
-    due.sort_by_key(|key| truth.state[key].0.expires_ms);
+    due.sort_by_key(|key| truth.state[key].expires_ms);
     assert_eq!(due, (3..100).map(key).collect::<Vec<_>>());
     let app = due[0].app;
     due.retain(|key| key.app == app);

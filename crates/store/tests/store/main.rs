@@ -4,6 +4,7 @@ mod aside;
 mod blocks;
 mod copies;
 mod damage;
+mod histories;
 mod random;
 mod releases;
 mod support;

@@ -45,6 +45,10 @@ fn writes() -> impl Strategy<Value = Vec<Write>> {
         6 => (0..250u32, 0..400usize).prop_map(|(n, len)| Write::Put(n, len)),
         1 => (0..250u32, 0..50u64).prop_map(|(n, at)| Write::Expiring(n, at)),
         2 => (0..250u32).prop_map(Write::Delete),
+        3 => (0..250u32, 0..400usize).prop_map(|(n, len)| Write::Count(n, len, 2)),
+        3 => (250..260u32, 0..400usize, 1..40usize).prop_map(|(n, len, kept)| Write::Count(n, len, kept)),
+        1 => (240..260u32, 0..4usize).prop_map(|(n, at)| Write::Hide(n, at)),
+        1 => (240..260u32, 0..4usize).prop_map(|(n, at)| Write::Destroy(n, at)),
     ];
     vec(write, 0..30)
 }
@@ -171,7 +175,7 @@ impl World {
         expired.sort();
         self.truth
             .state
-            .retain(|_, (record, ..)| record.expires_ms.is_some_and(|at| at <= 25));
+            .retain(|_, record| record.expires_ms.is_some_and(|at| at <= 25));
         assert_eq!(expired, self.truth.state.into_keys().collect::<Vec<_>>());
     }
 

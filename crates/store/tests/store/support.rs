@@ -6,14 +6,15 @@ use bytes::Bytes;
 use kedge_core::{
     crypto::SecretKey,
     ids::AppId,
-    log::{Block, DigestKey, Effect, Header, Key, Record, ValueRef},
+    log::{Block, DigestKey, Effect, Header, Key, Record, Revision, ValueRef},
+    query::{Found, Query, Values as Wanted},
     wire,
 };
 use kedge_store::{CopyReply, CopyRequest, Disk, MemDisk, Store, Tuning, Which};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
-pub type Values = BTreeMap<Key, (Record, Bytes, Option<Bytes>)>;
+pub type Values = BTreeMap<Key, Record>;
 
 pub fn secret(byte: u8) -> SecretKey {
     SecretKey::from_bytes([byte; 32])
@@ -37,6 +38,11 @@ pub enum Write {
     Put(u32, usize),
     Expiring(u32, u64),
     Delete(u32),
+    /// Format 2's put, which keeps this many revisions.
+    Count(u32, usize, usize),
+    /// These two change the revision that is this far from the oldest, and bring no value.
+    Hide(u32, usize),
+    Destroy(u32, usize),
 }
 
 pub fn puts(keys: impl IntoIterator<Item = u32>) -> Vec<Write> {
@@ -84,31 +90,53 @@ impl Truth {
     fn decide(&mut self, write: &Write) -> Effect {
         self.header.version += 1;
         let version = self.header.version;
-        let (n, len, expires_ms) = match *write {
-            Write::Put(n, len) => (n, Some(len), None),
-            Write::Expiring(n, at) => (n, Some(8), Some(at)),
-            Write::Delete(n) => (n, None, None),
-        };
+        let (Write::Put(n, _)
+        | Write::Expiring(n, _)
+        | Write::Delete(n)
+        | Write::Count(n, ..)
+        | Write::Hide(n, _)
+        | Write::Destroy(n, _)) = *write;
         let (key, digests) = (key(n), digest_key());
-        let old = self.state.get(&key).map(|(record, ..)| record.clone());
-        old.iter()
-            .for_each(|old| self.header.digest ^= digests.record(old));
-        let effect = match len {
-            None => Effect::Delete { key, version },
-            Some(len) => {
-                let value: Bytes = format!("{version} hidden-value ")
-                    .bytes()
-                    .cycle()
-                    .take(len)
-                    .collect();
-                let current = ValueRef {
-                    version,
-                    len: len as u32,
-                    hash: digests.value_hash(&value),
-                };
-                let previous = old.and_then(|old| old.current()?.value);
-                let record = Record::plain(key, current, previous, expires_ms);
+        let old = self.state.get(&key);
+        let value = |len: usize| ValueRef {
+            version,
+            len: len as u32,
+            hash: digests.value_hash(&bytes(version, len)),
+        };
+        let previous = old.and_then(|old| old.current()?.value);
+        let plain = |len, expires_ms| Record::plain(key.clone(), value(len), previous, expires_ms);
+        let mut record = Record {
+            version,
+            ..old.cloned().unwrap_or(Record::empty(key.clone()))
+        };
+        let revisions = &mut record.revisions;
+        match *write {
+            Write::Put(_, len) => record = plain(len, None),
+            Write::Expiring(_, at) => record = plain(8, Some(at)),
+            Write::Delete(_) => {}
+            Write::Count(_, len, kept) => {
+                revisions.push(Revision {
+                    number: revisions.last().map_or(1, |last| last.number + 1),
+                    created_s: 1_800_000_000 + version as u32,
+                    ..Revision::plain(value(len).shortened())
+                });
+                revisions.drain(..revisions.len().saturating_sub(kept));
+            }
+            Write::Hide(_, at) => revisions.iter_mut().skip(at).take(1).for_each(|it| {
+                it.deleted_s = it.deleted_s.xor(Some(7));
+            }),
+            Write::Destroy(_, at) => revisions
+                .iter_mut()
+                .skip(at)
+                .take(1)
+                .for_each(|it| it.value = None),
+        }
+        old.inspect(|old| self.header.digest ^= digests.record(old));
+        let effect = match write {
+            Write::Delete(_) => Effect::Delete { key, version },
+            _ => {
                 self.header.digest ^= digests.record(&record);
+                let value = record.brought().map(bytes_of).unwrap_or_default();
                 Effect::Put { record, value }
             }
         };
@@ -117,13 +145,25 @@ impl Truth {
     }
 }
 
+fn bytes(version: u64, len: usize) -> Bytes {
+    let text = format!("{version} hidden-value ");
+    text.bytes().cycle().take(len).collect()
+}
+
+fn bytes_of(value: ValueRef) -> Bytes {
+    bytes(value.version, value.len as usize)
+}
+
+/// What a read should give, worked out without the product's own rule.
+fn visible(revision: &Revision) -> Option<(u64, Bytes)> {
+    let value = revision.value.filter(|_| revision.deleted_s.is_none())?;
+    Some((revision.version, bytes_of(value)))
+}
+
 fn enact(state: &mut Values, effect: &Effect) {
-    let previous = state.remove(effect.key()).map(|(_, value, _)| value);
-    if let Effect::Put { record, value } = effect {
-        state.insert(
-            record.key.clone(),
-            (record.clone(), value.clone(), previous),
-        );
+    state.remove(effect.key());
+    if let Effect::Put { record, .. } = effect {
+        state.insert(record.key.clone(), record.clone());
     }
 }
 
@@ -258,12 +298,23 @@ impl Node {
             );
         }
         let (state, mut failed) = (truth.state_at(height), 0);
-        for (key, (record, current, previous)) in &state {
-            let previous = record
-                .previous()
-                .map(|value| value.version)
-                .zip(previous.clone());
-            let current = Some((record.version, current.clone()));
+        for (key, record) in &state {
+            let history = Query::History {
+                name: key.name.to_string(),
+                values: Wanted::All,
+            };
+            match reader.query(key.app, &history) {
+                Ok(Found::History(Some(history))) => {
+                    let found = history.revisions.into_iter();
+                    let found = found.map(|it| (it.number, Some(it.version).zip(it.value)));
+                    assert!(found.eq(record.revisions.iter().map(|it| (it.number, visible(it)))));
+                }
+                Ok(_) => panic!("a record has no history"),
+                // The reads below count the damage to the two newest values.
+                Err(_) => failed += usize::from(record.revisions.len() > 2),
+            }
+            let back = |steps| record.revisions.iter().nth_back(steps).and_then(visible);
+            let (current, previous) = (back(0), back(0).and(back(1)));
             for (which, expected) in [(Which::Current, current), (Which::Previous, previous)] {
                 match reader.get(key, which) {
                     Ok(found) => assert_eq!(found, expected),
@@ -275,23 +326,17 @@ impl Node {
             let Ok(page) = reader.list(app, "", None, usize::MAX) else {
                 return failed + 1;
             };
-            let records = || {
-                state
-                    .values()
-                    .map(|(record, ..)| record)
-                    .filter(|record| record.key.app == app)
+            let records = || state.values().filter(|record| record.key.app == app);
+            let listed = |record: &Record| {
+                let (version, _) = visible(record.revisions.last()?)?;
+                Some((record.key.name.to_string(), version))
             };
-            let names: Vec<_> = records()
-                .map(|record| (record.key.name.to_string(), record.version))
-                .collect();
-            assert_eq!(page.secrets, names);
+            assert_eq!(page.secrets, Vec::from_iter(records().filter_map(listed)));
             let usage = self.store.usage(app);
-            assert_eq!(usage.secrets, names.len() as u64);
+            assert_eq!(usage.secrets, records().count() as u64);
             assert_eq!(
                 usage.bytes,
-                records()
-                    .map(|record| u64::from(record.brought().unwrap().len))
-                    .sum::<u64>()
+                records().map(Record::charged_bytes).sum::<u64>()
             );
         }
         failed

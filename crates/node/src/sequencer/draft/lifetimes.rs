@@ -12,8 +12,9 @@ use kedge_core::{
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
     log::{Effect, Key, Record},
     policy::Quota,
+    revise::Revise,
     session::MAX_LIFETIME_LAG_MS,
-    write::Write,
+    write::{Action, Write},
 };
 use kedge_store::Queue;
 
@@ -92,6 +93,8 @@ impl Draft {
                 // † Reads hide it soon after its end, so no later block may treat it as there.
                 self.lifetimes.rest_on(end_ms);
             }
+            // A write to its history may yet be refused, or change nothing.
+            Some(_) if matches!(&write.action, Action::Revise(it) if *it != Revise::Purge) => {}
             Some(record) if write.condition.holds(None) => self.erase(record, facts),
             _ => {}
         }

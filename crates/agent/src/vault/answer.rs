@@ -1,0 +1,108 @@
+//! Vault's forms of answers and errors.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use hyper::StatusCode;
+use kedge_core::error::{Code, Error};
+use kedge_front::api::{Response, render};
+use serde::Serialize;
+use serde_json::json;
+
+pub(super) type Answer = Result<Response, Failure>;
+
+pub(crate) struct Failure(Error);
+
+pub(super) fn data<T: Serialize>(data: &T) -> Response {
+    warned(data, &[])
+}
+
+/// As Vault does, it names the fields of the request that had no effect.
+pub(super) fn warned<T: Serialize>(data: &T, ignored: &[String]) -> Response {
+    #[derive(Serialize)]
+    struct Envelope<'a, T> {
+        request_id: &'a str,
+        lease_id: &'a str,
+        renewable: bool,
+        lease_duration: u32,
+        data: &'a T,
+        wrap_info: (),
+        warnings: Option<[String; 1]>,
+        auth: (),
+    }
+    let warning = || [format!("these fields were ignored: {ignored:?}")];
+    render::json(&Envelope {
+        request_id: "",
+        lease_id: "",
+        renewable: false,
+        lease_duration: 0,
+        data,
+        wrap_info: (),
+        warnings: (!ignored.is_empty()).then(warning),
+        auth: (),
+    })
+}
+
+pub(super) fn done() -> Response {
+    render::with_status(
+        StatusCode::NO_CONTENT,
+        render::whole("application/json", ""),
+    )
+}
+
+/// What was written in format 1 has no time, and shows the start of 1970.
+pub(super) fn time(seconds: u32) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds.into())).to_string()
+}
+
+/// Not 404, which clients take for a missing secret and whose message they drop.
+pub(super) fn unsupported(what: &str) -> Failure {
+    invalid(format!("the Kedge agent does not support {what}"))
+}
+
+pub(super) fn invalid(why: impl Into<String>) -> Failure {
+    Failure(Error::new(Code::Invalid, why))
+}
+
+pub(super) fn missing() -> Failure {
+    Failure(Error::new(Code::NotFound, ""))
+}
+
+pub(super) fn mismatch() -> Failure {
+    Failure(Error::new(Code::VersionMismatch, ""))
+}
+
+/// A patch starts over this often when another write comes between its read and its write.
+pub(super) const PATCH_ATTEMPTS: usize = 16;
+
+pub(super) fn contended() -> Failure {
+    let why = "other writes keep changing this secret; nothing was patched, so try again";
+    Failure(Error::new(Code::Overloaded, why))
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl From<kedge_client::Error> for Failure {
+    fn from(error: kedge_client::Error) -> Self {
+        Self(error.into())
+    }
+}
+
+impl From<Failure> for Response {
+    fn from(Failure(error): Failure) -> Self {
+        let (status, errors) = match error.code {
+            Code::NotFound => (404, vec![]),
+            // Programs look for these words.
+            Code::VersionMismatch => {
+                let why = "check-and-set parameter did not match the current version";
+                (400, vec![why.into()])
+            }
+            code => (code.http_status(), vec![error.message]),
+        };
+        let status = StatusCode::from_u16(status).expect("each code has a status");
+        render::with_status(status, render::json(&json!({"errors": errors})))
+    }
+}

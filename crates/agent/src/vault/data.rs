@@ -1,0 +1,193 @@
+//! `secret/data/NAME` and `secret/subkeys/NAME`: reading, writing and patching values.
+
+use bytes::Bytes;
+use hyper::StatusCode;
+use kedge_client::{Action, Code, Condition, Error, Write};
+use kedge_core::{
+    query::{History, Kept, Values},
+    revise::Revise,
+    write::Outcome,
+};
+use kedge_front::api::{Response, render};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::{
+    answer::{self, Answer, Failure, PATCH_ATTEMPTS, invalid, mismatch, missing},
+    document::{self, Document},
+    fields::Fields,
+    metadata, plain,
+};
+use crate::backend::Backend;
+
+struct Put {
+    document: Document,
+    cas: Option<u64>,
+    ignored: Vec<String>,
+}
+
+/// What became of a write that was applied.
+struct Stored {
+    number: u64,
+    created_s: u32,
+    has_labels: bool,
+}
+
+pub(super) async fn read(backend: &Backend, name: &str, version: Option<u64>) -> Answer {
+    #[derive(Serialize)]
+    struct Read {
+        data: Option<Document>,
+        metadata: Value,
+    }
+    let (data, metadata) = revision(backend, name, version).await?;
+    Ok(found(data.is_some(), &Read { data, metadata }))
+}
+
+/// The document's shape without its values, down to `depth`.
+pub(super) async fn subkeys(
+    backend: &Backend,
+    name: &str,
+    version: Option<u64>,
+    depth: Option<u64>,
+) -> Answer {
+    let (data, metadata) = revision(backend, name, version).await?;
+    let subkeys = data.map(|data| document::shape(&data, depth.unwrap_or(u64::MAX)));
+    let is_live = subkeys.is_some();
+    Ok(found(
+        is_live,
+        &json!({"subkeys": subkeys, "metadata": metadata}),
+    ))
+}
+
+pub(super) async fn write(backend: &Backend, name: &str, fields: Fields) -> Answer {
+    let Put {
+        document,
+        cas,
+        ignored,
+    } = Put::parse(fields)?;
+    let is_edit = cas > Some(0);
+    let mut history = None;
+    if is_edit || plain::is_like(&document) {
+        history = match backend.client.history(name, Values::All).await {
+            // A client that may only write has read nothing to write back.
+            Err(error) if error.code == Code::Forbidden => None,
+            found => found?,
+        };
+    }
+    let value = plain::bytes_for(&document, &history.unwrap_or_default(), is_edit)?;
+    let stored = store(backend, name, value, cas, Condition::Always).await?;
+    Ok(stored.answer(backend, name, &ignored).await)
+}
+
+pub(super) async fn patch(backend: &Backend, name: &str, fields: Fields) -> Answer {
+    let patch = Put::parse(fields)?;
+    for _ in 0..PATCH_ATTEMPTS {
+        let history = backend.client.history(name, Values::Newest).await?;
+        let history = history.ok_or_else(missing)?;
+        let newest = history.revisions.last();
+        if (patch.cas).is_some_and(|cas| cas != newest.map_or(0, |it| it.number)) {
+            return Err(mismatch());
+        }
+        if patch.cas.is_none() && history.settings.is_some_and(|it| it.must_follow) {
+            Outcome::MustFollow.into_result()?;
+        }
+        let newest = newest.ok_or_else(missing)?;
+        let Some(old) = &newest.value else {
+            return Ok(found(false, &describe(newest, &history)));
+        };
+        let merged = document::merge(document::from_value(old), &patch.document);
+        let merged = merged.ok_or_else(|| invalid("the patch is nested too deeply"))?;
+        let value = match plain::is_plain(old) {
+            true => plain::value_of(&merged)?,
+            false => document::to_value(&merged).into(),
+        };
+        let unchanged = Condition::Version(newest.version);
+        match store(backend, name, value, patch.cas, unchanged).await {
+            Err(error) if error.code == Code::VersionMismatch => {}
+            stored => return Ok(stored?.answer(backend, name, &patch.ignored).await),
+        }
+    }
+    Err(answer::contended())
+}
+
+impl Put {
+    fn parse(mut fields: Fields) -> Result<Self, Failure> {
+        let why = r#"no data provided; send JSON of the form {"data": {"FIELD": "VALUE"}}"#;
+        let document = fields.object("data")?.ok_or_else(|| invalid(why))?;
+        let mut options = fields.inner("options")?;
+        Ok(Self {
+            document,
+            cas: options.number("cas")?,
+            ignored: [fields.rest(), options.rest()].concat(),
+        })
+    }
+}
+
+impl Stored {
+    async fn answer(self, backend: &Backend, name: &str, ignored: &[String]) -> Response {
+        let mut history = None;
+        if self.has_labels {
+            // The write stands, whatever becomes of this read.
+            let found = backend.client.history(name, Values::None).await;
+            history = found.ok().flatten();
+        }
+        let revision = Kept {
+            number: self.number,
+            created_s: self.created_s,
+            ..Kept::default()
+        };
+        answer::warned(&describe(&revision, &history.unwrap_or_default()), ignored)
+    }
+}
+
+/// The document, unless it is deleted or destroyed, and its metadata.
+async fn revision(
+    backend: &Backend,
+    name: &str,
+    number: Option<u64>,
+) -> Result<(Option<Document>, Value), Failure> {
+    let values = number.map_or(Values::Newest, Values::Number);
+    let history = backend.history(name, values).await?.ok_or_else(missing)?;
+    let is_meant = |it: &&Kept| number.is_none_or(|number| number == it.number);
+    let revision = history.revisions.iter().rfind(is_meant);
+    let revision = revision.ok_or_else(missing)?;
+    let document = revision.value.as_deref().map(document::from_value);
+    Ok((document, describe(revision, &history)))
+}
+
+async fn store(
+    backend: &Backend,
+    name: &str,
+    value: Bytes,
+    follows: Option<u64>,
+    condition: Condition,
+) -> Result<Stored, Error> {
+    let (action, condition) = match (backend.keeps_histories().await?, follows) {
+        (true, _) => (Action::Revise(Revise::Add { value, follows }), condition),
+        // In format 1 a revision's number is its version.
+        (false, None) => (Action::put(value), condition),
+        (false, Some(0)) => (Action::put(value), Condition::Absent),
+        (false, Some(version)) => (Action::put(value), Condition::Version(version)),
+    };
+    let written = backend.write(Write::new(name, action, condition)).await?;
+    Ok(Stored {
+        number: written.added.map_or(written.version, |it| it.number),
+        created_s: written.added.map_or(0, |it| it.created_s),
+        has_labels: written.added.is_some_and(|it| it.has_labels),
+    })
+}
+
+fn describe(revision: &Kept, history: &History) -> Value {
+    let mut described = metadata::of_revision(revision);
+    described["version"] = revision.number.into();
+    described["custom_metadata"] = metadata::labels(history);
+    described
+}
+
+/// Clients tell a deleted secret from a missing one by the metadata in its 404.
+fn found(is_live: bool, data: &impl Serialize) -> Response {
+    match is_live {
+        true => answer::data(data),
+        false => render::with_status(StatusCode::NOT_FOUND, answer::data(data)),
+    }
+}

@@ -1,0 +1,89 @@
+//! A request's JSON body. As in Vault, numbers and flags may also come as text.
+//!
+//! No message here quotes a value or the parser's own report, since either may hold a secret.
+
+use kedge_front::api::without_bom;
+use serde_json::{Value, value::RawValue};
+
+use super::{
+    answer::{Failure, invalid},
+    document::Document,
+};
+
+pub(super) struct Fields(Document);
+
+impl Fields {
+    pub fn parse(body: &[u8]) -> Result<Self, Failure> {
+        match without_bom(body).trim_ascii() {
+            [] => Ok(Self(Document::new())),
+            json => (serde_json::from_slice(json).map(Self))
+                .map_err(|_| invalid("the body must be one JSON object, in UTF-8")),
+        }
+    }
+
+    pub fn take(&mut self, field: &str) -> Option<Box<RawValue>> {
+        self.0.remove(field)
+    }
+
+    pub fn object(&mut self, field: &str) -> Result<Option<Document>, Failure> {
+        let object = self.take(field).map(|raw| serde_json::from_str(raw.get()));
+        let object = object.unwrap_or(Ok(None));
+        object.map_err(|_| invalid(format!("`{field}` must be a JSON object")))
+    }
+
+    pub fn inner(&mut self, field: &str) -> Result<Self, Failure> {
+        Ok(Self(self.object(field)?.unwrap_or_default()))
+    }
+
+    /// `null` is 0.
+    pub fn number(&mut self, field: &str) -> Result<Option<u64>, Failure> {
+        self.read(field, "a whole number", |value| match value {
+            Value::Null => Some(0),
+            value => number(value),
+        })
+    }
+
+    /// `null` is false.
+    pub fn flag(&mut self, field: &str) -> Result<Option<bool>, Failure> {
+        self.read(field, "true or false", |value| match value {
+            Value::Null => Some(false),
+            Value::String(text) => text.to_lowercase().parse().ok(),
+            value => value.as_bool(),
+        })
+    }
+
+    /// A list, one number, or numbers with commas between them.
+    pub fn versions(&mut self) -> Result<Vec<u64>, Failure> {
+        let versions = self.read("versions", "a list of whole numbers", |value| match value {
+            Value::Array(list) => list.iter().map(number).collect(),
+            Value::String(text) => text.split(',').map(|it| it.trim().parse().ok()).collect(),
+            one => Some(vec![number(one)?]),
+        })?;
+        let why = r#"no version number provided; send {"versions": [7]}"#;
+        let versions = versions.filter(|versions| !versions.is_empty());
+        versions.ok_or_else(|| invalid(why))
+    }
+
+    /// The fields that nothing has taken.
+    pub fn rest(&self) -> Vec<String> {
+        self.0.keys().cloned().collect()
+    }
+
+    fn read<T>(
+        &mut self,
+        field: &str,
+        form: &str,
+        convert: impl Fn(&Value) -> Option<T>,
+    ) -> Result<Option<T>, Failure> {
+        let read = |raw: Box<RawValue>| {
+            let value = serde_json::from_str(raw.get()).ok();
+            (value.as_ref().and_then(&convert))
+                .ok_or_else(|| invalid(format!("`{field}` must be {form}")))
+        };
+        self.take(field).map(read).transpose()
+    }
+}
+
+fn number(value: &Value) -> Option<u64> {
+    value.as_u64().or_else(|| value.as_str()?.parse().ok())
+}

@@ -1,0 +1,196 @@
+//! `secret/metadata/NAME` and `secret/config`: a secret's history, its settings and labels, and listings.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use kedge_client::Code;
+use kedge_core::{
+    limits,
+    query::{History, Kept, Values},
+    revise::{COPIES_FOLDER, KEPT_BY_PUT, Revise, SettingsChange},
+};
+use serde_json::{Value, json};
+
+use super::{
+    answer::{self, Answer, Failure, PATCH_ATTEMPTS, invalid, missing, time, unsupported},
+    document::Document,
+    fields::Fields,
+};
+use crate::backend::Backend;
+
+/// Vault's limits on custom metadata.
+const MAX_LABELS: usize = 64;
+const MAX_LABEL_NAME_BYTES: usize = 128;
+const MAX_LABEL_BYTES: usize = 512;
+
+type Labels = BTreeMap<String, String>;
+
+pub(super) async fn read(backend: &Backend, name: &str) -> Answer {
+    let history = backend.client.history(name, Values::None).await?;
+    let history = history.ok_or_else(missing)?;
+    let revisions = history.revisions.iter();
+    let versions: BTreeMap<_, _> = revisions.map(|it| (it.number, of_revision(it))).collect();
+    Ok(answer::data(&json!({
+        "cas_required": history.settings.is_some_and(|it| it.must_follow),
+        "created_time": time(history.created_s),
+        "current_version": versions.keys().last().unwrap_or(&0),
+        "custom_metadata": labels(&history),
+        "delete_version_after": "0s",
+        "max_versions": history.settings.map_or(KEPT_BY_PUT, |it| it.keep),
+        // Vault gives 0 until it has dropped a version.
+        "oldest_version": versions.keys().next().filter(|it| **it > 1).unwrap_or(&0),
+        "updated_time": time(history.updated_s),
+        "versions": versions,
+    })))
+}
+
+pub(super) async fn write(backend: &Backend, name: &str, mut fields: Fields) -> Answer {
+    let given = fields.object("custom_metadata")?;
+    let labels = given
+        .map(|given| merge(Labels::new(), &given))
+        .transpose()?;
+    let change = settings(fields)?;
+    if labels.is_some() || change != SettingsChange::default() {
+        let configure = Revise::Configure {
+            change,
+            labels,
+            unchanged_since: None,
+        };
+        backend.revise(name, configure).await?;
+    }
+    Ok(answer::done())
+}
+
+pub(super) async fn patch(backend: &Backend, name: &str, mut fields: Fields) -> Answer {
+    let given = fields.take("custom_metadata");
+    let given = given.map(|it| serde_json::from_str::<Option<Document>>(it.get()));
+    let given = (given.transpose()).map_err(|_| invalid("`custom_metadata` must be an object"))?;
+    let change = settings(fields)?;
+    for _ in 0..PATCH_ATTEMPTS {
+        let history = backend.client.history(name, Values::None).await?;
+        let history = history.ok_or_else(missing)?;
+        let old = serde_json::from_slice(&history.labels).unwrap_or_default();
+        let labels = match &given {
+            None => None,
+            Some(None) => Some(Bytes::new()),
+            Some(Some(given)) => Some(merge(old, given)?),
+        };
+        let configure = Revise::Configure {
+            change,
+            labels,
+            unchanged_since: Some(history.version),
+        };
+        match backend.revise(name, configure).await {
+            Err(error) if error.code == Code::VersionMismatch => {}
+            written => return Ok(written.map(|_| answer::done())?),
+        }
+    }
+    Err(answer::contended())
+}
+
+pub(super) async fn read_config(backend: &Backend) -> Answer {
+    let settings = backend.client.settings().await?;
+    Ok(answer::data(&json!({
+        "cas_required": settings.is_some_and(|it| it.must_follow),
+        "delete_version_after": "0s",
+        "max_versions": settings.map_or(KEPT_BY_PUT, |it| it.keep),
+    })))
+}
+
+pub(super) async fn write_config(backend: &Backend, fields: Fields) -> Answer {
+    let configure = Revise::ConfigureApp(settings(fields)?);
+    backend.revise("", configure).await?;
+    Ok(answer::done())
+}
+
+/// One level of names, with a `/` after each folder. As in Vault, deleted secrets are among them.
+pub(super) async fn list(backend: &Backend, folder: &str) -> Answer {
+    let prefix = match folder.trim_end_matches('/') {
+        "" => String::new(),
+        folder => format!("{folder}/"),
+    };
+    let (mut keys, mut after) = (Vec::<String>::new(), None::<String>);
+    loop {
+        let page = backend.client.names(&prefix, after.as_deref()).await?;
+        for secret in &page.secrets {
+            let rest = secret.name.strip_prefix(&prefix).unwrap_or_default();
+            let key = rest.split_inclusive('/').next().unwrap_or_default();
+            if keys.last().is_none_or(|last| last != key) {
+                keys.push(key.into());
+            }
+        }
+        let Some(next) = page.next else { break };
+        // Skips the rest of a folder, however much it holds.
+        let folder = keys.last().filter(|last| last.ends_with('/'));
+        let past = folder.map(|folder| format!("{prefix}{folder}{}", char::MAX));
+        let past = past.filter(|past| past.len() <= limits::MAX_NAME_BYTES);
+        after = past.max(Some(next));
+    }
+    keys.retain(|key| !(prefix.is_empty() && key == COPIES_FOLDER));
+    match keys.is_empty() {
+        true => Err(missing()),
+        false => Ok(answer::data(&json!({"keys": keys}))),
+    }
+}
+
+pub(super) fn of_revision(revision: &Kept) -> Value {
+    json!({
+        "created_time": time(revision.created_s),
+        "deletion_time": revision.deleted_s.map(time).unwrap_or_default(),
+        "destroyed": revision.is_destroyed,
+    })
+}
+
+pub(super) fn labels(history: &History) -> Value {
+    serde_json::from_slice(&history.labels).unwrap_or_default()
+}
+
+/// A misspelt setting is refused, since its author would otherwise count on it.
+fn settings(mut fields: Fields) -> Result<SettingsChange, Failure> {
+    let is_zero = |text: &str| !text.contains(|it| ('1'..='9').contains(&it));
+    if (fields.take("delete_version_after")).is_some_and(|after| !is_zero(after.get())) {
+        return Err(unsupported(
+            "delete_version_after; give the secret a lifetime with `kedge put --ttl`",
+        ));
+    }
+    let keep = fields.number("max_versions")?;
+    let change = SettingsChange {
+        keep: keep.map(|keep| keep.try_into().unwrap_or(u32::MAX)),
+        must_follow: fields.flag("cas_required")?,
+    };
+    match fields.rest().first() {
+        Some(field) => Err(unsupported(&format!("the setting {field:?}"))),
+        None => Ok(change),
+    }
+}
+
+/// `null` removes a label. Numbers and flags become text.
+fn merge(mut labels: Labels, given: &Document) -> Result<Bytes, Failure> {
+    let refused = || {
+        invalid(
+            "custom_metadata has up to 64 names of 1 to 128 bytes, each with 1 to 512 bytes of printable text",
+        )
+    };
+    for (name, value) in given {
+        let text = match serde_json::from_str(value.get()).map_err(|_| refused())? {
+            Value::Null => {
+                labels.remove(name);
+                continue;
+            }
+            Value::String(text) => text,
+            Value::Bool(_) | Value::Number(_) => value.get().into(),
+            _ => return Err(refused()),
+        };
+        let fits =
+            |text: &str, most| (1..=most).contains(&text.len()) && !text.contains(char::is_control);
+        if !fits(name, MAX_LABEL_NAME_BYTES) || !fits(&text, MAX_LABEL_BYTES) {
+            return Err(refused());
+        }
+        labels.insert(name.clone(), text);
+    }
+    match labels.len() {
+        0 => Ok(Bytes::new()),
+        1..=MAX_LABELS => Ok(json!(labels).to_string().into()),
+        _ => Err(refused()),
+    }
+}

@@ -1,0 +1,65 @@
+//! What Vault's clients ask before they use the mount.
+
+use std::time::UNIX_EPOCH;
+
+use hyper::{StatusCode, http::request::Parts};
+use kedge_front::api::render;
+use serde_json::json;
+
+use super::answer::{self, Answer, unsupported};
+use crate::backend::Backend;
+
+/// Clients choose their requests by it. From this release on, Vault's KV v2 has patches and subkeys.
+const VERSION: &str = "1.10.0+kedge";
+
+/// As in Vault, these need no token.
+pub(crate) fn is_public(head: &Parts) -> bool {
+    matches!(
+        head.uri.path(),
+        "/v1/sys/health" | "/v1/sys/seal-status" | "/v1/sys/init"
+    )
+}
+
+pub(super) async fn answer(backend: &Backend, head: &Parts, method: &str, path: &str) -> Answer {
+    let mount = json!({"path": "secret/", "type": "kv", "options": {"version": "2"}});
+    let probed = path.strip_prefix("sys/internal/ui/mounts/");
+    let probed = probed.and_then(|path| path.split('/').next());
+    Ok(match (method, path.trim_end_matches('/')) {
+        ("GET", _) if probed == Some("secret") => answer::data(&mount),
+        ("GET", "sys/mounts/secret") => answer::data(&mount),
+        ("GET", "sys/mounts") => answer::data(&json!({"secret/": mount})),
+        ("GET", "sys/init") => render::json(&json!({"initialized": true})),
+        ("GET", "sys/health" | "sys/seal-status") => {
+            // An agent that the cluster does not serve is of as much use as a sealed Vault.
+            let is_sealed = backend.client.ready().await.is_err();
+            let response = render::json(&json!({
+                "initialized": true,
+                "sealed": is_sealed,
+                "standby": false,
+                "performance_standby": false,
+                "server_time_utc": UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+                "version": VERSION,
+                "t": 1,
+                "n": 1,
+                "progress": 0,
+            }));
+            match is_sealed && path.starts_with("sys/health") {
+                true => render::with_status(StatusCode::SERVICE_UNAVAILABLE, response),
+                false => response,
+            }
+        }
+        ("GET", "auth/token/lookup-self") => answer::data(&json!({
+            "id": head.headers.get("x-vault-token").and_then(|it| it.to_str().ok()).unwrap_or(""),
+            "display_name": "kedge-agent",
+            "policies": ["default"],
+            "renewable": false,
+            "ttl": 0,
+            "type": "service",
+        })),
+        _ => {
+            return Err(unsupported(
+                "this path; it serves only KV v2, under the mount secret/",
+            ));
+        }
+    })
+}

@@ -1,0 +1,101 @@
+//! Reads of more than one value. Each answer comes from one height of the log.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{error::Error, frames::Page, limits, log::Settings};
+
+/// An answer's values stop before they pass this size.
+pub const MAX_ANSWER_BYTES: usize = 1 << 20;
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// Answered by [`Found::History`].
+    History { name: String, values: Values },
+    /// Answered by [`Found::Names`]: like a listing, but with the names that have only a history.
+    Names {
+        prefix: String,
+        after: Option<String>,
+    },
+    /// Answered by [`Found::Settings`]: those of the app.
+    Settings,
+}
+
+/// Which revisions come with their values. A deleted one never does.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Values {
+    None,
+    Newest,
+    Number(u64),
+    /// From the newest back, as far as they fit.
+    All,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Found {
+    History(Option<History>),
+    Names(Page),
+    /// `None` at format 1, which takes no [`Revise`](crate::revise::Revise).
+    Settings(Option<Settings>),
+}
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// Of the last change to any of this.
+    pub version: u64,
+    /// Oldest first.
+    pub revisions: Vec<Kept>,
+    /// `None` if the secret was only ever put.
+    pub settings: Option<Settings>,
+    pub labels: Bytes,
+    pub created_s: u32,
+    pub updated_s: u32,
+}
+
+/// A [`Revision`](crate::log::Revision), as clients see it.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kept {
+    pub number: u64,
+    pub version: u64,
+    pub created_s: u32,
+    pub deleted_s: Option<u32>,
+    pub is_destroyed: bool,
+    pub value: Option<Bytes>,
+}
+
+impl Found {
+    /// Roughly its size.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::History(Some(history)) => {
+                let weight = |it: &Kept| 32 + it.value.as_ref().map_or(0, Bytes::len);
+                history.labels.len() + history.revisions.iter().map(weight).sum::<usize>()
+            }
+            Self::Names(page) => page.secrets.iter().map(|it| 256 + it.name.len()).sum(),
+            Self::History(None) | Self::Settings(_) => 0,
+        }
+    }
+
+    /// Whether it is of the kind that was asked for.
+    pub fn answers(&self, query: &Query) -> bool {
+        matches!(
+            (self, query),
+            (Self::History(_), Query::History { .. })
+                | (Self::Names(_), Query::Names { .. })
+                | (Self::Settings(_), Query::Settings)
+        )
+    }
+}
+
+impl Query {
+    pub fn check(&self) -> Result<(), Error> {
+        match self {
+            Self::History { name, .. } => limits::check_name(name),
+            Self::Names { prefix, after } => {
+                limits::check_name_part(prefix)?;
+                limits::check_name_part(after.as_deref().unwrap_or_default())
+            }
+            Self::Settings => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Writes to a secret's history, which need format 2.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    error::{Code, Error},
+    limits,
+};
+
+/// How many revisions a secret keeps by default: one that was only ever put, and one that has been revised.
+pub const KEPT_BY_PUT: u32 = 2;
+pub const KEPT_BY_REVISE: u32 = 10;
+/// Each write of a secret carries about 35 bytes for each revision that is kept.
+pub const MAX_KEPT: u32 = 1000;
+
+/// Where the agent of release 0.1.0 keeps what it deletes.
+pub const COPIES_FOLDER: &str = ".vault-deleted/";
+
+pub fn copy_name(name: &str, version: u64) -> String {
+    format!("{COPIES_FOLDER}{name}/{version}")
+}
+
+/// Revisions are named by their numbers. A number that is not kept is passed over, and a write
+/// that changes nothing is done with version 0.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Revise {
+    /// `follows` must be the newest revision's number, even if that is deleted, or 0 if there is none.
+    Add {
+        value: Bytes,
+        follows: Option<u64>,
+    },
+    /// Hides these revisions, or with `None` the newest.
+    Delete(Option<Vec<u64>>),
+    Undelete(Vec<u64>),
+    Destroy(Vec<u64>),
+    /// Erases the secret with all its history.
+    Purge,
+    /// `unchanged_since` is a [`History::version`](crate::query::History::version).
+    Configure {
+        change: SettingsChange,
+        labels: Option<Bytes>,
+        unchanged_since: Option<u64>,
+    },
+    /// For all of the app's secrets. The write's name is empty.
+    ConfigureApp(SettingsChange),
+    /// Moves the secret at [`copy_name`], which holds `value`, into the history as a deleted revision.
+    Adopt {
+        version: u64,
+        value: Bytes,
+    },
+}
+
+/// What [`Revise::Add`] made.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Added {
+    pub number: u64,
+    pub created_s: u32,
+    pub has_labels: bool,
+}
+
+/// What is `None` stays as it is.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SettingsChange {
+    pub keep: Option<u32>,
+    pub must_follow: Option<bool>,
+}
+
+impl Revise {
+    /// The bytes that it stores.
+    pub fn value(&self) -> Option<&Bytes> {
+        match self {
+            Self::Add { value, .. } | Self::Adopt { value, .. } => Some(value),
+            Self::Configure { labels, .. } => labels.as_ref(),
+            _ => None,
+        }
+    }
+
+    pub fn numbers(&self) -> &[u64] {
+        match self {
+            Self::Delete(Some(numbers)) | Self::Undelete(numbers) | Self::Destroy(numbers) => {
+                numbers
+            }
+            _ => &[],
+        }
+    }
+
+    pub(crate) fn check(&self, name: &str) -> Result<(), Error> {
+        let invalid = |why: &str| Err(Error::new(Code::Invalid, why));
+        match self {
+            Self::ConfigureApp(_) if name.is_empty() => {}
+            Self::ConfigureApp(_) => return invalid("an app's settings have no name"),
+            _ => limits::check_name(name)?,
+        }
+        match self {
+            Self::Configure { change, .. } | Self::ConfigureApp(change)
+                if change.keep > Some(MAX_KEPT) =>
+            {
+                invalid("a secret keeps at most 1,000 versions")
+            }
+            _ if self.numbers().len() > MAX_KEPT as usize => {
+                invalid("one request names at most 1,000 versions")
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! How one write changes a secret's record.
+
+use kedge_core::{
+    log::{Details, Record, Revision, Settings, ValueRef},
+    revise::{KEPT_BY_PUT, KEPT_BY_REVISE, SettingsChange},
+};
+
+/// A record that already has the version of the effect that is being made.
+pub(super) struct Edit {
+    pub record: Record,
+    pub now_s: u32,
+}
+
+impl Edit {
+    /// Format 1 keeps two values, which go by their versions.
+    pub fn put_plain(&mut self, value: ValueRef) {
+        self.push(Revision::plain(value), KEPT_BY_PUT);
+    }
+
+    /// A put keeps the previous value, whatever the settings say.
+    pub fn put(&mut self, value: ValueRef, app: Settings) {
+        self.count(value, self.kept(app).max(KEPT_BY_PUT));
+    }
+
+    pub fn add(&mut self, value: ValueRef, app: Settings) {
+        self.details();
+        self.count(value, self.kept(app));
+    }
+
+    pub fn newest_number(&self) -> u64 {
+        self.record.revisions.last().map_or(0, |it| it.number)
+    }
+
+    /// Changes the revisions with these numbers that are not destroyed. Says whether any differs now.
+    pub fn change(&mut self, numbers: &[u64], change: impl Fn(&mut Revision)) -> bool {
+        let (existed, mut differs) = (self.record.current().is_some(), false);
+        let revisions = &mut self.record.revisions;
+        for number in numbers {
+            if let Ok(at) = revisions.binary_search_by_key(number, |it| it.number)
+                && revisions[at].value.is_some()
+            {
+                let before = revisions[at];
+                change(&mut revisions[at]);
+                differs |= revisions[at] != before;
+            }
+        }
+        // To watchers and to conditions, this is a delete or a put like any other.
+        if existed != self.record.current().is_some()
+            && let Some(newest) = self.record.revisions.last_mut()
+        {
+            newest.version = self.record.version;
+        }
+        self.details();
+        differs
+    }
+
+    pub fn configure(&mut self, change: SettingsChange) -> &mut Details {
+        let details = self.details();
+        let settings = &mut details.settings;
+        settings.keep = change.keep.unwrap_or(settings.keep);
+        settings.must_follow = change.must_follow.unwrap_or(settings.must_follow);
+        details
+    }
+
+    /// Puts a deleted value where its old version belongs, and under that number if it is free.
+    pub fn adopt(&mut self, version: u64, value: ValueRef) {
+        self.details();
+        let last_place = self.record.revisions.len() - usize::from(self.record.current().is_some());
+        let revisions = &mut self.record.revisions;
+        let later = revisions.iter().position(|it| it.version > version);
+        let adopted = Revision {
+            number: version,
+            version,
+            deleted_s: Some(self.now_s),
+            ..Revision::plain(value)
+        };
+        revisions.insert(later.unwrap_or(last_place).min(last_place), adopted);
+        let mut least = 1;
+        for revision in revisions {
+            revision.number = revision.number.max(least);
+            least = revision.number + 1;
+        }
+    }
+
+    fn count(&mut self, value: ValueRef, kept: u32) {
+        let last_s = self.record.revisions.last().map_or(0, |it| it.created_s);
+        let revision = Revision {
+            number: self.newest_number() + 1,
+            created_s: self.now_s.max(last_s),
+            ..Revision::plain(value)
+        };
+        if let Some(details) = &mut self.record.details {
+            details.updated_s = revision.created_s;
+        }
+        self.push(revision, kept);
+    }
+
+    fn push(&mut self, revision: Revision, kept: u32) {
+        let revisions = &mut self.record.revisions;
+        // Making room first keeps two revisions off the heap.
+        revisions.drain(..(revisions.len() + 1).saturating_sub(kept as usize));
+        revisions.push(revision);
+    }
+
+    fn kept(&self, app: Settings) -> u32 {
+        let own = self.record.details.as_ref().map(|it| it.settings.keep);
+        match (own.unwrap_or(0).max(app.keep), own) {
+            (0, None) => KEPT_BY_PUT,
+            (0, Some(_)) => KEPT_BY_REVISE,
+            (chosen, _) => chosen,
+        }
+    }
+
+    fn details(&mut self) -> &mut Details {
+        let revisions = &self.record.revisions;
+        let time = |revision: Option<&Revision>| revision.map_or(self.now_s, |it| it.created_s);
+        self.record.details.get_or_insert_with(|| {
+            Box::new(Details {
+                created_s: time(revisions.first()),
+                updated_s: time(revisions.last()),
+                ..Details::default()
+            })
+        })
+    }
+}

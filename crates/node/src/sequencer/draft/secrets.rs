@@ -1,0 +1,220 @@
+//! Deciding one write to a secret: its condition, its new record, and its app's quota.
+
+use bytes::Bytes;
+use kedge_core::{
+    format::Format,
+    ids::AppId,
+    log::{Effect, Key, Record, Revision, Settings, ValueRef},
+    policy::Quota,
+    revise::{Added, MAX_KEPT, Revise, copy_name},
+    write::{Action, Outcome},
+};
+
+use super::{Draft, Facts, revisions::Edit};
+use crate::HashedWrite;
+
+/// Roughly what each kept revision adds to a block.
+const REVISION_BYTES: usize = 40;
+
+/// What is left to do once a record is edited.
+enum Verdict {
+    Store(Outcome),
+    Erase,
+    Leave(Outcome),
+}
+
+impl Draft {
+    /// `None` if it can't be decided yet.
+    pub(super) fn write(
+        &mut self,
+        app: AppId,
+        quota: Quota,
+        HashedWrite {
+            write, value_hash, ..
+        }: &HashedWrite,
+        facts: &Facts<'_>,
+    ) -> Option<Outcome> {
+        self.settle(app, write, facts)?;
+        let key = match write.action {
+            Action::Revise(Revise::ConfigureApp(_)) => Key::settings(app),
+            _ => Key::secret(app, &write.name),
+        };
+        let old = self.record(&key, facts);
+        let seen = old.as_ref().filter(|old| !old.expired);
+        let current = seen.and_then(Record::current).map(|it| it.version);
+        if !write.condition.holds(current) {
+            return Some(Outcome::VersionMismatch { current });
+        }
+        let version = self.header.version + 1;
+        let bytes = write.action.value().cloned().unwrap_or_default();
+        let value = ValueRef {
+            version,
+            len: bytes.len() as u32,
+            hash: *value_hash,
+        };
+        let mut edit = Edit {
+            record: seen.cloned().unwrap_or_else(|| Record::empty(key)),
+            now_s: facts.now_s(),
+        };
+        edit.record.version = version;
+        let verdict = match &write.action {
+            Action::Delete if current.is_none() => Verdict::Leave(Outcome::NotFound),
+            Action::Delete => Verdict::Erase,
+            Action::Put { ttl_seconds, .. } => {
+                edit.record.expires_ms = match ttl_seconds {
+                    Some(seconds) => Some(self.lifetimes.end_after((*seconds).into(), facts)?),
+                    None => None,
+                };
+                match facts.format {
+                    Format::V1 => edit.put_plain(value),
+                    _ => edit.put(value.shortened(), self.settings(app, facts)),
+                }
+                Verdict::Store(Outcome::Done { version })
+            }
+            // Its node knew of the raise before this sequencer did.
+            Action::Revise(_) if facts.format == Format::V1 => return None,
+            Action::Revise(revise) => self.revise(revise, &mut edit, seen, value, facts),
+        };
+        let (record, is_moved) = (
+            edit.record,
+            matches!(write.action, Action::Revise(Revise::Adopt { .. })),
+        );
+        Some(match verdict {
+            Verdict::Leave(outcome) => outcome,
+            Verdict::Erase => Outcome::Done {
+                version: self.delete(record.key, old, facts),
+            },
+            Verdict::Store(_) if !is_moved && !self.fits(quota, old.as_ref(), &record, facts) => {
+                Outcome::QuotaExceeded
+            }
+            Verdict::Store(outcome) => {
+                self.bytes += REVISION_BYTES * record.revisions.len().saturating_sub(2);
+                let value = record.brought().map_or_else(Bytes::new, |_| bytes);
+                self.push(old, Effect::Put { record, value }, facts);
+                if let Action::Revise(Revise::Adopt { version, .. }) = write.action {
+                    let copy = Key::secret(app, &copy_name(&write.name, version));
+                    self.delete(copy.clone(), self.record(&copy, facts), facts);
+                }
+                outcome
+            }
+        })
+    }
+
+    fn revise(
+        &mut self,
+        revise: &Revise,
+        edit: &mut Edit,
+        old: Option<&Record>,
+        whole: ValueRef,
+        facts: &Facts<'_>,
+    ) -> Verdict {
+        let (app, value, version) = (edit.record.key.app, whole.shortened(), whole.version);
+        let (now_s, newest) = (edit.now_s, edit.newest_number());
+        let current = old.and_then(Record::current).map(|it| it.version);
+        let mismatch = Verdict::Leave(Outcome::VersionMismatch { current });
+        let differs = match revise {
+            Revise::Add { follows, .. } => {
+                let settings = self.settings(app, facts);
+                let own = edit.record.details.as_ref().map(|it| it.settings);
+                match follows {
+                    Some(number) if *number != newest => return mismatch,
+                    None if settings.must_follow || own.is_some_and(|it| it.must_follow) => {
+                        return Verdict::Leave(Outcome::MustFollow);
+                    }
+                    _ => edit.add(value, settings),
+                }
+                edit.record.expires_ms = None;
+                let added = Added {
+                    number: edit.newest_number(),
+                    created_s: edit.record.current().map_or(now_s, |it| it.created_s),
+                    has_labels: (edit.record.details.as_ref())
+                        .is_some_and(|it| it.labels.is_some()),
+                };
+                return Verdict::Store(Outcome::Added { version, added });
+            }
+            Revise::Delete(numbers) => {
+                let hide = |it: &mut Revision| it.deleted_s = it.deleted_s.or(Some(now_s));
+                edit.change(numbers.as_deref().unwrap_or(&[newest]), hide)
+            }
+            Revise::Undelete(numbers) => edit.change(numbers, |it| it.deleted_s = None),
+            Revise::Destroy(numbers) => edit.change(numbers, |it| it.value = None),
+            Revise::Purge if old.is_some() => return Verdict::Erase,
+            Revise::Purge => false,
+            Revise::Configure {
+                unchanged_since: Some(since),
+                ..
+            } if old.map(|old| old.version) != Some(*since) => return mismatch,
+            Revise::Configure { change, labels, .. } => {
+                let details = edit.configure(*change);
+                if let Some(labels) = labels {
+                    details.labels = (!labels.is_empty()).then_some(value);
+                }
+                true
+            }
+            Revise::ConfigureApp(change) => {
+                let settings = edit.configure(*change).settings;
+                self.settings.insert(app, settings);
+                true
+            }
+            Revise::Adopt { version, .. } => return self.adopt(edit, *version, whole, facts),
+        };
+        match differs {
+            true => Verdict::Store(Outcome::Done { version }),
+            false => Verdict::Leave(Outcome::Done { version: 0 }),
+        }
+    }
+
+    fn adopt(&self, edit: &mut Edit, from: u64, whole: ValueRef, facts: &Facts<'_>) -> Verdict {
+        let Key { app, name, .. } = &edit.record.key;
+        let copy = self.record(&Key::secret(*app, &copy_name(name, from)), facts);
+        let held = copy.and_then(|copy| copy.current()?.value);
+        let is_same = |held: ValueRef| [whole.hash, whole.shortened().hash].contains(&held.hash);
+        if !held.is_some_and(is_same) || !(1..whole.version).contains(&from) {
+            return Verdict::Leave(Outcome::NotFound);
+        }
+        let revisions = &edit.record.revisions;
+        if revisions.len() >= MAX_KEPT as usize {
+            return Verdict::Leave(Outcome::QuotaExceeded);
+        }
+        // A delete that failed has left a copy of a value that the secret still has.
+        let has =
+            |it: &Revision| it.version == from || it.value.is_some_and(|it| it.version == from);
+        if !revisions.iter().any(has) {
+            edit.adopt(from, whole.shortened());
+        }
+        Verdict::Store(Outcome::Done {
+            version: whole.version,
+        })
+    }
+
+    /// An app over its quota may still shrink or replace what it has.
+    fn fits(
+        &mut self,
+        quota: Quota,
+        old: Option<&Record>,
+        new: &Record,
+        facts: &Facts<'_>,
+    ) -> bool {
+        let before = *self.usage(new.key.app, facts);
+        let mut after = before;
+        after.count(new.key.space, new, 1);
+        old.inspect(|old| after.count(old.key.space, old, -1));
+        after.secrets <= before.secrets.max(quota.secrets)
+            && after.bytes <= before.bytes.max(quota.bytes)
+    }
+
+    fn settings(&mut self, app: AppId, facts: &Facts<'_>) -> Settings {
+        *self.settings.entry(app).or_insert_with(|| {
+            let record = facts.store.record(&Key::settings(app));
+            let details = record.and_then(|record| record.details);
+            details.map(|it| it.settings).unwrap_or_default()
+        })
+    }
+}
+
+impl Facts<'_> {
+    fn now_s(&self) -> u32 {
+        let now_ms = self.time_ms + self.time_lag.unwrap_or_default().as_millis() as u64;
+        (now_ms / 1000).try_into().unwrap_or(u32::MAX)
+    }
+}
