@@ -497,3 +497,20 @@ async fn a_nodes_certificate_is_worthless_without_its_key() {
         assert_eq!(handshake.is_ok(), is_own);
     }
 }
+
+#[tokio::test]
+async fn with_no_node_to_give_a_lease_the_registry_vouches_for_members_alone() {
+    let cluster = Cluster::start(&["a", "b"]).await;
+    let [revoked, member] = &cluster.nodes[..] else {
+        unreachable!()
+    };
+    cluster.revoke(revoked);
+    cluster.nodes.iter().for_each(|node| node.set(Mood::CutOff));
+    let seeds = [revoked.entry.address.clone(), cluster.beacon().await];
+    let client = Client::new(Config {
+        seeds: seeds.into(),
+        ..cluster.config()
+    });
+    assert_eq!(derive(&client).await, member.entry.node);
+    assert_eq!(revoked.seen.lock().requests, 0);
+}

@@ -234,3 +234,12 @@ impl fmt::Debug for Peer {
         write!(f, "{}/{a:02x}{b:02x}{c:02x}", self.slot)
     }
 }
+
+/// What a process would tell a confirm round now, for a caller that counts a quorum itself.
+#[derive(Debug)]
+pub struct Stand {
+    pub id: u64,
+    pub term: u64,
+    /// Only from a leader that has committed in its term. A quorum is a majority of each.
+    pub electorates: Option<Vec<Vec<u64>>>,
+}

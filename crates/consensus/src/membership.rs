@@ -51,6 +51,12 @@ impl Membership {
         majority(&self.voters) && (self.outgoing.is_empty() || majority(&self.outgoing))
     }
 
+    /// The halves of [`Self::has_quorum`].
+    pub fn electorates(self) -> Vec<Vec<NodeId>> {
+        let outgoing = Some(self.outgoing).filter(|half| !half.is_empty());
+        [self.voters].into_iter().chain(outgoing).collect()
+    }
+
     pub fn votes(&self, id: NodeId) -> bool {
         self.voters.contains(&id) || self.outgoing.contains(&id)
     }

@@ -124,6 +124,16 @@ impl<M: StateMachine> Replica<M> {
         self.confirms.ask()
     }
 
+    /// `None` outside the group.
+    pub fn stand(&self) -> Option<Stand> {
+        let witness = self.group.as_ref()?.witness(&self.cx);
+        Some(Stand {
+            id: witness.id,
+            term: witness.term,
+            electorates: witness.committed.map(|it| it.membership.electorates()),
+        })
+    }
+
     /// Runs timers and returns the next event.
     pub fn poll(&mut self, now: Duration) -> Option<Event<M::Output>> {
         if self.cx.events.is_empty() {

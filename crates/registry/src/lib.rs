@@ -9,6 +9,7 @@
 
 pub mod admin;
 mod api;
+mod beacon;
 mod breaks;
 mod candidate;
 mod census;
@@ -32,6 +33,7 @@ mod status;
 mod tests;
 
 pub use api::*;
+pub use beacon::{Bearing, MAX_BEACON_BATCH};
 pub use log_file::{first_log, is_own_log};
 pub use message::PeerMessage;
 pub use replica::Registry;

@@ -30,6 +30,10 @@ impl Publisher {
         }
     }
 
+    pub fn key(&self) -> &SigningKey {
+        &self.key
+    }
+
     /// Returns whether the view is another.
     pub fn follow(&mut self, view: &Arc<View>) -> bool {
         // The reference held here makes the state copy its view before it changes it.

@@ -1,5 +1,6 @@
 //! Stand-ins for key nodes, on real sockets with real TLS and leases, that misbehave on demand.
 
+mod beacon;
 mod node;
 
 use std::{

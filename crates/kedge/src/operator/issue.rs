@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use kedge_client::{Profile, files::read_text};
+use kedge_core::beacon::SEED_PREFIX;
 use kedge_core::{
     format::Format,
     ids::{AppName, Nonce},
@@ -22,6 +23,8 @@ use serde_json::json;
 use super::{Operator, Registry};
 use crate::report::{Report, quoted};
 
+/// Without the registry, a profile gets the seeds that the admin has.
+const SEED_PATIENCE: Duration = Duration::from_millis(400);
 const LIFETIME: Duration = Duration::from_secs(90 * 24 * 60 * 60);
 
 #[derive(Args)]
@@ -197,6 +200,14 @@ fn recall_genesis(operator: &Operator) -> Result<Option<Memo>> {
 
 fn write_profile(operator: &Operator, path: &Path, pem: &Path) -> Result<()> {
     let mut profile = Profile::new(operator.profile.seeds.clone(), operator.trust().clone());
+    let replicas = operator.settings.registry.iter();
+    (profile.seeds).extend(replicas.map(|address| format!("{SEED_PREFIX}{address}")));
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    runtime.block_on(profile.refresh_seeds(SEED_PATIENCE));
+    // A name may still be resolving.
+    runtime.shutdown_background();
     profile.credential = pem.file_name().map(|name| name.to_string_lossy().into());
     files::write_private(path, profile.to_toml().as_bytes())
 }

@@ -2,6 +2,7 @@
 
 mod admin_log;
 mod anchors;
+mod beacon;
 mod confirms;
 mod formats;
 mod joining;

@@ -10,9 +10,9 @@ use kedge_core::{
     wire,
 };
 use kedge_net::{Charge, Inbox, Network, Peer, Role};
-use kedge_registry::{Admit, Clock, Output, PeerMessage, Registry, Ticket, admin};
+use kedge_registry::{Admit, Bearing, Clock, Output, PeerMessage, Registry, Ticket, admin};
 use serde::Serialize;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use super::{Health, QUEUE, STRANGER_MESSAGE_BYTES, log, shelf::Shelf};
 use crate::{
@@ -32,6 +32,7 @@ pub(super) enum Input {
     Stored(Result<Ticket>),
     Shelved(Hash, Option<Vec<u8>>),
     Authority { address: String, attests: bool },
+    Bearing(oneshot::Sender<Bearing>),
     HandOver,
 }
 
@@ -116,6 +117,7 @@ impl Driver {
                 self.registry.tried_authority(address, attests)
             }
             Input::Shelved(name, file) => self.registry.shelved(name, file),
+            Input::Bearing(reply) => _ = reply.send(self.registry.bearing()),
             Input::HandOver => self.registry.hand_over(),
         }
         Ok(())

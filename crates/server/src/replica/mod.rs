@@ -1,5 +1,6 @@
 //! A registry replica: its boot, its metrics port and its planned stop. `driver` runs it in between.
 
+mod beacon;
 mod driver;
 mod log;
 mod shelf;
@@ -77,6 +78,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
         Ok(!is_own && !stored.is_empty())
     })?;
     let listener = process::listen("listen", config.listen).await?;
+    let beacon = beacon::bind(config.listen).await?;
     let background = process::threads("background", config.threads.map_or(1, usize::from), 1)?;
     let health = Arc::<Health>::default();
     if let Some(listener) = metrics::listen(config.metrics).await? {
@@ -113,6 +115,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
             inputs.clone(),
         ));
     }
+    background.spawn(beacon::serve(beacon, boot.root.cluster(), inputs.clone()));
     let network = Network::start(endpoint, listener, Inputs(inputs.clone()), background);
     let _ = health.network.set(network.clone());
     tokio::spawn(driver::keep_links(network.clone(), slot, config.registry));

@@ -1,0 +1,50 @@
+//! A stand-in for a registry of one replica, as its beacon shows it.
+
+use kedge_core::{
+    beacon::{Answer, DATAGRAM_BYTES, Finding, Lead, Query, SEED_PREFIX, Testimony, place},
+    lease::{MerklePath, RosterEntry},
+    wire,
+};
+use tokio::net::UdpSocket;
+
+use super::Cluster;
+
+impl Cluster {
+    /// Returns its seed.
+    pub async fn beacon(&self) -> String {
+        let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let seed = format!("{SEED_PREFIX}{}", socket.local_addr().unwrap());
+        let (state, mut datagram) = (self.state.clone(), [0; DATAGRAM_BYTES]);
+        let answer = move |query: Query| {
+            let state = state.lock();
+            let is_asked = |it: &&RosterEntry| query.places.contains(&place(&it.address));
+            let members = state.roster.0.iter().filter(is_asked);
+            let finding = Finding {
+                nonce: query.nonce,
+                members: members.map(|it| (it.incarnation, it.node)).collect(),
+                directions: state.roster.0.iter().map(|it| it.address.clone()).collect(),
+            };
+            let testimony = Testimony {
+                findings: finding.leaf(),
+                voter: Some((1, 1)),
+                lead: Some(Lead {
+                    electorates: vec![vec![1]],
+                    epoch: state.epoch,
+                    height: state.height,
+                }),
+            };
+            wire::encode(&Answer {
+                testimony: state.registry.sign(&query.cluster, testimony),
+                path: MerklePath::default(),
+                finding,
+            })
+        };
+        tokio::spawn(async move {
+            while let Ok((_, client)) = socket.recv_from(&mut datagram).await {
+                let reply = answer(Query::decode(&datagram).unwrap());
+                let _ = socket.send_to(&reply, client).await;
+            }
+        });
+        seed
+    }
+}

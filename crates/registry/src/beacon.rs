@@ -1,0 +1,112 @@
+//! A replica's answers to its [beacon](kedge_core::beacon). Only [`Registry::bearing`] runs on the
+//! replica's thread, once for a batch of queries.
+
+use std::sync::Arc;
+
+use kedge_core::{
+    beacon::{self, Answer, DATAGRAM_BYTES, Finding, Lead, MAX_NODES, Query, Testimony},
+    crypto::SigningKey,
+    ids::ClusterId,
+    lease::{MerkleTree, Roster, RosterEntry},
+    view::View,
+    wire,
+};
+use rand::{Rng, seq::SliceRandom};
+
+use crate::Registry;
+
+/// Keeps a Merkle path to six hashes.
+pub const MAX_BEACON_BATCH: usize = 64;
+/// What the rest of the longest answer leaves of a datagram.
+const DIRECTION_BYTES: usize = 360;
+
+/// Where a replica stood at one moment.
+pub struct Bearing {
+    voter: Option<(u64, u64)>,
+    lead: Option<Lead>,
+    view: Arc<View>,
+    region: String,
+    key: SigningKey,
+    cluster: ClusterId,
+}
+
+impl Registry {
+    /// Take it after the queries that it will answer have arrived.
+    pub fn bearing(&self) -> Bearing {
+        let (state, stand) = (self.state(), self.group.stand());
+        let electorates = stand.as_ref().and_then(|it| it.electorates.clone());
+        // † During a recovery the view may lack revocations.
+        let electorates = electorates.filter(|_| state.is_open());
+        Bearing {
+            voter: stand.map(|it| (it.id, it.term)),
+            lead: electorates.map(|electorates| Lead {
+                electorates,
+                epoch: state.view.epoch,
+                height: state.head.height,
+            }),
+            view: state.view.clone(),
+            region: self.me.region.clone(),
+            key: self.publisher.key().clone(),
+            cluster: self.trust.cluster(),
+        }
+    }
+}
+
+impl Bearing {
+    /// A datagram for each query, in order, under one signature.
+    pub fn answer(&self, queries: &[Query], rng: &mut impl Rng) -> Vec<Vec<u8>> {
+        let mut roster = Roster::of(&self.view).0;
+        roster.shuffle(rng);
+        let places: Vec<_> = roster.iter().map(|it| beacon::place(&it.address)).collect();
+        let directions = self.directions(&roster);
+        let find = |query: &Query| {
+            let asked = (roster.iter().zip(&places)).filter(|(_, it)| query.places.contains(it));
+            Finding {
+                nonce: query.nonce,
+                members: asked
+                    .take(MAX_NODES)
+                    .map(|(it, _)| (it.incarnation, it.node))
+                    .collect(),
+                directions: directions.clone(),
+            }
+        };
+        let findings: Vec<_> = queries.iter().map(find).collect();
+        let Some(tree) = MerkleTree::new(findings.iter().map(Finding::leaf).collect()) else {
+            return Vec::new();
+        };
+        let testimony = Testimony {
+            findings: tree.root(),
+            voter: self.voter,
+            lead: self.lead.clone(),
+        };
+        let testimony = self.key.sign(&self.cluster, testimony);
+        let encode = |(leaf, finding)| {
+            let datagram = wire::encode(&Answer {
+                testimony: testimony.clone(),
+                path: tree.path(leaf),
+                finding,
+            });
+            debug_assert!(datagram.len() <= DATAGRAM_BYTES);
+            datagram
+        };
+        findings.into_iter().enumerate().map(encode).collect()
+    }
+
+    /// One member of each region, this replica's first, and then a second of each.
+    fn directions(&self, roster: &[RosterEntry]) -> Vec<String> {
+        let turn = |index: usize| {
+            let region = &roster[index].region;
+            let earlier = roster[..index].iter().filter(|it| it.region == *region);
+            (earlier.take(MAX_NODES).count(), *region != self.region)
+        };
+        let mut order: Vec<_> = (0..roster.len()).collect();
+        order.sort_by_cached_key(|&index| turn(index));
+        let mut bytes = 0;
+        let addresses = order.into_iter().map(|index| roster[index].address.clone());
+        let fits = |address: &String| {
+            bytes += address.len() + 2;
+            bytes <= DIRECTION_BYTES
+        };
+        addresses.take(MAX_NODES).take_while(fits).collect()
+    }
+}

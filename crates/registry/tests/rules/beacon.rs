@@ -1,0 +1,62 @@
+use kedge_core::{
+    beacon::{Answer, Query, Tally, place},
+    ids::{NodeId, Nonce},
+    lease::Roster,
+    wire,
+};
+use kedge_registry::admin::{Action, Revocation};
+
+use crate::world::World;
+
+/// Whom these replicas vouch for, of the nodes in `roster`.
+fn vouched(world: &World, slots: &[usize], roster: &Roster) -> Option<Vec<NodeId>> {
+    let (trust, mut tally) = (&world.keys.trust, Tally::default());
+    let queries = [Query {
+        cluster: trust.cluster(),
+        nonce: Nonce([7; 16]),
+        places: roster.0.iter().map(|it| place(&it.address)).collect(),
+    }];
+    slots.iter().find_map(|&slot| {
+        let (_, replica) = world.replicas[slot].process.as_ref()?;
+        let datagrams = replica.bearing().answer(&queries, &mut rand::rng());
+        let answer: Answer = wire::decode(&datagrams[0]).unwrap();
+        let (testimony, finding) = answer.verify(&trust.registry, &trust.cluster()).unwrap();
+        let members = &tally.record(testimony, finding)?.members;
+        Some(members.iter().map(|(_, node)| *node).collect())
+    })
+}
+
+#[test]
+fn a_client_that_reaches_both_sides_of_a_cut_believes_the_majority() {
+    let mut world = World::serving(4);
+    let (roster, old) = (Roster::of(&world.view()), world.leader().unwrap());
+    let others: Vec<_> = (0..5).filter(|&slot| slot != old).collect();
+    let old_first = [&[old][..], &others].concat();
+    assert_eq!(vouched(&world, &old_first, &roster).unwrap().len(), 4);
+    assert_eq!(vouched(&world, &old_first[..2], &roster), None);
+
+    // With its clock stopped, it goes on thinking that it leads.
+    world.replicas[old].is_cut_off = true;
+    world.replicas[old].frozen_at = Some(world.now);
+    let deposed = world.replicas[old].process.take();
+    world.until(5000, |it| it.leader().is_some());
+    let revoked = roster.0[0].node;
+    world.order(Action::Revoke(Revocation::Node(revoked)));
+    assert!(deposed.as_ref().unwrap().1.is_leading());
+    world.replicas[old].process = deposed;
+    let members = vouched(&world, &old_first, &roster).unwrap();
+    assert!(members.len() == 3 && !members.contains(&revoked));
+}
+
+#[test]
+fn a_registry_that_is_recovering_vouches_for_nobody() {
+    let mut world = World::serving(3);
+    let roster = Roster::of(&world.view());
+    world.stop_nodes(0..3);
+    let order = world.recovery(|_| {});
+    world.submit(&order, 3);
+    world.until(5000, |it| {
+        it.leader().is_some() && it.status().recovery.is_some()
+    });
+    assert_eq!(vouched(&world, &[0, 1, 2, 3, 4], &roster), None);
+}
