@@ -16,10 +16,11 @@ use rustls::{ClientConfig, RootCertStore};
 
 use crate::caller::{Plain, Protocol};
 use crate::host::network::Subnet;
-use crate::layout::{KeyNode, Manifest};
+use crate::layout::{KeyNode, Manifest, Site};
 
 pub struct Access {
     pub nodes: Arc<[KeyNode]>,
+    replicas: Vec<Site>,
     subnet: Option<Subnet>,
     trust: Arc<Trust>,
     roots: Arc<RootCertStore>,
@@ -42,12 +43,18 @@ const SEEDS: usize = 2;
 impl Access {
     /// `folder` is one that [`crate::layout::Operator::lay_out`] made.
     pub fn open(folder: &Path) -> Result<Self> {
-        let Manifest { nodes, subnet } = Manifest::read(folder)?;
+        let Manifest {
+            nodes,
+            replicas,
+            subnet,
+            ..
+        } = Manifest::read(folder)?;
         let root = Profile::load(folder.join("admin.toml"))?.trust_root;
         let mut roots = RootCertStore::empty();
         roots.add(root.node_ca.clone().into())?;
         Ok(Self {
             nodes: nodes.into(),
+            replicas,
             subnet,
             trust: Trust::new(&root)?,
             roots: Arc::new(roots),
@@ -81,7 +88,12 @@ impl Access {
         let is_near = |node: &&KeyNode| node.site.region == instance.region;
         let (near, far): (Vec<_>, Vec<_>) = self.nodes.iter().partition(is_near);
         let seeds = near.sample(rng, SEEDS).chain(far.sample(rng, SEEDS));
-        let seeds: Vec<_> = seeds.map(|node| node.site.address.clone()).collect();
+        let seeds = seeds.map(|node| node.site.address.clone());
+        let replicas = self
+            .replicas
+            .iter()
+            .map(|it| format!("registry@{}", it.address));
+        let seeds: Vec<_> = seeds.chain(replicas).collect();
         Ok(Config {
             region: Some(instance.region.clone()),
             source: instance.source,

@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::fs;
+use std::net::{SocketAddr, SocketAddrV4, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -32,6 +33,11 @@ pub struct Site {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
     pub nodes: Vec<KeyNode>,
+    #[serde(default)]
+    pub replicas: Vec<Site>,
+    /// Nodes that have files, but start only later.
+    #[serde(default)]
+    pub spares: Vec<KeyNode>,
     /// On one machine: where clients take their addresses from, so that hosts know their regions.
     pub subnet: Option<Subnet>,
 }
@@ -56,25 +62,46 @@ const MANIFEST: &str = "lab.json";
 /// Keeps each order far below any limit on a message's size.
 const APPS_AN_ORDER: usize = 500;
 
-impl Sites {
-    /// One server a line: `authority|registry|node REGION HOST:PORT`. `#` starts a comment.
-    pub fn parse(text: &str) -> Result<Self> {
-        let mut sites = Self::default();
+impl Site {
+    /// The sites of each role, from lines of `ROLE REGION HOST:PORT`. `#` starts a comment.
+    pub fn parse_list<const N: usize>(text: &str, roles: [&str; N]) -> Result<[Vec<Self>; N]> {
+        let mut lists = roles.map(|_| Vec::new());
         for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
             let words = line.split('#').next().unwrap_or_default();
-            let (list, region, address) = match words.split_whitespace().collect::<Vec<_>>()[..] {
+            let (role, region, address) = match words.split_whitespace().collect::<Vec<_>>()[..] {
                 [] => continue,
-                ["authority", region, address] => (&mut sites.authorities, region, address),
-                ["registry", region, address] => (&mut sites.replicas, region, address),
-                ["node", region, address] => (&mut sites.nodes, region, address),
-                _ => bail!("line {number} is not `authority|registry|node REGION HOST:PORT`"),
+                [role, region, address] => (role, region, address),
+                _ => ("", "", ""),
             };
-            kedge_server::config::host_of(address).with_context(|| format!("in line {number}"))?;
-            list.push(Site {
+            let Some(list) = roles.iter().position(|&it| it == role) else {
+                bail!(
+                    "line {number} is not `{} REGION HOST:PORT`",
+                    roles.join("|")
+                );
+            };
+            if !matches!(role, "load" | "abuse") {
+                kedge_server::config::host_of(address)
+                    .with_context(|| format!("in line {number}"))?;
+            }
+            lists[list].push(Self {
                 region: region.into(),
                 address: address.into(),
             });
         }
+        Ok(lists)
+    }
+}
+
+impl Sites {
+    /// One server a line: `authority|registry|node REGION HOST:PORT`.
+    pub fn parse(text: &str) -> Result<Self> {
+        let [authorities, replicas, nodes] =
+            Site::parse_list(text, ["authority", "registry", "node"])?;
+        let sites = Self {
+            authorities,
+            replicas,
+            nodes,
+        };
         let complete = [&sites.authorities, &sites.replicas, &sites.nodes].map(Vec::len);
         ensure!(
             !complete.contains(&0),
@@ -127,6 +154,8 @@ impl Operator {
         output_of(init)?;
         let manifest = Manifest {
             nodes: self.issue_nodes(0, &sites.nodes)?,
+            replicas: sites.replicas.clone(),
+            spares: Vec::new(),
             subnet,
         };
         manifest.write(&self.folder)?;
@@ -156,6 +185,25 @@ impl Operator {
             })
         };
         sites.par_iter().enumerate().map(issue).collect()
+    }
+
+    /// Allows another executable on a cluster that has not started, and gives each server the signed release.
+    pub fn allow_everywhere(&self, executable: &Path) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Allowed {
+            file: PathBuf,
+        }
+        let mut command = self.command(["release", "allow", "--offline", "--json"]);
+        command.arg(executable);
+        let Allowed { file } = json_of(command)?;
+        let name = file.file_name().context("the release has no name")?;
+        for server in fs::read_dir(&self.folder)? {
+            let releases = server?.path().join("releases");
+            if releases.is_dir() {
+                fs::copy(&file, releases.join(name))?;
+            }
+        }
+        Ok(())
     }
 
     /// Apps that exist are left as they are. The quotas are beyond any workload.
@@ -198,6 +246,18 @@ impl Operator {
             )
         })
     }
+}
+
+pub fn resolve(address: &str) -> Result<SocketAddrV4> {
+    let found = address
+        .to_socket_addrs()
+        .into_iter()
+        .flatten()
+        .find_map(|it| match it {
+            SocketAddr::V4(address) => Some(address),
+            SocketAddr::V6(_) => None,
+        });
+    found.with_context(|| format!("{address} has no IPv4 address"))
 }
 
 fn json_of<T: DeserializeOwned>(command: Command) -> Result<T> {

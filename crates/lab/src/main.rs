@@ -16,7 +16,7 @@ use kedge_lab::run::step;
 use kedge_lab::timeline::Timeline;
 use kedge_lab::traffic::Shard;
 use kedge_lab::workload::{Overrides, Workload};
-use kedge_lab::{bench, compare, host, run};
+use kedge_lab::{bench, compare, host, play, run};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -31,6 +31,22 @@ enum Command {
     Run {
         #[command(flatten)]
         workload: WorkloadArgs,
+        #[command(flatten)]
+        options: run::Options,
+        /// Print the report as JSON.
+        #[arg(long)]
+        json: bool,
+    },
+    /// Play this machine's part in a workload on many. Start the same command on each.
+    Play {
+        #[command(flatten)]
+        workload: WorkloadArgs,
+        /// One part a line: `check|load|abuse|authority|registry|node REGION HOST:PORT`.
+        #[arg(long, value_name = "FILE")]
+        hosts: PathBuf,
+        /// This machine, as that list spells it [default: its host name].
+        #[arg(long, value_name = "HOST")]
+        me: Option<String>,
         #[command(flatten)]
         options: run::Options,
         /// Print the report as JSON.
@@ -155,6 +171,18 @@ impl Command {
                 options,
                 json,
             } => return print(&run::run(&workload.read()?, &options)?, json),
+            Self::Play {
+                workload,
+                hosts,
+                me,
+                options,
+                json,
+            } => {
+                let name = rustix::system::uname();
+                let me = me.unwrap_or_else(|| name.nodename().to_string_lossy().into());
+                let report = play::play(&workload.read()?, &read(&hosts)?, &me, &options)?;
+                return report.map_or(Ok(0), |report| print(&report, json));
+            }
             Self::Check(args) => return print(&args.check()?, args.json),
             Self::Bench(options) => bench::run(&options, |name, value| println!("{name} {value}"))?,
             Self::Layout { hosts, out, kedge } => {

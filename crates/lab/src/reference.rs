@@ -32,16 +32,7 @@ impl Reference {
 
     /// `node` is the folder, or a copy of the folder, of a key node that has served in this `cluster`.
     pub fn from_disk(cluster: &Path, node: &Path) -> Result<Self> {
-        let open = || {
-            let config = NodeConfig::load(&node.join(CONFIG))?;
-            let disk = kedge_store::FsDisk::new(&config.data)?;
-            let sealed = kedge_store::read_sealed(&disk, "secret", &disk_keys(cluster, &config)?);
-            let held: Option<(SecretKey, bool)> =
-                wire::decode(&sealed.context("it is missing or damaged")?)?;
-            let (secret, _anchored) = held.context("the node has wiped it")?;
-            anyhow::Ok(Self::new(secret.expose()))
-        };
-        open().with_context(|| format!("cannot open the master secret in {}", node.display()))
+        Ok(Self::new(master_secret(cluster, node)?.expose()))
     }
 
     pub fn derive(&self, app: &str, path: &str, context: &str) -> [u8; KEY_BYTES] {
@@ -65,6 +56,19 @@ impl Reference {
         filled.expect("a key is as long as a SHA-256 hash");
         key
     }
+}
+
+pub fn master_secret(cluster: &Path, node: &Path) -> Result<SecretKey> {
+    let open = || {
+        let config = NodeConfig::load(&node.join(CONFIG))?;
+        let disk = kedge_store::FsDisk::new(&config.data)?;
+        let sealed = kedge_store::read_sealed(&disk, "secret", &disk_keys(cluster, &config)?);
+        let held: Option<(SecretKey, bool)> =
+            wire::decode(&sealed.context("it is missing or damaged")?)?;
+        let (secret, _anchored) = held.context("the node has wiped it")?;
+        anyhow::Ok(secret)
+    };
+    open().with_context(|| format!("cannot open the master secret in {}", node.display()))
 }
 
 /// The keys that a node's disk may be sealed under, oldest first.

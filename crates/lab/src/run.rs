@@ -10,9 +10,10 @@ use anyhow::Result;
 use crate::check::Report;
 use crate::cluster::{Cluster, Server, Spec};
 use crate::faults::{self, Injector};
+use crate::host::process::find_program;
 use crate::load::Load;
 use crate::record::{self, SECOND};
-use crate::timeline::{Event, Span};
+use crate::timeline::{Event, Span, Timeline};
 use crate::workload::{Action, Workload};
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -20,7 +21,7 @@ pub struct Options {
     /// Use and keep this new folder: logs, records, timeline.json, report.json and waits.csv.
     #[arg(long, value_name = "DIR")]
     pub out: Option<PathBuf>,
-    /// The executable to test [default: the `kedge` beside this one].
+    /// The executable to test [default: the `kedge` beside this one, to which an `upgrade` also leads].
     #[arg(long, value_name = "FILE")]
     pub kedge: Option<PathBuf>,
     /// Threads for each server's connections [default: the cores, shared among the key nodes].
@@ -31,24 +32,34 @@ pub struct Options {
 /// More threads than this only add to the scheduler's work, since the load and the hosts need cores too.
 const MAX_DEFAULT_THREADS: usize = 4;
 
+impl Options {
+    pub(crate) fn spec(&self, workload: &Workload, strikes: &[faults::Strike]) -> Result<Spec> {
+        let has = |action| strikes.iter().any(|strike| strike.fault.action == action);
+        Ok(Spec {
+            replicas: workload.registries,
+            regions: workload.regions.clone(),
+            round_trip_ms: workload.round_trips()?,
+            power_loss: has(Action::PowerLoss),
+            threads: self.server_threads,
+            seed: workload.seed,
+            kedge: self.kedge.clone(),
+            upgrade_to: has(Action::Upgrade)
+                .then(|| find_program("kedge"))
+                .transpose()?,
+            folder: self.out.clone(),
+            ..Spec::new(workload.nodes)
+        })
+    }
+}
+
 /// Prints its progress to stderr. A temporary folder is kept if a promise was broken or a step failed.
 pub fn run(workload: &Workload, options: &Options) -> Result<Report> {
     let strikes = faults::plan(workload);
     let cores = std::thread::available_parallelism()?.get();
+    let shared = NonZeroUsize::new((cores / workload.nodes).clamp(1, MAX_DEFAULT_THREADS));
     let spec = Spec {
-        replicas: workload.registries,
-        regions: workload.regions.clone(),
-        round_trip_ms: workload.round_trips()?,
-        power_loss: strikes
-            .iter()
-            .any(|strike| strike.fault.action == Action::PowerLoss),
-        threads: options.server_threads.or(NonZeroUsize::new(
-            (cores / workload.nodes).clamp(1, MAX_DEFAULT_THREADS),
-        )),
-        seed: workload.seed,
-        kedge: options.kedge.clone(),
-        folder: options.out.clone(),
-        ..Spec::new(workload.nodes)
+        threads: options.server_threads.or(shared),
+        ..options.spec(workload, &strikes)?
     };
     let mut cluster = Cluster::prepare(spec)?;
     let report = step(&format!("Started {} key nodes", workload.nodes), || {
@@ -92,14 +103,7 @@ fn drive(
     );
     let mut timeline = injector.finish()?;
     timeline.windows = workload.windows(start);
-    if let Err(error) = step("Read everything back", || load.read_back()) {
-        let at = record::now();
-        timeline.events.push(Event {
-            at,
-            what: format!("{error:#}"),
-        });
-        timeline.recoveries.push(Span { from: at, to: None });
-    }
+    read_back(&mut load, &mut timeline);
     drop(load);
     let timeline = cluster.observe(timeline)?;
     cluster.kill_servers(&cluster.servers());
@@ -113,6 +117,15 @@ fn drive(
     })?;
     report.write(cluster.folder())?;
     Ok(report)
+}
+
+/// A cluster that can't be read at the end has never recovered.
+pub(crate) fn read_back(load: &mut Load, timeline: &mut Timeline) {
+    if let Err(error) = step("Read everything back", || load.read_back()) {
+        let (at, what) = (record::now(), format!("{error:#}"));
+        timeline.events.push(Event { at, what });
+        timeline.recoveries.push(Span { from: at, to: None });
+    }
 }
 
 /// The CPU time so far of the servers, their proxies and the clients.

@@ -1,5 +1,6 @@
 //! What was done to the servers during a run, and what their hosts saw. The checker reads it beside the records.
 
+use anyhow::{Result, ensure};
 use kedge_core::ids::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,8 @@ pub struct Timeline {
 #[serde(deny_unknown_fields)]
 pub struct Struck {
     pub what: String,
+    #[serde(default)]
+    pub victims: Vec<String>,
     pub from: Micros,
     pub to: Micros,
     /// When each node that it hit or added served afterwards, if it ever did.
@@ -84,6 +87,63 @@ pub struct ServerUsage {
     pub peak_resident_bytes: u64,
     /// Bytes to and from other servers.
     pub peer_bytes: u64,
+}
+
+impl Timeline {
+    /// Adds what another machine did and saw. A fault lasts from the first machine's start to the last one's end.
+    pub fn merge(&mut self, other: Self) -> Result<()> {
+        for (own, theirs) in self.faults.iter_mut().zip(other.faults) {
+            ensure!(
+                own.victims == theirs.victims,
+                "it saw other targets for {}",
+                own.what
+            );
+            (own.from, own.to) = (own.from.min(theirs.from), own.to.max(theirs.to));
+            own.served.extend(theirs.served);
+        }
+        let majority = self.majority_down.iter_mut().zip(other.majority_down);
+        for (own, theirs) in
+            majority.chain(self.all_nodes_down.iter_mut().zip(other.all_nodes_down))
+        {
+            (own.from, own.to) = (own.from.min(theirs.from), own.to.max(theirs.to));
+        }
+        for event in other.events {
+            if self.events.iter().all(|own| own.what != event.what) {
+                self.events.push(event);
+            }
+        }
+        self.joins.extend(other.joins);
+        self.recoveries.extend(other.recoveries);
+        self.crashes.extend(other.crashes);
+        self.servers.extend(other.servers);
+        Ok(())
+    }
+
+    /// Every time in it, to move them to another clock.
+    pub fn times_mut(&mut self) -> impl Iterator<Item = &mut Micros> {
+        let spans = [
+            &mut self.majority_down,
+            &mut self.all_nodes_down,
+            &mut self.joins,
+            &mut self.recoveries,
+        ];
+        let spans = spans.into_iter().flatten();
+        let faults = self.faults.iter_mut().flat_map(|it| {
+            let served = it.served.iter_mut().flat_map(|(_, at)| at);
+            served.chain([&mut it.from, &mut it.to])
+        });
+        let revocations = self.revocations.iter_mut();
+        spans
+            .flat_map(|it| it.to.iter_mut().chain([&mut it.from]))
+            .chain(faults)
+            .chain(self.events.iter_mut().map(|it| &mut it.at))
+            .chain(
+                self.windows
+                    .iter_mut()
+                    .flat_map(|it| [&mut it.from, &mut it.to]),
+            )
+            .chain(revocations.flat_map(|it| [&mut it.acknowledged, &mut it.last_served]))
+    }
 }
 
 impl Span {

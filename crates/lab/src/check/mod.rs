@@ -21,6 +21,7 @@ pub use self::late::{FaultSummary, Lateness};
 pub use self::report::{ClassSummary, Figure, Promise, Report, Violation, WindowSummary};
 use self::waits::{Class, Waits};
 pub use self::waits::{DEADLINE, Tally};
+use crate::clock::Offsets;
 use crate::record::{self, Answer, Micros, Record, Request, Stage, node_tag, seconds};
 use crate::reference::Reference;
 use crate::timeline::{Span, Timeline, Window};
@@ -42,7 +43,8 @@ pub struct Checker {
 
 impl Checker {
     /// Without a reference, derived keys are compared only with each other, and each takes memory.
-    /// `clock_error` is the most by which a recording machine's clock may be wrong.
+    /// `clock_error` is the most by which a recording machine's clock may be wrong, apart from what
+    /// [`Offsets`] beside its records say.
     pub fn new(reference: Option<Reference>, clock_error: Micros) -> Self {
         Self {
             reference,
@@ -78,7 +80,17 @@ impl Checker {
     fn read_with(self, files: &[PathBuf], add: fn(&mut Self, Record)) -> Result<Self> {
         let read = |path: &PathBuf| {
             let mut part = Self::new(self.reference.clone(), self.clock_error);
-            record::read(path, |record| add(&mut part, record)).map(|()| part)
+            let offsets = Offsets::read(path.parent().unwrap_or(path))?;
+            let mut widest = self.clock_error;
+            record::read(path, |mut record| {
+                let (offset, error) = offsets.at(record.due);
+                record.due = record.due.saturating_add_signed(offset);
+                part.clock_error = self.clock_error + error;
+                widest = widest.max(part.clock_error);
+                add(&mut part, record)
+            })?;
+            part.clock_error = widest;
+            anyhow::Ok(part)
         };
         let parts = files.par_iter().map(read);
         let all = parts.try_reduce(Self::default, |a, b| Ok(a.merge(b)))?;

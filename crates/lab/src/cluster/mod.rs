@@ -27,12 +27,14 @@
 //! is set.
 
 mod app;
+mod configure;
+mod machine;
 mod network;
 mod observe;
 mod server;
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::TcpListener;
 use std::num::NonZeroUsize;
 use std::ops::{Index, IndexMut};
 use std::path::{Path, PathBuf};
@@ -44,6 +46,7 @@ use rayon::prelude::*;
 use tokio::runtime::Runtime;
 
 pub use self::app::{App, Blocking};
+pub use self::machine::Machine;
 pub use self::network::{Flows, Harmed};
 pub use self::server::{Id, Server};
 use self::server::{PORT, Place};
@@ -51,9 +54,10 @@ use crate::access::Access;
 use crate::host::disk;
 use crate::host::network::{Rule, Subnet};
 use crate::host::process::{Group, find_program, raise_file_limit};
+use crate::host::routes::Routes;
 use crate::host::scratch::Scratch;
 use crate::impostor::{self, Impostor, Part};
-use crate::layout::{CONFIG, KeyNode, Manifest, Operator, Site, Sites};
+use crate::layout::{CONFIG, KeyNode, Manifest, Operator, Site, Sites, resolve};
 use crate::reference::Reference;
 use crate::wait;
 
@@ -75,6 +79,8 @@ pub struct Spec {
     pub seed: u64,
     /// The executable; by default, the `kedge` that Cargo built beside this one.
     pub kedge: Option<PathBuf>,
+    /// Another executable that the cluster allows from the start, for an upgrade.
+    pub upgrade_to: Option<PathBuf>,
     /// A new folder to use and keep; by default, a temporary one.
     pub folder: Option<PathBuf>,
 }
@@ -88,11 +94,13 @@ pub struct Cluster {
     runtime: Runtime,
     servers: BTreeMap<Id, Server>,
     group: Arc<Group>,
-    subnet: Subnet,
+    machine: Option<Machine>,
+    routes: Option<Routes>,
     harms: Vec<Vec<Rule>>,
     revoked: Vec<observe::Revoked>,
     reference: OnceLock<Reference>,
-    _subnet_claim: TcpListener,
+    /// On one machine: the servers' addresses, and the claim on them.
+    subnet: Option<(Subnet, TcpListener)>,
     temporary: Option<Scratch>,
 }
 
@@ -112,6 +120,7 @@ impl Spec {
             threads: NonZeroUsize::new(1),
             seed: 0,
             kedge: None,
+            upgrade_to: None,
             folder: None,
         }
     }
@@ -129,6 +138,17 @@ impl Spec {
             round_trip_ms: (0..3).map(row).collect(),
             ..Self::new(nodes)
         }
+    }
+
+    fn operator(&self, folder: &Path) -> Result<Operator> {
+        let kedge = self
+            .kedge
+            .clone()
+            .map_or_else(|| find_program("kedge"), Ok)?;
+        Ok(Operator {
+            kedge: std::path::absolute(kedge)?,
+            folder: folder.into(),
+        })
     }
 }
 
@@ -152,7 +172,6 @@ impl Cluster {
     /// Makes the files and the hosts, and starts no server. Go on with [`Cluster::boot`], or start
     /// servers one by one and call [`Cluster::create_probe_app`] once the registry runs.
     pub fn prepare(spec: Spec) -> Result<Self> {
-        raise_file_limit();
         let (folder, temporary) = match &spec.folder {
             Some(folder) => (std::path::absolute(folder)?, None),
             None => {
@@ -160,14 +179,7 @@ impl Cluster {
                 (temporary.path().join("cluster"), Some(temporary))
             }
         };
-        let kedge = spec
-            .kedge
-            .clone()
-            .map_or_else(|| find_program("kedge"), Ok)?;
-        let operator = Operator {
-            kedge: std::path::absolute(kedge)?,
-            folder,
-        };
+        let operator = spec.operator(&folder)?;
         let (subnet, claim) = Subnet::claim()?;
 
         let mut hosts = 0..;
@@ -183,8 +195,19 @@ impl Cluster {
             nodes: sites(spec.nodes)?,
         };
         let manifest = operator.lay_out(&sites, spec.min_nodes, Some(subnet))?;
+        spec.upgrade_to
+            .iter()
+            .try_for_each(|new| operator.allow_everywhere(new))?;
 
-        let mut cluster = Self {
+        let mut cluster = Self::without_servers(spec, operator)?;
+        (cluster.subnet, cluster.temporary) = (Some((subnet, claim)), temporary);
+        cluster.host_all(&sites, &manifest.nodes)?;
+        Ok(cluster)
+    }
+
+    fn without_servers(spec: Spec, operator: Operator) -> Result<Self> {
+        raise_file_limit();
+        Ok(Self {
             access: Access::open(&operator.folder)?,
             runtime: tokio::runtime::Builder::new_multi_thread()
                 .worker_threads(2)
@@ -192,25 +215,28 @@ impl Cluster {
                 .build()?,
             servers: BTreeMap::new(),
             group: Arc::new(Group::new()?),
+            machine: None,
+            routes: None,
             harms: Vec::new(),
             revoked: Vec::new(),
             reference: OnceLock::new(),
-            _subnet_claim: claim,
+            subnet: None,
+            temporary: None,
             spec,
             operator,
-            subnet,
-            temporary,
-        };
+        })
+    }
+
+    fn host_all(&mut self, sites: &Sites, nodes: &[KeyNode]) -> Result<()> {
         let mut places = Vec::new();
         for (number, site) in sites.authorities.iter().enumerate() {
-            places.push(cluster.place(Id::Authority(number), "authority", site, None)?);
+            places.push(self.place(Id::Authority(number), "authority", site, None)?);
         }
         for (number, site) in sites.replicas.iter().enumerate() {
-            places.push(cluster.place(Id::Replica(number), "registry", site, None)?);
+            places.push(self.place(Id::Replica(number), "registry", site, None)?);
         }
-        cluster.host(places)?;
-        cluster.host_nodes(0, &manifest.nodes)?;
-        Ok(cluster)
+        self.host(places)?;
+        self.host_nodes(0, nodes)
     }
 
     /// The app through which [`Cluster::serves`] and [`Cluster::wait_serving`] ask.
@@ -248,24 +274,25 @@ impl Cluster {
     /// Makes new key nodes' files and hosts, and does not start them.
     pub fn prepare_nodes(&mut self, count: usize) -> Result<Vec<Id>> {
         let first = self.access.nodes.len();
-        let site = |new| {
-            site(
-                &self.spec,
-                self.subnet,
-                first + new,
-                self.servers.len() + new,
-            )
-        };
-        let sites = (0..count).map(site).collect::<Result<Vec<_>>>()?;
-        let added = self.operator.issue_nodes(first, &sites)?;
-        self.host_nodes(first, &added)?;
-        let nodes = [&self.access.nodes[..], &added].concat();
-        self.access.nodes = nodes.clone().into();
-        Manifest {
-            nodes,
-            subnet: Some(self.subnet),
+        let mut manifest = Manifest::read(self.folder())?;
+        if self.spans_machines() {
+            self.host_nodes(first, &manifest.spares[..count])?;
+        } else {
+            let site = |new| {
+                site(
+                    &self.spec,
+                    self.subnet()?,
+                    first + new,
+                    self.servers.len() + new,
+                )
+            };
+            let sites = (0..count).map(site).collect::<Result<Vec<_>>>()?;
+            let added = self.operator.issue_nodes(first, &sites)?;
+            self.host_nodes(first, &added)?;
+            manifest.nodes.extend(added);
+            manifest.write(self.folder())?;
+            self.access.nodes = manifest.nodes.into();
         }
-        .write(self.folder())?;
         Ok((first..first + count).map(Id::Node).collect())
     }
 
@@ -277,7 +304,7 @@ impl Cluster {
         );
         let site = site(
             &self.spec,
-            self.subnet,
+            self.subnet()?,
             self[original].region,
             self.servers.len(),
         )?;
@@ -373,6 +400,14 @@ impl Cluster {
         }
     }
 
+    fn subnet(&self) -> Result<Subnet> {
+        Ok(self
+            .subnet
+            .as_ref()
+            .context("this needs a cluster on one machine")?
+            .0)
+    }
+
     fn select(&self, wanted: impl Fn(&Server) -> bool) -> Vec<Id> {
         self.servers
             .values()
@@ -400,8 +435,14 @@ impl Cluster {
             .regions
             .iter()
             .position(|name| *name == site.region);
+        let (host, address) = (
+            kedge_server::config::host_of(&site.address)?,
+            resolve(&site.address)?,
+        );
         Ok(Place {
-            ip: kedge_server::config::host_of(&site.address)?.parse::<Ipv4Addr>()?,
+            ip: *address.ip(),
+            port: address.port(),
+            is_here: self.machine.as_ref().is_none_or(|it| it.host == host),
             region: region.context("the region is not the cluster's")?,
             folder: self.folder().join(id.to_string()),
             id,
@@ -412,9 +453,10 @@ impl Cluster {
 
     fn host(&mut self, places: Vec<Place>) -> Result<()> {
         let (spec, kedge, group) = (&self.spec, &self.operator.kedge, &self.group);
+        let machine = self.machine.as_ref();
         let servers = places
             .into_par_iter()
-            .map(|place| Ok((place.id, Server::new(place, spec, kedge, group)?)));
+            .map(|place| Ok((place.id, Server::new(place, spec, machine, kedge, group)?)));
         let mut servers = servers.collect::<Result<BTreeMap<_, _>>>()?;
         self.servers.append(&mut servers);
         Ok(())

@@ -35,7 +35,10 @@ impl Cluster {
 
     /// The rules are in force when this returns.
     pub fn harm(&mut self, rules: impl IntoIterator<Item = Rule>) -> Result<Harmed> {
-        ensure!(self.spec.hostile, "network faults need hostile hosts");
+        ensure!(
+            self.spec.hostile || self.routes.is_some(),
+            "network faults need hostile hosts"
+        );
         self.harms.push(rules.into_iter().collect());
         self.sync_proxies()?;
         Ok(Harmed(self.harms.len() - 1))
@@ -57,7 +60,10 @@ impl Cluster {
 
     /// Every address that a client may have, for rules about clients.
     pub fn client_ips(&self) -> Vec<Ipv4Addr> {
-        self.subnet.clients(self.spec.regions.len()).collect()
+        let subnet = self.subnet.iter();
+        subnet
+            .flat_map(|(subnet, _)| subnet.clients(self.spec.regions.len()))
+            .collect()
     }
 
     pub fn flows(&mut self) -> Result<Flows> {
@@ -76,6 +82,14 @@ impl Cluster {
 
     fn sync_proxies(&mut self) -> Result<Vec<(Ipv4Addr, Links)>> {
         let rules = || self.harms.iter().flatten();
+        if let Some(routes) = &mut self.routes {
+            routes.cut(rules().filter(|rule| rule.harm == Harm::Cut).flat_map(
+                |Rule { from, to, .. }| {
+                    from.iter()
+                        .flat_map(move |&from| to.iter().map(move |&to| (from, to)))
+                },
+            ))?;
+        }
         let servers = self.servers.par_iter_mut();
         servers
             .map(|(_, server)| Ok((server.ip, server.apply_rules(rules())?)))

@@ -88,6 +88,10 @@ impl Cluster {
 
     /// `kedge node revoke`. The process runs on, and [`Cluster::check`] judges what it serves and gets from now.
     pub fn revoke(&mut self, node: Id) -> Result<()> {
+        if !self.gives_orders() {
+            self[node].revoked = true;
+            return Ok(());
+        }
         let id = self.key_node(node)?.id.to_string();
         wait::for_ok("the revocation is acknowledged", || {
             self.operator.run(&["node", "revoke", &id])
@@ -104,10 +108,15 @@ impl Cluster {
             self[node].revoked = true;
         }
         let command: Vec<_> = command.iter().map(String::as_str).collect();
-        wait::for_ok("the removal is acknowledged", || {
-            self.operator.run(&command)
-        })
-        .map(drop)
+        self.order(&command)
+    }
+
+    /// Repeats an admin's command until it succeeds. Of many machines, only one gives it.
+    pub fn order(&self, command: &[&str]) -> Result<()> {
+        if self.gives_orders() {
+            wait::for_ok("the order is acknowledged", || self.operator.run(command))?;
+        }
+        Ok(())
     }
 
     /// As [`Cluster::revoke`], for a node that another order has just revoked, such as that of its release.
@@ -218,7 +227,7 @@ impl Cluster {
             });
         }
         let all = self.servers();
-        for &id in &all {
+        for id in self.here(&all) {
             if !self[id].is_running() {
                 self[id].kill();
             }

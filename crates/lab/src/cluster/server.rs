@@ -3,17 +3,16 @@
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::net::{Ipv4Addr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use kedge_server::config::{AuthorityConfig, ConfigFile, NodeConfig, ReplicaConfig};
 use rustix::process::Signal;
 
-use super::Spec;
+use super::{Machine, Spec};
 use crate::host::disk;
 use crate::host::network::Rule;
 use crate::host::process::{Group, Helper, Process, Usage, find_program};
@@ -43,6 +42,9 @@ pub struct Server {
     /// For a key node, or a clone of one.
     pub node: Option<KeyNode>,
     pub revoked: bool,
+    /// False if it is on another machine, whose lab starts it.
+    pub is_here: bool,
+    pub(super) port: u16,
     /// Whether an impostor has taken its place.
     pub(super) usurped: bool,
     /// The word after `kedge serve`.
@@ -51,13 +53,16 @@ pub struct Server {
     group: Arc<Group>,
     process: Option<Process>,
     past: Usage,
-    host: Option<(Shim, Helper)>,
+    shim: Option<Shim>,
+    proxy: Option<Helper>,
 }
 
 pub(super) struct Place {
     pub id: Id,
     pub role: &'static str,
     pub ip: Ipv4Addr,
+    pub port: u16,
+    pub is_here: bool,
     pub region: usize,
     pub folder: PathBuf,
     pub node: Option<KeyNode>,
@@ -65,18 +70,24 @@ pub(super) struct Place {
 
 /// What others dial. Every server has an IP address of its own, so all use the same ports.
 pub(super) const PORT: u16 = 7200;
-const METRICS_PORT: u16 = PORT + 1;
-const PEER_PORT: u16 = PORT + 2;
 /// Behind a proxy, the server really listens this far below the port that others dial.
-const HIDDEN_OFFSET: u16 = 100;
+pub(super) const HIDDEN_OFFSET: u16 = 100;
 const LOG_LINES_SHOWN: usize = 8;
 
 impl Server {
-    pub(super) fn new(place: Place, spec: &Spec, kedge: &Path, group: &Arc<Group>) -> Result<Self> {
+    pub(super) fn new(
+        place: Place,
+        spec: &Spec,
+        machine: Option<&Machine>,
+        kedge: &Path,
+        group: &Arc<Group>,
+    ) -> Result<Self> {
         let Place {
             id,
             role,
             ip,
+            port,
+            is_here,
             region,
             folder,
             node,
@@ -84,6 +95,8 @@ impl Server {
         let mut server = Self {
             id,
             ip,
+            port,
+            is_here,
             region,
             folder,
             node,
@@ -95,29 +108,36 @@ impl Server {
             group: group.clone(),
             process: None,
             past: Usage::default(),
-            host: None,
+            shim: None,
+            proxy: None,
         };
-        server.configure(spec)?;
+        if !is_here {
+            return Ok(server);
+        }
+        server.configure(spec, machine.is_none())?;
+        if spec.hostile || machine.is_some_and(|it| it.needs_shim) {
+            server.shim = Some(Shim::new(&server.folder, spec.power_loss)?);
+        }
         if spec.hostile {
             let mut proxy =
                 group.spawn_helper(Command::new(find_program("kedge-lab")?).arg("proxy"))?;
             proxy.tell(&proxy::Setup {
                 host: ip,
-                ports: [PORT, PEER_PORT]
+                ports: [port, server.peer_port()]
                     .map(|port| (port, port - HIDDEN_OFFSET))
                     .into(),
                 round_trip_ms: spec.round_trip_ms.clone(),
                 seed: spec.seed ^ u64::from(ip.to_bits() & 0xffff),
             })?;
             proxy.hear::<Links>()?;
-            server.host = Some((Shim::new(&server.folder, spec.power_loss)?, proxy));
+            server.proxy = Some(proxy);
         }
         Ok(server)
     }
 
     /// Does nothing if it is running.
     pub fn start(&mut self) -> Result<()> {
-        if self.is_running() {
+        if self.is_running() || !self.is_here {
             return Ok(());
         }
         self.kill();
@@ -131,7 +151,7 @@ impl Server {
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log);
-        if let Some((shim, _)) = &self.host {
+        if let Some(shim) = &self.shim {
             shim.preload(&mut command);
         }
         self.process = Some(self.group.spawn(&mut command)?);
@@ -204,7 +224,7 @@ impl Server {
 
     /// Its clocks, and whether its disk is full. Panics without [`Spec::hostile`].
     pub fn shim(&mut self) -> &mut Shim {
-        &mut self.host.as_mut().expect("the cluster has hostile hosts").0
+        self.shim.as_mut().expect("the cluster has hostile hosts")
     }
 
     /// Keeps a copy of its disk under a name, as a crash would leave it, and returns the copy's path.
@@ -228,12 +248,18 @@ impl Server {
         self.tamper_disk(|data| disk::restore(&saved, data))
     }
 
+    /// The same for a dead server, in no time, but the copy is used up.
+    pub fn take_disk(&mut self, name: &str) -> Result<()> {
+        let (saved, aside) = (self.saved_disk(name), self.saved_disk("replaced"));
+        // A node that was added later had an empty disk then.
+        fs::create_dir_all(&saved)?;
+        self.tamper_disk(|data| Ok(fs::rename(data, aside).and_then(|()| fs::rename(saved, data))?))
+    }
+
     /// Changes its data directory, for example with [`disk::wipe`].
     pub fn tamper_disk(&mut self, change: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
         change(&self.data())?;
-        self.host
-            .as_ref()
-            .map_or(Ok(()), |(shim, _)| shim.forget_writes())
+        self.shim.as_ref().map_or(Ok(()), Shim::forget_writes)
     }
 
     /// Succeeds if `/readyz` does. The error says why it refuses.
@@ -261,7 +287,8 @@ impl Server {
     pub fn page(&self, path: &str) -> Result<String> {
         let fetch = || {
             let patience = Duration::from_secs(2);
-            let mut stream = TcpStream::connect_timeout(&(self.ip, METRICS_PORT).into(), patience)?;
+            let mut stream =
+                TcpStream::connect_timeout(&(self.ip, self.metrics_port()).into(), patience)?;
             stream.set_read_timeout(Some(patience))?;
             stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
             let mut response = String::new();
@@ -277,7 +304,11 @@ impl Server {
 
     /// What other servers dial.
     pub fn peer_address(&self) -> String {
-        let port = if self.node.is_some() { PEER_PORT } else { PORT };
+        let port = if self.node.is_some() {
+            self.peer_port()
+        } else {
+            self.port
+        };
         format!("{}:{port}", self.ip)
     }
 
@@ -309,9 +340,9 @@ impl Server {
 
     /// The CPU time of its host's proxy so far.
     pub fn proxy_cpu_s(&self) -> f64 {
-        self.host
+        self.proxy
             .as_ref()
-            .map_or(0.0, |(_, proxy)| proxy.process.usage().cpu_s)
+            .map_or(0.0, |proxy| proxy.process.usage().cpu_s)
     }
 
     pub(super) fn log_tail(&self) -> String {
@@ -328,7 +359,7 @@ impl Server {
         &mut self,
         rules: impl Iterator<Item = &'a Rule>,
     ) -> Result<Links> {
-        let Some((_, proxy)) = &mut self.host else {
+        let Some(proxy) = &mut self.proxy else {
             return Ok(Links::new());
         };
         let own = rules.filter(|rule| rule.from.contains(&self.ip) || rule.to.contains(&self.ip));
@@ -340,43 +371,12 @@ impl Server {
         self.folder.join("server.log")
     }
 
-    fn configure(&self, spec: &Spec) -> Result<()> {
-        let hidden = if spec.hostile { HIDDEN_OFFSET } else { 0 };
-        let at = |port| SocketAddr::from((self.ip, port));
-        let (listen, metrics) = (at(PORT - hidden), Some(at(METRICS_PORT)));
-        let (path, threads) = (&self.config(), spec.threads);
-        match self.role {
-            "authority" => AuthorityConfig {
-                listen,
-                metrics,
-                ..ConfigFile::load(path)?
-            }
-            .save(path),
-            "registry" => ReplicaConfig {
-                listen,
-                metrics,
-                threads,
-                data: self.data(),
-                ..ConfigFile::load(path)?
-            }
-            .save(path),
-            _ => {
-                let port = |port| kedge_server::config::Port {
-                    listen: at(port - hidden),
-                    advertise: Some(at(port).to_string()),
-                };
-                let (client, peer) = (port(PORT), port(PEER_PORT));
-                NodeConfig {
-                    client,
-                    peer,
-                    metrics,
-                    threads,
-                    data: self.data(),
-                    ..ConfigFile::load(path)?
-                }
-                .save(path)
-            }
-        }
+    pub(super) fn metrics_port(&self) -> u16 {
+        self.port + 1
+    }
+
+    pub(super) fn peer_port(&self) -> u16 {
+        self.port + 2
     }
 }
 

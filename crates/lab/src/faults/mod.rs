@@ -24,7 +24,6 @@ use crate::workload::{Action, Target};
 pub struct Injector<'a> {
     cluster: &'a mut Cluster,
     strikes: Vec<Strike>,
-    rng: ChaCha8Rng,
     start: Micros,
     /// The faults in force, by their position in `strikes`.
     active: BTreeMap<usize, Active>,
@@ -68,37 +67,22 @@ enum DamageKind {
 
 /// The name of the copies that rollbacks and splices use.
 const START_DISK: &str = "start";
+/// Machines each look up who leads this long before they strike, so that none sees another's blow.
+const LOOK_AHEAD: Micros = 2 * SECOND;
 
 impl<'a> Injector<'a> {
     /// Does the slow work ahead: saves the disks that will go back, and makes the files of nodes to be added.
     pub fn new(cluster: &'a mut Cluster, strikes: Vec<Strike>) -> Result<Self> {
-        let goes_back = |strike: &&Strike| {
-            damage(strike.fault.action)
-                .is_some_and(|it| matches!(it.kind, DamageKind::Rollback | DamageKind::Splice))
-        };
-        let (present, nodes) = (
-            [cluster.nodes(), cluster.replicas()].concat(),
-            cluster.nodes(),
-        );
-        for id in present {
-            let may_hit = |strike: &Strike| {
-                strike
-                    .victims
-                    .as_ref()
-                    .is_none_or(|victims| victims.contains(&id))
-            };
-            if strikes.iter().filter(goes_back).any(may_hit) {
+        for id in cluster.here(&[cluster.nodes(), cluster.replicas()].concat()) {
+            if strikes.iter().any(|strike| needs_start_disk(strike, id)) {
                 cluster[id].save_disk(START_DISK)?;
+                // Or the copy would be written out during the run, and hold up the server's own syncs.
+                rustix::fs::syncfs(std::fs::File::open(cluster[id].data())?)?;
             }
         }
-        cluster.wait_serving(&nodes)?;
-        let added = strikes
-            .iter()
-            .filter(|strike| strike.fault.action == Action::Add);
-        let spares =
-            cluster.prepare_nodes(added.flat_map(|strike| &strike.victims).flatten().count())?;
+        cluster.wait_serving(&cluster.here(&cluster.nodes()))?;
+        let spares = cluster.prepare_nodes(added_nodes(&strikes))?;
         Ok(Self {
-            rng: ChaCha8Rng::seed_from_u64(cluster.spec.seed),
             cluster,
             strikes,
             start: 0,
@@ -126,10 +110,10 @@ impl<'a> Injector<'a> {
         steps.sort_by(|a, b| a.0.total_cmp(&b.0));
         for (at_s, index, begins) in steps.into_iter().filter(|step| step.0 <= length_s) {
             let due = start + (at_s * SECOND as f64) as Micros;
-            std::thread::sleep(Duration::from_micros(due.saturating_sub(record::now())));
             let done = if begins {
-                self.begin(index)
+                self.begin(index, due)
             } else {
+                sleep_until(due);
                 self.end(index)
             };
             done.with_context(|| {
@@ -188,8 +172,16 @@ impl<'a> Injector<'a> {
         })
     }
 
-    fn begin(&mut self, index: usize) -> Result<()> {
+    fn begin(&mut self, index: usize, due: Micros) -> Result<()> {
+        sleep_until(
+            due - if self.cluster.spans_machines() {
+                LOOK_AHEAD
+            } else {
+                0
+            },
+        );
         let victims = self.victims(&self.strikes[index])?;
+        sleep_until(due);
         let fault = self.strikes[index].fault.clone();
         self.spares.retain(|id| !victims.contains(id));
         let names: Vec<_> = victims.iter().map(Id::to_string).collect();
@@ -213,12 +205,18 @@ impl<'a> Injector<'a> {
             index,
             Struck {
                 what: format!("{} {}", fault.action, fault.target),
+                victims: names,
                 from: began,
                 to: began,
                 served: Vec::new(),
             },
         );
-        let undo = strike::strike(self.cluster, &fault, &victims, &mut self.rng)?;
+        // A stream for each strike, so that every machine draws the same, whatever it drew for its own disks.
+        let mut rng = ChaCha8Rng::seed_from_u64(self.cluster.spec.seed);
+        rng.set_stream(index as u64);
+        let later = &self.strikes[index + 1..];
+        let is_last_rollback = |id| !later.iter().any(|strike| needs_start_disk(strike, id));
+        let undo = strike::strike(self.cluster, &fault, &victims, is_last_rollback, &mut rng)?;
         if !matches!(undo, Undo::Nothing) {
             self.active.insert(index, Active { victims, undo });
             return Ok(());
@@ -253,7 +251,7 @@ impl<'a> Injector<'a> {
             .and_modify(|struck| struck.to = record::now());
         for node in self
             .cluster
-            .nodes()
+            .here(&self.cluster.nodes())
             .into_iter()
             .filter(|node| victims.contains(node))
         {
@@ -301,6 +299,21 @@ impl<'a> Injector<'a> {
         eprintln!("{:>7.1} s  {what}", seconds(at.saturating_sub(self.start)));
         self.events.push(Event { at, what });
     }
+}
+
+pub fn added_nodes(strikes: &[Strike]) -> usize {
+    let added = strikes.iter().filter(|it| it.fault.action == Action::Add);
+    added.flat_map(|strike| &strike.victims).flatten().count()
+}
+
+fn needs_start_disk(strike: &Strike, id: Id) -> bool {
+    let goes_back = |it: Damage| matches!(it.kind, DamageKind::Rollback | DamageKind::Splice);
+    damage(strike.fault.action).is_some_and(goes_back)
+        && strike.victims.as_ref().is_none_or(|it| it.contains(&id))
+}
+
+fn sleep_until(time: Micros) {
+    std::thread::sleep(Duration::from_micros(time.saturating_sub(record::now())));
 }
 
 fn damage(action: Action) -> Option<Damage> {

@@ -5,10 +5,11 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::{Damage, DamageKind, START_DISK, damage};
+use super::{Damage, DamageKind, START_DISK, damage, sleep_until};
 use crate::cluster::{Cluster, Harmed, Id};
 use crate::host::disk;
 use crate::host::network::{Harm, Rule};
+use crate::record::{self, Micros, SECOND};
 use crate::workload::{Action, Direction, Fault};
 
 /// What ends a fault.
@@ -35,11 +36,19 @@ pub fn strike(
     cluster: &mut Cluster,
     fault: &Fault,
     victims: &[Id],
+    is_last_rollback: impl Fn(Id) -> bool,
     rng: &mut ChaCha8Rng,
 ) -> Result<Undo> {
     let (action, lasts) = (fault.action, fault.for_s.is_some());
     if let Some(damage) = damage(action) {
-        return damage_disks(cluster, damage, victims, lasts, rng);
+        return damage_disks(
+            cluster,
+            damage,
+            &cluster.here(victims),
+            lasts,
+            is_last_rollback,
+            rng,
+        );
     }
     if let Some(rules) = rules(cluster, fault, victims, rng) {
         return Ok(Undo::Mend(cluster.harm(rules)?));
@@ -47,17 +56,20 @@ pub fn strike(
     if matches!(action, Action::Kill | Action::Restart | Action::PowerLoss) {
         cluster.kill_servers(victims);
     }
-    if action == Action::Remove {
-        cluster.remove(victims)?;
+    match action {
+        Action::Remove => cluster.remove(victims)?,
+        Action::Revoke => victims.iter().try_for_each(|&id| cluster.revoke(id))?,
+        Action::Upgrade => upgrade(cluster, victims, fault.for_s.unwrap_or(0.0))?,
+        Action::RaiseFormat => cluster.order(&["format", "raise"])?,
+        _ => {}
     }
     let mut clones = Vec::new();
-    for &id in victims {
+    for id in cluster.here(victims) {
         match action {
             Action::PowerLoss => cluster[id].cut_power()?,
             Action::Pause => cluster[id].pause(),
             Action::Slow => cluster[id].slow(SLOWDOWN),
             Action::Clone => clones.push(cluster.boot_clone(id)?),
-            Action::Revoke => cluster.revoke(id)?,
             Action::FillDisk => cluster[id].shim().set_disk_full(true)?,
             Action::SkewClock => cluster[id]
                 .shim()
@@ -82,7 +94,7 @@ pub fn strike(
         Action::Pause | Action::Slow => Undo::Resume,
         Action::Clone => Undo::EndClones(clones),
         Action::FillDisk => Undo::FreeDisk,
-        Action::Revoke | Action::Remove => Undo::Nothing,
+        Action::Revoke | Action::Remove | Action::Upgrade | Action::RaiseFormat => Undo::Nothing,
         _ => Undo::MendClocks,
     })
 }
@@ -90,6 +102,7 @@ pub fn strike(
 impl Undo {
     /// A server that gave up meanwhile is started again, as its supervisor would do.
     pub fn apply(self, cluster: &mut Cluster, victims: &[Id]) -> Result<()> {
+        let victims = &cluster.here(victims)[..];
         match self {
             Self::Nothing => return Ok(()),
             Self::Start => {}
@@ -122,6 +135,37 @@ impl Undo {
     }
 }
 
+/// Restarts them on the new executable, evenly over `seconds`. The authorities go with the replicas.
+fn upgrade(cluster: &mut Cluster, victims: &[Id], seconds: f64) -> Result<()> {
+    let new = cluster
+        .spec
+        .upgrade_to
+        .clone()
+        .context("there is nothing to upgrade to")?;
+    let has_replicas = victims.iter().any(|id| matches!(id, Id::Replica(_)));
+    let mut servers = cluster.servers();
+    servers.retain(|id| victims.contains(id) || has_replicas && matches!(id, Id::Authority(_)));
+    let began = record::now();
+    let turn = |number| began + (seconds * SECOND as f64) as Micros * number / servers.len() as u64;
+    for (number, &id) in (0..).zip(&servers) {
+        if cluster[id].is_here {
+            sleep_until(turn(number));
+            cluster[id].stop()?;
+            cluster[id].kedge = new.clone();
+            cluster[id].start()?;
+            cluster.wait_ready(&[id])?;
+        }
+    }
+    sleep_until(turn(servers.len() as u64));
+    for id in cluster.servers() {
+        if !cluster[id].is_running() {
+            cluster[id].kedge = new.clone();
+        }
+    }
+    cluster.operator.kedge = new;
+    Ok(())
+}
+
 fn rules(
     cluster: &Cluster,
     fault: &Fault,
@@ -129,6 +173,12 @@ fn rules(
     rng: &mut ChaCha8Rng,
 ) -> Option<Vec<Rule>> {
     let mut others = cluster.others(victims);
+    // A server that shares a victim's machine is on its side.
+    others.retain(|&id| {
+        victims
+            .iter()
+            .all(|&victim| cluster[victim].ip != cluster[id].ip)
+    });
     others.retain(|&id| !fault.nodes_only || cluster[id].node.is_some());
     let mut loses_sent = || {
         fault
@@ -174,12 +224,13 @@ fn damage_disks(
     Damage { kind, live }: Damage,
     victims: &[Id],
     lasts: bool,
+    is_last_rollback: impl Fn(Id) -> bool,
     rng: &mut ChaCha8Rng,
 ) -> Result<Undo> {
     if !live {
         cluster.kill_servers(victims);
     }
-    let backup = format!("before-{}", crate::record::now());
+    let backup = format!("before-{}", record::now());
     if lasts {
         victims
             .iter()
@@ -188,6 +239,9 @@ fn damage_disks(
     for (position, &id) in victims.iter().enumerate() {
         let start = cluster[id].saved_disk(START_DISK);
         match kind {
+            DamageKind::Rollback if !live && is_last_rollback(id) => {
+                cluster[id].take_disk(START_DISK)?
+            }
             DamageKind::Rollback => cluster[id].restore_disk(START_DISK)?,
             DamageKind::Wipe => cluster[id].tamper_disk(disk::wipe)?,
             DamageKind::Corrupt => {

@@ -1,4 +1,4 @@
-//! A host's TCP proxy, one process for each server. It listens on the server's advertised ports, delays traffic by
+//! A host's proxy, one process for each server. It listens on the server's advertised ports, delays traffic by
 //! region, applies the lab's rules, and counts bytes. Every connection crosses one proxy: that of the host dialled.
 
 use std::cell::RefCell;
@@ -16,10 +16,11 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
 use tokio::task::{LocalSet, spawn_blocking, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::datagrams;
 use super::network::{self, Harm, Rule};
 use super::process::{hear_from_lab, tell_lab};
 use super::records::Records;
@@ -102,6 +103,15 @@ pub fn run() -> Result<()> {
             let listener =
                 listen(address).with_context(|| format!("cannot listen on {address}"))?;
             spawn_local(proxy.clone().accept(listener, real));
+            let (socket, proxy) = (UdpSocket::bind(address).await?, proxy.clone());
+            spawn_local(datagrams::relay(
+                socket,
+                (proxy.setup.host, real).into(),
+                move |asker, direction| {
+                    let way = Pump::new(&proxy, asker, direction);
+                    (!way.is_cut()).then(|| way.delay().saturating_sub(TIMER_BIAS))
+                },
+            ));
         }
         loop {
             tell_lab(&proxy.links)?;

@@ -39,6 +39,8 @@ pub enum Action {
     Add,
     Revoke,
     Remove,
+    Upgrade,
+    RaiseFormat,
     Partition,
     PartitionOneWay,
     PartitionPartial,
@@ -99,11 +101,32 @@ pub struct RandomFaults {
 }
 
 impl Action {
-    /// Every fault but `remove`, and `add`, which random faults use only to replace a revoked node.
+    pub fn is_partition(self) -> bool {
+        matches!(
+            self,
+            Self::Partition | Self::PartitionOneWay | Self::PartitionPartial
+        )
+    }
+
+    /// Whether it works through the library that is preloaded into a server.
+    pub fn needs_shim(self) -> bool {
+        use Action::*;
+        matches!(
+            self,
+            PowerLoss | FillDisk | SkewClock | JumpClock | SlowClock | FreezeClock
+        )
+    }
+
+    /// Every fault but an admin's planned changes. Random faults use `add` only to replace a revoked node.
     pub fn drawn_at_random() -> Vec<Self> {
         let all = Self::VARIANTS.iter().copied();
-        all.filter(|&action| !matches!(action, Self::Add | Self::Remove))
-            .collect()
+        all.filter(|&action| {
+            !matches!(
+                action,
+                Self::Add | Self::Remove | Self::Upgrade | Self::RaiseFormat
+            )
+        })
+        .collect()
     }
 }
 

@@ -336,16 +336,18 @@ impl Workload {
             (Target::Region(name) | Target::NodesIn(name), _) => _ = self.region_index(name)?,
             _ => {}
         }
-        let is_cut = matches!(
-            fault.action,
-            Action::Partition | Action::PartitionOneWay | Action::PartitionPartial
+        ensure!(
+            fault.action.is_partition() || !fault.nodes_only,
+            "nodes_only is for partitions"
         );
-        ensure!(is_cut || !fault.nodes_only, "nodes_only is for partitions");
         ensure!(
             fault.action == Action::PartitionOneWay || fault.loses.is_none(),
             "loses is for partition_one_way"
         );
-        let permanent = matches!(fault.action, Action::Add | Action::Revoke | Action::Remove);
+        let permanent = matches!(
+            fault.action,
+            Action::Add | Action::Revoke | Action::Remove | Action::RaiseFormat
+        );
         ensure!(
             !(permanent && fault.for_s.is_some()),
             "{} cannot be undone; remove for_s",

@@ -155,6 +155,7 @@ fn a_fault_shows_how_long_requests_stayed_late_and_when_its_nodes_served() {
     let timeline = Timeline {
         faults: vec![crate::timeline::Struck {
             what: "pause".into(),
+            victims: Vec::new(),
             from: START + 10 * SECOND,
             to: START + 12 * SECOND,
             served: vec![("a".into(), Some(START + 13 * SECOND)), ("b".into(), None)],

@@ -1,0 +1,91 @@
+//! `kedge-lab play`, with a loopback address standing in for each machine.
+
+use std::fs;
+use std::process::{Command, Output, Stdio};
+
+use kedge_lab::host::network::Subnet;
+use serde_json::Value;
+
+const WORKLOAD: &str = "name = 'small'\nnodes = 3\nregistries = 1\napps = 3\nclients = 12\nsecrets = 60\n\
+    [[phase]]\nseconds = 8\nderive_per_s = 100\nget_per_s = 100\nput_per_s = 40\ncas_per_s = 10\n\
+    [[fault]]\nat_s = 1\ndo = 'add'\ntarget = 'nodes:1'\n\
+    [[fault]]\nat_s = 4\ndo = 'rollback_disk'\ntarget = 'nodes:1'\n";
+const ROLES: [&str; 9] = [
+    "check",
+    "load",
+    "load",
+    "authority",
+    "registry",
+    "node",
+    "node",
+    "node",
+    "node",
+];
+
+/// The output of each machine, the check's first. The last machine gets `last_options` too.
+fn play(last_options: &[&str]) -> Vec<Output> {
+    let folder = tempfile::tempdir().unwrap();
+    let (subnet, _claim) = Subnet::claim().unwrap();
+    let host = |number| subnet.server(0, number).unwrap();
+    // Servers listen on every address, so the ports must be this test's own.
+    let first_port = 1000 + 30 * usize::from(host(0).octets()[1]);
+    let line = |(number, role)| {
+        format!(
+            "{role} local {}:{}\n",
+            host(number),
+            first_port + 3 * number
+        )
+    };
+    let hosts: String = ROLES.iter().enumerate().map(line).collect();
+    fs::write(folder.path().join("hosts"), hosts).unwrap();
+    fs::write(folder.path().join("w.toml"), WORKLOAD).unwrap();
+    let start = |number| {
+        let me = host(number);
+        let args =
+            format!("play w.toml --hosts hosts --json --server-threads 1 --me {me} --out {me}");
+        let mut lab = Command::new(env!("CARGO_BIN_EXE_kedge-lab"));
+        lab.current_dir(folder.path()).args(args.split(' '));
+        lab.args(last_options.iter().filter(|_| number + 1 == ROLES.len()));
+        lab.stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap()
+    };
+    let machines: Vec<_> = (0..ROLES.len()).map(start).collect();
+    machines
+        .into_iter()
+        .map(|it| it.wait_with_output().unwrap())
+        .collect()
+}
+
+#[test]
+fn machines_share_a_load_and_its_faults_and_one_checks_them_with_measured_clocks() {
+    let outputs = play(&[]);
+    assert!(outputs.iter().all(|it| it.status.success()), "{outputs:#?}");
+    let report: Value = serde_json::from_slice(&outputs[0].stdout).unwrap();
+    assert!(
+        report["classes"][0]["answered"].as_u64() > Some(400),
+        "{report:#}"
+    );
+    assert!(report["clock_error_ms"].as_f64() > Some(0.0), "{report:#}");
+    for fault in [0, 1] {
+        let served = report["faults"][fault]["served_after_s"]
+            .as_array()
+            .unwrap();
+        assert!(
+            matches!(&served[..], [node] if node[1].is_number()),
+            "{report:#}"
+        );
+    }
+}
+
+#[test]
+fn a_machine_with_another_workload_ends_the_run_everywhere() {
+    let outputs = play(&["--seed", "2"]);
+    assert!(
+        outputs.iter().all(|it| it.status.code() == Some(3)),
+        "{outputs:#?}"
+    );
+    let said = String::from_utf8_lossy(&outputs[0].stderr);
+    assert!(said.contains("are not the check's"), "{said}");
+}
