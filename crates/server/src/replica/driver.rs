@@ -16,8 +16,8 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::{Health, QUEUE, STRANGER_MESSAGE_BYTES, log, shelf::Shelf};
 use crate::{
-    ask::PATIENCE, boot::Question, config::host_of, metrics, overview::page, process::Timer,
-    x509::Ca,
+    ask::PATIENCE, boot::Question, config::host_of, genesis::Memory, metrics, overview::page,
+    process::Timer, x509::Ca,
 };
 
 const LINK_CHECK: Duration = Duration::from_millis(100);
@@ -68,7 +68,11 @@ impl Driver {
     }
 
     /// Returns only when the disk fails.
-    pub(super) async fn run(mut self, mut queue: mpsc::Receiver<Input>) -> anyhow::Error {
+    pub(super) async fn run(
+        mut self,
+        mut queue: mpsc::Receiver<Input>,
+        mut memory: Memory,
+    ) -> anyhow::Error {
         let (mut timer, mut batch) = (Timer::new(), Vec::new());
         let mut status_due = Duration::ZERO;
         loop {
@@ -85,7 +89,9 @@ impl Driver {
             self.report();
             if clock.since_boot >= status_due {
                 status_due = clock.since_boot + page::REFRESH;
-                self.health.status.set(self.registry.status());
+                let status = self.registry.status();
+                memory.note(&status.view);
+                self.health.status.set(status);
             }
             tokio::select! {
                 biased;

@@ -31,6 +31,7 @@ use crate::{
     config::{ConfigFile, ReplicaConfig, check_slots},
     data::{self, DataLock},
     files::{SealedRoot, Stored},
+    genesis::Memory,
     metrics,
     overview::page::Newest,
     process::{self, StopSignals},
@@ -102,7 +103,8 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
         attestation,
         seed: fresh_seed(),
     };
-    let registry = Registry::new(setup, &stored)?;
+    let memory = Memory::of(crate::files::folder_of(&config.trust_root), &boot.root)?;
+    let registry = Registry::new(setup, &stored)?.knowing(memory.genesis());
 
     let endpoint = boot
         .endpoint(Badge::Replica(registry.pass().clone()))
@@ -122,7 +124,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
     let shelf = shelf::Shelf::start(&config.data, inputs.clone())?;
     let log = log::Writer::start(config.data, is_own.then_some(stored), inputs.clone())?;
     let driver = Driver::new(registry, network.clone(), log, shelf, ca, health.clone());
-    let driver = tokio::spawn(driver.run(queue));
+    let driver = tokio::spawn(driver.run(queue, memory));
 
     let stop = async {
         signals.next().await;
