@@ -175,6 +175,9 @@ pub struct Caller {
     pub ca: Hash,
     /// In cluster time.
     pub expires_ms: u64,
+    /// The hash of the master secret that the certificate names. The first node checks it, so it stays there.
+    #[serde(skip)]
+    pub secret: Option<Hash>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

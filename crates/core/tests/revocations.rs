@@ -59,6 +59,7 @@ fn caller(name: &str, instance: &str) -> Caller {
         may_write: false,
         ca: Hash::of_bytes(&[]),
         expires_ms: u64::MAX,
+        secret: None,
     }
 }
 

@@ -70,7 +70,7 @@ pub fn identify(
         // With several URIs it would be unclear which one a revocation names.
         let mut uris = leaf.valid_uri_names();
         let uri = uris.next().filter(|_| uris.next().is_none());
-        let uri = uri.and_then(split_uri).map(|(uri, _)| uri);
+        let (uri, secret) = uri.and_then(split_uri).unzip();
         match uri.and_then(|uri| name(&ca.uris, uri)) {
             Some(_) if expires_ms < time_ms => failure = CertificateError::Expired,
             Some((app, instance, may_write)) => {
@@ -81,6 +81,7 @@ pub fn identify(
                     may_write,
                     ca: hash,
                     expires_ms,
+                    secret: secret.flatten(),
                 });
             }
             None => failure = CertificateError::ApplicationVerificationFailure,

@@ -176,12 +176,7 @@ impl Gate {
     /// Whether the node serves, and the caller may read and derive, as far as the node knows.
     pub fn authorize(&self, caller: &Caller) -> Result<AppId, Error> {
         let standing = self.standing();
-        Ok(standing
-            .reading()?
-            .1
-            .policy
-            .authorize(caller, self.time_ms())?
-            .id)
+        Ok(standing.reading()?.1.authorize(caller, self.time_ms())?.id)
     }
 
     /// Makes a write ready for [`crate::Request::Write`], which also judges its caller.
@@ -216,11 +211,7 @@ impl Gate {
 
     fn keys<'a>(&self, caller: &'a Caller, count: usize) -> Result<Keys<'a>, Error> {
         let standing = self.standing();
-        standing
-            .deriving()?
-            .1
-            .policy
-            .authorize(caller, self.time_ms())?;
+        standing.deriving()?.1.authorize(caller, self.time_ms())?;
         if self.budget.fetch_sub(count as i64, SeqCst) < count as i64 {
             let why = "this node has answered all that it may without news from the registry; try another node";
             return Err(Error::new(Code::Unavailable, why));
@@ -332,7 +323,7 @@ impl Permit {
         let ended_before_ms = self.time_ms.saturating_sub(MAX_LIFETIME_LAG_MS);
         let result = read(
             &right.reader.hiding_before(ended_before_ms),
-            view.policy.authorize(caller, self.gate.time_ms())?.id,
+            view.authorize(caller, self.gate.time_ms())?.id,
         );
         if !Arc::ptr_eq(&before, &self.gate.standing()) {
             self.gate.authorize(caller)?;

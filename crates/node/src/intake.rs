@@ -201,6 +201,7 @@ mod tests {
             may_write: true,
             ca: Default::default(),
             expires_ms: 0,
+            secret: None,
         };
         std::iter::from_fn(|| intake.reserve(&caller, bytes, 60).ok()).collect()
     }

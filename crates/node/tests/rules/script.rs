@@ -75,6 +75,7 @@ pub fn caller() -> Caller {
         may_write: true,
         ca: Hash::of_bytes(&root().client_ca),
         expires_ms: u64::MAX,
+        secret: None,
     }
 }
 

@@ -32,6 +32,7 @@ fn node(world: &World, number: usize) -> Revocation {
 
 fn admits(world: &World, instance: &str) -> bool {
     let caller = Caller {
+        secret: None,
         app: pay(),
         instance: instance.into(),
         may_write: true,

@@ -109,6 +109,7 @@ impl Clients {
     pub fn new(keys: &Keys, regions: usize) -> Self {
         let client = |index: usize| Client {
             caller: Arc::new(Caller {
+                secret: None,
                 app: app(usize::from(index >= CLIENTS - 2)),
                 instance: format!("instance-{index}"),
                 may_write: true,
