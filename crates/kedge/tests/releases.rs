@@ -11,7 +11,7 @@ use std::{
     process::Command,
 };
 
-use common::{Cluster, KEDGE, Run, kedge, wait_until};
+use common::{Cluster, Curl, KEDGE, Run, Running, kedge, wait_until};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -110,6 +110,45 @@ fn the_cluster_of_every_release_opens_whole() {
                 > versions.max().unwrap()
         );
     }
+}
+
+#[test]
+fn vaults_clients_keep_their_numbers_and_deleted_values_through_the_raise() {
+    let cluster = open(&archives().join("0.1.0.tar.gz"));
+    let (socket, direct) = (cluster.path("agent"), cluster.curl("demo", 0));
+    let mut agent = cluster.kedge("demo");
+    agent.args(["agent", "--socket"]).arg(&socket);
+    let _agent = Running::start(&mut agent, &cluster.path("agent.log"));
+    wait_until("the agent listens", || socket.exists());
+    let vault = |method, path: &str, body: Value| {
+        let (path, body) = (format!("/v1/secret/{path}"), body.to_string());
+        Curl::through(&socket).request(method, &path, &[], body.as_bytes())
+    };
+    let read = |path: &str| vault("GET", path, json!({})).json()["data"].take();
+    let write = |value: &str, cas: u64| {
+        let body = json!({"data": {"value": value}, "options": {"cas": cas}});
+        vault("POST", "data/db/password", body).json()["data"]["version"].as_u64()
+    };
+
+    let second = read("data/db/password")["metadata"]["version"].as_u64();
+    let third = write("third", second.unwrap()).unwrap();
+    let refused = vault("DELETE", "data/db/password", json!({}));
+    assert!(String::from_utf8_lossy(&refused.body).contains("format raise"));
+    // What the agent of 0.1.0 does for a delete.
+    let gone = direct.put("gone", "kept").json()["version"].take();
+    let copy = format!(".vault-deleted/gone/{gone}");
+    direct.put(&format!("{copy}?ttl=2592000"), "kept").ok();
+    direct.request("DELETE", "/v1/secrets/gone", &[], b"").ok();
+
+    cluster.admin(&["format", "raise"]).ok();
+    let undelete = || vault("POST", "undelete/gone", json!({"versions": [gone]}));
+    wait_until("the node knows of the raise", || undelete().status == 204);
+    assert_eq!(direct.get("gone").ok(), "kept");
+    assert_eq!(direct.get(&copy).status, 404);
+    assert_eq!(write("fourth", third), Some(third + 1));
+    let oldest = read(&format!("data/db/password?version={}", second.unwrap()));
+    assert_eq!(oldest["data"], json!({"value": "second\n"}));
+    assert_eq!(direct.get("db/password?version=previous").ok(), "third");
 }
 
 /// Runs the archived cluster on the ports of a new one, since its own may be taken.
