@@ -20,6 +20,8 @@ mod answers;
 mod client;
 mod driver;
 mod profile;
+#[doc(hidden)]
+pub mod surroundings;
 mod tls;
 mod watch;
 

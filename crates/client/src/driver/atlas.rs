@@ -12,6 +12,7 @@ use kedge_core::{
 use tokio::time::Instant;
 
 use super::{jittered, link::Member};
+use crate::surroundings::random;
 
 /// A region that answers this quickly is near enough not to look for a nearer one.
 const NEARBY: Duration = Duration::from_millis(2);
@@ -44,7 +45,7 @@ struct Shunned {
 impl Atlas {
     pub fn new(chosen_region: Option<String>) -> Self {
         Self {
-            salt: rand::random(),
+            salt: random(|rng| rng.next_u64()),
             chosen_region,
             roster: Arc::default(),
             regions: Vec::new(),
@@ -152,7 +153,7 @@ impl Atlas {
 
     /// Any node at all, for when every one has failed.
     pub fn any(&self) -> Option<&RosterEntry> {
-        rand::seq::IndexedRandom::choose(&self.roster.0[..], &mut rand::rng())
+        random(|rng| rand::seq::IndexedRandom::choose(&self.roster.0[..], rng))
     }
 
     pub fn shun(&mut self, node: IncarnationId, now: Instant) {

@@ -16,13 +16,13 @@ use kedge_core::{
 };
 use rustls::{AlertDescription as Alert, ClientConfig, server::ParsedCertificate};
 use tokio::{
-    io::{AsyncBufRead, AsyncWrite},
+    io::{AsyncBufRead, AsyncWrite, BufReader, DuplexStream},
     net::{TcpSocket, TcpStream},
     time::Instant,
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::Error;
+use crate::{Error, surroundings};
 
 /// Long, because others are dialled meanwhile, and giving up wastes a busy node's work.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
@@ -32,7 +32,7 @@ const READ_BYTES: usize = 256 << 10;
 const IDLE_BYTES: usize = 512;
 
 pub(super) struct Connection {
-    stream: TlsStream<TcpStream>,
+    stream: Box<dyn Stream>,
     pub incarnation: IncarnationId,
     /// How long the dial took.
     pub handshake: Duration,
@@ -40,6 +40,20 @@ pub(super) struct Connection {
     pub outbox: Vec<u8>,
     written: usize,
 }
+
+trait Stream: AsyncBufRead + AsyncWrite + Send + Unpin {
+    fn wants_flush(&self) -> bool {
+        false
+    }
+}
+
+impl Stream for TlsStream<TcpStream> {
+    fn wants_flush(&self) -> bool {
+        self.get_ref().1.wants_write()
+    }
+}
+
+impl Stream for BufReader<DuplexStream> {}
 
 impl Connection {
     /// With the nonce of a first lease, the node fetches that lease while the handshake goes on.
@@ -52,7 +66,21 @@ impl Connection {
         let offer = nonce.map(|nonce| [frames::NONCE_ALPN_PREFIX, &nonce.0].concat());
         let protocols = [frames::ALPN.to_vec()].into_iter().chain(offer).collect();
         let began = Instant::now();
+        let open = |incarnation, stream: Box<dyn Stream>| {
+            Box::new(Self {
+                incarnation,
+                handshake: began.elapsed(),
+                stream,
+                inbox: Vec::new(),
+                outbox: Vec::new(),
+                written: 0,
+            })
+        };
         let dial = async {
+            if let Some(dialled) = surroundings::replaced(|it| it.dial(&address)) {
+                let (incarnation, pipe) = dialled.ok_or(io::ErrorKind::ConnectionRefused)?;
+                return Ok(open(incarnation, Box::new(BufReader::new(pipe))));
+            }
             let tcp = connect(&address, source).await?;
             tcp.set_nodelay(true)?;
             let name = tcp.peer_addr()?.ip().into();
@@ -60,14 +88,7 @@ impl Connection {
                 .with_alpn(protocols)
                 .connect(name, tcp)
                 .await?;
-            Ok(Box::new(Self {
-                incarnation: identify(stream.get_ref().1)?,
-                handshake: began.elapsed(),
-                stream,
-                inbox: Vec::new(),
-                outbox: Vec::new(),
-                written: 0,
-            }))
+            Ok(open(identify(stream.get_ref().1)?, Box::new(stream)))
         };
         let dialled = tokio::time::timeout(DIAL_TIMEOUT, dial).await;
         let dialled = dialled.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
@@ -102,7 +123,7 @@ impl Connection {
         }
         self.outbox.clear();
         self.written = 0;
-        if self.stream.get_ref().1.wants_write() {
+        if self.stream.wants_flush() {
             return Pin::new(&mut self.stream).poll_flush(cx);
         }
         Poll::Ready(Ok(()))

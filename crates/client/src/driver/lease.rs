@@ -9,14 +9,17 @@ use kedge_core::{
     ids::Nonce,
     lease::{LEASE_LIFETIME, LEASE_RENEWAL, Lease, LeaseTerms, Roster},
 };
-use rustix::time::{ClockId, clock_gettime};
+use rand::RngExt;
 use tokio::time::Instant;
 
 use super::{
     jittered,
     link::{Link, LinkId},
 };
-use crate::{Error, Trust};
+use crate::{
+    Error, Trust,
+    surroundings::{random, uptime},
+};
 
 /// The pause after a renewal has failed at every node.
 const RETRY: Duration = Duration::from_millis(500);
@@ -46,7 +49,7 @@ impl Challenge {
     pub fn new() -> Self {
         Self {
             made: uptime(),
-            nonce: Nonce::random(&mut rand::rng()),
+            nonce: random(|mut rng| Nonce::random(&mut rng)),
         }
     }
 }
@@ -167,7 +170,7 @@ impl Leaseholder {
             roster.ok_or_else(|| refuse("a node sent a roster that is not the lease's"))?;
 
         // A little early, by chance, so that clients that started together drift apart.
-        let interval = LEASE_RENEWAL.mul_f32(rand::random_range(0.9..1.0));
+        let interval = LEASE_RENEWAL.mul_f32(random(|rng| rng.random_range(0.9..1.0)));
         self.renew_at = Some(now + interval.saturating_sub(uptime().saturating_sub(made)));
         self.held = Some(Held {
             terms,
@@ -184,10 +187,4 @@ impl Leaseholder {
 /// Only a recovery, which raises the era, may lower the height.
 fn is_behind(new: &LeaseTerms, seen: &LeaseTerms) -> bool {
     new.epoch < seen.epoch || (new.era, new.height) < (seen.era, seen.height)
-}
-
-/// Unlike `Instant`, this clock runs on while the machine is suspended.
-fn uptime() -> Duration {
-    let time = clock_gettime(ClockId::Boottime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

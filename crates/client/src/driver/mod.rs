@@ -28,6 +28,7 @@ use std::{
 use kedge_core::{error::Code, lease::LEASE_LIFETIME};
 pub(crate) use operation::{Answer, Derive, Operation};
 pub(crate) use pool::replicas_among;
+use rand::RngExt;
 use rustc_hash::FxHashMap;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -42,7 +43,7 @@ use self::{
     pool::Pool,
     throttle::{Throttle, Turn},
 };
-use crate::{Changes, Config, Credential, Error, Trust};
+use crate::{Changes, Config, Credential, Error, Trust, surroundings::random};
 
 /// Fills a 140 ms path at 100,000 requests a second. Further callers wait their turn.
 const MAX_CALLS: usize = 16_384;
@@ -253,5 +254,5 @@ impl Driver {
 
 /// Between half and one and a half times as long, so that a fleet does not act in step.
 fn jittered(duration: Duration) -> Duration {
-    duration.mul_f32(rand::random_range(0.5..1.5))
+    duration.mul_f32(random(|rng| rng.random_range(0.5..1.5)))
 }

@@ -15,7 +15,10 @@ use super::{
     lease::Leaseholder,
     link::{Link, Pace},
 };
-use crate::{Changes, Error, Key, Listing, Secret, Status, Written};
+use crate::{
+    Changes, Error, Key, Listing, Secret, Status, Written,
+    surroundings::{random, unix_ms},
+};
 
 pub(crate) enum Operation {
     Derive(Derive),
@@ -122,9 +125,8 @@ impl Operation {
             },
             Self::Write(write) => Request::Write {
                 id: *write.id.get_or_insert_with(|| {
-                    let clock = std::time::UNIX_EPOCH.elapsed().ok();
-                    let clock_ms = clock.map(|it| it.as_millis() as u64);
-                    WriteId::new(lease.height(), clock_ms, &mut rand::rng())
+                    let clock_ms = unix_ms();
+                    random(|mut rng| WriteId::new(lease.height(), clock_ms, &mut rng))
                 }),
                 write: write.write.clone(),
             },

@@ -20,6 +20,7 @@ use kedge_core::{
     ids::{IncarnationId, NodeId},
     lease::Roster,
 };
+use rand::RngExt;
 use rustls::ClientConfig;
 use tokio::time::Instant;
 
@@ -34,7 +35,7 @@ use super::{
     lease::Challenge,
     link::{Health, Link, LinkId, Pace},
 };
-use crate::{Config, Credential, Error, Trust};
+use crate::{Config, Credential, Error, Trust, surroundings::random};
 
 /// Bounds what a fleet costs the nodes in an outage, when every client looks for more.
 const MAX_LINKS: usize = 5;
@@ -222,7 +223,7 @@ impl Pool {
             return self.reach_at;
         }
         // The whole roster may have been replaced since a lease last held.
-        if !leased && (self.atlas.is_blank() || rand::random()) && self.dial_seed() {
+        if !leased && (self.atlas.is_blank() || random(|rng| rng.random())) && self.dial_seed() {
             return self.reach_at;
         }
         match self.least_tried_region(now) {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kedge_core::{error::Code, frames::KEEPALIVE, ids::IncarnationId};
+use rand::RngExt;
 use tokio::time::Instant;
 
 use super::{MAX_LINKS, PROBATION, Pool, REFUGE_INTERVAL, SILENCE, UPKEEP_BUSY};
@@ -12,6 +13,7 @@ use crate::{
         jittered,
         link::{Health, Link, LinkId},
     },
+    surroundings::random,
 };
 
 /// How long a link that is no longer wanted stays open after its last request.
@@ -93,7 +95,7 @@ impl Pool {
             self.warm_up_at.take_if(|_| !wanted.is_empty());
             return;
         };
-        let later = || now + WARM_UP_SPREAD.mul_f32(rand::random());
+        let later = || now + WARM_UP_SPREAD.mul_f32(random(|rng| rng.random()));
         let is_urgent = self.is_being_left() && self.dials.is_empty();
         if is_urgent || *self.warm_up_at.get_or_insert_with(later) <= now {
             self.warm_up_at = None;

@@ -1,0 +1,52 @@
+//! All that the driver takes from its machine, besides Tokio's clock. The simulator replaces it.
+
+use std::{
+    cell::RefCell,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use kedge_core::ids::IncarnationId;
+use rand::CryptoRng;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::io::DuplexStream;
+
+pub trait Surroundings {
+    /// Since 1970. It never steps, so it times leases too.
+    fn clock(&self) -> Duration;
+    fn rng(&mut self) -> &mut dyn CryptoRng;
+    /// In place of TCP and TLS: the process that answers there, and the bytes to and from it.
+    fn dial(&mut self, address: &str) -> Option<(IncarnationId, DuplexStream)>;
+}
+
+thread_local! {
+    static REPLACED: RefCell<Option<Box<dyn Surroundings>>> = const { RefCell::new(None) };
+}
+
+/// For the clients that run on this thread.
+pub fn replace(surroundings: Option<Box<dyn Surroundings>>) {
+    REPLACED.set(surroundings);
+}
+
+pub(crate) fn replaced<T>(ask: impl FnOnce(&mut dyn Surroundings) -> T) -> Option<T> {
+    REPLACED.with_borrow_mut(|it| Some(ask(it.as_deref_mut()?)))
+}
+
+pub(crate) fn random<T>(draw: impl FnOnce(&mut dyn CryptoRng) -> T) -> T {
+    REPLACED.with_borrow_mut(|it| match it {
+        Some(surroundings) => draw(surroundings.rng()),
+        None => draw(&mut rand::rng()),
+    })
+}
+
+/// Unlike `Instant`, this clock runs on while the machine is suspended.
+pub(crate) fn uptime() -> Duration {
+    replaced(|it| it.clock()).unwrap_or_else(|| {
+        let time = clock_gettime(ClockId::Boottime);
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    })
+}
+
+pub(crate) fn unix_ms() -> Option<u64> {
+    let time = replaced(|it| it.clock()).or_else(|| UNIX_EPOCH.elapsed().ok())?;
+    Some(time.as_millis() as u64)
+}
