@@ -191,17 +191,19 @@ impl Client {
         })
     }
 
+    /// A write comes with an id, or perhaps with its writer's clock.
     pub async fn write(
         &self,
         write: Write,
         floor: u64,
-        id: Option<WriteId>,
+        (id, clock_ms): (Option<WriteId>, Option<u64>),
         held: Held,
         deadline: Instant,
     ) -> Result<Outcome, Error> {
         let micros = 4 + write.weight() as u64 / 256;
         // Room comes first, so that the excess of a flood never stands in line.
-        let write = self.lane.shared.gate.take_write(&self.caller, write)?;
+        let mut write = self.lane.shared.gate.take_write(&self.caller, write)?;
+        write.clock_ms = clock_ms;
         self.turn(micros, deadline).await?;
         let forward = Forward {
             caller: self.caller.clone(),

@@ -8,7 +8,7 @@ use http_body_util::BodyExt as _;
 use hyper::{
     Method, Request, Version,
     body::{Body as _, Incoming},
-    header::{CONNECTION, HeaderValue},
+    header::{CONNECTION, DATE, HeaderValue},
     server::conn::http2,
     service::service_fn,
 };
@@ -96,6 +96,7 @@ fn respond(
         is_head: head.method == Method::HEAD,
         version: head.version,
     };
+    let clock_ms = head.headers.get(DATE).and_then(clock_ms);
     match Route::parse(&head) {
         Ok(Route::Derive) => Box::pin(async move {
             let answer = exchange.derive().await;
@@ -104,7 +105,7 @@ fn respond(
         }),
         Ok(route) => Box::pin(async move {
             let op = op_of(&route);
-            let answer = exchange.answer(route).await;
+            let answer = exchange.answer(route, clock_ms).await;
             let answer = answer.and_then(|response| held(&exchange.client, response));
             let response = exchange.count(op, answer);
             exchange.end(response).await
@@ -164,7 +165,7 @@ impl Exchange {
         })
     }
 
-    async fn answer(&mut self, route: Route) -> Result<Response, Error> {
+    async fn answer(&mut self, route: Route, clock_ms: Option<u64>) -> Result<Response, Error> {
         let (client, deadline, limit) = (&self.client, self.deadline, route.body_limit());
         let body = BodyReader::new(&mut self.body, limit.unwrap_or(usize::MAX))?;
         let held = client.hold(limit.map_or(0, |_| body.most_bytes()))?;
@@ -201,15 +202,27 @@ impl Exchange {
                 // † Confirmed before the value is read, so that it never enters a revoked node.
                 let floor = client.may_write(&pending.name, false, None).await?;
                 let write = pending.with_value(body.finish(deadline).await?);
-                Box::pin(self::write(client, write, floor, held, deadline))
-                    .await
-                    .map(render::stored)
+                Box::pin(self::write(
+                    client,
+                    write,
+                    (floor, clock_ms),
+                    held,
+                    deadline,
+                ))
+                .await
+                .map(render::stored)
             }
             Route::Delete(write) => {
                 let floor = client.may_write(&write.name, true, None).await?;
-                Box::pin(self::write(client, write, floor, held, deadline))
-                    .await
-                    .map(render::deleted)
+                Box::pin(self::write(
+                    client,
+                    write,
+                    (floor, clock_ms),
+                    held,
+                    deadline,
+                ))
+                .await
+                .map(render::deleted)
             }
             Route::Watch { prefix, after } => {
                 let watch = Box::pin(Watch::start(client.clone(), prefix, after)).await?;
@@ -225,14 +238,20 @@ impl Exchange {
 async fn write(
     client: &Client,
     write: Write,
-    floor: u64,
+    (floor, clock_ms): (u64, Option<u64>),
     held: Held,
     deadline: Instant,
 ) -> Result<u64, Error> {
     client
-        .write(write, floor, None, held, deadline)
+        .write(write, floor, (None, clock_ms), held, deadline)
         .await?
         .into_result()
+}
+
+/// A date that can't be read tells no time, which is the safe side.
+fn clock_ms(date: &HeaderValue) -> Option<u64> {
+    let time = httpdate::parse_http_date(date.to_str().ok()?).ok()?;
+    Some(time.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis() as u64)
 }
 
 async fn send_events(mut watch: Watch, chunks: mpsc::Sender<Bytes>) {

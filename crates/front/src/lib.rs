@@ -8,7 +8,7 @@ mod audit;
 mod client;
 mod framed;
 mod gather;
-mod history;
+pub mod history;
 mod http;
 pub mod identity;
 mod lane;

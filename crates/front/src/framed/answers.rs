@@ -276,7 +276,7 @@ impl<'a> Answers<'a> {
                     .may_write(&write.name, op == Op::Delete, lease)
                     .await?;
                 let outcome = client
-                    .write(write, floor, Some(write_id), held, deadline)
+                    .write(write, floor, (Some(write_id), None), held, deadline)
                     .await?;
                 Ok(boxed(Reply::Written(outcome)))
             }),
