@@ -1,0 +1,244 @@
+//! The upgrade from the real release 0.1.0, under load from that release's own clients.
+
+mod common;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::{
+        LazyLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
+    thread,
+};
+
+use common::{Cluster, Curl, KEDGE, Ran, Run, Running, Server, wait_for, wait_until};
+use rustix::process::Signal;
+use serde_json::Value;
+
+static OLD: LazyLock<PathBuf> = LazyLock::new(|| {
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/build-release");
+    Command::new(script).arg("aac122a").run().ok().trim().into()
+});
+
+fn old(profile: &Path) -> Command {
+    let mut command = Command::new(&*OLD);
+    command.arg("--profile").arg(profile);
+    command
+}
+
+fn old_admin(cluster: &Cluster, arguments: &[&str]) -> Ran {
+    old(&cluster.manifest.admin).args(arguments).run()
+}
+
+/// The old library, in a process that outlives every server.
+fn old_agent(cluster: &Cluster) -> (Running, Curl) {
+    let socket = cluster.path("agent.sock");
+    let mut command = old(&cluster.manifest.apps["demo"].profile);
+    command.args(["agent", "--socket"]).arg(&socket);
+    let agent = Running::start(&mut command, &cluster.path("agent.log"));
+    let curl = Curl::through(&socket);
+    wait_until("the agent", || curl.derive("db/main").status == 200);
+    (agent, curl)
+}
+
+/// A new client each time: writes on the condition of the last version, and reads it back.
+fn command_round(profile: &Path, round: u64, last: &mut u64) {
+    let (mut put, value) = (old(profile), round.to_string());
+    put.args(["put", "by-command", "--json"]);
+    match *last {
+        0 => put.arg("--create"),
+        _ => put.args(["--if-version", &last.to_string()]),
+    };
+    let written = put.feed(value.as_bytes());
+    written.ok();
+    let version = written.json()["version"].as_u64().unwrap();
+    assert!(version > std::mem::replace(last, version));
+    assert_eq!(old(profile).args(["get", "by-command"]).run().ok(), value);
+}
+
+fn agent_round(agent: &Curl, round: u64, key: &str) {
+    let (name, value) = (format!("by-agent/{}", round % 7), round.to_string());
+    agent.put(&name, &value).ok();
+    assert_eq!(agent.get(&name).ok(), value);
+    if let Some(earlier) = round.checked_sub(7) {
+        let previous = agent.get(&format!("{name}?version=previous"));
+        assert_eq!(previous.ok(), earlier.to_string());
+    }
+    let passing = format!("/v1/secrets/passing?ttl={}", 60 + round);
+    let once = format!("Idempotency-Key: round-{round}");
+    let put = || agent.request("PUT", &passing, &[&once], b"soon gone").ok();
+    assert_eq!(put(), put());
+    agent.request("DELETE", &passing[..19], &[], b"").ok();
+    assert_eq!(agent.derive("db/main").ok(), key);
+}
+
+/// Runs `steps` while old clients ask without pause. No request may fail. `steps` is given a
+/// function that waits for both clients to get further.
+fn under_load(cluster: &mut Cluster, steps: impl FnOnce(&mut Cluster, &dyn Fn())) {
+    let (_agent, agent) = old_agent(cluster);
+    let key = agent.derive("db/main").ok();
+    let profile = cluster.manifest.apps["demo"].profile.clone();
+    let (rounds, is_over) = (<[AtomicU64; 2]>::default(), AtomicBool::new(false));
+    let repeat = |count: &AtomicU64, round: &mut dyn FnMut(u64)| {
+        while !is_over.load(SeqCst) {
+            round(count.load(SeqCst));
+            count.fetch_add(1, SeqCst);
+        }
+    };
+    thread::scope(|scope| {
+        let _also_in_a_panic = SetOnDrop(&is_over);
+        let mut last = 0;
+        let [commands, calls] = &rounds;
+        let (profile, repeat) = (&profile, &repeat);
+        let clients = [
+            scope.spawn(move || repeat(commands, &mut |it| command_round(profile, it, &mut last))),
+            scope.spawn(|| repeat(calls, &mut |round| agent_round(&agent, round, &key))),
+        ];
+        let await_progress = || {
+            for (count, client) in rounds.iter().zip(&clients) {
+                let goal = count.load(SeqCst) + 2;
+                wait_until("progress", || {
+                    assert!(!client.is_finished(), "a request failed");
+                    count.load(SeqCst) >= goal
+                });
+            }
+        };
+        await_progress();
+        steps(cluster, &await_progress);
+        await_progress();
+    });
+}
+
+struct SetOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for SetOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, SeqCst);
+    }
+}
+
+/// Nodes and replicas in turn, so that each release meets the other in each role.
+fn servers(cluster: &Cluster) -> Vec<Server> {
+    let pairs = cluster
+        .manifest
+        .nodes
+        .iter()
+        .zip(&cluster.manifest.registry);
+    pairs
+        .flat_map(|(node, replica)| [node, replica])
+        .cloned()
+        .collect()
+}
+
+fn restart_as(cluster: &mut Cluster, index: usize, executable: &Path) -> Server {
+    let mut server = servers(cluster).swap_remove(index);
+    cluster.stop(&server, Signal::TERM);
+    server.command[0] = executable.to_str().unwrap().into();
+    cluster.restart(&server);
+    server
+}
+
+fn await_log(server: &Server, saying: &str) {
+    wait_until(saying, || {
+        fs::read_to_string(&server.log).unwrap().contains(saying)
+    });
+}
+
+/// What no step may change: each app's key, and the values and versions of secrets at rest.
+fn facts(cluster: &Cluster, node: usize) -> Vec<String> {
+    let of_app = |app| {
+        let curl = cluster.curl(app, node);
+        let listed = curl
+            .request("GET", "/v1/secrets?prefix=kept", &[], b"")
+            .json();
+        [
+            curl.derive("db/main").ok(),
+            curl.get("kept").ok(),
+            curl.get("kept?version=previous").ok(),
+            listed["secrets"][0]["version"]
+                .as_u64()
+                .unwrap()
+                .to_string(),
+        ]
+    };
+    ["demo", "other"].map(of_app).concat()
+}
+
+#[test]
+fn a_cluster_rolls_from_the_first_release_and_back_and_then_raises_its_format() {
+    let (new, mut cluster) = (Path::new(KEDGE), Cluster::of_release(&OLD));
+    for (app, value) in [("demo", "1"), ("demo", "2"), ("other", "3"), ("other", "4")] {
+        cluster.curl(app, 0).put("kept", value).ok();
+    }
+    let known = facts(&cluster, 0);
+    let check_facts =
+        |cluster: &Cluster| (0..3).for_each(|it| assert_eq!(facts(cluster, it), known));
+    let allowed: Value = old_admin(&cluster, &["release", "allow", KEDGE, "--json"]).json();
+    let endorsement = Path::new(allowed["file"].as_str().unwrap());
+    for server in servers(&cluster) {
+        let releases = server.data.with_file_name("releases");
+        fs::copy(endorsement, releases.join(endorsement.file_name().unwrap())).unwrap();
+    }
+
+    under_load(&mut cluster, |cluster, await_progress| {
+        let mut orders = 0;
+        let mut roll = |cluster: &mut Cluster, indices: &[usize], executable: &Path| {
+            for &index in indices {
+                restart_as(cluster, index, executable);
+                old_admin(cluster, &["status", "--wait", "2m"]).ok();
+                orders += 1;
+                let app = format!("app-{orders}");
+                cluster.admin(&["app", "create", &app]).ok();
+                old_admin(cluster, &["app", "revoke", &app, "--instance", "one"]).ok();
+                await_progress();
+            }
+            check_facts(cluster);
+        };
+        let raise = |cluster: &Cluster| cluster.admin(&["format", "raise"]);
+        roll(cluster, &[0, 1, 2, 3, 4], new);
+        raise(cluster).fails(1, "registry slot 2");
+        roll(cluster, &[5], new);
+        roll(cluster, &[5, 4, 3, 2, 1, 0], &OLD);
+        roll(cluster, &[1, 3, 5, 0, 2], new);
+        raise(cluster).fails(1, "not known to read format 2");
+        roll(cluster, &[4], new);
+        assert_eq!(cluster.status()["format"], 1);
+        wait_for("the raise", || {
+            (raise(cluster).code == Some(0)).then_some(())
+        });
+        assert_eq!(cluster.status()["format"], 2);
+        await_progress();
+        check_facts(cluster);
+
+        for (index, saying) in [(0, "can't read this cluster's format"), (1, "has format 2")] {
+            await_log(&restart_as(cluster, index, &OLD), saying);
+            await_progress();
+            restart_as(cluster, index, new);
+            cluster.await_safe();
+        }
+    });
+
+    cluster.run_again(KEDGE);
+    check_facts(&cluster);
+}
+
+#[test]
+fn the_first_releases_clients_work_with_a_new_cluster() {
+    let mut cluster = Cluster::start();
+    assert_eq!(cluster.status()["format"], 2);
+    under_load(&mut cluster, |cluster, _| {
+        let derive = |mut kedge: Command| kedge.args(["derive", "db/main"]).run().ok();
+        let profile = &cluster.manifest.apps["demo"].profile;
+        assert_eq!(derive(old(profile)), derive(cluster.kedge("demo")));
+        assert!(old(profile).arg("list").run().ok().contains("by-command"));
+
+        let mut watch = old(profile);
+        let log = cluster.path("watch.log");
+        let _watch = Running::start(watch.args(["watch", "passing"]), &log);
+        wait_until("changes", || {
+            fs::read_to_string(&log).unwrap().matches("passing").count() > 4
+        });
+    });
+}
