@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::policy::Quota;
+use kedge_core::{format::Format, policy::Quota};
 use kedge_registry::admin::Action;
 use kedge_store::Tuning;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
@@ -51,7 +51,13 @@ pub fn run(seed: u64) -> Report {
             false => Tuning::tiny(),
         },
     };
-    let mut world = World::new(layout, rng);
+    // As a cluster that came from the first release.
+    let format = if seed % 4 == 3 {
+        Format::V1
+    } else {
+        Format::NEWEST
+    };
+    let mut world = World::at_format(layout, format, rng);
     let mut nemesis = Nemesis::new(&mut world);
     let mut counts = BTreeMap::new();
     let outcome = catch_unwind(AssertUnwindSafe(|| {
@@ -128,6 +134,13 @@ fn play(world: &mut World, nemesis: &mut Nemesis, counts: &mut BTreeMap<String, 
     let gap = Duration::from_millis([200, 500, 1200][world.rng.random_range(0..3)]);
     let length = Duration::from_secs([3, 6, 6, 12][world.rng.random_range(0..4)]);
     nemesis.storm(world, &faults, gap, length)?;
+    if world.allowed_format < Format::NEWEST && world.one_in(2) {
+        counts.insert("raises ordered".to_owned(), 1);
+        world.demand_progress(PATIENCE)?;
+        world.allowed_format = Format::NEWEST;
+        world.order(Action::RaiseFormat(Format::NEWEST));
+        nemesis.storm(world, &faults, gap, length / 2)?;
+    }
     world.demand_progress(PATIENCE)?;
 
     if let Some(disaster) = DISASTERS.get(world.rng.random_range(0..14)) {

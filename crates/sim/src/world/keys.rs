@@ -22,7 +22,7 @@ pub(crate) struct Keys {
 }
 
 impl Keys {
-    pub fn new(replicas: usize, min_nodes: u16, rng: &mut ChaCha8Rng) -> Self {
+    pub fn new(replicas: usize, min_nodes: u16, format: Format, rng: &mut ChaCha8Rng) -> Self {
         let admin = SigningKey::from_seed(&SecretKey::random(rng));
         let authority = SigningKey::from_seed(&SecretKey::random(rng));
         let (root, platforms) = (RegistryRoot::random(rng), SecretKey::random(rng));
@@ -42,7 +42,7 @@ impl Keys {
                 .collect(),
             client_ca: b"client CA".to_vec(),
             min_nodes,
-            charter: Charter::of(Format::NEWEST),
+            charter: Charter::of(format),
         };
         Self {
             cluster: trust.cluster(),

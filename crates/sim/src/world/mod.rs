@@ -19,6 +19,7 @@ use std::{
 use clock::HostClock;
 use kedge_core::{
     attest::{Enclave, PlatformCredential, Role},
+    format::Format,
     ids::{IncarnationId, NodeId},
     wire,
 };
@@ -54,6 +55,8 @@ pub(crate) struct World {
     pub now: Duration,
     pub rng: ChaCha8Rng,
     pub layout: Layout,
+    /// The newest that the admin has ordered. No server may send anything newer.
+    pub allowed_format: Format,
     pub keys: Keys,
     pub machines: Vec<Machine>,
     /// The dead too.
@@ -103,9 +106,14 @@ pub(crate) const DISK_DELAY: Duration = Duration::from_millis(2);
 
 impl World {
     /// Has the registry's machines, and nothing running.
-    pub fn new(layout: Layout, mut rng: ChaCha8Rng) -> Self {
-        let keys = Keys::new(layout.replicas, layout.min_nodes, &mut rng);
+    pub fn new(layout: Layout, rng: ChaCha8Rng) -> Self {
+        Self::at_format(layout, Format::NEWEST, rng)
+    }
+
+    pub fn at_format(layout: Layout, format: Format, mut rng: ChaCha8Rng) -> Self {
+        let keys = Keys::new(layout.replicas, layout.min_nodes, format, &mut rng);
         let mut world = Self {
+            allowed_format: format,
             now: Duration::ZERO,
             machines: Vec::new(),
             processes: Vec::new(),
@@ -216,6 +224,10 @@ impl World {
     fn send(&mut self, from: Pid, to: Pid, message: &(impl Serialize + std::fmt::Debug)) {
         tracing::trace!("to {}: {message:?}", self.processes[to].name);
         let bytes = wire::encode(message);
+        assert!(
+            Format(bytes[0]) <= self.allowed_format,
+            "a message of a later format: {message:?}"
+        );
         let size = bytes.len() + OVERHEAD_BYTES;
         (self.now, to, &bytes).hash(&mut self.fingerprint);
         self.processes[from].sent.count(size);
