@@ -204,7 +204,15 @@ impl Inquiry {
         }
         let stamps = || self.witnesses.values().filter_map(|it| it.stamp);
         let newest = self.newest.as_ref().map(|(_, view)| view).unwrap_or(view);
+        let time_ms = match &recovery.order.order.action {
+            // Nodes that have rebooted remember no time. No host can push it past the admin's clock.
+            Action::Recover(recover) if view.format >= Format::V2 => {
+                (stamps().map(|it| it.time_ms).fold(cx.vote_ms, u64::max)).min(recover.clock_ms)
+            }
+            _ => 0,
+        };
         Ok(Command::Resume(Resumption {
+            time_ms,
             attempt: self.attempt,
             era: stamps().map(|it| it.era).fold(newest.era, u32::max),
             epoch: stamps().map(|it| it.epoch).fold(newest.epoch, u64::max),

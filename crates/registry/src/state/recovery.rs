@@ -46,6 +46,9 @@ pub(crate) struct Resumption {
     pub era: u32,
     pub epoch: u64,
     pub term: u64,
+    /// The least that cluster time can be.
+    #[serde(with = "kedge_core::format::since_2")]
+    pub time_ms: u64,
 }
 
 impl Recovery {
@@ -118,6 +121,8 @@ impl State {
         view.epoch = view.epoch.max(resumption.epoch) + LEAP;
         self.history.clear();
         (self.head, self.head_term) = (resumption.tip.head(), resumption.tip.term);
+        // † An old or empty registry's time would bring back what has expired since.
+        self.time_ms = self.time_ms.max(resumption.time_ms);
         self.carried.clear();
         self.term = self.term.max(resumption.term) + LEAP;
         self.begin_term(None);

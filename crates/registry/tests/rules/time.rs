@@ -1,6 +1,6 @@
 //! Cluster time under clocks that all lie together.
 
-use kedge_registry::admin::{Action, SetTime};
+use kedge_registry::admin::{Action, Answer, SetTime};
 
 use crate::world::World;
 
@@ -129,4 +129,21 @@ fn a_correction_that_hosts_hold_back_undoes_no_time_that_has_passed_since() {
     set_clocks(&mut world, 0, 0);
     world.must(held);
     stays_at(&mut world, MONTH, 1);
+}
+
+#[test]
+fn a_recovery_from_old_disks_under_clocks_set_back_keeps_the_time() {
+    let mut world = World::serving(3);
+    let old: Vec<_> = world.replicas.iter().map(|it| it.disk.clone()).collect();
+    world.run(30_000);
+    let before = world.stamp().time_ms;
+    world.script(0..3, |it| it.anchors = false);
+    set_clocks(&mut world, 0, -MONTH);
+    (0..5).for_each(|slot| world.kill_replica(slot));
+    (world.replicas.iter_mut().zip(old)).for_each(|(replica, disk)| replica.disk = disk);
+    restart(&mut world);
+    assert!(world.stamp().time_ms < before);
+    let order = world.recovery(|_| {});
+    assert!(matches!(world.submit(&order, 10), Answer::Done { .. }));
+    assert!(world.stamp().time_ms + 1000 >= before);
 }
