@@ -1,4 +1,4 @@
-//! `kedge-lab compare`: Kedge beside Vault, etcd and a bare TLS server, under the same load on the same cores.
+//! `kedge-lab compare`: Kedge beside Vault, etcd, NATS and a bare TLS server, under the same load on the same cores.
 //!
 //! Every system uses mutual TLS, every answer is checked, and every server process's CPU time counts.
 
@@ -6,7 +6,9 @@ pub mod bare;
 mod etcd;
 mod http;
 mod kedge;
+mod nats;
 mod peer;
+mod store;
 mod table;
 mod vault;
 
@@ -42,6 +44,11 @@ pub struct Options {
 /// A running cluster.
 trait System {
     fn measure(&mut self, loops: &Loops, work: Work, shape: Shape) -> Result<Figures>;
+
+    /// The causes of its refusals since the last call, warming up included, if it tells them apart.
+    fn take_refusals(&mut self) -> BTreeMap<String, u64> {
+        BTreeMap::new()
+    }
 }
 
 /// Threads for the connections of each key node, and of each bare server.
@@ -66,6 +73,9 @@ pub fn run(options: &Options) -> Result<()> {
                 let figures = system.measure(&loops, row.work, row.shape);
                 let figures = figures.with_context(|| format!("in {name}"))?;
                 print_row(&name, &figures);
+                for (cause, count) in system.take_refusals() {
+                    println!("  {count} times: {cause}");
+                }
                 results.entry(name).or_default().push(figures);
             }
         }
@@ -135,7 +145,8 @@ fn start(kind: Kind, options: &Options) -> Result<Box<dyn System>> {
         Kind::Kedge(nodes) => Box::new(kedge::start(nodes, options.kedge.clone())?),
         Kind::Bare(servers) => Box::new(bare::Bare::start(servers)?),
         Kind::Vault(nodes) => Box::new(vault::Vault::start(nodes)?),
-        Kind::Etcd(members) => Box::new(etcd::Etcd::start(members)?),
+        Kind::Etcd(members) => Box::new(etcd::start(members)?),
+        Kind::Nats(servers) => Box::new(nats::start(servers)?),
     })
 }
 

@@ -15,6 +15,7 @@ pub enum Kind {
     Bare(usize),
     Vault(usize),
     Etcd(usize),
+    Nats(usize),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -23,7 +24,7 @@ pub enum Work {
     Http(Protocol),
     /// A full handshake, then one derive.
     Connect,
-    /// As in `kedge-lab bench`. For etcd, the same over gRPC.
+    /// As in `kedge-lab bench`. For etcd and NATS, the same in their own protocols.
     Bench(Operation),
     /// Derives through `kedge agent`, whose CPU time counts.
     Agent,
@@ -90,6 +91,7 @@ pub const SYSTEMS: &[(Kind, &[Row])] = &[
         ],
     ),
     (Kind::Etcd(5), &[GET_ONE, PUT_ONE, GET, PUT, PUT_MANY]),
+    (Kind::Nats(5), &[PUT_ONE, GET, PUT, PUT_MANY]),
     (
         Kind::Kedge(5),
         &[
@@ -113,20 +115,23 @@ pub const SYSTEMS: &[(Kind, &[Row])] = &[
 
 pub const TARGETS: &[Target] = &[
     target("kedge3.http1", Figure::PerCpu, Some("vault3.http1"), 16.0),
-    target("kedge3.http1", Figure::PerCpu, Some("bare3.http1"), 0.8),
+    target("kedge3.http1", Figure::PerCpu, Some("bare3.http1"), 0.9),
+    target("kedge3.http2", Figure::PerCpu, Some("bare3.http2"), 0.85),
     target(
         "kedge3.http1_2k",
         Figure::PerCpu,
         Some("bare3.http1_2k"),
-        0.8,
+        0.9,
     ),
     target("kedge3.derive", Figure::PerCpu, Some("bare3.http1"), 2.0),
     target("kedge3.batch", Figure::PerCpu, None, 1e6),
     target("kedge5.get", Figure::PerCpu, Some("etcd5.get"), 10.0),
-    target("kedge5.put", Figure::Rate, Some("etcd5.put"), 2.0),
+    target("kedge5.put", Figure::Rate, Some("etcd5.put"), 4.0),
+    target("kedge5.put", Figure::PerCpu, Some("nats5.put"), 3.0),
+    target("kedge5.put_one", Figure::P99, Some("etcd5.put_one"), 1.0),
     target("kedge5.put", Figure::P99, Some("etcd5.put"), 1.0),
-    target("kedge5.put_4k", Figure::Rate, Some("etcd5.put_4k"), 2.0),
-    target("kedge15.put", Figure::Rate, Some("etcd15.put"), 2.0),
+    target("kedge5.put_4k", Figure::Rate, Some("etcd5.put_4k"), 4.0),
+    target("kedge15.put", Figure::Rate, Some("etcd15.put"), 4.0),
     target("kedge15.put", Figure::P99, Some("etcd15.put"), 1.0),
     target("kedge3.connect", Figure::PerCpu, Some("bare3.connect"), 0.8),
     target(
@@ -180,6 +185,7 @@ impl fmt::Display for Kind {
             Self::Bare(size) => write!(f, "bare{size}"),
             Self::Vault(size) => write!(f, "vault{size}"),
             Self::Etcd(size) => write!(f, "etcd{size}"),
+            Self::Nats(size) => write!(f, "nats{size}"),
         }
     }
 }
