@@ -157,6 +157,9 @@ fn a_second_secret_from_a_restore_of_every_folder_gives_no_client_a_key_and_no_r
 
     restore(&mut site);
     site.start("node", "node-0");
+    wait_until("the advice", || {
+        site.admin("status").text().contains("kedge recover")
+    });
     site.admin("recover").ok();
     assert_eq!(site.await_key(0), key);
 }
