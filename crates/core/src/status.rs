@@ -93,6 +93,22 @@ impl From<Refusal> for Error {
     }
 }
 
+/// In bytes, and without what a node keeps back for upkeep.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpace {
+    /// How much data the disk can hold.
+    pub capacity: u64,
+    pub used: u64,
+    /// What can be written now. It is less than the difference while garbage waits to be collected.
+    pub room: u64,
+}
+
+/// The room or capacity that two thirds of the nodes have, out of each one's.
+pub fn of_two_thirds(mut amounts: Vec<u64>) -> Option<u64> {
+    amounts.sort_unstable();
+    amounts.get(amounts.len() / 3).copied()
+}
+
 /// What a node tells the registry about itself, a few times a second.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {

@@ -154,13 +154,24 @@ impl History {
         ids.into_iter().collect()
     }
 
+    /// Forgets the oldest blocks, until the rest take at most this much.
+    pub fn trim(&mut self, bytes: u64) {
+        while self.bytes > bytes {
+            self.pop();
+        }
+    }
+
     fn push(&mut self, extent: Extent, tuning: &Tuning) {
         self.blocks.push_back(extent);
         self.bytes += u64::from(extent.len);
-        while (self.blocks.len() > tuning.history_blocks || self.bytes > tuning.history_bytes)
-            && let Some(oldest) = self.blocks.pop_front()
-        {
-            self.bytes -= u64::from(oldest.len);
+        self.trim(tuning.history_bytes);
+        while self.blocks.len() > tuning.history_blocks {
+            self.pop();
         }
+    }
+
+    fn pop(&mut self) {
+        let oldest = self.blocks.pop_front();
+        self.bytes = oldest.map_or(0, |it| self.bytes - u64::from(it.len));
     }
 }

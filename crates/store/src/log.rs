@@ -23,6 +23,7 @@ pub struct Log {
     rng: ChaCha20Rng,
     next_order: u64,
     active: Option<Arc<DataFile>>,
+    segment_bytes: u64,
     /// The segments with frames in memory, oldest first.
     unsynced: Vec<Arc<DataFile>>,
     appended: u64,
@@ -113,6 +114,7 @@ impl Log {
         replay: Replay,
     ) -> Self {
         Self {
+            segment_bytes: shared.tuning.segment_bytes,
             shared,
             keys,
             rng,
@@ -214,6 +216,11 @@ impl Log {
         self.roll();
     }
 
+    /// A small disk needs small segments, since only whole ones are freed.
+    pub fn limit_segments(&mut self, bytes: u64) {
+        self.segment_bytes = bytes.min(self.shared.tuning.segment_bytes);
+    }
+
     /// Gives up on writing a segment. What it has in memory stays readable.
     pub fn abandon(&mut self, id: u32) {
         self.unsynced.retain(|segment| segment.id != id);
@@ -267,7 +274,7 @@ impl Log {
 
     fn active(&mut self) -> Arc<DataFile> {
         if let Some(segment) = &self.active
-            && segment.size() < self.shared.tuning.segment_bytes
+            && segment.size() < self.segment_bytes
         {
             return segment.clone();
         }

@@ -77,6 +77,10 @@ impl Disk for Mount {
         self.disk.sync()
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        self.disk.free_bytes()
+    }
+
     fn link_aside(&self, label: &str, names: &[String]) -> io::Result<()> {
         self.fuse.spend()?;
         self.disk.link_aside(label, names)

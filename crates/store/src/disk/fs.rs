@@ -65,6 +65,17 @@ impl Disk for FsDisk {
         fs::File::open(&self.folder)?.sync_all()
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        // Some network file systems say that they have no blocks at all.
+        let about = nix::sys::statvfs::statvfs(&self.folder).ok();
+        let about = about.filter(|about| about.blocks() > 0)?;
+        Some(
+            about
+                .blocks_available()
+                .saturating_mul(about.fragment_size()),
+        )
+    }
+
     fn link_aside(&self, label: &str, names: &[String]) -> io::Result<()> {
         let aside = self.folder.join(ASIDE).join(label);
         make_folder(&aside)?;

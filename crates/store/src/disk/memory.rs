@@ -22,6 +22,7 @@ pub struct MemDisk {
     /// By label. Faults leave it alone, and a clone goes without.
     aside: Mutex<BTreeMap<String, Files>>,
     full: Arc<AtomicBool>,
+    size: Mutex<Option<u64>>,
 }
 
 #[derive(Default)]
@@ -118,6 +119,11 @@ impl MemDisk {
     /// While the disk is full, files can't be created, and a write that grows one stops half way.
     pub fn set_full(&self, full: bool) {
         self.full.store(full, Relaxed);
+    }
+
+    /// The size that it claims to have. Writes past it still succeed.
+    pub fn set_size(&self, bytes: u64) {
+        *self.size.lock() = Some(bytes);
     }
 
     /// A copy of every file, by name.
@@ -236,6 +242,10 @@ impl Disk for MemDisk {
         let mut folder = self.folder.lock();
         folder.durable = folder.files.clone();
         Ok(())
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        Some((*self.size.lock())?.saturating_sub(self.used_bytes()))
     }
 
     fn link_aside(&self, label: &str, names: &[String]) -> io::Result<()> {

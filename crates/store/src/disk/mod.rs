@@ -22,6 +22,8 @@ pub trait Disk: Send + Sync {
     /// Succeeds also when there is no such file.
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// How many more bytes it would take, if it can tell.
+    fn free_bytes(&self) -> Option<u64>;
     /// Durably gives those of these files that exist a second name, in the folder `set-aside/LABEL`.
     fn link_aside(&self, label: &str, names: &[String]) -> io::Result<()>;
     /// The labels of all that is set aside.

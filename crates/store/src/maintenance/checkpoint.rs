@@ -109,6 +109,11 @@ impl Store {
     }
 
     fn is_checkpoint_due(&self) -> bool {
+        // Blocks that wait to be applied look like garbage too, and each checkpoint writes them again.
+        let waiting: u64 = self.chain.all().map(|it| u64::from(it.extent.len)).sum();
+        if self.replayed_garbage().saturating_sub(waiting) > self.allowance().garbage {
+            return true;
+        }
         let state = self.shared.state.read();
         let (totals, replay) = (state.index.totals(), &self.log.replay);
         let patience = if state.is_verified() && totals.missing_values == 0 {

@@ -67,7 +67,19 @@ impl Store {
         }
     }
 
+    /// Only a checkpoint lets it be collected.
+    pub(super) fn replayed_garbage(&self) -> u64 {
+        let (state, from) = (
+            self.shared.state.read(),
+            self.maintenance.checkpoints.order(),
+        );
+        let replayed = state.segments.values().filter(|it| it.order >= from);
+        let garbage = |it: &Arc<DataFile>| it.durable().saturating_sub(used(&state, it.id));
+        replayed.map(garbage).sum()
+    }
+
     fn segments_to_empty(&self) -> Option<Vec<u32>> {
+        let allowance = self.allowance();
         let state = self.shared.state.read();
         let lost: Vec<u32> = self
             .maintenance
@@ -88,7 +100,8 @@ impl Store {
             .map(|segment| cost(segment).saturating_sub(used(&state, segment.id)))
             .sum();
         let in_use: u64 = state.index.totals().by_segment.values().sum();
-        if garbage <= self.shared.tuning.slack_bytes.max(in_use / GARBAGE_DIVISOR) {
+        let usual = self.shared.tuning.slack_bytes.max(in_use / GARBAGE_DIVISOR);
+        if garbage <= usual.min(allowance.garbage) {
             return None;
         }
         old.sort_by_key(|segment| {
@@ -97,7 +110,8 @@ impl Store {
                 segment.order,
             )
         });
-        let mut left = self.shared.tuning.slack_bytes.max(in_use / ROUND_DIVISOR);
+        let usual = self.shared.tuning.slack_bytes.max(in_use / ROUND_DIVISOR);
+        let mut left = usual.min(allowance.round);
         let fits = |segment: &&Arc<DataFile>| {
             let had_room = left > 0;
             left = left.saturating_sub(cost(segment));

@@ -48,6 +48,8 @@ pub(super) enum Outcome {
     Audited {
         lost: Vec<Arc<DataFile>>,
         names: Vec<String>,
+        /// The bytes that are free, and those in the files.
+        space: Option<(u64, u64)>,
     },
     CheckpointWritten(Arc<DataFile>, bool),
     CheckpointCommitted(Arc<DataFile>, bool),
@@ -72,9 +74,12 @@ impl MaintenanceJob {
         let (shared, disk) = (&*self.shared, &*self.shared.disk);
         Maintained(match self.task {
             Task::Audit(mut files) => {
+                let ours = files.iter().map(|file| file.durable()).sum();
+                let space = disk.free_bytes().map(|free| (free, ours));
                 files.retain(|file| !file.is_on_disk(disk, &file.name, file.durable()));
                 Outcome::Audited {
                     lost: files,
+                    space,
                     names: disk.list().unwrap_or_default(),
                 }
             }

@@ -4,6 +4,7 @@ mod checkpoint;
 mod compaction;
 mod jobs;
 mod scrub;
+mod space;
 
 use std::{collections::BTreeSet, mem, sync::Arc};
 
@@ -32,6 +33,8 @@ pub(crate) struct Maintenance {
     /// Segments that are no longer on disk as they were written. What can still be read is moved.
     lost: BTreeSet<u32>,
     damage_found: u64,
+    /// What the store's files take, and what is free besides.
+    space: Option<u64>,
     trash: (Vec<String>, Vec<Arc<DataFile>>),
     /// The store's only measure of time: the calls of `maintain` that did not follow a `finish`.
     ticks: u64,
@@ -106,7 +109,12 @@ impl Store {
             self.maintenance.has_just_finished,
         ) = (false, true);
         match done.0 {
-            Outcome::Audited { lost, names } => self.audited(&lost, names),
+            Outcome::Audited { lost, names, space } => {
+                self.audited(&lost, names);
+                if let Some((free, ours)) = space {
+                    self.space_measured(free, ours);
+                }
+            }
             Outcome::CheckpointWritten(file, is_ok) => {
                 self.maintenance.note_outcome(is_ok);
                 self.checkpoint_written(file, is_ok);

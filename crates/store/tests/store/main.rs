@@ -7,4 +7,5 @@ mod damage;
 mod histories;
 mod random;
 mod releases;
+mod space;
 mod support;

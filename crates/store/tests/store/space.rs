@@ -1,0 +1,53 @@
+//! A disk that is too small for all that is offered to it.
+
+use crate::support::*;
+
+const SIZE: u64 = 400 << 10;
+
+/// Applies the writes, as a sequencer would: puts only while there is room.
+fn offer(node: &mut Node, truth: &mut Truth, writes: impl Iterator<Item = Write>) -> usize {
+    let mut taken = 0;
+    for write in writes {
+        if matches!(write, Write::Delete(_)) || node.store.space().unwrap().room > 0 {
+            truth.block(&[write]);
+            node.follow(truth);
+            taken += 1;
+        }
+        node.sync();
+        while let Some(job) = node.store.maintain() {
+            node.store.finish(job.run());
+            node.sync();
+            assert!(node.disk.used_bytes() <= SIZE);
+        }
+    }
+    taken
+}
+
+#[test]
+fn writes_that_heed_the_room_never_fill_the_disk_and_deletes_give_it_back() {
+    let (mut node, mut truth) = (Node::new(1), Truth::default());
+    node.disk.set_size(SIZE);
+    node.tick();
+    let empty = node.store.space().unwrap();
+    let puts = |keys: std::ops::Range<u32>| keys.map(|n| Write::Put(n, 2000));
+    let stored = offer(&mut node, &mut truth, puts(0..400));
+    assert!((110..150).contains(&stored), "{stored}");
+
+    // Every segment keeps half of its values, so all that is freed must be moved first.
+    let keys = 0..stored as u32;
+    offer(
+        &mut node,
+        &mut truth,
+        keys.clone().step_by(2).map(Write::Delete),
+    );
+    let overwrites = (0..2000).map(|n| Write::Put(1000 + n % 20, 2000));
+    assert_eq!(offer(&mut node, &mut truth, overwrites), 2000);
+
+    let all = (0..400).chain(1000..1020).map(Write::Delete);
+    offer(&mut node, &mut truth, all);
+    node.settle();
+    assert!(node.store.space().unwrap().room > empty.room * 9 / 10);
+    node.crash();
+    node.follow(&truth);
+    node.assert_holds(&truth);
+}
