@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::view::SlotState;
+use kedge_core::{format::Format, view::SlotState};
 use kedge_registry::admin::{Action, Revocation};
 use kedge_store::{Disk, MemDisk};
 use rand::{
@@ -62,6 +62,7 @@ pub enum Fault {
     RevokeClient,
     Remove,
     Leave,
+    RaiseFormat,
 }
 
 pub(crate) struct Nemesis {
@@ -215,7 +216,8 @@ impl Nemesis {
             }
             Fault::SkewAllClocks | Fault::SlowAllDisks => {
                 let (skew_ms, delay) = (
-                    world.rng.random_range(-120_000..120_000),
+                    world.rng.random_range(-120_000..120_000)
+                        * [1, 30_000][world.rng.random_range(0..2)],
                     world.up_to(Duration::from_secs(2)),
                 );
                 for (id, machine) in world.machines.iter_mut().enumerate() {
@@ -228,6 +230,11 @@ impl Nemesis {
                     }
                 }
                 return Some(());
+            }
+            Fault::RaiseFormat => {
+                let was = std::mem::replace(&mut world.allowed_format, Format::NEWEST);
+                return (was < world.allowed_format)
+                    .then(|| world.order(Action::RaiseFormat(world.allowed_format)));
             }
             Fault::Join
             | Fault::Forge

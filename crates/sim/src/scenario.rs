@@ -76,6 +76,7 @@ pub fn run(seed: u64) -> Report {
     counts.insert("answers".to_owned(), answers.count() as u64);
     counts.insert("blocks".to_owned(), world.oracle.history.head.height);
     counts.insert("doubts overruled".to_owned(), world.admin.doubts_overruled);
+    counts.insert("library results".to_owned(), world.clients.library_results);
     counts.insert("events".to_owned(), world.queue.pushed);
     counts.insert(
         "forged secrets".to_owned(),
@@ -122,15 +123,21 @@ fn play(world: &mut World, nemesis: &mut Nemesis, counts: &mut BTreeMap<String, 
         [15, 40, 80, 80][world.rng.random_range(0..4)],
     ));
     world.set_load(Some(load));
+    if world.one_in(2) {
+        world.start_library();
+    }
     if !world.one_in(5) {
         world.await_service(PATIENCE)?;
     }
     // A few kinds at a time reach states that an even mix of all would not.
     let kinds = [2, 4, 8, Fault::VARIANTS.len()][world.rng.random_range(0..4)];
-    let faults: Vec<_> = Fault::VARIANTS
+    let mut faults: Vec<_> = Fault::VARIANTS
         .sample(&mut world.rng, kinds)
         .copied()
         .collect();
+    if world.allowed_format < Format::NEWEST && world.one_in(2) {
+        faults.push(Fault::RaiseFormat);
+    }
     let gap = Duration::from_millis([200, 500, 1200][world.rng.random_range(0..3)]);
     let length = Duration::from_secs([3, 6, 6, 12][world.rng.random_range(0..4)]);
     nemesis.storm(world, &faults, gap, length)?;
@@ -148,7 +155,8 @@ fn play(world: &mut World, nemesis: &mut Nemesis, counts: &mut BTreeMap<String, 
         disaster.strike(world, nemesis)?;
         world.demand_progress(PATIENCE)?;
     }
-    world.p7_goes_quiet()
+    world.p7_goes_quiet()?;
+    world.lifetimes_end()
 }
 
 fn panicked(panic: &(dyn std::any::Any + Send)) -> Violation {

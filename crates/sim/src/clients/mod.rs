@@ -1,6 +1,9 @@
 //! Simulated clients. A plain one has every request confirmed. A library one holds a lease, talks
-//! only to the nodes that it names, and retries a write under one id.
+//! only to the nodes that it names, and retries a write under one id. Where the real
+//! [`library`] runs, it takes the place of one of those.
 
+mod library;
+mod pipes;
 mod port;
 mod workload;
 
@@ -14,13 +17,17 @@ use kedge_core::{
     policy::Caller,
     write::{Outcome, Write, WriteId},
 };
+use kedge_front::history::Changes;
 use kedge_store::Page;
+pub(crate) use library::CERTIFICATE;
+use library::{LIBRARY_CLIENT, Library};
+use pipes::Frame;
 use rand::seq::IndexedRandom;
 pub(crate) use workload::Load;
 
 use crate::{
     oracle::Checked,
-    world::{Event, Input, Pid, World, keys::Keys, network::one_way},
+    world::{Event, Input, Pid, World, clock::true_wall_ms, keys::Keys, network::one_way},
 };
 
 pub(crate) const APPS: [&str; 2] = ["ledger", "checkout"];
@@ -37,6 +44,8 @@ pub(crate) struct Clients {
     pub load: Option<Load>,
     /// Whether an event for the load's next request is queued.
     is_ticking: bool,
+    library: Option<Library>,
+    pub library_results: u64,
 }
 
 pub(crate) struct Client {
@@ -45,6 +54,8 @@ pub(crate) struct Client {
     region: usize,
     lease: Option<Held>,
     renew_at: Duration,
+    /// The version through which its watch has told it all.
+    watched: u64,
 }
 
 #[derive(Clone)]
@@ -60,11 +71,15 @@ pub(crate) struct Operation {
     pub started_at: Duration,
     /// The newest version that any client had seen by then.
     pub floor: u64,
+    /// The latest cluster time that any answer had gone by.
+    pub time_floor_ms: u64,
     /// The earliest of its attempts' `vouched_after`.
     pub vouched_after: Duration,
     pub answer: Option<Served>,
 
     id: Option<WriteId>,
+    /// If the real library sent it.
+    frame: Option<Frame>,
     attempts: usize,
     /// Attempts that the nodes said had certainly not applied.
     refused: usize,
@@ -77,11 +92,14 @@ pub(crate) enum Kind {
     Get(String),
     List(&'static str),
     Write(Write),
+    /// One reply of a watch that goes on from this version.
+    Watch(&'static str, u64),
 }
 
 pub(crate) struct Attempt {
     pub operation: usize,
     pub node: Pid,
+    pub sent_at: Duration,
     /// The epoch of its lease.
     pub epoch: Option<u64>,
     /// When the client sent it, or for a leased derive or write, made the lease's nonce. It must
@@ -89,17 +107,20 @@ pub(crate) struct Attempt {
     pub vouched_after: Duration,
 }
 
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub(crate) enum Served {
     Lease(Box<(Lease, Arc<Roster>)>),
     Key(Vec<u8>),
     Value(Option<(u64, Bytes)>),
     Page(Page),
     Written(Outcome),
+    Changes(Arc<Changes>),
 }
 
 pub(crate) enum ClientEvent {
     Tick,
+    Library,
+    Watch(Frame, &'static str, u64),
     /// Try again, unless there has been another attempt since this many.
     Retry(usize, usize),
     Answer(usize, Box<Result<Served, Error>>),
@@ -120,6 +141,7 @@ impl Clients {
             region: index % regions,
             lease: None,
             renew_at: Duration::ZERO,
+            watched: 0,
         };
         Self {
             all: (0..CLIENTS).map(client).collect(),
@@ -127,6 +149,8 @@ impl Clients {
             attempts: Vec::new(),
             load: None,
             is_ticking: false,
+            library: None,
+            library_results: 0,
         }
     }
 }
@@ -144,6 +168,21 @@ impl Client {
 impl World {
     /// Sends the first attempt to `node`, or to any, and returns the operation's number.
     pub fn begin(&mut self, client: usize, kind: Kind, node: Option<Pid>) -> usize {
+        let number = self.operation(client, kind);
+        if self.is_real(client) {
+            self.clients.operations[number].vouched_after = self.now.saturating_sub(LEASE_LIFETIME);
+            self.call_library(number);
+        } else {
+            self.attempt(number, node);
+        }
+        number
+    }
+
+    fn is_real(&self, client: usize) -> bool {
+        client == LIBRARY_CLIENT && self.clients.library.is_some()
+    }
+
+    fn operation(&mut self, client: usize, kind: Kind) -> usize {
         let operation = self.clients.operations.len();
         tracing::debug!(
             "operation {operation} of client {client}: {}",
@@ -154,20 +193,23 @@ impl World {
             kind,
             started_at: self.now,
             floor: self.oracle.history.floor,
+            time_floor_ms: self.oracle.times.floor_ms,
             vouched_after: self.now,
             answer: None,
 
             id: None,
+            frame: None,
             attempts: 0,
             refused: 0,
         });
-        self.attempt(operation, node);
         operation
     }
 
     pub(crate) fn on_client_event(&mut self, event: ClientEvent) -> Checked {
         match event {
             ClientEvent::Tick => self.tick_load(),
+            ClientEvent::Library => return self.tick_library(),
+            ClientEvent::Watch(frame, prefix, after) => self.go_on_watching(frame, prefix, after),
             ClientEvent::Retry(number, attempts) => {
                 let operation = &self.clients.operations[number];
                 let may_repeat = match &operation.kind {
@@ -189,8 +231,9 @@ impl World {
     }
 
     fn renew_lease(&mut self, client: usize) {
+        let is_real = self.is_real(client);
         let state = &mut self.clients.all[client];
-        if state.uses_library && self.now >= state.renew_at {
+        if !is_real && state.uses_library && self.now >= state.renew_at {
             state.renew_at = self.now + LEASE_RENEWAL;
             let nonce = Nonce::random(&mut self.rng);
             self.begin(client, Kind::Lease(nonce), None);
@@ -222,26 +265,41 @@ impl World {
         let mut vouched_after = self.now;
         if let (Some(held), Kind::Write(_) | Kind::Derive(_)) = (&lease, &operation.kind) {
             vouched_after = held.nonce_made_at;
-            operation.id.get_or_insert_with(|| WriteId {
-                birth: held.terms.height,
-                nonce: Nonce::random(&mut self.rng),
-            });
+            let (birth, clock_ms) = (held.terms.height, Some(true_wall_ms(self.now)));
+            (operation.id).get_or_insert_with(|| WriteId::new(birth, clock_ms, &mut self.rng));
         }
-        operation.attempts += 1;
-        operation.vouched_after = operation.vouched_after.min(vouched_after);
-        let (retry, attempt) = (
-            ClientEvent::Retry(number, operation.attempts),
+        let retry = ClientEvent::Retry(number, operation.attempts + 1);
+        self.send_attempt(
+            number,
+            node,
+            lease.map(|held| held.terms.epoch),
+            vouched_after,
+        );
+        self.after(PATIENCE, Event::Client(retry));
+    }
+
+    fn send_attempt(
+        &mut self,
+        number: usize,
+        node: Pid,
+        epoch: Option<u64>,
+        vouched_after: Duration,
+    ) {
+        let (operation, attempt) = (
+            &mut self.clients.operations[number],
             self.clients.attempts.len(),
         );
+        operation.attempts += 1;
+        operation.vouched_after = operation.vouched_after.min(vouched_after);
         self.clients.attempts.push(Attempt {
             operation: number,
             node,
-            epoch: lease.map(|held| held.terms.epoch),
+            sent_at: self.now,
+            epoch,
             vouched_after,
         });
         let delay = self.client_delay(attempt);
         self.after(delay, Event::Input(node, Input::Attempt(attempt)));
-        self.after(PATIENCE, Event::Client(retry));
     }
 
     /// Clients reach every node, which is the hardest case for the promises.
@@ -267,11 +325,19 @@ impl World {
         } = self.clients.attempts[attempt];
         let name = self.processes[node].name;
         let operation = &mut self.clients.operations[number];
+        if let Some(frame) = operation.frame {
+            let kind = operation.kind.clone();
+            self.answer_frame(frame, &kind, answer);
+            return Ok(());
+        }
         let served = match answer {
             Ok(Served::Written(Outcome::IdTooOld)) => return Ok(()),
             Ok(served) => served,
             Err(error) => {
                 tracing::debug!("operation {number} at {name}: {error}");
+                if error.code == Code::TooOld {
+                    self.clients.all[operation.client].watched = self.oracle.history.floor;
+                }
                 operation.refused += usize::from(error.code != Code::OutcomeUnknown);
                 let retry = ClientEvent::Retry(number, operation.attempts);
                 self.after(RETRY_PAUSE, Event::Client(retry));
@@ -294,6 +360,9 @@ impl World {
                     nonce_made_at: operation.started_at,
                 });
             }
+        }
+        if let Served::Changes(told) = &served {
+            self.clients.all[operation.client].watched = told.through;
         }
         self.see_answer(number, &served)?;
         self.clients.operations[number].answer = Some(served);
@@ -326,7 +395,11 @@ impl Served {
             Self::Lease(leased) => format!("lease at epoch {}", leased.0.terms.unverified().epoch),
             Self::Key(_) => "a key".to_owned(),
             Self::Value(value) => format!("version {:?}", value.as_ref().map(|it| it.0)),
-            other => format!("{other:?}"),
+            Self::Page(page) => format!("{page:?}"),
+            Self::Written(outcome) => format!("{outcome:?}"),
+            Self::Changes(told) => {
+                format!("{} changes through {}", told.changes.len(), told.through)
+            }
         }
     }
 }

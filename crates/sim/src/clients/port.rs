@@ -7,14 +7,15 @@ use kedge_core::{
     error::{Code, Error},
     lease::nonce_leaf,
     limits::{DEFAULT_KEY_LENGTH, MAX_PAGE},
+    status::Refusal,
 };
-use kedge_node::{Keys, Permit, Reply, Request};
+use kedge_node::{Keys, Permit, Reply, Request, TakenWrite};
 use kedge_store::Which;
 
 use super::{Attempt, ClientEvent, Kind, Served};
 use crate::{
     oracle::Checked,
-    world::{Event, Input, Pid, World},
+    world::{Event, Input, Pid, World, clock::true_wall_ms},
 };
 
 impl World {
@@ -41,7 +42,10 @@ impl World {
         }
         Ok(Some(Request::Confirm {
             token: attempt as u64,
-            read: matches!(operation.kind, Kind::Get(_) | Kind::List(_)),
+            read: matches!(
+                operation.kind,
+                Kind::Get(_) | Kind::List(_) | Kind::Watch(..)
+            ),
             nonces: match &operation.kind {
                 Kind::Lease(nonce) => Some(nonce_leaf(nonce)),
                 _ => None,
@@ -75,6 +79,16 @@ impl World {
                 found => found.map(|found| Served::Value(Some(found))),
             },
             Kind::List(prefix) => (permit.list(caller, prefix, None, MAX_PAGE)).map(Served::Page),
+            Kind::Watch(prefix, after) => {
+                let history = self.processes[pid].history();
+                permit.list(caller, prefix, None, 1).and_then(|page| {
+                    if *after < page.version && !history.has_begun() {
+                        return Err(Refusal::CatchingUp.into());
+                    }
+                    let told = history.since(caller.app.id(), prefix, *after)?;
+                    Ok(Served::Changes(told.into()))
+                })
+            }
             Kind::Write(_) => {
                 if let Some(request) = self.write(pid, attempt, permit.epoch)? {
                     let request = Input::Request(Box::new(request));
@@ -95,7 +109,12 @@ impl World {
         };
         let caller = self.clients.all[operation.client].caller.clone();
         let gate = self.processes[pid].gate().expect("it runs");
-        match gate.take_write(&caller, write.clone()) {
+        let tells_time = self.clients.attempts[attempt].operation.is_multiple_of(2);
+        let dated = |mut write: TakenWrite| {
+            write.clock_ms = tells_time.then(|| true_wall_ms(operation.started_at));
+            write
+        };
+        match gate.take_write(&caller, write.clone()).map(dated) {
             Ok(write) => Ok(Some(Request::Write {
                 token: attempt as u64,
                 caller,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kedge_core::write::{Action, Condition, Write};
-use rand::RngExt;
+use rand::{RngExt, seq::IteratorRandom};
 
 use super::{CLIENTS, ClientEvent, Kind};
 use crate::{
@@ -15,6 +15,9 @@ use crate::{
 const HOT_NAMES: u32 = 3;
 /// Enough for a copy in several pieces.
 const COLD_NAMES: u32 = 150;
+
+/// In seconds. The last outlasts any run.
+const LIFETIMES: [u32; 4] = [1, 1, 4, 86_400];
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Load {
@@ -54,16 +57,32 @@ impl World {
         self.after(delay, Event::Client(ClientEvent::Tick));
         let (client, name) = (self.rng.random_range(0..CLIENTS), self.any_name());
         self.renew_lease(client);
-        let kind = match (load, self.rng.random_range(0..10)) {
+        let kind = match (load, self.rng.random_range(0..12)) {
             (Load::Puts(_), _) => {
                 Kind::Write(self.put(format!("bulk/{}", self.clients.operations.len()), 1024))
             }
             (_, 0..2) => Kind::Derive(name),
             (_, 2..5) => Kind::Get(name),
             (_, 5) => Kind::List(if self.one_in(4) { "" } else { "hot/" }),
+            (_, 6) => {
+                let prefix = if client < 2 { "" } else { "hot/" };
+                Kind::Watch(prefix, self.clients.all[client].watched)
+            }
+            (_, 7) if self.one_in(3) => return self.repeat_an_old_write(),
             _ => Kind::Write(self.any_write(client, name)),
         };
         self.begin(client, kind, None);
+    }
+
+    /// Under its idempotency key, as a job that is run again would.
+    fn repeat_an_old_write(&mut self) {
+        let operations = self.clients.operations.iter().enumerate();
+        let keyed = operations.filter(|(_, operation)| {
+            matches!(&operation.kind, Kind::Write(write) if write.idempotency_key.is_some())
+        });
+        if let Some((number, _)) = keyed.choose(&mut self.rng) {
+            self.attempt(number, None);
+        }
     }
 
     fn any_name(&mut self) -> String {
@@ -84,6 +103,9 @@ impl World {
             2 => write.condition = Condition::Absent,
             3 => write.condition = Condition::Version(newest),
             _ => {}
+        }
+        if let Action::Put { ttl_seconds, .. } = &mut write.action {
+            *ttl_seconds = LIFETIMES.get(self.rng.random_range(0..12)).copied();
         }
         if !uses_library && self.one_in(2) {
             write.idempotency_key = Some(format!("key-{}", self.clients.operations.len()));

@@ -31,12 +31,22 @@ pub(super) fn marks_in(bytes: &[u8]) -> impl Iterator<Item = usize> {
 }
 
 /// Its number, and its value or `None` for a delete.
-type Version = (u64, Option<Bytes>);
+pub(super) type Version = (u64, Option<Bytes>);
 
 pub(crate) struct History {
     /// The newest version that a client has seen.
     pub floor: u64,
     pub head: Head,
+    /// The highest given out up to the head.
+    pub version: u64,
+    /// The latest cluster time that any node was told.
+    pub latest_ms: u64,
+    /// By the version whose lifetime it is.
+    ends: HashMap<u64, u64>,
+    /// The values of secrets that have expired, which may come back.
+    expired: HashMap<(AppId, String), Bytes>,
+    /// Versions that a read found gone before the log said so, each with the number of operations by then.
+    hidden: HashMap<u64, usize>,
     chain: Vec<Head>,
     /// Every name starts deleted, at version 0.
     names: BTreeMap<(AppId, String), Vec<Version>>,
@@ -54,6 +64,11 @@ impl Default for History {
         Self {
             floor: 0,
             head,
+            version: 0,
+            latest_ms: 0,
+            ends: HashMap::new(),
+            expired: HashMap::new(),
+            hidden: HashMap::new(),
             chain: vec![head],
             names: BTreeMap::new(),
             puts: BTreeMap::new(),
@@ -67,6 +82,27 @@ impl History {
     pub fn newest_version(&self, app: AppId, name: &str) -> u64 {
         let versions = self.versions(app, name);
         versions[versions.len() - 1].0
+    }
+
+    pub fn has_ended(&self, version: u64) -> bool {
+        (self.ends.get(&version)).is_some_and(|end_ms| *end_ms <= self.latest_ms)
+    }
+
+    /// A secret that the log still has, though it ends before this time.
+    pub fn alive_past(&self, time_ms: u64) -> Option<&str> {
+        let mut names = self.names.iter();
+        let ended = |(version, _): &Version| self.ends.get(version).is_some_and(|it| *it < time_ms);
+        let found = names.find(|(_, versions)| versions.last().is_some_and(ended))?;
+        Some(&found.0.1)
+    }
+
+    pub fn is_new(&self, block: &Block) -> bool {
+        block.head().height > self.head.height
+    }
+
+    /// Cluster time has gone back, so what reads have hidden may show again.
+    pub fn unhide(&mut self) {
+        self.hidden.clear();
     }
 
     /// No two nodes ever apply different blocks at a height. Returns whether the block is new.
@@ -86,15 +122,23 @@ impl History {
             "anchored {block:?}, up to version {}",
             block.header().version
         );
-        self.head = head;
+        (self.head, self.version) = (head, block.header().version);
         self.chain.push(head);
         for effect in block.effects() {
             let (key, version) = (effect.key(), effect.version());
             let Some(exists) = effect.leaves_secret() else {
                 continue;
             };
-            let value = effect.value().filter(|_| exists).cloned();
-            let name = self.names.entry((key.app, key.name.to_string()));
+            let name = (key.app, key.name.to_string());
+            let value = self.value_after(effect, &name).filter(|_| exists);
+            let before = self.newest_version(key.app, &key.name);
+            require!(
+                P2Saved,
+                !exists || !self.hidden.contains_key(&before),
+                "a read found version {before} of {} expired, and a write then replaced it",
+                key.name
+            );
+            let name = self.names.entry(name);
             let versions = name.or_insert_with(|| vec![(0, None)]);
             let rises = versions[versions.len() - 1].0 < version;
             require!(
@@ -107,6 +151,20 @@ impl History {
         }
         self.p2_at_most_once(block)?;
         Ok(true)
+    }
+
+    fn value_after(&mut self, effect: &Effect, name: &(AppId, String)) -> Option<Bytes> {
+        let Effect::Put { record, .. } = effect else {
+            return None;
+        };
+        if record.expired {
+            let (_, value) = self.names.get(name)?.last()?;
+            self.expired.insert(name.clone(), value.clone()?);
+            return None;
+        }
+        (self.ends).extend(record.expires_ms.map(|end_ms| (record.version, end_ms)));
+        let kept = self.expired.remove(name);
+        effect.value().cloned().or(kept)
     }
 
     fn p2_at_most_once(&mut self, block: &Block) -> Checked {
@@ -149,9 +207,10 @@ impl History {
         Ok(())
     }
 
+    /// `begun` counts the operations so far.
     pub fn p2_linearizable(
         &mut self,
-        number: usize,
+        (number, begun): (usize, usize),
         operation: &Operation,
         app: AppId,
         served: &Served,
@@ -161,12 +220,29 @@ impl History {
             (Kind::Get(name), Served::Value(found)) => {
                 let version = found.as_ref().map(|(version, _)| *version);
                 self.p2_deleted_stays_deleted(app, name, floor, version)?;
-                self.first_fit(app, name, floor, |version, value| {
+                self.p2_hidden_stays_hidden(number, version)?;
+                let logged = self.first_fit(app, name, floor, |version, value| {
                     found.as_ref().map(|it| (it.0, &it.1)) == value.map(|value| (version, value))
-                })
+                });
+                let ended =
+                    || self.first_fit(app, name, floor, |it, _| self.may_hide(app, name, it));
+                match logged {
+                    None if found.is_none() => ended().inspect(|it| self.hide(*it, begun)),
+                    logged => logged,
+                }
             }
-            (Kind::List(prefix), Served::Page(page)) => Some(page.version)
-                .filter(|&version| version >= floor && self.is_listing(app, prefix, page)),
+            (Kind::List(prefix), Served::Page(page)) => {
+                for (_, version) in &page.secrets {
+                    self.p2_hidden_stays_hidden(number, Some(*version))?;
+                }
+                let hidden = self.hidden_from(app, prefix, page);
+                (hidden.iter().flatten()).for_each(|it| self.hide(*it, begun));
+                hidden.map(|_| page.version).filter(|it| *it >= floor)
+            }
+            (Kind::Watch(prefix, after), Served::Changes(told)) => {
+                self.p2_watch_misses_nothing(app, prefix, (*after, told.through), &told.changes)?;
+                Some(told.through).filter(|it| *it >= floor || told.more)
+            }
             (Kind::Write(write), Served::Written(outcome)) => {
                 self.fit_write(number, app, write, floor, *outcome)
             }
@@ -178,6 +254,26 @@ impl History {
             "the answer to operation {number} fits no state at or after version {floor}"
         );
         self.floor = self.floor.max(seen.unwrap_or(0));
+        Ok(())
+    }
+
+    /// Whether its lifetime has ended, and no write has been seen to replace it since.
+    fn may_hide(&self, app: AppId, name: &str, version: u64) -> bool {
+        let next = at_and_after(self.versions(app, name), version).get(1);
+        self.has_ended(version) && next.is_none_or(|(_, value)| value.is_none())
+    }
+
+    fn hide(&mut self, version: u64, begun: usize) {
+        self.hidden.entry(version).or_insert(begun);
+    }
+
+    fn p2_hidden_stays_hidden(&self, number: usize, found: Option<u64>) -> Checked {
+        let hidden_before = found.and_then(|version| self.hidden.get(&version));
+        require!(
+            P2Saved,
+            hidden_before.is_none_or(|begun| number < *begun),
+            "operation {number} found version {found:?}, which an earlier read found expired"
+        );
         Ok(())
     }
 
@@ -249,16 +345,30 @@ impl History {
         )
     }
 
-    fn is_listing(&self, app: AppId, prefix: &str, page: &Page) -> bool {
-        let names = self.names.range((app, prefix.to_owned())..);
-        let names = names.take_while(|((of, name), _)| *of == app && name.starts_with(prefix));
-        let expected = names.filter_map(|((_, name), versions)| {
+    /// The versions that the page leaves out because they have ended. `None` if it is wrong otherwise.
+    fn hidden_from(&self, app: AppId, prefix: &str, page: &Page) -> Option<Vec<u64>> {
+        let (mut listed, mut hidden) = (page.secrets.iter().peekable(), Vec::new());
+        for (name, versions) in self.names_under(app, prefix) {
             let (version, value) = &at_and_after(versions, page.version)[0];
-            value.as_ref().map(|_| (name, version))
-        });
-        expected
-            .take(MAX_PAGE)
-            .eq(page.secrets.iter().map(|(name, version)| (name, version)))
+            if listed.peek().is_none() && page.secrets.len() == MAX_PAGE {
+                break;
+            }
+            let is_it = |it: &&(String, u64)| (&it.0, it.1) == (name, *version);
+            if value.is_some() && listed.next_if(is_it).is_none() {
+                hidden.push(self.may_hide(app, name, *version).then_some(*version)?);
+            }
+        }
+        listed.next().is_none().then_some(hidden)
+    }
+
+    pub(super) fn names_under<'a>(
+        &'a self,
+        app: AppId,
+        prefix: &'a str,
+    ) -> impl Iterator<Item = (&'a String, &'a Vec<Version>)> {
+        let names = self.names.range((app, prefix.to_owned())..);
+        let names = names.take_while(move |((of, name), _)| *of == app && name.starts_with(prefix));
+        names.map(|((_, name), versions)| (name, versions))
     }
 
     fn versions(&self, app: AppId, name: &str) -> &[Version] {

@@ -3,7 +3,9 @@
 
 mod disks;
 pub(crate) mod history;
+mod lifetimes;
 mod secrecy;
+mod watches;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
@@ -14,7 +16,7 @@ use std::{
 
 use history::History;
 use kedge_core::{
-    ids::{AppName, Hash},
+    ids::{AppId, AppName, Hash},
     log::{Block, Head},
     session::{ToNode, ToRegistry},
     view::{SlotState, View},
@@ -41,6 +43,10 @@ pub enum Promise {
     P5OneGenesis,
     P6SafeJoins,
     P7FlatSync,
+    /// Nothing is lost for good unless the admins' threshold was told what, and agreed.
+    NothingLost,
+    /// Cluster time neither falls nor leaps, and lifetimes end when they should.
+    Time,
     /// Once the faults stop, every node serves again.
     Progress,
     NoPanic,
@@ -70,12 +76,15 @@ pub(crate) use require;
 #[derive(Default)]
 pub(crate) struct Oracle {
     pub history: History,
+    pub times: lifetimes::Times,
     /// Each view that some node was the first to reach, by epoch.
     pub views: BTreeMap<u64, Arc<View>>,
     /// With the time at which the admin was told that it was done.
     pub revoked: Vec<(Revocation, Duration)>,
     /// The hashes of the secrets that broken holders have offered.
     pub forged: BTreeSet<Hash>,
+    /// The apps whose destruction the threshold has confirmed.
+    pub destroyed: BTreeSet<AppId>,
     /// Questions between key nodes so far.
     pub questions: u64,
     /// When the last block with a write was first applied, and the longest wait for one.
@@ -129,7 +138,7 @@ impl World {
         old.map_or(Ok(()), |old| self.p6_members_hold_the_secret(&old, view))
     }
 
-    pub(crate) fn see_news(&mut self, pid: Pid, message: &ToNode) {
+    pub(crate) fn see_news(&mut self, pid: Pid, message: &ToNode) -> Checked {
         let news = self.oracle.news.entry(pid).or_default();
         let stamp = match message {
             ToNode::Confirmed(confirmed) => {
@@ -137,9 +146,10 @@ impl World {
                 &confirmed.stamp
             }
             ToNode::Notice(stamp) => stamp,
-            _ => return,
+            _ => return Ok(()),
         };
         news.hear((stamp.era, stamp.stored), self.now);
+        self.time_never_leaps(stamp.time_ms)
     }
 
     pub(crate) fn see_letter(&mut self, from: Pid, to: Pid, envelope: &Envelope) {
@@ -166,6 +176,9 @@ impl World {
             self.oracle
                 .applied
                 .insert((block.head().height, self.processes[pid].machine));
+        }
+        if self.oracle.history.is_new(block) {
+            self.see_lifetimes(block)?;
         }
         if !self.oracle.history.p2_one_chain(block)? || block.effects().is_empty() {
             return Ok(());
@@ -203,6 +216,9 @@ impl World {
         }
         let pid = self.clients.attempts[attempt].node;
         self.p3_no_revoked_party(pid, attempt)?;
+        if !matches!(served, Served::Key(_)) {
+            self.time_never_falls(pid, self.clients.attempts[attempt].operation)?;
+        }
         self.p4_serves_only_with_news(pid)
     }
 
@@ -213,7 +229,11 @@ impl World {
         if let (Kind::Derive(path), Served::Key(key)) = (&operation.kind, served) {
             return self.oracle.p1_same_key(app, path, key);
         }
-        (self.oracle.history).p2_linearizable(number, operation, app.id(), served)
+        if self.oracle.times.excused_at.is_some() {
+            self.oracle.history.unhide();
+        }
+        let begun = self.clients.operations.len();
+        (self.oracle.history).p2_linearizable((number, begun), operation, app.id(), served)
     }
 
     fn p4_serves_only_with_news(&mut self, pid: Pid) -> Checked {

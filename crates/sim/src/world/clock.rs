@@ -13,6 +13,8 @@ pub(crate) struct HostClock {
     /// The highest reading before any change. After a jump back, a process waits for it.
     highest: Duration,
     pub skew_ms: i64,
+    /// Whether the monotonic clock has ever jumped, or run at another rate.
+    pub has_lied: bool,
 }
 
 impl HostClock {
@@ -22,6 +24,7 @@ impl HostClock {
             rate: TRUE_RATE,
             highest: Duration::ZERO,
             skew_ms: -3_600_000,
+            has_lied: false,
         }
     }
 
@@ -50,6 +53,7 @@ impl HostClock {
     pub fn set_rate(&mut self, now: Duration, rate: u32) {
         self.jump(now, 0);
         self.rate = rate;
+        self.has_lied |= rate != TRUE_RATE;
     }
 
     /// Moves the monotonic clock alone.
@@ -68,6 +72,7 @@ impl HostClock {
         );
         self.highest = self.highest.max(reading);
         self.skew_ms -= by_ms;
+        self.has_lied |= by_ms != 0;
     }
 
     /// Makes it run true, and sets the wall clock right.

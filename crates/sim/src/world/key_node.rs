@@ -10,6 +10,7 @@ use kedge_core::{
     log::Header,
     status::Refusal,
 };
+use kedge_front::history::History;
 use kedge_node::{
     Answer, Ask, Envelope, Event as NodeEvent, Gate, Job, Message, Node, Output, Setup,
 };
@@ -24,6 +25,7 @@ const AUTHORITY_ROUND_TRIP: Duration = Duration::from_millis(5);
 pub(super) struct KeyNode {
     node: Node,
     gate: Arc<Gate>,
+    history: History,
     enclave: StandIn,
     boot: BootKeys,
     jobs: BTreeMap<u64, Job>,
@@ -49,6 +51,14 @@ impl Process {
 
     pub fn refusal(&self) -> Option<Refusal> {
         self.gate()?.standing().refusal().cloned()
+    }
+
+    /// What a running key node answers watches from.
+    pub fn history(&self) -> &History {
+        match &self.program {
+            Program::Node(node) => &node.history,
+            _ => panic!("{} is no running key node", self.name),
+        }
     }
 
     fn node(&mut self) -> &mut KeyNode {
@@ -86,6 +96,7 @@ impl World {
         let node = Node::with_tuning(setup, self.layout.tuning.clone());
         Box::new(KeyNode {
             gate: node.gate(),
+            history: History::default(),
             node,
             enclave,
             boot,
@@ -143,7 +154,7 @@ impl World {
                 let (machine, id) = (self.processes[from].machine, self.processes[from].id);
                 if self.replicas().contains(&machine) {
                     let (slot, message) = (machine as u8, decode(&bytes));
-                    self.see_news(pid, &message);
+                    self.see_news(pid, &message)?;
                     self.see_carried(pid, &message)?;
                     NodeEvent::Registry { slot, message }
                 } else {
@@ -191,7 +202,10 @@ impl World {
                 self.after(delay, Event::RunJob(pid, id));
             }
             Output::Reply(reply) => self.on_reply(pid, reply)?,
-            Output::Applied(block) => self.see_applied(pid, &block)?,
+            Output::Applied(block) => {
+                self.processes[pid].history().apply(&block);
+                self.see_applied(pid, &block)?;
+            }
             Output::Flush => {}
             Output::Stopped => self.end(pid, Ending::Kill),
             // A host can hold back what is already queued, so closing a link may not matter.

@@ -36,7 +36,7 @@ impl Keys {
             },
             authority: authority.public(),
             registry: root.signing_key().public(),
-            node_ca: Vec::new(),
+            node_ca: crate::clients::CERTIFICATE.0.clone(),
             replicas: (0..replicas)
                 .map(|slot| NodeId::of_platform(&platform(slot)))
                 .collect(),

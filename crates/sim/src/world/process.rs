@@ -18,6 +18,9 @@ use super::{
 };
 use crate::{oracle::Checked, trace};
 
+/// After a pause this long, a replica believes its wall clock.
+const OUTAGE: Duration = Duration::from_secs(8);
+
 pub(crate) struct Process {
     pub name: Name,
     pub machine: MachineId,
@@ -33,6 +36,7 @@ pub(crate) struct Process {
     /// The host's monotonic clock at the boot.
     boot_reading: Duration,
     wake_at: Option<Duration>,
+    stepped_at: Option<Duration>,
 }
 
 pub(super) enum Program {
@@ -116,6 +120,7 @@ impl World {
             program: Program::Dead,
             boot_reading: host.clock.monotonic(self.now),
             wake_at: None,
+            stepped_at: None,
         });
         self.processes[pid].program = match is_replica {
             true => Program::Replica(self.start_replica(pid, &enclave, boot)),
@@ -198,7 +203,11 @@ impl World {
         trace::at(self.now, Some(process.name));
         match process.program {
             Program::Node(_) => self.step_node(pid, input),
-            Program::Replica(_) => self.step_replica(pid, input),
+            Program::Replica(_) => {
+                let (machine, last) = (process.machine, process.stepped_at.replace(self.now));
+                self.see_clocks(machine, last.is_none_or(|at| self.now >= at + OUTAGE));
+                self.step_replica(pid, input)
+            }
             Program::Dead => Ok(()),
         }
     }

@@ -1,0 +1,192 @@
+//! The nodes' ends of the library's connections. Each frame becomes one attempt at that node.
+
+use std::{
+    collections::BTreeSet,
+    pin::pin,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use kedge_core::{
+    error::{Code, Error},
+    frames::{self, Listed, Reply, ReplyFrame, Request, RequestFrame, RosterUpdate},
+    lease::LEASE_LIFETIME,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+
+use super::{ClientEvent, Kind, Served, library::LIBRARY_CLIENT};
+use crate::world::{Event, Pid, World};
+
+const HEARTBEAT: Duration = Duration::from_millis(400);
+
+pub(super) struct Pipe {
+    node: Pid,
+    stream: DuplexStream,
+    inbox: Vec<u8>,
+    cancelled: BTreeSet<u64>,
+}
+
+/// Where an operation's answer goes.
+#[derive(Clone, Copy)]
+pub(crate) struct Frame {
+    pipe: usize,
+    id: u64,
+    epoch: u64,
+}
+
+impl Pipe {
+    pub fn new(node: Pid, stream: DuplexStream) -> Self {
+        Self {
+            node,
+            stream,
+            inbox: Vec::new(),
+            cancelled: BTreeSet::new(),
+        }
+    }
+
+    /// Returns whether it is still open.
+    fn fill(&mut self) -> bool {
+        loop {
+            match at_once(self.stream.read_buf(&mut self.inbox)) {
+                Some(Ok(1..)) => {}
+                read => return read.is_none(),
+            }
+        }
+    }
+}
+
+impl World {
+    pub(super) fn read_pipes(&mut self) {
+        let numbers: Vec<_> = self.pipes().keys().copied().collect();
+        for number in numbers {
+            let node = self.pipes()[&number].node;
+            let breaks = self.now < self.network.weather.until && self.one_in(300);
+            let is_up = self.processes[node].gate().is_some() && !breaks;
+            let pipe = self.pipes().get_mut(&number).expect("it was listed");
+            let is_open = pipe.fill() && is_up;
+            let bytes = std::mem::take(&mut pipe.inbox);
+            let mut rest = &bytes[..];
+            while let Some((frame, length)) = frames::decode(rest).expect("the library wrote it") {
+                self.take_frame(number, node, frame);
+                rest = &rest[length..];
+            }
+            assert!(rest.is_empty(), "the library writes whole frames");
+            if !is_open {
+                self.pipes().remove(&number);
+            }
+        }
+    }
+
+    fn take_frame(
+        &mut self,
+        pipe: usize,
+        node: Pid,
+        RequestFrame { id, epoch, request }: RequestFrame,
+    ) {
+        let (frame, mut write_id) = (Frame { pipe, id, epoch }, None);
+        let known = |prefix: &str| if prefix.is_empty() { "" } else { "hot/" };
+        let kind = match request {
+            Request::Derive(derive) => Kind::Derive(derive.path.into()),
+            Request::Lease { nonce, .. } => Kind::Lease(nonce),
+            Request::Get { name, .. } => Kind::Get(name.into()),
+            Request::List { prefix, .. } => Kind::List(known(prefix)),
+            Request::Watch { prefix, after } => Kind::Watch(known(prefix), after.unwrap_or(0)),
+            Request::Write { id, write } => {
+                write_id = Some(id);
+                Kind::Write(write)
+            }
+            Request::Cancel => {
+                let pipe = self.pipes().get_mut(&pipe).expect("it was just read");
+                pipe.cancelled.insert(id);
+                return;
+            }
+            Request::Ping => {
+                let (process, client) = (&self.processes[node], &self.clients.all[LIBRARY_CLIENT]);
+                if let Some(gate) = process.gate().filter(|_| process.backlog.is_none()) {
+                    let serves = gate.authorize(&client.caller);
+                    self.reply(frame, serves.map_or_else(Reply::Error, |_| Reply::Pong));
+                }
+                return;
+            }
+            _ => unreachable!("no simulated caller asks for it"),
+        };
+        let number = self.operation(LIBRARY_CLIENT, kind);
+        let operation = &mut self.clients.operations[number];
+        (operation.frame, operation.id) = (Some(frame), write_id);
+        // All that is known of the lease is that it must still be good.
+        let vouched_after = match operation.kind {
+            Kind::Derive(_) | Kind::Write(_) => self.now.saturating_sub(LEASE_LIFETIME),
+            _ => self.now,
+        };
+        self.send_attempt(number, node, Some(epoch), vouched_after);
+    }
+
+    /// The next reply of a watch.
+    pub(super) fn go_on_watching(&mut self, frame: Frame, prefix: &str, after: u64) {
+        let pipe = self.pipes().get(&frame.pipe);
+        if let Some(pipe) = pipe.filter(|it| !it.cancelled.contains(&frame.id)) {
+            let (Frame { id, epoch, .. }, after, node) = (frame, Some(after), pipe.node);
+            let request = Request::Watch { prefix, after };
+            self.take_frame(frame.pipe, node, RequestFrame { id, epoch, request });
+        }
+    }
+
+    pub(super) fn answer_frame(
+        &mut self,
+        frame: Frame,
+        kind: &Kind,
+        answer: Result<Served, Error>,
+    ) {
+        let reply = match &answer {
+            Err(error) => Reply::Error(error.clone()),
+            Ok(Served::Lease(leased)) => Reply::Lease {
+                lease: leased.0.clone(),
+                roster: RosterUpdate::Whole((*leased.1).clone()),
+            },
+            Ok(Served::Key(key)) => Reply::Keys(key),
+            Ok(Served::Value(Some((version, value)))) => Reply::Secret {
+                version: *version,
+                value,
+            },
+            Ok(Served::Value(None)) => Reply::Error(Error::new(Code::NotFound, "no such secret")),
+            Ok(Served::Page(page)) => Reply::Page(frames::Page {
+                secrets: (page.secrets.iter().cloned())
+                    .map(|(name, version)| Listed { name, version })
+                    .collect(),
+                next: page.next.clone(),
+                version: page.version,
+            }),
+            Ok(Served::Written(outcome)) => Reply::Written(*outcome),
+            Ok(Served::Changes(told)) => {
+                if let Kind::Watch(prefix, _) = kind {
+                    let next = ClientEvent::Watch(frame, prefix, told.through);
+                    self.after(HEARTBEAT, Event::Client(next));
+                }
+                Reply::Changes {
+                    changes: told.changes.clone(),
+                    through: told.through,
+                }
+            }
+        };
+        self.reply(frame, reply);
+    }
+
+    fn reply(&mut self, Frame { pipe, id, .. }: Frame, reply: Reply<'_>) {
+        if let Some(pipe) = self.pipes().get_mut(&pipe) {
+            let mut bytes = Vec::new();
+            frames::encode(&ReplyFrame { id, reply }, &mut bytes);
+            at_once(pipe.stream.write_all(&bytes));
+        }
+    }
+
+    fn pipes(&mut self) -> &mut std::collections::BTreeMap<usize, Pipe> {
+        &mut self.clients.library.as_mut().expect("it runs").pipes
+    }
+}
+
+fn at_once<T>(future: impl Future<Output = T>) -> Option<T> {
+    match pin!(future).poll(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(result) => Some(result),
+        Poll::Pending => None,
+    }
+}

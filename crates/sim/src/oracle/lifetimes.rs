@@ -1,0 +1,193 @@
+//! Cluster time and lifetimes, and the rule that no clock erases anything.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use kedge_core::{
+    format::Format,
+    log::{Block, Effect, Key, Space},
+    write::{Action, Outcome},
+};
+
+use super::{Checked, history::marks_in, require};
+use crate::{
+    clients::Kind,
+    world::{MachineId, Pid, World, clock::true_wall_ms},
+};
+
+/// What drifting by 1% towards wrong wall clocks can add up to in one run.
+const DRIFT_MS: u64 = 400;
+/// A wall clock that is less wrong than this passes for a right one.
+const PLAUSIBLE_MS: u64 = 3000;
+/// A lifetime's slack, and the most that a sequencer's own clock can add.
+const LONGEST_SLACK_MS: u64 = 7000 + DRIFT_MS;
+
+#[derive(Default)]
+pub(crate) struct Times {
+    /// The latest that a node has gone by in an answer.
+    pub floor_ms: u64,
+    /// Since when time may have gone back: the admins have ordered it, or nothing remembers it.
+    pub excused_at: Option<Duration>,
+    /// Replicas whose hosts have told a lie that they could not see through.
+    misled: BTreeSet<MachineId>,
+}
+
+impl World {
+    /// Whether too few replicas were ever misled to move cluster time.
+    pub(crate) fn is_time_honest(&self) -> bool {
+        2 * self.oracle.times.misled.len() < self.layout.replicas
+    }
+
+    /// A replica reads its clocks. It must see through a wrong wall clock, unless it has been away.
+    pub(crate) fn see_clocks(&mut self, machine: MachineId, was_away: bool) {
+        let clock = &self.machines[machine].clock;
+        let error_ms = clock.unix_ms(self.now).abs_diff(true_wall_ms(self.now));
+        if clock.has_lied || (error_ms > 1 && (was_away || error_ms < PLAUSIBLE_MS)) {
+            self.oracle.times.misled.insert(machine);
+        }
+    }
+
+    /// The registry tells a node the time.
+    pub(crate) fn time_never_leaps(&mut self, time_ms: u64) -> Checked {
+        let history = &mut self.oracle.history;
+        history.latest_ms = history.latest_ms.max(time_ms);
+        let lead_ms = time_ms.saturating_sub(true_wall_ms(self.now));
+        require!(
+            Time,
+            lead_ms <= DRIFT_MS || !self.is_time_honest(),
+            "cluster time is {lead_ms} ms ahead"
+        );
+        Ok(())
+    }
+
+    /// A node judges a certificate, after a confirm.
+    pub(crate) fn time_never_falls(&mut self, pid: Pid, operation: usize) -> Checked {
+        let time_ms = self.processes[pid].gate().expect("it runs").time_ms();
+        let (times, floor_ms) = (
+            &mut self.oracle.times,
+            self.clients.operations[operation].time_floor_ms,
+        );
+        require!(
+            Time,
+            time_ms >= floor_ms || times.excused_at.is_some(),
+            "operation {operation} is answered at {time_ms}, and an earlier one was at {floor_ms}"
+        );
+        times.floor_ms = times.floor_ms.max(time_ms);
+        Ok(())
+    }
+
+    /// Each new block, before the history takes it in.
+    pub(crate) fn see_lifetimes(&self, block: &Block) -> Checked {
+        for effect in block.effects() {
+            match effect {
+                Effect::Put { record, .. } if record.key.space != Space::Secret => {}
+                Effect::Put { record, value } if record.brought().is_some() => {
+                    self.lifetime_is_as_asked(value, record.expires_ms)?;
+                }
+                Effect::Put { record, .. } if record.expired => self.has_ended(&record.key)?,
+                Effect::Put { record, .. } => require!(
+                    Time,
+                    self.oracle.times.excused_at.is_some(),
+                    "{} is back, and no admin has set the time",
+                    record.key.name
+                ),
+                _ => self.erasure_was_agreed(effect, block)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Once the faults are over: time is right or can be made so, and what has ended is gone.
+    pub(crate) fn lifetimes_end(&self) -> Checked {
+        let Some(stamp) = self.stamp() else {
+            return Ok(());
+        };
+        let error_ms = stamp.time_ms.abs_diff(true_wall_ms(self.now));
+        require!(
+            Time,
+            error_ms < 2000 || !self.is_time_honest(),
+            "cluster time is {error_ms} ms off"
+        );
+        let overdue = (self.oracle.history).alive_past(stamp.time_ms.saturating_sub(2000));
+        require!(Time, overdue.is_none(), "{overdue:?} has not expired");
+        Ok(())
+    }
+
+    fn lifetime_is_as_asked(&self, value: &[u8], end_ms: Option<u64>) -> Checked {
+        let Some(number) = marks_in(value).next() else {
+            return Ok(());
+        };
+        let operation = &self.clients.operations[number];
+        let ttl_ms = match &operation.kind {
+            Kind::Write(write) => match write.action {
+                Action::Put { ttl_seconds, .. } => ttl_seconds.map(|it| 1000 * u64::from(it)),
+                _ => None,
+            },
+            _ => None,
+        };
+        let span = true_wall_ms(operation.started_at)..=true_wall_ms(self.now) + LONGEST_SLACK_MS;
+        let is_right = match (ttl_ms, end_ms) {
+            (Some(ttl_ms), Some(end_ms)) => {
+                span.contains(&(end_ms - ttl_ms)) || !self.is_time_honest()
+            }
+            (ttl_ms, end_ms) => ttl_ms == end_ms,
+        };
+        require!(
+            Time,
+            is_right,
+            "operation {number} asked for {ttl_ms:?} ms in {span:?}, and ends at {end_ms:?}"
+        );
+        Ok(())
+    }
+
+    fn has_ended(&self, key: &Key) -> Checked {
+        let history = &self.oracle.history;
+        require!(
+            NothingLost,
+            history.has_ended(history.newest_version(key.app, &key.name)),
+            "{} goes, and no lifetime of its has ended",
+            key.name
+        );
+        Ok(())
+    }
+
+    /// No run is long enough for a true clock to let go of anything, and no app comes near its quota.
+    fn erasure_was_agreed(&self, effect: &Effect, block: &Block) -> Checked {
+        let (key, version) = (effect.key(), effect.version());
+        let mut outcomes = block.receipts().iter().map(|it| it.outcome);
+        if self.oracle.destroyed.contains(&key.app)
+            || outcomes.any(|it| it == Outcome::Done { version })
+        {
+            return Ok(());
+        }
+        require!(
+            NothingLost,
+            key.space == Space::Secret,
+            "the idempotency key {} is forgotten",
+            key.name
+        );
+        if matches!(effect, Effect::Delete { .. }) && self.format_of(block) == Format::V1 {
+            return self.has_ended(key);
+        }
+        let is_written = |attempt: &crate::clients::Attempt| {
+            let operation = &self.clients.operations[attempt.operation];
+            let app = self.clients.all[operation.client].caller.app.id();
+            let is_recent = self.now < attempt.sent_at + Duration::from_secs(60);
+            matches!(&operation.kind, Kind::Write(write) if *write.name == *key.name && app == key.app && is_recent)
+        };
+        let is_replaced = matches!(effect, Effect::Erase { .. })
+            && self.clients.attempts.iter().rev().any(is_written);
+        require!(
+            NothingLost,
+            is_replaced,
+            "{} is erased, and its app did not ask",
+            key.name
+        );
+        Ok(())
+    }
+
+    /// The lowest that its sequencer can have gone by.
+    fn format_of(&self, block: &Block) -> Format {
+        let view = self.oracle.views.range(..=block.header().floor).next_back();
+        view.map_or(Format::V1, |(_, view)| view.format)
+    }
+}
