@@ -18,6 +18,9 @@ pub trait StateMachine {
     /// What applying a command tells the caller.
     type Output;
 
+    /// Whether a [`Stand`] may be taken while this command waits to be applied.
+    fn is_routine(command: &[u8]) -> bool;
+
     /// Applies one committed command.
     fn apply(&mut self, command: &[u8]) -> Self::Output;
     /// The whole state. It travels in one message and is stored in one record.
@@ -235,11 +238,12 @@ impl fmt::Debug for Peer {
     }
 }
 
-/// What a process would tell a confirm round now, for a caller that counts a quorum itself.
-#[derive(Debug)]
+/// A voter's word that it has applied every command and change of voters in its log, but for routine
+/// commands. If a quorum says so of the same voters, the newest of their states lacks nothing else
+/// that was committed before they were asked. That needs no leader.
+#[derive(Debug, PartialEq, Eq)]
 pub struct Stand {
     pub id: u64,
-    pub term: u64,
-    /// Only from a leader that has committed in its term. A quorum is a majority of each.
-    pub electorates: Option<Vec<Vec<u64>>>,
+    /// A quorum is a majority of each.
+    pub electorates: Vec<Vec<u64>>,
 }

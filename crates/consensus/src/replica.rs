@@ -124,14 +124,8 @@ impl<M: StateMachine> Replica<M> {
         self.confirms.ask()
     }
 
-    /// `None` outside the group.
     pub fn stand(&self) -> Option<Stand> {
-        let witness = self.group.as_ref()?.witness(&self.cx);
-        Some(Stand {
-            id: witness.id,
-            term: witness.term,
-            electorates: witness.committed.map(|it| it.membership.electorates()),
-        })
+        self.group.as_ref()?.stand(&self.cx)
     }
 
     /// Runs timers and returns the next event.

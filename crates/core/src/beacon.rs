@@ -1,7 +1,8 @@
 //! The registry's beacon: one datagram from a client to each replica, and one signed datagram back.
 //!
 //! It tells a client where the key nodes are now. It also lets a new client make its own confirm,
-//! in one round trip to the nearest quorum, when its nearest nodes can't reach the registry.
+//! in one round trip to the nearest quorum, when its nearest nodes can't reach the registry, or
+//! the registry is choosing a leader.
 //! Nothing in it is secret, and an answer is never longer than its query.
 
 use serde::{Deserialize, Serialize};
@@ -33,18 +34,19 @@ pub struct Query {
 pub struct Testimony {
     /// The Merkle root of the batch's [`Finding`]s.
     pub findings: Hash,
-    /// Its Raft identity and term, if it has any.
-    pub voter: Option<(u64, u64)>,
-    pub lead: Option<Lead>,
+    pub stand: Option<Stand>,
 }
 
 impl Statement for Testimony {
     const LABEL: &'static str = "kedge testimony";
 }
 
-/// From the leader of a registry that is open, once it has committed in its term.
+/// From a replica whose registry is open, and whose log holds nothing unapplied that could change
+/// the members or the voters.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lead {
+pub struct Stand {
+    /// Its Raft identity.
+    pub id: u64,
     /// A quorum is a majority of each.
     pub electorates: Vec<Vec<u64>>,
     pub epoch: u64,
@@ -70,15 +72,13 @@ pub struct Answer {
 
 /// The answers to one nonce.
 #[derive(Default)]
-pub struct Tally {
-    voters: Vec<(u64, u64)>,
-    leads: Vec<(u64, Vouched)>,
-}
+pub struct Tally(Vec<(Stand, Vec<(IncarnationId, NodeId)>)>);
 
 /// Like a lease, but for a few nodes: they were members at some time after the nonce was made.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Vouched {
-    pub lead: Lead,
+    pub epoch: u64,
+    pub height: u64,
     pub members: Vec<(IncarnationId, NodeId)>,
 }
 
@@ -116,20 +116,31 @@ impl Answer {
 }
 
 impl Tally {
-    /// The rule is that of a replica's own confirm: see the consensus crate.
-    pub fn record(&mut self, testimony: Testimony, finding: Finding) -> Option<&Vouched> {
-        let voter = testimony.voter.filter(|it| !self.voters.contains(it))?;
-        self.voters.push(voter);
-        let members = finding.members;
-        let vouched = testimony.lead.map(|lead| Vouched { lead, members });
-        self.leads.extend(vouched.map(|vouched| (voter.1, vouched)));
-        let is_upheld = |(term, Vouched { lead, .. }): &&(u64, Vouched)| {
-            let agrees = |id: &&u64| self.voters.contains(&(**id, *term));
-            // † A deposed leader's members may since have been revoked.
-            let has_majority = |ids: &Vec<u64>| 2 * ids.iter().filter(agrees).count() > ids.len();
-            !lead.electorates.is_empty() && lead.electorates.iter().all(has_majority)
+    /// A committed revocation is in the log of some replica in any quorum, which then does not list
+    /// the node, or takes no stand.
+    pub fn record(&mut self, testimony: Testimony, finding: Finding) -> Option<Vouched> {
+        let stand = testimony.stand?;
+        self.0.retain(|(other, _)| other.id != stand.id);
+        self.0.push((stand.clone(), finding.members.clone()));
+        let alike = || {
+            self.0
+                .iter()
+                .filter(|it| it.0.electorates == stand.electorates)
         };
-        self.leads.iter().find(is_upheld).map(|(_, it)| it)
+        let agrees = |id: &&u64| alike().any(|it| it.0.id == **id);
+        let has_majority = |ids: &Vec<u64>| 2 * ids.iter().filter(agrees).count() > ids.len();
+        // † Fewer could all have missed a revocation.
+        if stand.electorates.is_empty() || !stand.electorates.iter().all(has_majority) {
+            return None;
+        }
+        let mut members = finding.members;
+        // † One of them may be the only one to know of it.
+        members.retain(|member| alike().all(|it| it.1.contains(member)));
+        Some(Vouched {
+            epoch: alike().map(|it| it.0.epoch).max()?,
+            height: alike().map(|it| it.0.height).max()?,
+            members,
+        })
     }
 }
 
@@ -149,32 +160,32 @@ mod tests {
         }
     }
 
-    fn testimony(id: u64, term: u64, electorates: &[&[u64]]) -> Testimony {
-        let lead = Lead {
-            electorates: electorates.iter().map(|ids| ids.to_vec()).collect(),
-            epoch: 1,
-            height: 1,
-        };
+    fn testimony(id: u64, electorates: &[&[u64]]) -> Testimony {
         Testimony {
             findings: MerkleTree::new(vec![finding(1).leaf()]).unwrap().root(),
-            voter: Some((id, term)),
-            lead: Some(lead).filter(|_| !electorates.is_empty()),
+            stand: Some(Stand {
+                id,
+                electorates: electorates.iter().map(|ids| ids.to_vec()).collect(),
+                epoch: 1,
+                height: 1,
+            }),
         }
     }
 
     #[test]
-    fn only_a_quorum_of_the_leaders_voters_in_its_term_upholds_it() {
+    fn only_a_quorum_that_names_the_same_voters_vouches() {
         let mut tally = Tally::default();
-        let mut hear = |id, term, electorates: &[&[u64]]| {
-            let testimony = testimony(id, term, electorates);
-            tally.record(testimony, finding(1)).is_some()
+        let mut hear = |id, electorates: &[&[u64]]| {
+            tally
+                .record(testimony(id, electorates), finding(1))
+                .is_some()
         };
         let swap: &[&[u64]] = &[&[1, 2, 4], &[1, 2, 3]];
-        assert!(!hear(1, 5, swap) && !hear(1, 5, swap), "itself twice");
-        assert!(!hear(2, 6, &[]), "a voter in a later term");
-        assert!(!hear(9, 5, &[]), "a clone");
-        assert!(!hear(3, 5, &[]), "one half of a swap");
-        assert!(hear(4, 5, &[]));
+        assert!(!hear(1, swap) && !hear(1, swap), "one voter twice");
+        assert!(!hear(2, &[&[1, 2, 3]]), "a voter from before the swap");
+        assert!(!hear(9, swap), "a clone");
+        assert!(!hear(3, swap), "one half of a swap");
+        assert!(hear(4, swap));
     }
 
     #[test]
@@ -183,7 +194,7 @@ mod tests {
         let cluster = ClusterId::default();
         let is_good = |nonce| {
             let answer = Answer {
-                testimony: key.sign(&cluster, testimony(1, 1, &[])),
+                testimony: key.sign(&cluster, testimony(1, &[])),
                 path: MerklePath::default(),
                 finding: finding(nonce),
             };

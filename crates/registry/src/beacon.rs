@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use kedge_core::{
-    beacon::{self, Answer, DATAGRAM_BYTES, Finding, Lead, MAX_NODES, Query, Testimony},
+    beacon::{self, Answer, DATAGRAM_BYTES, Finding, MAX_NODES, Query, Stand, Testimony},
     crypto::SigningKey,
     ids::ClusterId,
     lease::{MerkleTree, Roster, RosterEntry},
@@ -22,8 +22,7 @@ const DIRECTION_BYTES: usize = 360;
 
 /// Where a replica stood at one moment.
 pub struct Bearing {
-    voter: Option<(u64, u64)>,
-    lead: Option<Lead>,
+    stand: Option<Stand>,
     view: Arc<View>,
     region: String,
     key: SigningKey,
@@ -33,14 +32,13 @@ pub struct Bearing {
 impl Registry {
     /// Take it after the queries that it will answer have arrived.
     pub fn bearing(&self) -> Bearing {
-        let (state, stand) = (self.state(), self.group.stand());
-        let electorates = stand.as_ref().and_then(|it| it.electorates.clone());
+        let state = self.state();
         // † During a recovery the view may lack revocations.
-        let electorates = electorates.filter(|_| state.is_open());
+        let stand = self.group.stand().filter(|_| state.is_open());
         Bearing {
-            voter: stand.map(|it| (it.id, it.term)),
-            lead: electorates.map(|electorates| Lead {
-                electorates,
+            stand: stand.map(|stand| Stand {
+                id: stand.id,
+                electorates: stand.electorates,
                 epoch: state.view.epoch,
                 height: state.head.height,
             }),
@@ -56,6 +54,9 @@ impl Bearing {
     /// A datagram for each query, in order, under one signature.
     pub fn answer(&self, queries: &[Query], rng: &mut impl Rng) -> Vec<Vec<u8>> {
         let mut roster = Roster::of(&self.view).0;
+        let slots = self.view.slots.values();
+        let leaving: Vec<_> = slots.filter(|it| it.leaving).map(|it| it.node).collect();
+        roster.retain(|it| !leaving.contains(&it.node));
         roster.shuffle(rng);
         let places: Vec<_> = roster.iter().map(|it| beacon::place(&it.address)).collect();
         let directions = self.directions(&roster);
@@ -76,8 +77,7 @@ impl Bearing {
         };
         let testimony = Testimony {
             findings: tree.root(),
-            voter: self.voter,
-            lead: self.lead.clone(),
+            stand: self.stand.clone(),
         };
         let testimony = self.key.sign(&self.cluster, testimony);
         let encode = |(leaf, finding)| {

@@ -22,13 +22,13 @@ use tokio::{
 use super::{jittered, lease::Challenge};
 use crate::Trust;
 
-/// Often enough to notice the end of an election, for as long as one may take. Then seldom, since
+/// Often, since a datagram may be lost, or a replica be about to apply an order. Then seldom, since
 /// the registry is down and a whole fleet may be asking.
-const EAGER_PAUSE: Duration = Duration::from_millis(40);
+const EAGER_PAUSE: Duration = Duration::from_millis(100);
 const EAGER_FOR: Duration = Duration::from_millis(1500);
 const PAUSE: Duration = Duration::from_secs(1);
 /// Covers the longest round trip at the eager pace.
-const OPEN_ROUNDS: usize = 12;
+const OPEN_ROUNDS: usize = 8;
 
 pub(super) enum News {
     Directions(Vec<String>),
@@ -139,7 +139,7 @@ async fn count(
                 let _ = tell.try_send(News::Directions(finding.directions.clone()));
             }
             if let Some(vouched) = tally.record(testimony, finding) {
-                let _ = tell.try_send(News::Vouched(*challenge, vouched.clone()));
+                let _ = tell.try_send(News::Vouched(*challenge, vouched));
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
-    beacon::Lead,
+    beacon::Vouched,
     error::Code,
     frames::{Request, RosterUpdate},
     ids::Nonce,
@@ -28,7 +28,7 @@ pub(super) struct Leaseholder {
     trust: Arc<Trust>,
     held: Option<Held>,
     /// Stands in for the first lease.
-    vouched: Option<(Lead, Duration)>,
+    vouched: Option<(Vouched, Duration)>,
     good: bool,
     /// `None` while a renewal is under way.
     renew_at: Option<Instant>,
@@ -90,22 +90,23 @@ impl Leaseholder {
     }
 
     pub fn epoch(&self) -> u64 {
-        let vouched = self.vouched.as_ref().map_or(0, |(lead, _)| lead.epoch);
+        let vouched = self.vouched.as_ref().map_or(0, |(it, _)| it.epoch);
         self.held.as_ref().map_or(vouched, |held| held.terms.epoch)
     }
 
     pub fn height(&self) -> u64 {
-        let vouched = self.vouched.as_ref().map_or(0, |(lead, _)| lead.height);
+        let vouched = self.vouched.as_ref().map_or(0, |(it, _)| it.height);
         self.held.as_ref().map_or(vouched, |held| held.terms.height)
     }
 
     /// Returns whether its members now replace those vouched for before.
-    pub fn accept_vouched(&mut self, challenge: Challenge, lead: &Lead) -> bool {
+    pub fn accept_vouched(&mut self, challenge: Challenge, vouched: &Vouched) -> bool {
         let ends = challenge.made + LEASE_LIFETIME;
-        let is_newer = |(old, old_ends): &(Lead, _)| ends > *old_ends && lead.epoch >= old.epoch;
+        let is_newer =
+            |(old, old_ends): &(Vouched, _)| ends > *old_ends && vouched.epoch >= old.epoch;
         let is_taken = self.held.is_none() && self.vouched.as_ref().is_none_or(is_newer);
         if is_taken {
-            self.vouched = Some((lead.clone(), ends));
+            self.vouched = Some((vouched.clone(), ends));
             self.check();
         }
         is_taken

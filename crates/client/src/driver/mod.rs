@@ -165,7 +165,7 @@ impl Driver {
             match news {
                 News::Directions(addresses) => self.pool.listed(addresses, now),
                 News::Vouched(challenge, vouched) => {
-                    if self.lease.accept_vouched(challenge, &vouched.lead) {
+                    if self.lease.accept_vouched(challenge, &vouched) {
                         self.pool.set_vouched(vouched.members);
                     }
                 }

@@ -453,6 +453,7 @@ impl Pool {
         link.offered = dial.offered.filter(|_| self.atlas.is_blank());
         link.ping(epoch, now);
         self.links.push(link);
+        self.budget.restore();
         self.rank_links();
         // If this node refuses at once, the next need not wait for a dial that has already ended.
         if self.dials.is_empty() || !self.atlas.is_blank() {

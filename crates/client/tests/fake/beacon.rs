@@ -1,7 +1,7 @@
 //! A stand-in for a registry of one replica, as its beacon shows it.
 
 use kedge_core::{
-    beacon::{Answer, DATAGRAM_BYTES, Finding, Lead, Query, SEED_PREFIX, Testimony, place},
+    beacon::{Answer, DATAGRAM_BYTES, Finding, Query, SEED_PREFIX, Stand, Testimony, place},
     lease::{MerklePath, RosterEntry},
     wire,
 };
@@ -26,8 +26,9 @@ impl Cluster {
             };
             let testimony = Testimony {
                 findings: finding.leaf(),
-                voter: Some((1, 1)),
-                lead: Some(Lead {
+
+                stand: Some(Stand {
+                    id: 1,
                     electorates: vec![vec![1]],
                     epoch: state.epoch,
                     height: state.height,

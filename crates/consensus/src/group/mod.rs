@@ -11,8 +11,9 @@ mod leader;
 mod memory;
 mod placement;
 mod roster;
+mod stand;
 
-use std::collections::VecDeque;
+use std::{cell::Cell, collections::VecDeque};
 
 use raft::{Raft, RaftState, StateRole, Storage, eraftpb::HardState};
 
@@ -35,6 +36,8 @@ pub(crate) struct Group {
     raft: Raft<Memory>,
     /// As of the last applied entry.
     membership: Membership,
+    /// The unapplied entries up to this one are routine.
+    routine_through: Cell<Position>,
     election: Election,
     leader: Option<Leader>,
     /// The last process that spoke as a leader.
@@ -114,6 +117,7 @@ impl Group {
             number,
             raft,
             membership,
+            routine_through: Cell::default(),
             election,
             leader: None,
             followed: None,

@@ -4,11 +4,13 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BadSnapshot, StateMachine};
+use crate::{BadSnapshot, Stand, StateMachine};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Chain {
     pub length: usize,
+    /// The commands so far that were not routine.
+    pub notable: usize,
     hash: u64,
 }
 
@@ -22,7 +24,12 @@ impl StateMachine for Chain {
         (self.hash, number, command.len()).hash(&mut hasher);
         self.hash = hasher.finish();
         self.length += 1;
+        self.notable += usize::from(!Self::is_routine(command));
         (number, *self)
+    }
+
+    fn is_routine(command: &[u8]) -> bool {
+        !command[0].is_multiple_of(8)
     }
 
     fn snapshot(&self) -> Vec<u8> {
@@ -58,6 +65,21 @@ impl History {
     pub fn check(&self, state: Chain) {
         if let Some(index) = state.length.checked_sub(1) {
             assert_eq!(self.0.get(index), Some(&state), "the history forked");
+        }
+    }
+
+    /// No quorum may stand for a state that lacks a notable command.
+    pub fn stood(&self, stands: &[(Stand, Chain)]) {
+        let newest = self.0.last().map_or(0, |state| state.notable);
+        let stale = || stands.iter().filter(|(_, state)| state.notable < newest);
+        for (Stand { electorates, .. }, _) in stale() {
+            let agrees =
+                |id: &&u64| stale().any(|(it, _)| it.id == **id && it.electorates == *electorates);
+            let has_majority = |ids: &Vec<u64>| 2 * ids.iter().filter(agrees).count() > ids.len();
+            assert!(
+                !electorates.iter().all(has_majority),
+                "stale stands: {stands:?}"
+            );
         }
     }
 

@@ -256,9 +256,19 @@ impl World {
         while let Some(next) = self.queue.first_entry().filter(|next| next.key().0 <= end) {
             let ((at, _), delivery) = next.remove_entry();
             self.advance_to(at);
+            let before = self.history.len();
             self.deliver(delivery);
+            if self.history.len() > before {
+                self.check_stands();
+            }
         }
         self.advance_to(end);
+    }
+
+    fn check_stands(&self) {
+        let live = self.hosts.iter().filter_map(|host| host.process.as_ref());
+        let stands = live.filter_map(|it| Some((it.replica.stand()?, *it.replica.machine())));
+        self.history.stood(&stands.collect::<Vec<_>>());
     }
 
     /// Returns how long it took, which must be less than half a minute.

@@ -272,6 +272,16 @@ impl StateMachine for State {
         decided
     }
 
+    /// These take no process's seat, except that an anchor may complete a removal.
+    fn is_routine(command: &[u8]) -> bool {
+        use Command::{Anchor, AuditHeads, Carry, Term, Time};
+        let command = wire::decode(command);
+        matches!(
+            command,
+            Ok(Anchor(..) | Carry(_) | Term { .. } | Time(_) | AuditHeads(_))
+        )
+    }
+
     fn snapshot(&self) -> Vec<u8> {
         wire::encode(self)
     }

@@ -42,10 +42,22 @@ fn a_client_that_reaches_both_sides_of_a_cut_believes_the_majority() {
     world.until(5000, |it| it.leader().is_some());
     let revoked = roster.0[0].node;
     world.order(Action::Revoke(Revocation::Node(revoked)));
+    world.run(500);
     assert!(deposed.as_ref().unwrap().1.is_leading());
     world.replicas[old].process = deposed;
-    let members = vouched(&world, &old_first, &roster).unwrap();
-    assert!(members.len() == 3 && !members.contains(&revoked));
+    for slots in [old_first, vec![others[0], others[1], old]] {
+        let members = vouched(&world, &slots, &roster).unwrap();
+        assert!(members.len() == 3 && !members.contains(&revoked));
+    }
+}
+
+#[test]
+fn the_replicas_vouch_while_they_have_no_leader() {
+    let mut world = World::serving(4);
+    let roster = Roster::of(&world.view());
+    world.kill_replica(world.leader().unwrap());
+    assert_eq!(world.leader(), None);
+    assert_eq!(vouched(&world, &[0, 1, 2, 3, 4], &roster).unwrap().len(), 4);
 }
 
 #[test]
