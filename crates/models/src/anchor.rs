@@ -1,4 +1,5 @@
-//! The data log: sequencers that fork it, anchors that arrive in any order, reboots and clones, and a read.
+//! The data log: sequencers that fork it, anchors that arrive in any order, reboots and clones, a read, and
+//! a client's revocation.
 //!
 //! The registry is one atomic object here. Nothing sent is ever used up, so every message may be late, repeated or
 //! lost. A reboot leaves the old process running as a clone; a dead process is one that takes no more steps. The
@@ -6,12 +7,14 @@
 //! one chain.
 
 mod cases;
+mod revocation;
 
 use stateright::{Model, Property};
 
 use crate::Rules;
 use crate::set::Set;
 pub use cases::cases;
+use revocation::{CUT_OFF, Revocation, SAME_TERM};
 
 const ONE_CHAIN: &str = "the head never leaves an anchored block behind";
 const STORED: &str = "a majority stores the head, but for what the registry carries";
@@ -43,6 +46,13 @@ pub enum Rule {
     CarryNextBlock,
     /// Word that a height is stored counts only for blocks of that term and earlier ones.
     StoredInTerm,
+    /// A revocation is done only once a block that it judged is anchored. Without this it is done
+    /// at once, and the registry checks only that each new head was judged by it.
+    DoneOnceJudged,
+    /// An anchor names its block's floor, not its sequencer's epoch.
+    BlocksOwnFloor,
+    /// A term begins only with the view of its time.
+    TermBeginsInformed,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +63,7 @@ pub struct Size {
     pub reboots: u8,
     pub read: bool,
     pub carries: bool,
+    pub revokes: bool,
 }
 
 #[derive(Clone)]
@@ -74,6 +85,7 @@ pub struct State {
     /// Every block that has been the head. News of any of them may still arrive anywhere.
     anchored: Set,
     reader: Reader,
+    revocation: Revocation,
 }
 
 #[derive(Clone, Copy, PartialEq, Hash)]
@@ -121,6 +133,7 @@ pub enum Action {
     ReadArrives,
     Confirm,
     Apply { head: u8 },
+    Revocation(revocation::Step),
 }
 
 impl Model for Anchor {
@@ -151,11 +164,13 @@ impl Model for Anchor {
             carried: Set::default(),
             anchored: empty_log,
             reader: Reader::default(),
+            revocation: Revocation::default(),
         }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         self.sequencer_actions(state, actions);
+        actions.extend(self.revocation_steps(state).map(Action::Revocation));
         for (process, node) in (0..).zip(&state.processes) {
             let storable = state
                 .all_blocks()
@@ -256,7 +271,9 @@ impl Model for Anchor {
             }
             Action::Confirm => state.reader.confirmed = Some(state.head),
             Action::Apply { head } => state.reader.applied = head,
+            Action::Revocation(_) => {}
         }
+        state.revocation = self.follow_revocation(before, action, &state)?;
         Some(state)
     }
 
@@ -310,6 +327,8 @@ impl Model for Anchor {
                     .zip(state.reader.arrived_at)
                     .is_none_or(|(seen, due)| state.chain(seen).has(due))
             }),
+            Property::<Self>::always(CUT_OFF, |_, state| !state.revocation.is_broken),
+            Property::<Self>::sometimes(SAME_TERM, |_, state| state.is_cut_off_in_first_term()),
             Property::<Self>::sometimes(FORK, |_, state| {
                 state.blocks[usize::from(state.head)].term > 0
                     && state.compatible(state.head) != state.all_blocks()

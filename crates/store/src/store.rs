@@ -160,6 +160,17 @@ impl Store {
         Some(self.shared.state.read().index.get(&key)?.record(&key))
     }
 
+    /// Up to `limit` of an app's records, of every kind.
+    pub fn records_of(&self, app: AppId, limit: usize) -> Vec<Record> {
+        let mut records = Vec::new();
+        self.shared.state.read().index.scan(&app.0, |key, entry| {
+            let is_wanted = key.starts_with(&app.0) && records.len() < limit;
+            records.extend(is_wanted.then(|| entry.record(key)));
+            is_wanted
+        });
+        records
+    }
+
     pub fn usage(&self, app: AppId) -> Usage {
         self.shared
             .state

@@ -1,8 +1,8 @@
 //! The sizes at which the data log's model is checked.
 
 use super::{
-    ACKNOWLEDGED, Anchor, FORK, FRESH, INHERITED, ONE_CHAIN, PRUNED, READ, REBOOTED, RELEASED,
-    Rule, STORED, Size,
+    ACKNOWLEDGED, Anchor, CUT_OFF, FORK, FRESH, INHERITED, ONE_CHAIN, PRUNED, READ, REBOOTED,
+    RELEASED, Rule, SAME_TERM, STORED, Size,
 };
 use crate::{Case, Rules};
 
@@ -14,11 +14,16 @@ pub fn cases() -> Vec<Case> {
         reboots: 1,
         read: false,
         carries: false,
+        revokes: false,
     };
     let carries = Size {
         reboots: 0,
         carries: true,
         ..writes
+    };
+    let revokes = Size {
+        revokes: true,
+        ..carries
     };
     let reads = Size {
         blocks: 2,
@@ -42,6 +47,7 @@ pub fn cases() -> Vec<Case> {
     vec![
         safe("anchor/writes", writes, &[FORK, PRUNED, REBOOTED]),
         safe("anchor/reads", reads, &[FORK, READ]),
+        safe("anchor/revocation", revokes, &[SAME_TERM, INHERITED]),
         safe("anchor/carries", carries, &[FORK, INHERITED]),
         safe(
             "anchor/carries-and-reboots",
@@ -112,5 +118,8 @@ pub fn cases() -> Vec<Case> {
         needs(Rule::WaitForHead, FRESH, reads),
         needs(Rule::CarryNextBlock, STORED, carries),
         needs(Rule::StoredInTerm, ACKNOWLEDGED, carries),
+        needs(Rule::DoneOnceJudged, CUT_OFF, revokes),
+        needs(Rule::BlocksOwnFloor, CUT_OFF, revokes),
+        needs(Rule::TermBeginsInformed, CUT_OFF, revokes),
     ]
 }

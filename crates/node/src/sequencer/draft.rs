@@ -1,6 +1,7 @@
 //! Deciding writes against the state that the blocks in flight will make, and drafting blocks.
 
 mod lifetimes;
+mod purge;
 mod revisions;
 mod secrets;
 
@@ -13,7 +14,7 @@ use bytes::Bytes;
 use kedge_core::{
     audit::{Verb, WriteRecord},
     format::Format,
-    ids::{AppId, Hash, Nonce},
+    ids::{AppId, AppName, Hash, Nonce},
     limits::MIN_IDEMPOTENCY_KEYS,
     log::{Block, DigestKey, ERA_SHIFT, Effect, Header, Key, Record, Settings, Space, ValueRef},
     policy::{App, Policy},
@@ -57,6 +58,8 @@ pub(super) struct Draft {
     usage: HashMap<AppId, Usage>,
     settings: HashMap<AppId, Settings>,
     lifetimes: Lifetimes,
+    /// Where the search for destroyed apps goes on.
+    purged_through: Option<AppName>,
     decided: HashMap<WriteKey, ([u8; 16], Outcome)>,
 }
 
@@ -79,6 +82,7 @@ impl Draft {
             usage: HashMap::new(),
             settings: HashMap::new(),
             lifetimes: Lifetimes::default(),
+            purged_through: None,
             decided: decisions
                 .map(|receipt| (receipt.write, (receipt.request, receipt.outcome)))
                 .collect(),

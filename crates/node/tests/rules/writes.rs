@@ -4,8 +4,8 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use kedge_core::{
     ids::{Hash, Nonce},
-    log::{Block, Head},
-    policy::PolicyChange,
+    log::{Block, Head, Header},
+    policy::{Fate, PolicyChange},
     session::{ToNode, ToRegistry},
     status::Refusal,
     write::{Action, Condition, Outcome, Receipt, Write, WriteId},
@@ -73,6 +73,25 @@ fn an_anchor_names_the_view_that_judged_its_block_and_not_the_newest() {
         _ => None,
     });
     assert_eq!(floor, Some(script.view.epoch - 1));
+}
+
+#[test]
+fn an_apps_secrets_are_erased_once_it_is_destroyed_and_no_sooner() {
+    let (mut script, _) = written();
+    let doomed = Fate::Doomed {
+        order: Hash::default(),
+        from_ms: 0,
+    };
+    for (fate, erased) in [(doomed, false), (Fate::Destroyed, true)] {
+        script.change_policy(PolicyChange::Fate(caller().app, fate));
+        for _ in 0..5 {
+            script.anchor(&script.last_block().unwrap());
+            script.confirm();
+            script.pass(SECOND / 5);
+        }
+        let header = script.last_block().unwrap().header().clone();
+        assert_eq!(header.digest == Header::genesis().digest, erased);
+    }
 }
 
 #[test]

@@ -103,6 +103,7 @@ impl Draft {
 
     /// Gives each app with work an equal part of a bounded effort.
     pub fn sweep(&mut self, facts: &Facts<'_>) {
+        self.purge(facts);
         for (turn, queue) in [Queue::Live, Queue::Revivable].into_iter().enumerate() {
             let next = &mut self.lifetimes.next_app[turn];
             let apps;
@@ -197,7 +198,7 @@ impl Draft {
         self.push(Some(old), Effect::Put { record, value }, facts);
     }
 
-    fn erase(&mut self, record: Record, facts: &Facts<'_>) {
+    pub(super) fn erase(&mut self, record: Record, facts: &Facts<'_>) {
         let (key, version) = (record.key.clone(), self.header.version + 1);
         let effect = match record.expired {
             true => Effect::Erase { key, version },
