@@ -5,6 +5,7 @@
 //! code with the product. They check the rules, and the simulator checks the code.
 
 pub mod anchor;
+pub mod early;
 pub mod genesis;
 pub mod membership;
 pub mod registry;
@@ -23,6 +24,7 @@ pub fn cases() -> Vec<Case> {
         genesis::restore::cases,
         registry::cases,
         registry::confirm_cases,
+        early::cases,
     ];
     models.into_iter().flat_map(|cases| cases()).collect()
 }

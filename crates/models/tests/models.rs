@@ -1,6 +1,6 @@
 //! Every model is safe with all its rules on, and has a counterexample with any one of them off.
 
-use kedge_models::{Case, anchor, genesis, membership, registry};
+use kedge_models::{Case, anchor, early, genesis, membership, registry};
 
 #[test]
 fn anchoring_is_safe_and_needs_each_rule() {
@@ -26,6 +26,11 @@ fn registry_restarts_are_safe_and_need_each_rule() {
 #[test]
 fn one_round_trip_confirms_are_safe_and_need_each_rule() {
     check(registry::confirm_cases());
+}
+
+#[test]
+fn early_commits_are_safe_and_need_each_rule() {
+    check(early::cases());
 }
 
 fn check(cases: Vec<Case>) {
