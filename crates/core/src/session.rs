@@ -13,6 +13,7 @@ use crate::{
     ids::{Hash, IncarnationId, Nonce},
     lease::Lease,
     log::{Head, Header},
+    seats::Seats,
     status::{Refusal, Report},
     view::{SignedView, Storers, ViewUpdate},
 };
@@ -56,6 +57,10 @@ pub enum ToRegistry {
     },
     /// Answered by [`ToNode::Carried`], after a quorum round.
     FetchCarried,
+    /// From a node for which the log does not move. Answered by [`ToNode::Reach`], or not at all.
+    Links(Links),
+    /// As [`Self::FetchCarried`], but only the blocks above this height.
+    FetchCarriedAbove(u64),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -158,6 +163,22 @@ pub enum ToNode {
         attempt: Nonce,
     },
     Carried(Vec<CarriedBlock>),
+    Reach(Reach),
+}
+
+/// The peers that have lately answered a node's pings.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Links {
+    pub id: u64,
+    pub epoch: u64,
+    pub answered: Seats,
+}
+
+/// The nodes' links make these seats one majority, and the receiver's is among them.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Reach {
+    pub id: u64,
+    pub seats: Seats,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -8,6 +8,8 @@ use std::{
 
 use kedge_core::{
     error::{Code, Error},
+    format::Format,
+    ids::IncarnationId,
     log::Block,
     policy::Caller,
     session::Stamp,
@@ -20,12 +22,15 @@ use crate::{
     context::Context,
     intake::{Room, TakenWrite},
     message::{ClientWrite, Forwarded, Message},
+    relay::{Relay, Uplink},
     rounds::Rounds,
     sequencer::{Inbox, write_key},
 };
 
 const PATIENCE: Duration = Duration::from_secs(4);
 const RESEND: Duration = Duration::from_millis(700);
+/// After this long without a result, another way to the sequencer is sought.
+const IGNORED_AFTER: Duration = Duration::from_millis(450);
 /// A forward that waits this long in one term is reported to the registry.
 const STALL: Duration = Duration::from_secs(1);
 /// Or this long while others are being answered: that is a queue, which a new term would only lengthen.
@@ -51,6 +56,9 @@ pub(crate) struct Forwards {
     decided: VecDeque<Decided>,
     /// Where the waiting forwards went.
     term: u64,
+    /// The peer that they went through.
+    carrier: Option<IncarnationId>,
+    rerouted_at: Duration,
     next_sweep: Duration,
     stalled: bool,
     decided_at: Duration,
@@ -105,6 +113,8 @@ impl Forwards {
             overdue: VecDeque::new(),
             decided: VecDeque::new(),
             term: 0,
+            carrier: None,
+            rerouted_at: Duration::ZERO,
             next_sweep: Duration::ZERO,
             stalled: false,
             decided_at: Duration::ZERO,
@@ -253,6 +263,7 @@ impl Forwards {
         &mut self,
         stamp: &Stamp,
         inbox: &mut Inbox,
+        relay: &mut Relay,
         rounds: &mut Rounds,
         cx: &mut Context,
     ) {
@@ -267,7 +278,15 @@ impl Forwards {
         }
         if !self.waiting.is_empty() && cx.every(&mut self.next_sweep, SWEEP_PERIOD) {
             self.sweep(rounds, cx);
+            if self.is_ignored(cx.now)
+                && stamp.sequencer != Some(cx.me)
+                && cx.view.format >= Format::V2
+            {
+                relay.fostering.on_ignored(cx.now);
+                self.rerouted_at = cx.now;
+            }
         }
+        self.reroute(relay.carrier(cx.now), rounds, cx.now);
         // † A host decides when a timer fires, so only a confirm says that the sequencer is not revoked by now.
         while let Some((_, ticket)) = self.overdue.pop_front_if(|(round, ticket)| {
             rounds.is_answered(*round) || !self.waiting.contains_key(ticket)
@@ -275,18 +294,14 @@ impl Forwards {
             self.unsent.push(ticket);
         }
         self.stalled &= !self.waiting.is_empty();
-        let Some(seat) = stamp.sequencer.and_then(|sequencer| cx.seat_of(&sequencer)) else {
+        let Some(sequencer) = stamp.sequencer.filter(|it| cx.seat_of(it).is_some()) else {
             return;
         };
-        let mut deliver = |writes, cx: &mut Context| match Some(seat) == cx.seat {
-            true => inbox.add(stamp.term, writes),
-            false => cx.send(
-                seat,
-                Message::Forward {
-                    term: stamp.term,
-                    writes,
-                },
-            ),
+        let way = Uplink {
+            term: stamp.term,
+            sequencer,
+            carrier: self.carrier,
+            hops: 0,
         };
         let (mut writes, mut bytes) = (Vec::new(), 0);
         self.unsent.retain(|&ticket| {
@@ -311,13 +326,43 @@ impl Forwards {
             bytes += write.weight();
             writes.push(write);
             if bytes >= MAX_MESSAGE_BYTES {
-                deliver(std::mem::take(&mut writes), cx);
+                way.send(std::mem::take(&mut writes), inbox, cx);
                 bytes = 0;
             }
             false
         });
         if !writes.is_empty() {
-            deliver(writes, cx);
+            way.send(writes, inbox, cx);
+        }
+    }
+
+    /// Whether blocks keep coming, and none of them answers this node.
+    fn is_ignored(&self, now: Duration) -> bool {
+        let undecided = self.waiting.values().filter(|waiting| !waiting.is_decided);
+        let oldest = undecided.filter_map(|waiting| Some(waiting.sent?.0)).next();
+        let since = oldest.map(|sent| sent.max(self.decided_at).max(self.rerouted_at));
+        since
+            .zip(self.cleared.back())
+            .is_some_and(|(since, (applied_at, _))| {
+                now >= since + IGNORED_AFTER && *applied_at >= since + IGNORED_AFTER / 2
+            })
+    }
+
+    /// What went the old way is probably lost.
+    fn reroute(&mut self, carrier: Option<IncarnationId>, rounds: &mut Rounds, now: Duration) {
+        if std::mem::replace(&mut self.carrier, carrier) == carrier || carrier.is_none() {
+            return;
+        }
+        self.rerouted_at = now;
+        for (&ticket, waiting) in &mut self.waiting {
+            if waiting
+                .sent
+                .as_mut()
+                .and_then(|(_, again)| again.take())
+                .is_some()
+            {
+                self.overdue.push_back((rounds.want(), ticket));
+            }
         }
     }
 

@@ -16,7 +16,7 @@ use kedge_store::{Disk, read_sealed};
 use crate::{Setup, context::Context, kept_file::KeptFile};
 
 pub(crate) const FILE: &str = "view";
-/// A node serves only with news from the registry, and from a majority, that is younger than this.
+/// A node serves only with news from the registry that is younger than this.
 const SILENCE: Duration = Duration::from_secs(8);
 /// An idle node's pause between rounds, two long round trips, and some slack.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(1);
@@ -267,12 +267,8 @@ impl Knowledge {
 
     /// How much longer this node may serve without news.
     pub fn good_for(&self, now: Duration) -> Duration {
-        let oldest = self.confirmed_at.min(self.stored_at);
-        oldest.map_or(Duration::ZERO, |at| (at + SILENCE).saturating_sub(now))
-    }
-
-    pub fn sees_majority(&self, cx: &mut Context) -> bool {
-        self.stored_at.is_some_and(|at| !cx.due(at + SILENCE))
+        self.confirmed_at
+            .map_or(Duration::ZERO, |at| (at + SILENCE).saturating_sub(now))
     }
 
     /// How far cluster time may have fallen behind, unless that is too far to tell. It counts from the

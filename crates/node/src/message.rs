@@ -40,7 +40,10 @@ impl Envelope {
 
     pub fn encode(&self) -> Vec<u8> {
         // A buffer that had to grow would copy a block once more for each child.
-        let is_large = matches!(self.message, Message::Forward { .. } | Message::Spread(_));
+        let is_large = matches!(
+            self.message,
+            Message::Forward { .. } | Message::FosteredForward { .. } | Message::Spread(_)
+        );
         let capacity = if is_large { self.weight() } else { 128 };
         wire::encode_onto(self, Vec::with_capacity(capacity))
     }
@@ -48,7 +51,9 @@ impl Envelope {
     /// Roughly the memory that it holds, for bounding queues.
     pub fn weight(&self) -> usize {
         256 + match &self.message {
-            Message::Forward { writes, .. } => writes.iter().map(Forwarded::weight).sum(),
+            Message::Forward { writes, .. } | Message::FosteredForward { writes, .. } => {
+                writes.iter().map(Forwarded::weight).sum()
+            }
             Message::Spread(spread) => spread.block.as_ref().map_or(0, |block| block.bytes().len()),
             Message::Answer {
                 answer: Answer::Blocks { .. } | Answer::Piece(_),
@@ -85,6 +90,31 @@ pub enum Message {
     Answer {
         id: u64,
         answer: Answer,
+    },
+    Ping {
+        id: u64,
+        /// Asks the receiver, as a foster, for the tree's news after this height.
+        wants_news: Option<u64>,
+    },
+    Pong {
+        id: u64,
+        /// How many anchors the sender has seen as one of a majority.
+        anchors: u64,
+        /// How many fosters are between the sender and the tree, if it can take a ward.
+        detours: Option<u8>,
+    },
+    /// Acks that have passed through a foster.
+    FosteredAcks {
+        term: u64,
+        groups: Vec<AckGroup>,
+        /// How many nodes have passed them on since.
+        hops: u8,
+    },
+    /// A forward for the receiver to pass on, the way of its acks, after this many hops.
+    FosteredForward {
+        term: u64,
+        writes: Vec<Forwarded>,
+        hops: u8,
     },
 }
 
@@ -136,6 +166,9 @@ pub struct Route {
     /// The seats that the sequencer has heard from in the last [`HEARD_FOR`].
     #[serde(with = "since_2")]
     pub heard: Seats,
+    /// How many fosters have passed the news on since it left the tree.
+    #[serde(with = "since_2")]
+    pub detours: u8,
 }
 
 /// The seats that have stored one block, in the two grades of [`kedge_core::view::Storers`].

@@ -1,10 +1,11 @@
-//! What the replicas have lately heard from and about the nodes. No promise depends on it.
+//! What the replicas have lately heard from and about the nodes. No right answer depends on it.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kedge_core::{
     ids::{IncarnationId, NodeId},
     seats::Seat,
+    session::Links,
     status::{Refusal, Report},
     view::{Slot, SlotState, Storers, View},
 };
@@ -12,6 +13,7 @@ use kedge_core::{
 use crate::{
     admin::Outsider,
     candidate::{Candidate, MAX_SLOTS},
+    reach::Graph,
 };
 
 /// Five missed reports.
@@ -33,6 +35,7 @@ pub(crate) struct Census {
     pub outsiders: BTreeMap<NodeId, (Outsider, Duration)>,
     /// When this replica last saw the head move.
     pub anchored_at: Option<Duration>,
+    pub graph: Graph,
 }
 
 pub(crate) struct Seated {
@@ -79,6 +82,12 @@ impl Census {
     pub fn record_report(&mut self, id: &IncarnationId, report: Report, now: Duration) -> bool {
         let seated = self.seated.get_mut(id);
         seated.map(|it| it.report = Some((report, now))).is_some()
+    }
+
+    pub fn record_links(&mut self, id: &IncarnationId, links: Links, now: Duration) {
+        if let Some(seated) = self.seated.get(id) {
+            self.graph.record(seated.seat, links, now);
+        }
     }
 
     pub fn record_anchor(&mut self, storers: &Storers, now: Duration) {

@@ -24,6 +24,7 @@ mod message;
 mod nodes;
 mod pace;
 mod publisher;
+mod reach;
 mod readers;
 mod replica;
 mod rounds;

@@ -5,7 +5,7 @@ use kedge_core::{
     crypto::Signed,
     format::since_2,
     ids::{Hash, IncarnationId, NodeId, Nonce},
-    session::{Anchor, Fenced},
+    session::{Anchor, Fenced, Links},
     status::Report,
     trust::ReplicaPass,
 };
@@ -62,6 +62,8 @@ pub(crate) struct Gossip {
     pub loss: Option<(Nonce, Loss)>,
     /// The slots that run twice. Two processes of one slot have no link to each other.
     pub cloned: Vec<ReplicaStatus>,
+    #[serde(with = "since_2")]
+    pub links: Vec<(IncarnationId, Links)>,
 }
 
 /// What only the leader can act on. Whoever asked repeats it, so it may be dropped.

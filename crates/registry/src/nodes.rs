@@ -6,7 +6,7 @@ use kedge_core::{
     crypto::SecretKey,
     format::Format,
     ids::{Hash, IncarnationId, NodeId, Nonce},
-    session::{Confirm, Confirmed, Fenced, Registration, Stamp, ToNode, ToRegistry},
+    session::{Confirm, Confirmed, Fenced, Links, Reach, Registration, Stamp, ToNode, ToRegistry},
     status::Refusal,
 };
 
@@ -116,7 +116,9 @@ impl Registry {
             ToRegistry::Holding { hash } => self.tell_leader(Errand::Holding(from, hash)),
             ToRegistry::Resign { term } => self.tell_leader(Errand::Resign(from, term)),
             ToRegistry::Leave => self.tell_leader(Errand::Leave(from)),
-            ToRegistry::FetchCarried => self.ask(from, true, Ask::Carried),
+            ToRegistry::FetchCarried => self.ask(from, true, Ask::Carried(0)),
+            ToRegistry::FetchCarriedAbove(height) => self.ask(from, true, Ask::Carried(height)),
+            ToRegistry::Links(links) => self.links(from, links),
             ToRegistry::Anchor(anchor)
                 if anchor.term < self.state().term
                     || anchor.head.height <= self.state().stored() =>
@@ -153,6 +155,18 @@ impl Registry {
             id, epoch, nonces, ..
         } = confirm;
         self.ask(from, is_seated, Ask::Confirm { id, epoch, nonces });
+    }
+
+    fn links(&mut self, from: IncarnationId, links: Links) {
+        let seat = self.census.seated[&from].seat;
+        if let Some(seats) = self.census.graph.majority().filter(|it| it.contains(seat)) {
+            let (id, seats) = (links.id, seats.clone());
+            self.tell(from, ToNode::Reach(Reach { id, seats }));
+        }
+        self.census.record_links(&from, links.clone(), self.now());
+        if self.news.links.len() < MAX_SLOTS {
+            self.news.links.push((from, links));
+        }
     }
 
     fn register(&mut self, from: IncarnationId, is_seated: bool, registration: Box<Registration>) {
@@ -280,8 +294,13 @@ impl Registry {
             _ if !is_seated => self.deny(from),
             Ask::Confirm { .. } => return attempt.is_some(),
             Ask::Keys if gives_keys => self.admit(from),
-            Ask::Carried if attempt.is_none() => {
-                self.tell(from, ToNode::Carried(self.state().carried.clone().into()))
+            Ask::Carried(height) if attempt.is_none() => {
+                let blocks = self
+                    .state()
+                    .carried
+                    .iter()
+                    .filter(|it| it.head.height > height);
+                self.tell(from, ToNode::Carried(blocks.cloned().collect()))
             }
             _ => {}
         }

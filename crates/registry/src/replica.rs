@@ -363,6 +363,7 @@ impl Registry {
 
     fn tick(&mut self, now: Duration) {
         self.census.expire(now);
+        self.census.graph.review(&self.group.machine().view, now);
         self.lead(Leader::tick);
         self.tend_shelf(now);
         if now >= self.greet_at {
@@ -374,8 +375,10 @@ impl Registry {
             self.news.cloned = self.cloned_slots();
         }
         let news = &self.news;
-        let is_quiet =
-            news.reports.is_empty() && news.candidates.is_empty() && news.outsiders.is_empty();
+        let is_quiet = news.reports.is_empty()
+            && news.candidates.is_empty()
+            && news.outsiders.is_empty()
+            && news.links.is_empty();
         if now
             >= self.gossiped_at
                 + if is_quiet {
@@ -451,6 +454,9 @@ impl Registry {
         self.fellows.record_vote(&from, gossip.clock_ms, now);
         for (id, report) in gossip.reports {
             self.census.record_report(&id, report, now);
+        }
+        for (id, links) in gossip.links {
+            self.census.record_links(&id, links, now);
         }
         for candidate in gossip.candidates {
             self.census.record_candidate(candidate, now);

@@ -33,7 +33,8 @@ pub(crate) enum Ask {
     Keys,
     /// Why the sender has no slot, if so.
     Standing,
-    Carried,
+    /// The carried blocks above this height.
+    Carried(u64),
     /// Whether this recovery still runs.
     Fence(kedge_core::ids::Nonce),
 }

@@ -1,22 +1,60 @@
 //! Cuts between key nodes that all still reach the registry.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
+use kedge_core::write::Outcome;
 use kedge_store::Tuning;
-use rand::SeedableRng;
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 use rand_chacha::ChaCha8Rng;
+use strum::VariantArray;
 
 use crate::{
-    clients::Load,
+    clients::{Kind, Load, Served},
+    disasters::{copy_disks, restart_from},
     oracle::{Checked, require},
-    progress::PATIENCE,
-    world::{Layout, MachineId, World, network::Cut},
+    progress::{PATIENCE, PROBE_CLIENT},
+    world::{
+        Ending, Layout, MachineId, World,
+        network::{Cut, one_way},
+    },
 };
 
 const SECOND: Duration = Duration::from_secs(1);
 const STEP: Duration = Duration::from_millis(10);
 /// Eight seconds from the last ack, which a one-way cut lets arrive a round trip late.
 const SILENCE: Duration = Duration::from_millis(8150);
+
+/// The longest that a request may wait for a cut to be overcome.
+const WRITE_PAUSE: Duration = Duration::from_millis(1500);
+const READ_PAUSE: Duration = Duration::from_millis(1000);
+
+#[derive(Debug, Clone, Copy, VariantArray)]
+enum Shape {
+    /// The sequencer's region from the others: both ways, or one.
+    Home,
+    HomeDeaf,
+    HomeMute,
+    /// One far region from the sequencer's. Both still reach the third.
+    Triangle,
+    TriangleOneWay,
+    /// The barest majority from the rest, with the sequencer on either side.
+    Halves,
+    /// The barest majority stays whole, and the others, the sequencer among them, reach nobody.
+    Dust,
+    /// The barest majority stays whole, and half of all other links go, each way apart.
+    Tatters,
+    /// The sequencer from a few nodes.
+    Few,
+}
+
+#[derive(Debug, Default)]
+struct Waits {
+    write: Duration,
+    read: Duration,
+}
 
 /// With the sequencer next to the registry's leader.
 fn settled(nodes: usize, seed: u64) -> Checked<World> {
@@ -52,6 +90,97 @@ impl World {
             until: Duration::MAX,
             holds: false,
         });
+    }
+
+    fn sever(&mut self, one: &[MachineId], other: &[MachineId]) {
+        self.cut(one, other);
+        self.cut(other, one);
+    }
+
+    /// Returns the nodes that are still part of a connected majority.
+    fn strike(&mut self, shape: Shape) -> Vec<MachineId> {
+        let sequencer = self.processes[self.sequencer().expect("the cluster serves")].machine;
+        let (home, away) = self.sides(self.home());
+        let far = (self.home() + self.rng.random_range(1..3)) % 3;
+        let (far, _) = self.sides(far);
+        let mut all: Vec<_> = self.nodes().collect();
+        all.shuffle(&mut self.rng);
+        if !matches!(shape, Shape::Halves) {
+            all.sort_by_key(|&it| it == sequencer);
+        }
+        let (most, rest) = all.split_at(all.len() / 2 + 1);
+        match shape {
+            Shape::Home => self.sever(&home, &away),
+            Shape::HomeDeaf => self.cut(&away, &home),
+            Shape::HomeMute => self.cut(&home, &away),
+            Shape::Triangle => self.sever(&home, &far),
+            Shape::TriangleOneWay if self.one_in(2) => self.cut(&home, &far),
+            Shape::TriangleOneWay => self.cut(&far, &home),
+            Shape::Halves => self.sever(most, rest),
+            Shape::Dust => self.sever(rest, &all),
+            Shape::Tatters => {
+                for &node in rest {
+                    let [to, from] = [(); 2]
+                        .map(|()| Vec::from_iter(all.sample(&mut self.rng, most.len()).copied()));
+                    self.cut(&[node], &to);
+                    self.cut(&from, &[node]);
+                }
+            }
+            Shape::Few => self.sever(&[sequencer], &most[..most.len() / 3]),
+        }
+        match shape {
+            Shape::Home | Shape::HomeDeaf | Shape::HomeMute => away,
+            Shape::Halves | Shape::Dust | Shape::Tatters => most.into(),
+            Shape::Triangle | Shape::TriangleOneWay | Shape::Few => all,
+        }
+    }
+
+    /// Keeps these nodes busy. None may refuse, and each request must get its answer.
+    fn keep_asking(&mut self, nodes: &[MachineId], span: Duration, writes: bool) -> Checked<Waits> {
+        let (end, mut open, mut waits) = (self.now + span, Vec::new(), Waits::default());
+        while self.now < end || !open.is_empty() {
+            if self.now < end {
+                let machine =
+                    &self.machines[*nodes.choose(&mut self.rng).expect("there are nodes")];
+                let (pid, travel) = (machine.running[0], 2 * one_way(0, machine.region));
+                let kind = match writes && self.one_in(2) {
+                    true => Kind::Write(
+                        self.put(format!("cut/{}", self.clients.operations.len()), 1024),
+                    ),
+                    false => Kind::Get("cut/0".into()),
+                };
+                open.push((self.begin(PROBE_CLIENT, kind, Some(pid)), travel, pid));
+            }
+            self.run_for(STEP)?;
+            for &node in nodes {
+                let process = &self.processes[self.machines[node].running[0]];
+                let refusal = process.refusal();
+                require!(
+                    Progress,
+                    refusal.is_none(),
+                    "{} refuses: {refusal:?}",
+                    process.name
+                );
+            }
+            for (number, travel, pid) in std::mem::take(&mut open) {
+                let operation = &self.clients.operations[number];
+                let wait = (self.now - operation.started_at).saturating_sub(travel);
+                match operation.answer {
+                    Some(Served::Written(Outcome::Done { .. })) => {
+                        waits.write = waits.write.max(wait)
+                    }
+                    Some(Served::Value(_)) => waits.read = waits.read.max(wait),
+                    _ => open.push((number, travel, pid)),
+                }
+                let name = self.processes[pid].name;
+                require!(
+                    Progress,
+                    wait < 5 * SECOND,
+                    "{name} leaves operation {number} unanswered"
+                );
+            }
+        }
+        Ok(waits)
     }
 
     fn derives(&self, machine: MachineId) -> bool {
@@ -91,4 +220,68 @@ fn a_minority_that_still_hears_the_registry_refuses_after_eight_seconds() -> Che
         world.demand_progress(PATIENCE)?;
     }
     Ok(())
+}
+
+/// Each shape in turn, for longer than a node serves without news, or a sequencer stays far from the leader.
+fn a_connected_majority_goes_on(nodes: usize, seeds: Range<u64>) -> Checked {
+    let mut slow = Vec::new();
+    for seed in seeds {
+        let shape = Shape::VARIANTS[seed as usize % Shape::VARIANTS.len()];
+        let mut world = settled(nodes, seed)?;
+        let all: Vec<_> = world.nodes().collect();
+        let lead_in = SECOND / 2 + world.up_to(SECOND / 2);
+        world.keep_asking(&all, lead_in, true)?;
+        // Among tatters, the first way round a cut may itself be cut.
+        let tries = 1 + u32::from(matches!(shape, Shape::Tatters));
+        let connected = world.strike(shape);
+        let waits = world.keep_asking(&connected, 13 * SECOND, true);
+        println!("{nodes} nodes, seed {seed}, {shape:?}: {waits:?}");
+        if !waits
+            .as_ref()
+            .is_ok_and(|it| it.write < tries * WRITE_PAUSE && it.read < tries * READ_PAUSE)
+        {
+            slow.push((seed, shape, waits));
+        }
+        world.network.cuts.clear();
+        world.demand_progress(PATIENCE)?;
+    }
+    require!(Progress, slow.is_empty(), "{slow:?}");
+    Ok(())
+}
+
+#[test]
+fn a_connected_majority_of_9_nodes_goes_on() -> Checked {
+    a_connected_majority_goes_on(9, 0..18)
+}
+
+#[test]
+fn a_connected_majority_of_60_nodes_goes_on() -> Checked {
+    a_connected_majority_goes_on(60, 0..9)
+}
+
+/// The others answer, but can store nothing. Full disks keep them from catching up.
+#[test]
+fn current_nodes_serve_while_a_majority_catches_up() -> Checked {
+    let mut world = settled(15, 0)?;
+    let all: Vec<_> = world.nodes().collect();
+    let (behind, current) = all.split_at(9);
+    let old = copy_disks(&world, behind[0]..current[0]);
+    world.keep_asking(&all, SECOND, true)?;
+    behind
+        .iter()
+        .for_each(|&it| world.end_all(it, Ending::Kill));
+    world.run_for(SILENCE)?;
+    assert!(!current.iter().any(|&it| world.derives(it)));
+
+    for (machine, disk) in old {
+        restart_from(&mut world, machine, &disk);
+        world.machines[machine].disk.set_full(true);
+    }
+    world.run_for(2 * SECOND)?;
+    world.keep_asking(current, 10 * SECOND, false)?;
+    assert!(!behind.iter().any(|&it| world.derives(it)));
+    behind
+        .iter()
+        .for_each(|&it| world.machines[it].disk.set_full(false));
+    world.demand_progress(PATIENCE)
 }

@@ -80,17 +80,44 @@ fn a_new_client_whose_only_seed_is_cut_off_is_directed_to_another_region() -> Re
 
 #[test]
 fn a_sequencer_that_passes_heartbeats_and_drops_every_forward_is_replaced() -> Result<()> {
-    replaced_for(&["reason=Slow", "reason=Stalls"], |scene, sequencer| {
-        without(&scene.cluster.nodes(), &[sequencer])
-    })
+    replaced_for(
+        &["reason=CutOff", "reason=Slow", "reason=Stalls"],
+        |scene, sequencer| without(&scene.cluster.nodes(), &[sequencer]),
+    )
 }
 
 #[test]
-fn a_sequencer_that_keeps_anchoring_and_drops_one_regions_forwards_is_replaced() -> Result<()> {
-    replaced_for(&["reason=Stalls"], |scene, sequencer| {
-        let far = (scene.cluster[sequencer].region + 1) % 3;
-        vec![Id::Node(far), Id::Node(far + 3)]
-    })
+fn a_region_whose_forwards_the_sequencer_drops_writes_all_the_same() -> Result<()> {
+    let mut scene = Scene::start(three_regions(6))?;
+    let sequencer = scene.cluster.sequencer()?;
+    let far = (scene.cluster[sequencer].region + 1) % 3;
+    let unheard = [Id::Node(far), Id::Node(far + 3)];
+    let drops = scene.cluster.rule(&unheard, &[sequencer], Harm::Cut);
+    scene.cluster.harm([drops])?;
+    put(&scene.plain(unheard[0])?, "through", "plain")?;
+    let (library, _) = scene.library_held_at(unheard[1], 200)?;
+    put(&library, "through", "library")?;
+    scene.expect_service()?;
+    scene.cluster.mend_network()?;
+    scene.finish().map(drop)
+}
+
+#[test]
+fn a_sequencer_that_is_cut_from_the_majority_is_replaced_from_within_it() -> Result<()> {
+    let mut scene = Scene::start(three_regions(9))?;
+    let home = scene.cluster[scene.cluster.registry_leader()?].region;
+    let inside = [0, 3, 6].map(|it| Id::Node(home + it));
+    let outside = without(&scene.cluster.nodes(), &inside);
+    wait::for_ok("the sequencer is beside the leader", || {
+        ensure!(inside.contains(&scene.cluster.sequencer()?));
+        Ok(())
+    })?;
+    scene.cluster.cut(&inside, &outside)?;
+    put(&scene.plain(outside[0])?, "through", "plain")?;
+    assert!(registry_logged(&scene.cluster, "reason=CutOff") > 0);
+    assert!(outside.contains(&scene.cluster.sequencer()?));
+    scene.cluster.mend_network()?;
+    scene.finish().map(drop)
 }
 
 #[test]

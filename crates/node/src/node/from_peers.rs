@@ -6,10 +6,10 @@ use super::Node;
 use crate::{
     Envelope,
     ledger::Ledger,
-    message::{Answer, Message, Spread},
+    message::{AckGroup, Answer, Forwarded, Message, Spread},
     parked::Letter,
     receipts::Receipts,
-    relay::Ack,
+    relay::{Ack, MAX_HOPS, Uplink, Way},
 };
 
 impl Node {
@@ -64,24 +64,54 @@ impl Node {
             }
             Message::Suspect { term } => self.forwards.on_suspect(term, &mut self.cx),
             Message::Spread(spread) => self.on_spread(Some(from), spread),
-            Message::Acks { term, groups } => {
-                for (seat, ack) in groups.iter().flat_map(|group| group.acks()) {
-                    // † In the sender's view, the seat may have been another process's.
-                    if !self.cx.view.seated_since(seat, epoch) {
-                        continue;
-                    }
-                    match self.role.sequencer_mut() {
-                        Some(sequencer) => sequencer.on_ack(seat, ack),
-                        None if term == self.relay.term() => self.relay.on_ack(seat, ack),
-                        None => {}
-                    }
-                }
+            Message::Acks { term, groups } => self.on_acks(term, epoch, &groups, Way::Tree),
+            Message::FosteredAcks { term, groups, hops } => {
+                self.on_acks(term, epoch, &groups, Way::Fostered(hops))
             }
+            Message::FosteredForward { term, writes, hops } => self.pass_on(term, writes, hops),
+            Message::Ping { id, wants_news } => self.on_ping(from, id, wants_news),
+            Message::Pong {
+                id,
+                anchors,
+                detours,
+            } => self.on_pong(from, id, anchors, detours),
             Message::Ask { id, ask } => {
                 self.source
                     .on_ask(from, id, ask, &mut self.rounds, &mut self.cx)
             }
             Message::Answer { id, answer } => self.on_answer(from, id, answer),
+        }
+    }
+
+    fn on_acks(&mut self, term: u64, epoch: u64, groups: &[AckGroup], way: Way) {
+        for (seat, ack) in groups.iter().flat_map(|group| group.acks()) {
+            // † In the sender's view, the seat may have been another process's.
+            if !self.cx.view.seated_since(seat, epoch) {
+                continue;
+            }
+            match self.role.sequencer_mut() {
+                Some(sequencer) => sequencer.on_ack(seat, ack, way),
+                None if term == self.relay.term() => self.relay.on_ack(seat, ack, way),
+                None => {}
+            }
+        }
+    }
+
+    /// A forward that could not go straight to the sequencer.
+    fn pass_on(&mut self, term: u64, writes: Vec<Forwarded>, hops: u8) {
+        self.hear_of_term(term);
+        let stamp = &self.knowledge.stamp;
+        if let Some(sequencer) = stamp
+            .sequencer
+            .filter(|_| stamp.term == term && hops < MAX_HOPS)
+        {
+            let way = Uplink {
+                term,
+                sequencer,
+                carrier: self.relay.way_up(),
+                hops,
+            };
+            way.send(writes, &mut self.inbox, &mut self.cx);
         }
     }
 
@@ -114,7 +144,12 @@ impl Node {
             return;
         }
         self.hear_of_term(spread.term);
-        (self.published.company).on_spread(&spread, parent.is_none(), &self.cx);
+        let is_heard = |seat| parent.is_none() || spread.route.heard.contains(seat);
+        let is_heard = self.cx.seat.is_some_and(is_heard);
+        self.published
+            .company
+            .on_spread(&spread, is_heard, &self.cx);
+        self.reaching.on_spread(&spread, is_heard, self.cx.now);
         self.relay.spread(parent, &spread, &mut self.cx);
         if let Some((ledger, block)) = self.ledger.as_mut().zip(spread.block) {
             let height = block.head().height;
@@ -144,8 +179,8 @@ impl Node {
             return;
         };
         match self.role.sequencer_mut() {
-            Some(sequencer) => sequencer.on_ack(seat, ack),
-            None => self.relay.on_ack(seat, ack),
+            Some(sequencer) => sequencer.on_ack(seat, ack, Way::Tree),
+            None => self.relay.on_ack(seat, ack, Way::Tree),
         }
     }
 

@@ -7,6 +7,7 @@ use std::{
 
 use kedge_core::{
     carry::CarriedBlock,
+    format::Format,
     ids::Nonce,
     log::Head,
     session::{Confirmed, DiskReport, Fenced, Stamp, TermEnd, ToNode, ToRegistry},
@@ -17,6 +18,8 @@ use kedge_core::{
 use super::{Node, role::Role};
 use crate::{ledger::Ledger, relay::Relay, secret::Secret};
 
+/// Just over the longest round trip.
+const CARRIED_RETRY: Duration = Duration::from_millis(160);
 const FENCE_RETRY: Duration = Duration::from_millis(300);
 
 pub(super) struct Fence {
@@ -73,6 +76,7 @@ impl Node {
                     self.on_stamp(&stamp);
                 }
             }
+            ToNode::Reach(reach) => self.on_reach(reach),
             ToNode::Carried(blocks) => self.on_carried(&blocks),
             ToNode::Fence { attempt } => {
                 self.enrolment.answered();
@@ -144,14 +148,24 @@ impl Node {
 
     /// The registry may be the only one that has the head's block.
     pub(super) fn fetch_carried(&mut self) {
-        let stamp = &self.knowledge.stamp;
-        let lacks = |ledger: &Ledger| ledger.applied().height < stamp.head.height;
-        if stamp.stored < stamp.head.height
-            && self.ledger.as_ref().is_some_and(lacks)
-            && self.fetcher.turns_to_registry(&mut self.cx)
-        {
-            self.cx
-                .tell_registry(self.replicas.best(self.cx.now), ToRegistry::FetchCarried);
+        let (stamp, cx) = (&self.knowledge.stamp, &mut self.cx);
+        let applied = self.ledger.as_ref().map(|ledger| ledger.applied().height);
+        let Some(applied) = applied.filter(|&it| it.max(stamp.stored) < stamp.head.height) else {
+            return;
+        };
+        // No peer is worth waiting for while the tree is stuck, or the next term waits for this node.
+        let is_urgent = self.reaching.is_stuck(cx.now)
+            || (stamp.sequencer == Some(cx.me) && self.role.sequencer().is_none());
+        let is_due = match is_urgent && applied >= stamp.stored {
+            true => cx.every(&mut self.succession.next_fetch, CARRIED_RETRY),
+            false => self.fetcher.turns_to_registry(cx),
+        };
+        if is_due {
+            let ask = match cx.view.format >= Format::V2 {
+                true => ToRegistry::FetchCarriedAbove(applied),
+                false => ToRegistry::FetchCarried,
+            };
+            cx.tell_registry(self.replicas.best(cx.now), ask);
         }
     }
 
@@ -172,6 +186,7 @@ impl Node {
         let old = self.cx.set_view(view);
         if self.cx.view.era != old.era && old.epoch > 0 {
             (self.role, self.relay) = (Role::Follower, Relay::default());
+            self.reaching = Default::default();
             self.forwards.abandon(&mut self.cx);
             self.permits.refuse_all(&Refusal::CatchingUp, &mut self.cx);
             if let Some(ledger) = &mut self.ledger {

@@ -2,6 +2,7 @@
 
 mod from_peers;
 mod from_registry;
+mod reaching;
 mod role;
 mod sequencing;
 mod standing;
@@ -12,6 +13,7 @@ use kedge_core::{error::Error, genesis::Genesis, log::Head, status::Refusal};
 use kedge_store::{DiskError, Tuning};
 
 use self::{
+    reaching::Reaching,
     role::Role,
     sequencing::{Stop, Succession},
     standing::Published,
@@ -61,6 +63,7 @@ pub struct Node {
     source: Source,
     parked: Parked,
     relay: Relay,
+    reaching: Reaching,
 
     role: Role,
     succession: Succession,
@@ -99,6 +102,7 @@ impl Node {
             source: Source::default(),
             parked: Parked::default(),
             relay: Relay::default(),
+            reaching: Reaching::default(),
             role: Role::Follower,
             succession: Succession::default(),
             inbox: Inbox::default(),
@@ -190,6 +194,7 @@ impl Node {
         self.forwards.advance(
             &self.knowledge.stamp,
             &mut self.inbox,
+            &mut self.relay,
             &mut self.rounds,
             &mut self.cx,
         );
@@ -202,6 +207,7 @@ impl Node {
             self.on_own_ack(ack);
         }
         self.relay.advance(&mut self.cx);
+        self.reach_out();
         if let Some(sequencer) = self.role.sequencer_mut() {
             sequencer.tell_registry(&self.knowledge.stamp, &self.replicas, &mut self.cx);
         }

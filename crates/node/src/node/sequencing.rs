@@ -25,6 +25,7 @@ pub(super) struct Succession {
     /// The sequencer of the term before this one, and so probably dead.
     pub predecessor: Option<IncarnationId>,
     next_resignation: Duration,
+    pub next_fetch: Duration,
 }
 
 pub(super) struct Stop {
@@ -126,7 +127,9 @@ impl Node {
             return;
         };
         let (known, failed) = (
-            self.relay.prompt(),
+            self.reaching
+                .majority(self.cx.now)
+                .unwrap_or(self.relay.prompt()),
             self.succession
                 .predecessor
                 .and_then(|old| self.cx.seat_of(&old)),

@@ -205,8 +205,7 @@ impl Node {
     /// Whether this node is one of a majority.
     fn check_company(&mut self) -> Result<(), Refusal> {
         require(
-            self.knowledge.sees_majority(&mut self.cx)
-                && self.published.company.is_proven(&mut self.cx),
+            self.published.company.is_proven(&mut self.cx),
             Refusal::NoMajority,
         )?;
         require(self.cx.is_member(), Refusal::CatchingUp)

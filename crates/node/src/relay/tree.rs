@@ -13,8 +13,9 @@ use crate::message::Route;
 const FANOUT: usize = 4;
 
 /// Returns each child with the seats below it. A block enters each other region once. A seat that
-/// is not prompt is always a leaf, so nobody waits behind it.
-pub(crate) fn split(route: &Route, region: &str, view: &View) -> Vec<(Seat, Seats)> {
+/// is not prompt is always a leaf, so nobody waits behind it. A term's first tree takes the
+/// relays to which links are `warm`.
+pub(crate) fn split(route: &Route, warm: &Seats, region: &str, view: &View) -> Vec<(Seat, Seats)> {
     let mut regions: BTreeMap<&str, (Vec<Seat>, Vec<Seat>)> = BTreeMap::new();
     for seat in route.below.iter() {
         if let Some(slot) = view
@@ -32,7 +33,12 @@ pub(crate) fn split(route: &Route, region: &str, view: &View) -> Vec<(Seat, Seat
         }
     }
     for (prompt, _) in regions.values_mut() {
-        prompt.sort_by_key(|&seat| rank(seat, route.shuffle));
+        prompt.sort_by_key(|&seat| {
+            (
+                route.shuffle > 0 || !warm.contains(seat),
+                rank(seat, route.shuffle),
+            )
+        });
     }
     let (near, mut late) = regions.remove(region).unwrap_or_default();
     let mut children = Vec::new();
@@ -65,7 +71,7 @@ pub(crate) fn split(route: &Route, region: &str, view: &View) -> Vec<(Seat, Seat
 }
 
 /// An order that does not depend on who else is prompt, since a new relay in a far region starts with a cold link.
-fn rank(seat: Seat, shuffle: u32) -> u64 {
+pub(super) fn rank(seat: Seat, shuffle: u32) -> u64 {
     let scramble = |n: u64| (n ^ n >> 31).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     scramble(scramble(u64::from(shuffle) << 32 | u64::from(seat)))
 }
@@ -126,7 +132,7 @@ mod tests {
     }
 
     fn edges(parent: Seat, route: &Route, view: &View) -> Vec<(Seat, Seat)> {
-        let children = split(route, &view.slots[&parent].region, view);
+        let children = split(route, &Seats::default(), &view.slots[&parent].region, view);
         let subtree = |(child, below)| {
             [
                 vec![(parent, child)],
@@ -175,7 +181,7 @@ mod tests {
                 shuffle: 7,
                 ..Route::default()
             };
-            let children = split(&route, "0", &view(60)).into_iter();
+            let children = split(&route, &Seats::default(), "0", &view(60)).into_iter();
             children
                 .map(|(seat, _)| seat)
                 .filter(|seat| seat % 3 != 0)

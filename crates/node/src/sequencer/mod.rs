@@ -27,7 +27,11 @@ pub(crate) use window::MAX_FLIGHT_BYTES;
 use window::Window;
 
 use crate::{
-    context::Context, message::Spread, receipts::Receipts, relay::Ack, replicas::Replicas,
+    context::Context,
+    message::Spread,
+    receipts::Receipts,
+    relay::{Ack, Way},
+    replicas::Replicas,
 };
 
 pub(crate) const MAX_FLIGHT_BLOCKS: usize = 512;
@@ -93,8 +97,8 @@ impl Sequencer {
         self.flight.is_empty() && self.awaited.is_empty()
     }
 
-    pub fn on_ack(&mut self, seat: Seat, ack: Ack) {
-        self.tally.on_ack(seat, ack);
+    pub fn on_ack(&mut self, seat: Seat, ack: Ack, way: Way) {
+        self.tally.on_ack(seat, ack, way);
     }
 
     pub fn on_view(&mut self, old_epoch: u64, cx: &Context) {

@@ -15,7 +15,7 @@ use kedge_core::{
 use crate::{
     context::Context,
     message::{HEARD_FOR, Route},
-    relay::Ack,
+    relay::{Ack, Way},
 };
 
 /// A seat is late when its ack takes this long, or three times as long as a quorum's if that is more.
@@ -32,10 +32,14 @@ pub(super) struct Tally {
     sent: VecDeque<(Head, Duration)>,
     /// Each is from the process that has the seat in the present view.
     acks: BTreeMap<Seat, Ack>,
+    /// The height that each seat has acknowledged by way of the tree.
+    in_tree: BTreeMap<Seat, u64>,
     /// The seats that have acknowledged since the last review.
     fresh: Seats,
     /// For each seat, a time before its last ack. `None` while the format has no room for that.
     heard_at: Option<BTreeMap<Seat, Duration>>,
+    /// Whether an ack has come through a foster since the last review.
+    is_fostering: bool,
     reviewed_at: Duration,
     pub changed: bool,
     pub route: Route,
@@ -49,8 +53,10 @@ impl Tally {
         Self {
             sent: VecDeque::new(),
             acks: BTreeMap::new(),
+            in_tree: BTreeMap::new(),
             fresh: Seats::default(),
             heard_at: (cx.view.format >= Format::V2).then(BTreeMap::new),
+            is_fostering: false,
             reviewed_at: cx.now,
             changed: false,
             route: Route {
@@ -76,8 +82,13 @@ impl Tally {
         self.sent.push_back((head, now));
     }
 
-    pub fn on_ack(&mut self, seat: Seat, ack: Ack) {
+    pub fn on_ack(&mut self, seat: Seat, ack: Ack, way: Way) {
         self.fresh.insert(seat);
+        self.is_fostering |= way != Way::Tree;
+        if way == Way::Tree && self.sent_at(ack.head.height).is_some() {
+            let height = self.in_tree.entry(seat).or_default();
+            *height = ack.head.height.max(*height);
+        }
         // † An ack counts for the block that it names, not for a height.
         if self
             .sent_at(ack.head.height)
@@ -103,6 +114,7 @@ impl Tally {
             .filter(|&seat| cx.view.seated_since(seat, old_epoch))
             .collect();
         self.route.below = others(cx);
+        self.in_tree.retain(|seat, _| self.acks.contains_key(seat));
         if cx.view.format >= Format::V2 {
             let heard_at = self.heard_at.get_or_insert_default();
             heard_at.retain(|seat, _| self.acks.contains_key(seat));
@@ -116,6 +128,10 @@ impl Tally {
             return;
         }
         self.review_heard(now);
+        // Where links are cut, a new tree would only undo the ways that nodes have found around them.
+        if std::mem::take(&mut self.is_fostering) {
+            self.next_shuffle = now + SHUFFLE_PAUSE;
+        }
         while self.sent.len() > 1
             && self.sent[1].0.height <= anchored
             && now > self.sent[1].1 + MAX_LATENESS
@@ -129,16 +145,16 @@ impl Tally {
                 .map(|index| self.sent[index].0.height)
         };
         // When all are slow, the best quarter still relay for a while: a star would only be slower.
-        let mut heights: Vec<_> = self.acks.values().map(|ack| ack.head.height).collect();
+        let mut heights: Vec<_> = self.in_tree.values().copied().collect();
         heights.sort_unstable_by(|a, b| b.cmp(a));
         let best_quarter = heights.get(self.route.below.len() / 4).copied();
         let owed = owed_after(self.lateness())
             .min(best_quarter)
             .max(owed_after(MAX_LATENESS));
         let in_time = self
-            .acks
+            .in_tree
             .iter()
-            .filter(|(_, ack)| Some(ack.head.height) >= owed)
+            .filter(|(_, height)| Some(**height) >= owed)
             .map(|(&seat, _)| seat);
         let prompt: Seats = match owed {
             Some(_) => in_time.collect(),

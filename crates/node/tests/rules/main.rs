@@ -5,6 +5,7 @@
 
 mod acks;
 mod aside;
+mod company;
 mod exchange;
 mod gaps;
 mod lifetimes;

@@ -25,6 +25,8 @@ const STEADY_AFTER: Duration = Duration::from_secs(5);
 const MAX_DOUBLINGS: u32 = 4;
 /// No one term may use up the 8 s for which nodes serve without an anchor.
 const MAX_SLOW_FOR: Duration = Duration::from_secs(6);
+/// For the links of a sequencer that was merely stalled with everyone else to be reported too.
+const APART_FOR: Duration = Duration::from_millis(100);
 /// For the sequencer to find a new leader.
 const NEW_LEADER_GRACE: Duration = Duration::from_millis(300);
 /// A working sequencer moves to the leader's region once both have been in place this long.
@@ -38,6 +40,8 @@ pub(super) struct Terms {
     /// When the sequencer last had an excuse: the term was new, or no majority was up.
     excused_at: Duration,
     unlinked_at: Option<Duration>,
+    /// Since when a majority has been stuck, and out of the sequencer's reach.
+    apart_since: Option<Duration>,
     resigned: Option<u64>,
     failed_at: BTreeMap<NodeId, Duration>,
     /// Terms that failed since anchors were last steady.
@@ -49,6 +53,7 @@ pub(super) struct Terms {
 enum Reason {
     Vacant,
     Resigned,
+    CutOff,
     Silent,
     Slow,
     Stalls,
@@ -63,6 +68,7 @@ impl Terms {
             began_at: now,
             excused_at: census.anchored_at.unwrap_or(now),
             unlinked_at: None,
+            apart_since: None,
             resigned: None,
             failed_at: BTreeMap::new(),
             failures: 0,
@@ -85,6 +91,7 @@ impl Terms {
         if state.term != self.term {
             (self.term, self.sequencer) = (state.term, state.sequencer);
             (self.began_at, self.excused_at, self.unlinked_at) = (cx.now, cx.now, None);
+            self.apart_since = None;
         }
         self.failed_at
             .retain(|_, at| cx.since(*at) < FAILURE_COUNTS_FOR);
@@ -101,17 +108,18 @@ impl Terms {
         }
         let next = self.choose(cx);
         let is_gain = |(_, next): (_, &Seated)| {
-            next.slot.region == cx.me.region && !self.failed_at.contains_key(&next.slot.node)
+            next.slot.region == cx.me.region
+                && !cx.census.graph.is_stuck(next.seat)
+                && !self.failed_at.contains_key(&next.slot.node)
         };
         match reason {
             Reason::FarFromLeader if !next.is_some_and(is_gain) => return None,
-            Reason::Vacant | Reason::Silent | Reason::Slow | Reason::Stalls if next.is_none() => {
-                return None;
-            }
-            Reason::Silent | Reason::Slow | Reason::Stalls => {
+            Reason::FarFromLeader | Reason::Resigned => {}
+            _ if next.is_none() => return None,
+            Reason::Vacant => {}
+            Reason::CutOff | Reason::Silent | Reason::Slow | Reason::Stalls => {
                 (self.failures, self.troubled_at) = (MAX_DOUBLINGS.min(self.failures + 1), cx.now);
             }
-            _ => {}
         }
         let node = next.map(|(_, next)| next.slot.node);
         tracing::info!(term = self.term, ?reason, next = ?node, "ending a term");
@@ -170,7 +178,9 @@ impl Terms {
         } else {
             quiet.min(silence)
         };
-        if unheard >= silent_for && 2 * heard.count() > members {
+        if self.is_cut_off(cx, current) {
+            Some(Reason::CutOff)
+        } else if unheard >= silent_for && 2 * heard.count() > members {
             Some(Reason::Silent)
         } else if quiet >= slow_for {
             Some(Reason::Slow)
@@ -183,6 +193,21 @@ impl Terms {
         }
     }
 
+    /// Whether a majority reach each other but not the sequencer, although it runs and has tried too.
+    fn is_cut_off(&mut self, cx: &Context, current: &Seated) -> bool {
+        let graph = &cx.census.graph;
+        let is_apart = graph
+            .majority()
+            .is_some_and(|seats| !seats.contains(current.seat));
+        self.apart_since = is_apart.then(|| self.apart_since.unwrap_or(cx.now));
+        let wait = match graph.is_stuck(current.seat) {
+            true => APART_FOR,
+            false => SILENT_FOR,
+        };
+        let wait = wait * (1 << self.failures.saturating_sub(1));
+        self.apart_since.is_some_and(|at| cx.since(at) >= wait)
+    }
+
     fn choose<'a>(&self, cx: &'a Context) -> Option<(IncarnationId, &'a Seated)> {
         let mut distances = BTreeMap::from([(cx.me.region.as_str(), Duration::ZERO)]);
         for process in cx.group.status().processes {
@@ -192,6 +217,7 @@ impl Terms {
                 distances.entry(&fellow.region).or_insert(round_trip);
             }
         }
+        let is_moving = (cx.census.anchored_at).is_some_and(|at| cx.since(at) < SILENT_FOR);
         let ranked = cx.census.members().filter_map(|(&id, node)| {
             let report = node.live_report(cx.now)?;
             let height = report.height.filter(|_| node.is_storing(cx.now))?;
@@ -199,11 +225,18 @@ impl Terms {
             let has_resigned = self.resigned == Some(self.term) && self.sequencer == Some(id);
             let is_willing = !has_resigned && report.refusal != Some(Refusal::Stopping);
             let distance = distances.get(node.slot.region.as_str()).copied();
+            let graph = &cx.census.graph;
+            let is_apart = match graph.majority() {
+                Some(seats) => !seats.contains(node.seat),
+                None => is_moving && graph.is_stuck(node.seat),
+            };
             let rank = (
+                is_apart,
                 node.silence(cx.now) >= SILENT_FOR,
                 self.failed_at.get(&node.slot.node),
                 node.slot.leaving,
                 distance.unwrap_or(Duration::MAX),
+                Reverse(graph.majority().map(|_| graph.degree(node.seat))),
                 Reverse(height),
                 node.silence(cx.now),
             );

@@ -110,6 +110,8 @@ struct News {
     /// The era, and the height that the registry says a majority has stored.
     head: (u32, u64),
     head_moved_at: Option<Duration>,
+    /// When it last had word that a majority answers it, or a peer that answers it last heard of an anchor.
+    reached_at: Option<Duration>,
 }
 
 impl News {
@@ -146,6 +148,10 @@ impl World {
                 &confirmed.stamp
             }
             ToNode::Notice(stamp) => stamp,
+            ToNode::Reach(_) => {
+                news.reached_at = Some(self.now);
+                return Ok(());
+            }
             _ => return Ok(()),
         };
         news.hear((stamp.era, stamp.stored), self.now);
@@ -153,6 +159,12 @@ impl World {
     }
 
     pub(crate) fn see_letter(&mut self, from: Pid, to: Pid, envelope: &Envelope) {
+        if let Message::Pong { .. } = envelope.message {
+            let news = &mut self.oracle.news;
+            let theirs = news.get(&from).and_then(|it| it.head_moved_at);
+            let own = news.entry(to).or_default();
+            own.reached_at = own.reached_at.max(theirs);
+        }
         if let Message::Ask { id, .. } = envelope.message {
             self.oracle.questions += 1;
             let is_revoked = self.revoked_at(from).is_some();
@@ -254,7 +266,7 @@ impl World {
         };
         require!(
             P4Refuse,
-            is_recent(news.confirmed_at) && is_recent(news.head_moved_at),
+            is_recent(news.confirmed_at) && is_recent(news.head_moved_at.max(news.reached_at)),
             "{name} serves, with a confirm from {:?} and an anchor from {:?}",
             news.confirmed_at,
             news.head_moved_at

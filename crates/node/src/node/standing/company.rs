@@ -2,6 +2,7 @@
 //!
 //! An anchor shows only that *some* majority stores blocks, and a node that is cut off from its peers
 //! still hears of it from the registry. So each anchor must meet news that came down the tree.
+//! While no block can be stored, a majority that answers pings will do: see `reaching`.
 
 use std::time::Duration;
 
@@ -25,17 +26,16 @@ pub(crate) struct Company {
     proven_at: Option<Duration>,
     /// Rises with each proof, even while the clock stands still.
     pub proofs: u64,
+    /// Those of them that this node has made itself, of an anchor.
+    pub anchors: u64,
 }
 
 impl Company {
-    pub fn on_spread(&mut self, spread: &Spread, is_own: bool, cx: &Context) {
+    pub fn on_spread(&mut self, spread: &Spread, is_heard: bool, cx: &Context) {
         // † News that only comes in shows nothing: the sequencer must hear this node too.
-        if is_own || cx.view.format < Format::V2 {
+        if cx.view.format < Format::V2 {
             self.fed = Some((spread.term, cx.now));
-        } else if cx
-            .seat
-            .is_some_and(|seat| spread.route.heard.contains(seat))
-        {
+        } else if is_heard {
             self.fed = Some((spread.term, cx.now.saturating_sub(HEARD_FOR)));
         }
     }
@@ -55,11 +55,12 @@ impl Company {
             && fed_term >= term
         {
             (self.anchor, self.fed) = (None, None);
+            self.anchors += 1;
             self.prove(stored_at.min(fed_at));
         }
     }
 
-    fn prove(&mut self, at: Duration) {
+    pub fn prove(&mut self, at: Duration) {
         self.proven_at = self.proven_at.max(Some(at));
         self.proofs += 1;
     }

@@ -1,0 +1,169 @@
+//! What this node does while the tree fails it: it pings its contacts, tells the registry who has
+//! answered, and takes a foster if one offers.
+
+use std::time::Duration;
+
+use kedge_core::{
+    format::Format,
+    ids::IncarnationId,
+    seats::Seats,
+    session::{Links, Reach, ToRegistry},
+};
+
+use super::Node;
+use crate::{Message, Spread, relay::QUIET};
+
+/// Just over the longest round trip, at first.
+const EAGER_PERIOD: Duration = Duration::from_millis(160);
+const EAGER_FOR: Duration = Duration::from_secs(2);
+const PERIOD: Duration = Duration::from_millis(300);
+/// Without trouble, pings only keep the links open.
+const CALM_PERIOD: Duration = Duration::from_secs(20);
+/// The registry joins links that are up to this old.
+const REACH_LAG: Duration = Duration::from_secs(2);
+/// A peer's proof is at most this old when it is made.
+const PEER_LAG: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Reaching {
+    /// The term and the stored height in the last news that moved them and named this node as heard.
+    progress: (u64, u64),
+    progress_at: Duration,
+    /// Since when this node has been short of progress, or of a foster.
+    troubled_since: Option<Duration>,
+    pinged_at: Option<Duration>,
+    /// The majority that the registry last found this node in, and when it was asked.
+    majority: Option<(Seats, Duration)>,
+}
+
+impl Reaching {
+    pub fn on_spread(&mut self, spread: &Spread, is_heard: bool, now: Duration) {
+        if is_heard && (spread.term, spread.stored) > self.progress {
+            (self.progress, self.progress_at) = ((spread.term, spread.stored), now);
+        }
+    }
+
+    pub fn is_stuck(&self, now: Duration) -> bool {
+        self.troubled_since.is_some() && now >= self.progress_at + QUIET
+    }
+
+    pub fn majority(&self, now: Duration) -> Option<&Seats> {
+        let (seats, at) = self.majority.as_ref()?;
+        (now < *at + REACH_LAG).then_some(seats)
+    }
+}
+
+impl Node {
+    pub(super) fn reach_out(&mut self) {
+        if !self.is_company() {
+            return;
+        }
+        let (now, reaching, fostering) = (self.cx.now, &mut self.reaching, &self.relay.fostering);
+        let is_stuck = self.cx.due(reaching.progress_at + QUIET);
+        let (foster, is_needy) = (fostering.foster(), fostering.needs_foster(now));
+        let is_troubled = is_stuck || (is_needy && foster.is_none());
+        if is_troubled != reaching.troubled_since.is_some() {
+            reaching.troubled_since = is_troubled.then_some(now);
+            reaching.pinged_at.take_if(|_| is_troubled);
+        }
+        let period = match reaching.troubled_since {
+            Some(since) if now < since + EAGER_FOR => EAGER_PERIOD,
+            _ if is_troubled || is_needy => PERIOD,
+            _ => CALM_PERIOD,
+        };
+        if reaching
+            .pinged_at
+            .is_some_and(|at| !self.cx.due(at + period))
+        {
+            return;
+        }
+        reaching.pinged_at = Some(now);
+        self.cx.due(now + period);
+        let explores = reaching.majority(now).is_none();
+        let mut peers = match reaching.troubled_since {
+            Some(since) => {
+                let explores = explores && now >= since + QUIET;
+                if is_stuck && now > since {
+                    self.tell_of_links(since);
+                }
+                self.relay.contacts.call(explores, &self.cx)
+            }
+            None if is_needy => Vec::new(),
+            None => {
+                self.relay.contacts.reset();
+                self.relay.contacts.call(false, &self.cx)
+            }
+        };
+        peers.retain(|peer| Some(*peer) != foster);
+        for peer in peers.into_iter().chain(foster) {
+            self.ping(peer);
+        }
+    }
+
+    /// † A node that would not acknowledge, or whose disk may yet show the registry to be behind,
+    /// makes no majority for another.
+    fn is_company(&self) -> bool {
+        self.cx.view.format >= Format::V2
+            && self.may_vote()
+            && self.ledger.as_ref().is_some_and(|ledger| ledger.is_checked)
+    }
+
+    fn tell_of_links(&mut self, since: Duration) {
+        let links = Links {
+            id: self.cx.now.as_micros() as u64,
+            epoch: self.cx.view.epoch,
+            answered: self.relay.contacts.answered(since, &self.cx),
+        };
+        let replica = self.replicas.best(self.cx.now);
+        self.cx.tell_registry(replica, ToRegistry::Links(links));
+    }
+
+    fn ping(&mut self, peer: IncarnationId) {
+        let fostering = &self.relay.fostering;
+        let is_wanted = fostering.foster() == Some(peer) && fostering.is_orphan(self.cx.now);
+        let ping = Message::Ping {
+            id: self.cx.now.as_micros() as u64,
+            wants_news: (self.ledger.as_ref())
+                .filter(|_| is_wanted)
+                .map(|it| it.tip().height),
+        };
+        self.cx.send_to(&peer, ping);
+    }
+
+    pub(super) fn on_ping(&mut self, from: IncarnationId, id: u64, wants_news: Option<u64>) {
+        if self.is_company() {
+            let pong = Message::Pong {
+                id,
+                anchors: self.published.company.anchors,
+                detours: self.relay.fostering.offer(from, wants_news, &mut self.cx),
+            };
+            self.cx.send_to(&from, pong);
+        }
+    }
+
+    pub(super) fn on_pong(
+        &mut self,
+        from: IncarnationId,
+        id: u64,
+        anchors: u64,
+        detours: Option<u8>,
+    ) {
+        let asked_at = Duration::from_micros(id);
+        if let Some(at) = self.relay.contacts.on_answer(&from, asked_at, anchors) {
+            self.published.company.prove(at.saturating_sub(PEER_LAG));
+        }
+        if self.role.sequencer().is_none()
+            && self.relay.fostering.on_offer(from, detours, self.cx.now)
+        {
+            self.ping(from);
+        }
+    }
+
+    pub(super) fn on_reach(&mut self, Reach { id, seats }: Reach) {
+        let asked_at = Duration::from_micros(id);
+        self.published
+            .company
+            .prove(asked_at.saturating_sub(REACH_LAG));
+        self.reaching.majority = Some((seats, asked_at));
+    }
+}

@@ -1,0 +1,110 @@
+//! The few peers that this node pings, to learn whom it can reach when the tree fails it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kedge_core::{
+    ids::IncarnationId,
+    seats::{Seat, Seats},
+};
+
+use super::tree::rank;
+use crate::context::Context;
+
+/// Two in each of three regions, whatever the cluster's size.
+const COUNT: usize = 6;
+/// A far link's two handshakes and a ping. An answer counts for as long.
+const PATIENCE: Duration = Duration::from_millis(700);
+
+#[derive(Default)]
+pub(crate) struct Contacts {
+    peers: BTreeMap<IncarnationId, Contact>,
+    /// How many have been taken from the order since the last reset.
+    taken: usize,
+}
+
+#[derive(Default)]
+struct Contact {
+    /// When the oldest ping that it still owes an answer was sent.
+    owes_since: Option<Duration>,
+    /// When the last ping that it answered was sent, and the anchors that it had seen by then.
+    answered: Option<(Duration, u64)>,
+}
+
+impl Contacts {
+    /// Goes back to the first few, whose links stay warm.
+    pub fn reset(&mut self) {
+        *self = Self::default();
+    }
+
+    /// Replaces those that are silent, and returns whom to ping now. With `explores`, one that
+    /// answers goes too, since a few nodes might know only each other.
+    pub fn call(&mut self, explores: bool, cx: &Context) -> Vec<IncarnationId> {
+        let is_silent = |it: &Contact| it.owes_since.is_some_and(|at| cx.now >= at + PATIENCE);
+        (self.peers).retain(|id, it| cx.seat_of(id).is_some() && !is_silent(it));
+        if explores && self.peers.values().all(|it| it.owes_since.is_none()) {
+            let turn = self.taken.checked_rem(self.peers.len());
+            let leaver = turn.and_then(|turn| self.peers.keys().nth(turn).copied());
+            self.peers.retain(|id, _| Some(*id) != leaver);
+        }
+        if self.peers.len() < COUNT {
+            let order = order(cx);
+            for _ in 0..order.len() {
+                if self.peers.len() < COUNT {
+                    self.peers
+                        .entry(order[self.taken % order.len()])
+                        .or_default();
+                    self.taken += 1;
+                }
+            }
+        }
+        for contact in self.peers.values_mut() {
+            contact.owes_since.get_or_insert(cx.now);
+        }
+        self.peers.keys().copied().collect()
+    }
+
+    /// If the peer has seen a new anchor since its last answer, returns when that one was asked for.
+    pub fn on_answer(
+        &mut self,
+        from: &IncarnationId,
+        asked_at: Duration,
+        anchors: u64,
+    ) -> Option<Duration> {
+        let contact = self.peers.get_mut(from)?;
+        contact.owes_since = None;
+        let (at, before) = contact.answered.replace((asked_at, anchors))?;
+        (anchors > before).then_some(at)
+    }
+
+    /// Those who have answered a recent ping that was sent at or after `since`.
+    pub fn answered(&self, since: Duration, cx: &Context) -> Seats {
+        let since = since.max(cx.now.saturating_sub(PATIENCE));
+        self.seats(|it| it.answered.is_some_and(|(at, _)| at >= since), cx)
+    }
+
+    /// Those to whom a link is probably open.
+    pub fn warm(&self, cx: &Context) -> Seats {
+        self.seats(|it| it.answered.is_some(), cx)
+    }
+
+    fn seats(&self, counts: impl Fn(&Contact) -> bool, cx: &Context) -> Seats {
+        let peers = self.peers.iter().filter(|(_, it)| counts(it));
+        peers.filter_map(|(id, _)| cx.seat_of(id)).collect()
+    }
+}
+
+/// All other processes, with the regions taking turns. Each node has an order of its own.
+fn order(cx: &Context) -> Vec<IncarnationId> {
+    let salt = u32::from(cx.seat.unwrap_or(0)) + 1;
+    let mut others: Vec<_> = cx.view.incarnations().collect();
+    others.retain(|(.., process)| process.id != cx.me);
+    others.sort_by_cached_key(|&(seat, ..)| rank(seat, salt));
+    let mut turns = BTreeMap::<&str, Seat>::new();
+    others.sort_by_cached_key(|(_, slot, _)| {
+        *turns
+            .entry(&slot.region)
+            .and_modify(|turn| *turn += 1)
+            .or_default()
+    });
+    others.iter().map(|(.., process)| process.id).collect()
+}
