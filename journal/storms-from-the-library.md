@@ -58,3 +58,19 @@ a client refused in the first burst never caught up. Three runs of `put_flood` e
 | Also a floor of 32, and a rise of a quarter with each success | 89, 82, 82 | 0.58 to 0.68 |
 
 The last was kept, except that the floor holds only after a write that got in, so that a cluster which takes nothing is hardly asked.
+
+## A retry budget, and silence that is nobody's fault
+
+Each request could have four attempts open, and was retried after a refusal every 20 to 320 ms on every link. So a stall of all nodes
+left four times the backlog, just when they woke.
+
+The usual budget, a share of successful requests, does not fit a fleet whose clients make three requests a second: a fail-over must
+hedge *every* request for a moment. So an extra attempt that wins earns four more. A fail-over then grows its own allowance in a few round
+trips, and a stall, in which nothing wins, gets 8 to 16 extra attempts and then four a second. With 2,000 calls refused for a second, the
+nodes saw under 2,200 requests.
+
+A request that has begun its search may overdraw. Without that, a burst spends all 8 on a spare that died with the first node, and none
+reaches the next region.
+
+The 3 s after which a silent node was replaced also applied when all were silent, so a longer stall cost every client all its links.
+Now silence counts against a node only once another has been answering for a second, or after 12 s.

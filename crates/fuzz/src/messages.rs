@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use kedge_core::{
     attest::{Attestation, Evidence},
+    beacon,
     derive::DeriveRequest,
     frames::{self, Reply, ReplyFrame, Request, RequestFrame, RosterUpdate},
     ids::{Hash, Nonce},
@@ -34,6 +35,11 @@ pub fn messages(input: &[u8]) {
     decode::<PeerMessage>(input);
     decode::<admin::Request>(input);
     decode::<admin::Reply>(input);
+    decode::<beacon::Query>(input);
+    beacon::Query::decode(input);
+    if let Some(answer) = decode::<beacon::Answer>(input) {
+        answer.verify(&KEYS.trust.registry, &KEYS.trust.cluster());
+    }
 }
 
 pub fn message_seeds() -> Vec<Vec<u8>> {

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 
+from ._budget import Budget
 from ._errors import (
     Forbidden,
     KedgeError,
@@ -24,6 +25,9 @@ SOCKET_TIMEOUT = 6.0
 # A server closes a connection that is idle for 75 s.
 _IDLE_SECONDS = 60.0
 _MAX_IDLE_CONNECTIONS = 32
+# Before a retry. It doubles each time.
+_PAUSE = 0.01
+_LONGEST_PAUSE = 0.5
 _REFUSED_CERTIFICATE = (
     "ALERT_UNKNOWN_CA",
     "ALERT_DECRYPT_ERROR",
@@ -55,6 +59,7 @@ class Transport:
         self._idle: list[tuple[float, HTTPConnection]] = []
         self._process = os.getpid()
         self._lock = threading.Lock()
+        self._budget = Budget()
 
     def request(
         self,
@@ -64,18 +69,20 @@ class Transport:
         headers: Mapping[str, str] | None = None,
     ) -> tuple[HTTPResponse, bytes]:
         """A write must carry an idempotency key, since it may be sent more than once."""
-        deadline, pause, in_doubt = time.monotonic() + self._timeout, 0.01, False
+        deadline, pause, in_doubt = time.monotonic() + self._timeout, _PAUSE, False
         while True:
             tried = self._current
             try:
-                return self._attempt(tried, method, target, body, headers or {})
+                answer = self._attempt(tried, method, target, body, headers or {})
+                self._budget.earn(was_retried=pause > _PAUSE)
+                return answer
             except (Unavailable, OutcomeUnknown) as error:
                 in_doubt |= isinstance(error, OutcomeUnknown) and method in (
                     "PUT",
                     "DELETE",
                 )
                 self._move_on(tried)
-                if time.monotonic() + pause > deadline:
+                if not self._await_retry(pause, deadline):
                     raise (OutcomeUnknown if in_doubt else Unavailable)(
                         str(error)
                     ) from None
@@ -85,8 +92,14 @@ class Transport:
                         f"the write may have been applied, and now: {error}"
                     ) from None
                 raise
+            pause = min(2 * pause, _LONGEST_PAUSE)
+
+    def _await_retry(self, pause: float, deadline: float) -> bool:
+        while time.monotonic() + pause <= deadline:
             time.sleep(pause * random.uniform(0.5, 1.0))
-            pause = min(2 * pause, 0.5)
+            if self._budget.spend():
+                return True
+        return False
 
     def lines(self, target: Callable[[], str]) -> Iterator[bytes]:
         """The whole lines of a stream that is opened again, with a new `target`, whenever it ends."""
@@ -160,6 +173,7 @@ class Transport:
         # After a fork, parent and child would read each other's answers.
         if self._process != os.getpid():
             self._process, self._lock = os.getpid(), threading.Lock()
+            self._budget = Budget()
             self.close()
         with self._lock:
             while self._idle:
