@@ -15,13 +15,13 @@ use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use hyper::{Method, Request, body::Incoming, service::service_fn};
 use hyper_util::rt::TokioIo;
-use kedge_client::Client;
-pub use kedge_core::revise::COPIES_FOLDER as DELETED_FOLDER;
-use kedge_front::api::{
+use kedge_api::{
     Response, listen,
     places::{Place, Places},
     render,
 };
+use kedge_client::Client;
+pub use kedge_core::revise::COPIES_FOLDER as DELETED_FOLDER;
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::watch;
 

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use hyper::{body::Incoming, http::request::Parts};
+use kedge_api::{self as api, BodyReader, DeriveJson, Response, Route, render};
 use kedge_client::Watch;
 use kedge_core::{error::Error, frames::Page};
-use kedge_front::api::{self, BodyReader, DeriveJson, Response, Route, render};
 use tokio::{
     sync::{mpsc, watch},
     time::Instant,

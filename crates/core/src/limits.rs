@@ -13,6 +13,8 @@ pub const DEFAULT_KEY_LENGTH: usize = 32;
 pub const MAX_BATCH: usize = 1000;
 pub const MAX_PAGE: usize = 1000;
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
+/// How long a request may wait, in all. It leaves room to send the error within the published 5 s.
+pub const DEADLINE: Duration = Duration::from_millis(4500);
 /// How long, in cluster time, an `Idempotency-Key` is remembered at least.
 pub const IDEMPOTENCY_WINDOW: Duration = Duration::from_secs(15 * 60);
 /// An app may have this many in that window, or as many as it may have secrets if that is more.

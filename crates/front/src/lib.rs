@@ -1,25 +1,17 @@
-//! What a key node shows to the outside: its client port, its metrics port and its audit trail.
+//! A key node's client port: the sockets and protocols in front of [`kedge_service`].
 //!
-//! A request's way: `port` hands its connection to a `lane`, `tls` and `identity` say who calls,
-//! `http` or `framed` parses it, and `client` answers it, after a confirm from `rounds` if it needs one.
+//! A request's way: `port` hands its connection to one thread's `connections`, the `door` lets its
+//! handshake start, `tls` and `identity` say who calls, and `http1`, `http2` or `framed` reads it.
 
-pub mod api;
-mod audit;
-mod client;
+mod connections;
+mod door;
 mod framed;
-mod gather;
-pub mod history;
 mod http;
+mod http1;
+mod http2;
 pub mod identity;
-mod lane;
-mod metrics;
-pub mod monitor;
 mod port;
-mod rounds;
-mod shares;
 mod socket;
 mod tls;
-mod turns;
-mod watch;
 
 pub use port::{Front, Setup};

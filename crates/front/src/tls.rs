@@ -2,7 +2,7 @@
 
 use std::{
     fmt, io,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
 };
 
 use arc_swap::ArcSwapOption;
@@ -12,7 +12,7 @@ use kedge_core::{
     policy::{Caller, Policy},
     trust::TrustRoot,
 };
-use kedge_node::Gate;
+use kedge_service::{Lane, Leasing};
 use rustls::{
     DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme,
     client::danger::HandshakeSignatureValid,
@@ -27,11 +27,7 @@ use rustls::{
 use tokio::net::TcpStream;
 use tokio_rustls::LazyConfigAcceptor;
 
-use crate::{
-    http, identity,
-    rounds::{Leasing, Rounds},
-    socket::Socket,
-};
+use crate::{http1, http2, identity, socket::Socket};
 
 pub type Stream = tokio_rustls::server::TlsStream<Socket>;
 
@@ -65,19 +61,28 @@ impl Tls {
         self.certificate.store(Some(Arc::new(certified.into())));
     }
 
+    /// Nothing dear is done before `turn`, or for a caller that has gone by then.
     pub async fn accept(
         &self,
         stream: TcpStream,
-        gate: &Gate,
-        rounds: &Rounds,
+        turn: impl Future<Output = ()>,
+        lane: &Lane,
     ) -> io::Result<Accepted> {
         let certificate = self
             .certificate
             .load_full()
             .ok_or(io::ErrorKind::NotConnected)?;
         let start = LazyConfigAcceptor::new(Acceptor::default(), Socket::new(stream)).await?;
-        // Anyone can ask. It adds one leaf to a shared round, and only a client gets the result.
-        let leasing = offered_nonce(&start.client_hello()).map(|nonce| rounds.begin_lease(nonce));
+        tokio::select! {
+            biased;
+            () = start.io.closed() => {
+                lane.meters.handshakes_shed.fetch_add(1, Relaxed);
+                return Err(io::ErrorKind::ConnectionAborted.into());
+            }
+            () = turn => {}
+        }
+        let leasing = offered_nonce(&start.client_hello()).map(|nonce| lane.begin_lease(nonce));
+        let gate = &lane.service.gate;
         let policy = gate
             .standing()
             .view
@@ -95,7 +100,7 @@ impl Tls {
             .map_err(io::Error::other)?
             .with_client_cert_verifier(verifier.clone())
             .with_cert_resolver(certificate);
-        config.alpn_protocols = [frames::ALPN, http::ALPN_2, http::ALPN_1]
+        config.alpn_protocols = [frames::ALPN, http2::ALPN, http1::ALPN]
             .map(Vec::from)
             .into();
         // A resumed session would skip the verifier.

@@ -1,11 +1,9 @@
 //! What a plain client controls: a request's head and body, and the URI in its certificate.
 
 use bytes::Bytes;
+use kedge_api::{self as api, Route, render};
 use kedge_core::policy::{UriMapping, UriScheme};
-use kedge_front::{
-    api::{self, Route, render},
-    identity,
-};
+use kedge_front::identity;
 
 use crate::texts;
 

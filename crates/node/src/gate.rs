@@ -44,6 +44,7 @@ pub struct Gate {
     standing: ArcSwap<Standing>,
     time_ms: AtomicU64,
     budget: AtomicI64,
+    refills: AtomicU64,
     /// When, on the host's wall clock, the node's news gets too old. After a pause, clients' threads
     /// can run before the node's own has noticed.
     pub(crate) lapses_ms: AtomicU64,
@@ -52,6 +53,13 @@ pub struct Gate {
     pub(crate) audit_keys: ArcSwap<Vec<AuditKey>>,
     past_blocks: Mutex<Option<PastBlocks>>,
     pub(crate) audit_head: ArcSwapOption<AuditHead>,
+}
+
+/// What is left of [`ANSWER_BUDGET`], and how often it has been refilled.
+#[derive(Debug, Clone, Copy)]
+pub struct Budget {
+    pub refills: u64,
+    pub left: i64,
 }
 
 /// For status and metrics.
@@ -133,6 +141,7 @@ impl Gate {
             standing: ArcSwap::from_pointee(standing),
             time_ms: AtomicU64::new(0),
             budget: AtomicI64::new(0),
+            refills: AtomicU64::new(0),
             lapses_ms: AtomicU64::new(0),
             out_of_touch: AtomicBool::new(false),
             intake: Intake::default(),
@@ -150,6 +159,13 @@ impl Gate {
     /// Cluster time.
     pub fn time_ms(&self) -> u64 {
         self.time_ms.load(SeqCst)
+    }
+
+    pub fn budget(&self) -> Budget {
+        Budget {
+            refills: self.refills.load(SeqCst),
+            left: self.budget.load(SeqCst),
+        }
     }
 
     /// Whether the registry's answers are overdue, so that a confirm would probably wait in vain.
@@ -232,6 +248,7 @@ impl Gate {
 
     pub(crate) fn refill(&self) {
         self.budget.store(ANSWER_BUDGET, SeqCst);
+        self.refills.fetch_add(1, SeqCst);
     }
 
     pub(crate) fn is_budget_low(&self) -> bool {

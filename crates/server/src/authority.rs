@@ -3,13 +3,13 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use kedge_api::monitor::Monitor;
 use kedge_core::{
     attest::{Attestation, Evidence},
     crypto::SigningKey,
     trust::TrustRoot,
     wire,
 };
-use kedge_front::monitor::Monitor;
 use kedge_net::{Badge, BootKey, Charge, Endpoint, Inbox, Network, Peer};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::mpsc;

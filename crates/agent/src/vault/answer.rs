@@ -3,8 +3,8 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use hyper::StatusCode;
+use kedge_api::{Response, render};
 use kedge_core::error::{Code, Error};
-use kedge_front::api::{Response, render};
 use serde::Serialize;
 use serde_json::json;
 

@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use hyper::StatusCode;
+use kedge_api::{Response, render};
 use kedge_client::{Action, Code, Condition, Error, Write};
 use kedge_core::{
     query::{History, Kept, Values},
     revise::Revise,
     write::Outcome,
 };
-use kedge_front::api::{Response, render};
 use serde::Serialize;
 use serde_json::{Value, json};
 

@@ -2,7 +2,7 @@
 //!
 //! No message here quotes a value or the parser's own report, since either may hold a secret.
 
-use kedge_front::api::without_bom;
+use kedge_api::without_bom;
 use serde_json::{Value, value::RawValue};
 
 use super::{

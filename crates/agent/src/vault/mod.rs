@@ -14,8 +14,8 @@ use answer::{Answer, invalid, unsupported};
 pub(crate) use copies::Copies;
 use fields::Fields;
 use hyper::{body::Incoming, http::request::Parts};
+use kedge_api::{Response, check_coding, decode_path, decode_query};
 use kedge_core::{limits, revise::Revise};
-use kedge_front::api::{Response, check_coding, decode_path, decode_query};
 pub(crate) use system::is_public;
 
 use crate::{backend::Backend, native::read_body};

@@ -3,7 +3,7 @@
 use std::time::UNIX_EPOCH;
 
 use hyper::{StatusCode, http::request::Parts};
-use kedge_front::api::render;
+use kedge_api::render;
 use serde_json::json;
 
 use super::answer::{self, Answer, unsupported};

@@ -1,10 +1,6 @@
 //! What each frame is answered with, at once or when its round has come.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-    time::SystemTime,
-};
+use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use futures_util::{
@@ -13,54 +9,37 @@ use futures_util::{
     stream::FuturesUnordered,
 };
 use kedge_core::{
+    audit::Verb,
     derive::DeriveRequest,
     error::{Code, Error},
     frames::{self, Change, Reply, ReplyFrame, Request, RequestFrame},
-    limits,
     query::Query,
-    status::Refusal,
-    view::{SlotState, View},
 };
-use kedge_node::Keys;
-use rand::seq::SliceRandom as _;
-use tokio::time::Instant;
+use kedge_service::{Call, Client, Grant, Held, Leasing, Op, Watch, Writer};
 
-use crate::{
-    api::DEADLINE,
-    client::{Client, check_lease},
-    metrics::Op,
-    rounds::{Leasing, Need},
-    shares::Held,
-    watch::Watch,
-};
-
-/// The most leased derives that share one check of the caller. Each check spends that many of the
-/// node's answers, so it starts at one and doubles.
-const MAX_GRANT: usize = 64;
+use super::TURN_BYTES;
 
 pub struct Answers<'a> {
     pub out: Vec<u8>,
+    /// For the long replies in `out`.
+    pub held: Vec<Held>,
     pub pending: FuturesUnordered<BoxFuture<'a, Done>>,
     client: &'a Arc<Client>,
     watches: HashMap<u64, AbortHandle>,
-    keys: Vec<u8>,
+    key: Vec<u8>,
     /// Begun during the handshake, and not yet asked for.
     leasing: Option<Leasing>,
 }
 
-/// Leave to derive a few more keys, for the frames of one read.
-pub struct Grant<'a> {
-    keys: Keys<'a>,
-    epoch: u64,
-    size: usize,
-    left: usize,
-    /// Read once for all the frames that arrived together.
-    unix_ms: u64,
+#[derive(Clone, Copy)]
+pub struct Asked {
+    pub id: u64,
+    pub op: Op,
+    pub call: Call,
 }
 
 pub struct Done {
-    id: u64,
-    op: Op,
+    asked: Asked,
     result: Result<Later, Error>,
 }
 
@@ -73,175 +52,175 @@ enum Later {
     Cancelled,
 }
 
+impl Asked {
+    pub fn of(frame: &RequestFrame<'_>) -> Self {
+        Self {
+            id: frame.id,
+            op: op_of(&frame.request),
+            call: Call::new(frame.epoch),
+        }
+    }
+}
+
 impl<'a> Answers<'a> {
     pub fn new(client: &'a Arc<Client>, leasing: Option<Leasing>) -> Self {
         let mut answers = Self {
             out: Vec::new(),
+            held: Vec::new(),
             pending: FuturesUnordered::new(),
             client,
             watches: HashMap::new(),
-            keys: Vec::new(),
+            key: Vec::new(),
             leasing,
         };
         if answers.leasing.is_some() {
-            answers.reply(0, Reply::Directions(directions(client)));
+            answers.reply(0, Reply::Directions(client.directions()));
         }
         answers
     }
 
-    /// `bytes` is the frame as it came. Without a turn, only what keeps the client alive is answered.
-    pub fn answer(
-        &mut self,
-        frame: RequestFrame<'_>,
-        bytes: &[u8],
-        turn: &Result<(), Error>,
-        arrived: Instant,
-        grant: &mut Option<Grant<'a>>,
-    ) {
-        let RequestFrame { id, epoch, request } = frame;
-        let (client, op) = (self.client, op_of(&request));
-        let answered = match &request {
+    /// `bytes` is the frame as it came.
+    pub fn answer(&mut self, frame: RequestFrame<'_>, bytes: &[u8], grant: &mut Option<Grant<'a>>) {
+        let (client, asked, id) = (self.client, Asked::of(&frame), frame.id);
+        let answered = match &frame.request {
+            Request::Derive(request) => self.derive_leased(asked, request, grant),
             Request::Cancel => return self.cancel(id),
-            Request::Ping => client
-                .lane
-                .shared
-                .gate
-                .authorize(&client.caller)
-                .map(|_| self.reply(id, Reply::Pong))
+            Request::Ping => (client.ping())
+                .map(|()| self.reply(id, Reply::Pong))
                 .map(Some),
-            Request::Status => client
-                .status()
+            Request::Status => (client.status())
                 .map(|status| self.reply(id, Reply::Status(&status.to_string())))
                 .map(Some),
-            Request::Lease { .. } => Ok(None),
-            _ if turn.is_err() => turn.clone().map(Some),
-            Request::Derive(request) => self.derive_leased(id, epoch, &[*request], grant),
-            Request::Batch(requests) => self.derive_leased(id, epoch, requests, grant),
             Request::Watch { .. } if self.watches.contains_key(&id) => {
                 Err(Error::new(Code::Invalid, "a watch has this id already"))
             }
             _ => Ok(None),
         };
-        match answered {
-            Ok(Some(())) => client.answered(op, None),
-            Ok(None) => match client.hold(2 * bytes.len()) {
-                Ok(held) => self.defer(RequestFrame { id, epoch, request }, bytes, held, arrived),
-                Err(error) => self.fail(id, op, error),
-            },
-            Err(error) => self.fail(id, op, error),
-        }
+        self.conclude(answered, asked, frame.request, bytes);
     }
 
-    pub fn finish(&mut self, Done { id, op, result }: Done) {
-        match result {
-            Ok(Later::Reply(reply)) => self.reply(id, *reply),
-            Ok(Later::Keys(keys)) => self.reply(id, Reply::Keys(&keys)),
-            Ok(Later::Secret(version, value)) => self.reply(
-                id,
-                Reply::Secret {
-                    version,
-                    value: &value,
-                },
-            ),
-            Ok(Later::Changes(changes, through, watch)) => {
-                self.reply(id, Reply::Changes { changes, through });
-                return self.follow(id, async { Ok(watch) });
-            }
-            Ok(Later::Cancelled) => return,
+    /// A batch may pause for other apps. The connection reads nothing meanwhile.
+    pub async fn answer_batch(&mut self, frame: RequestFrame<'_>, bytes: &[u8]) {
+        let asked = Asked::of(&frame);
+        let answered = match &frame.request {
+            Request::Batch(requests) => self.batch_leased(asked, requests).await,
+            _ => Ok(None),
+        };
+        self.conclude(answered, asked, frame.request, bytes);
+    }
+
+    pub fn finish(&mut self, Done { asked, result }: Done) {
+        let (id, start) = (asked.id, self.out.len());
+        let watch = result.and_then(|later| {
+            let watch = self.reply_later(id, later);
+            self.hold_reply(start).map(|()| watch)
+        });
+        match watch {
+            Ok(Some(watch)) => self.follow(asked, async { Ok(watch) }),
+            Ok(None) if asked.op == Op::Watch => {}
+            Ok(None) => self.client.answered(asked.op, asked.call, None),
             Err(error) => {
-                if op == Op::Watch {
+                if asked.op == Op::Watch {
                     self.watches.remove(&id);
                 }
-                return self.fail(id, op, error);
+                self.fail(asked, error);
             }
         }
-        self.client.answered(op, None);
     }
 
     pub fn reply(&mut self, id: u64, reply: Reply<'_>) {
         frames::encode(&ReplyFrame { id, reply }, &mut self.out);
     }
 
-    pub fn fail(&mut self, id: u64, op: Op, error: Error) {
-        self.client.answered(op, Some(&error));
+    pub fn fail(&mut self, Asked { id, op, call }: Asked, error: Error) {
+        self.client.answered(op, call, Some(&error));
         self.reply(id, Reply::Error(error));
     }
 
-    /// `None` if it needs a confirm: the client has no lease, or one newer than this node's view.
-    fn derive_leased(
-        &mut self,
-        id: u64,
-        epoch: u64,
-        requests: &[DeriveRequest<'_>],
-        grant: &mut Option<Grant<'a>>,
-    ) -> Result<Option<()>, Error> {
-        let (client, count) = (self.client, requests.len());
-        if count > limits::MAX_BATCH {
-            return Err(Error::new(
-                Code::Invalid,
-                "a batch has at most 1,000 requests",
-            ));
-        }
-        if epoch == 0 {
-            return Ok(None);
-        }
-        let grant = match grant {
-            Some(grant) if grant.epoch == epoch && grant.left >= count => grant,
-            _ => {
-                let (size, unix_ms) = match grant.take() {
-                    Some(spent) => (MAX_GRANT.min(2 * spent.size), spent.unix_ms),
-                    None => (
-                        1,
-                        SystemTime::UNIX_EPOCH
-                            .elapsed()
-                            .unwrap_or_default()
-                            .as_millis() as u64,
-                    ),
-                };
-                let (gate, size) = (&client.lane.shared.gate, size.max(count));
-                let Some(keys) = gate.leased(&client.caller, epoch, size, unix_ms)? else {
-                    return Ok(None);
-                };
-                grant.insert(Grant {
-                    keys,
-                    epoch,
-                    size,
-                    left: size,
-                    unix_ms,
-                })
+    /// Returns the watch, if the reply is from one that goes on.
+    fn reply_later(&mut self, id: u64, later: Later) -> Option<Box<Watch>> {
+        match later {
+            Later::Reply(reply) => self.reply(id, *reply),
+            Later::Keys(keys) => self.reply(id, Reply::Keys(&keys)),
+            Later::Secret(version, ref value) => self.reply(id, Reply::Secret { version, value }),
+            Later::Changes(changes, through, watch) => {
+                self.reply(id, Reply::Changes { changes, through });
+                return Some(watch);
             }
-        };
-        grant.left -= count;
-        self.keys.clear();
-        let derived = client.derive(&grant.keys, requests.iter().copied(), &mut self.keys);
-        if derived.is_ok() {
-            frames::encode(
-                &ReplyFrame {
-                    id,
-                    reply: Reply::Keys(&self.keys),
-                },
-                &mut self.out,
-            );
+            Later::Cancelled => {}
         }
-        if self.keys.capacity() > *limits::KEY_LENGTHS.end() {
-            self.keys = Vec::new();
-        }
-        derived.map(Some)
+        None
     }
 
-    fn defer(&mut self, frame: RequestFrame<'_>, bytes: &[u8], held: Held, arrived: Instant) {
-        let RequestFrame { id, epoch, request } = frame;
-        let (client, op) = (self.client, op_of(&request));
-        let deadline = arrived + DEADLINE;
-        client.charge(1);
+    /// Takes the reply at `start` back, if it is long and the app has no memory for it.
+    fn hold_reply(&mut self, start: usize) -> Result<(), Error> {
+        let bytes = self.out.len() - start;
+        if bytes > TURN_BYTES {
+            let held = self.client.hold(bytes);
+            self.held
+                .push(held.inspect_err(|_| self.out.truncate(start))?);
+        }
+        Ok(())
+    }
+
+    /// `Ok(None)` is a request that must wait.
+    fn conclude(
+        &mut self,
+        answered: Result<Option<()>, Error>,
+        asked: Asked,
+        request: Request<'_>,
+        bytes: &[u8],
+    ) {
+        let keys = match (&answered, &request) {
+            (Ok(None), Request::Batch(requests)) => Client::key_bytes(requests),
+            _ => 0,
+        };
+        match answered {
+            Ok(Some(())) => self.client.answered(asked.op, asked.call, None),
+            Ok(None) => match self.client.hold(2 * bytes.len() + keys) {
+                Ok(held) => self.defer(asked, request, bytes, held),
+                Err(error) => self.fail(asked, error),
+            },
+            Err(error) => self.fail(asked, error),
+        }
+    }
+
+    fn derive_leased(
+        &mut self,
+        Asked { id, call, .. }: Asked,
+        request: &DeriveRequest<'_>,
+        grant: &mut Option<Grant<'a>>,
+    ) -> Result<Option<()>, Error> {
+        self.key.clear();
+        let derived = (self.client).derive_leased(request, call.lease, grant, &mut self.key)?;
+        let reply = Reply::Keys(&self.key);
+        Ok(derived.map(|()| frames::encode(&ReplyFrame { id, reply }, &mut self.out)))
+    }
+
+    async fn batch_leased(
+        &mut self,
+        Asked { id, call, .. }: Asked,
+        requests: &[DeriveRequest<'_>],
+    ) -> Result<Option<()>, Error> {
+        let bytes = Client::key_bytes(requests);
+        let held = (bytes > TURN_BYTES).then(|| self.client.hold(bytes));
+        let (held, mut keys) = (held.transpose()?, Vec::with_capacity(bytes));
+        let derived = (self.client).derive_batch_leased(requests, call.lease, &mut keys);
+        Ok(derived.await?.map(|()| {
+            self.held.extend(held);
+            self.reply(id, Reply::Keys(&keys));
+        }))
+    }
+
+    fn defer(&mut self, asked: Asked, request: Request<'_>, bytes: &[u8], held: Held) {
+        let (client, call) = (self.client, asked.call);
         let boxed = |reply| Later::Reply(Box::new(reply));
         match request {
             Request::Get { name, which } => {
                 let name = name.to_owned();
-                self.push(id, op, async move {
+                self.push(asked, async move {
                     let _held = held;
-                    let (version, value) = client.get(&name, which, deadline).await?;
-                    check_view(client, epoch)?;
+                    let (version, value) = client.get(&name, which, call).await?;
                     Ok(Later::Secret(version, value))
                 });
             }
@@ -251,66 +230,47 @@ impl<'a> Answers<'a> {
                 limit,
             } => {
                 let (prefix, after) = (prefix.to_owned(), after.map(String::from));
-                self.push(id, op, async move {
+                self.push(asked, async move {
                     let _held = held;
-                    let page = client
-                        .list(&prefix, after.as_deref(), limit, deadline)
-                        .await?;
-                    check_view(client, epoch)?;
+                    let page = client.list(&prefix, after.as_deref(), limit, call).await?;
                     Ok(boxed(Reply::Page(page)))
                 });
             }
-            Request::Query(query) => self.push(id, op, async move {
+            Request::Query(query) => self.push(asked, async move {
                 let _held = held;
-                let found = client.query(&query, deadline).await?;
-                check_view(client, epoch)?;
-                Ok(boxed(Reply::Found(found)))
+                Ok(boxed(Reply::Found(client.query(&query, call).await?)))
             }),
-            Request::Write {
-                id: write_id,
-                write,
-            } => self.push(id, op, async move {
+            Request::Write { id, write } => self.push(asked, async move {
                 write.check()?;
-                let lease = (epoch > 0).then_some(epoch);
-                let floor = client
-                    .may_write(&write.name, op == Op::Delete, lease)
-                    .await?;
-                let outcome = client
-                    .write(write, floor, (Some(write_id), None), held, deadline)
+                let writing = client.begin_write(Verb::of(&write.action), &write.name, call);
+                let outcome = writing
+                    .await?
+                    .finish(write, Writer::Library(id), held)
                     .await?;
                 Ok(boxed(Reply::Written(outcome)))
             }),
             Request::Lease { nonce, roster } => {
-                let begun = self.leasing.take().filter(|begun| begun.nonce == nonce);
-                self.push(id, op, async move {
-                    let (_held, lane) = (held, &client.lane);
-                    // A new client can do nothing until it has a lease, so it had better try elsewhere.
-                    if roster.is_none() && lane.shared.gate.is_out_of_touch() {
-                        return Err(Refusal::NoRegistry.into());
-                    }
-                    let leasing = begun.unwrap_or_else(|| lane.rounds.begin_lease(nonce));
-                    let (lease, roster) = lane.rounds.lease(leasing, roster).await?;
-                    lane.shared.gate.authorize(&client.caller)?;
+                let begun = self.leasing.take();
+                self.push(asked, async move {
+                    let _held = held;
+                    let (lease, roster) = client.lease(nonce, roster, begun).await?;
                     Ok(boxed(Reply::Lease { lease, roster }))
                 });
             }
             Request::Watch { prefix, after } => {
-                client.answered(op, None);
-                let start = Watch::start(client.clone(), prefix.to_owned(), after);
-                self.follow(id, async move {
+                client.answered(asked.op, call, None);
+                let start = Watch::start(client.clone(), prefix.to_owned(), after, call);
+                self.follow(asked, async move {
                     let _held = held;
-                    let watch = start.await?;
-                    check_view(client, epoch)?;
-                    Ok(Box::new(watch))
+                    start.await.map(Box::new)
                 });
             }
             _ => {
                 let bytes = bytes.to_vec();
-                self.push(id, op, async move {
+                self.push(asked, async move {
                     let _held = held;
-                    derive_confirmed(client, &bytes, deadline)
-                        .await
-                        .map(Later::Keys)
+                    let keys = client.derive(&derives_of(&bytes)?, call).await?;
+                    Ok(Later::Keys(keys))
                 });
             }
         }
@@ -318,33 +278,28 @@ impl<'a> Answers<'a> {
 
     fn push(
         &mut self,
-        id: u64,
-        op: Op,
+        asked: Asked,
         answer: impl Future<Output = Result<Later, Error>> + Send + 'a,
     ) {
         self.pending
-            .push(Box::pin(answer.map(move |result| Done { id, op, result })));
+            .push(Box::pin(answer.map(move |result| Done { asked, result })));
     }
 
     /// Waits for a watch's next reply.
     fn follow(
         &mut self,
-        id: u64,
+        asked: Asked,
         watch: impl Future<Output = Result<Box<Watch>, Error>> + Send + 'a,
     ) {
         let (cancel, cancelled) = AbortHandle::new_pair();
-        self.watches.insert(id, cancel);
+        self.watches.insert(asked.id, cancel);
         let next = async {
             let mut watch = watch.await?;
             let (changes, through) = watch.next().await?;
             Ok(Later::Changes(changes, through, watch))
         };
         let next = Abortable::new(next, cancelled);
-        self.push(
-            id,
-            Op::Watch,
-            next.map(|next| next.unwrap_or(Ok(Later::Cancelled))),
-        );
+        self.push(asked, next.map(|next| next.unwrap_or(Ok(Later::Cancelled))));
     }
 
     fn cancel(&mut self, id: u64) {
@@ -354,53 +309,13 @@ impl<'a> Answers<'a> {
     }
 }
 
-async fn derive_confirmed(
-    client: &Client,
-    bytes: &[u8],
-    deadline: Instant,
-) -> Result<Vec<u8>, Error> {
-    let mut round = client.confirmed_turn(Need::View, 1 + bytes.len() as u64 / 64);
-    let permit = round.permit_by(deadline).await?;
-    let frame = frames::decode::<RequestFrame>(bytes).ok().flatten();
-    let (epoch, requests) = match frame.map(|(frame, _)| (frame.epoch, frame.request)) {
-        Some((epoch, Request::Derive(request))) => (epoch, vec![request]),
-        Some((epoch, Request::Batch(requests))) => (epoch, requests),
-        _ => return Err(Error::new(Code::Invalid, "this frame is not a derive")),
-    };
-    check_lease(epoch, permit.epoch)?;
-    let mut keys = Vec::new();
-    client.derive(
-        &permit.keys(&client.caller, requests.len())?,
-        requests.into_iter(),
-        &mut keys,
-    )?;
-    Ok(keys)
-}
-
-/// Another member of each region, at random. A node that refuses all else still gives these.
-fn directions(client: &Client) -> Vec<String> {
-    let gate = &client.lane.shared.gate;
-    let standing = gate.standing();
-    let may_ask = |view: &&View| {
-        view.policy
-            .authorize(&client.caller, gate.time_ms())
-            .is_ok()
-    };
-    let view = standing.view.as_deref().filter(may_ask);
-    let mut others: Vec<_> = (view.into_iter().flat_map(View::incarnations))
-        .filter(|(_, slot, _)| slot.state == SlotState::Member && slot.node != gate.node)
-        .collect();
-    others.shuffle(&mut rand::rng());
-    let mut regions = HashSet::new();
-    others.retain(|(_, slot, _)| regions.insert(&slot.region));
-    let others = others.iter().take(frames::MAX_DIRECTIONS);
-    others
-        .map(|(.., node)| node.client_address.clone())
-        .collect()
-}
-
-fn check_view(client: &Client, leased_epoch: u64) -> Result<(), Error> {
-    check_lease(leased_epoch, client.lane.shared.gate.standing().epoch())
+fn derives_of(frame: &[u8]) -> Result<Vec<DeriveRequest<'_>>, Error> {
+    let frame = frames::decode::<RequestFrame>(frame).ok().flatten();
+    match frame.map(|(frame, _)| frame.request) {
+        Some(Request::Derive(request)) => Ok(vec![request]),
+        Some(Request::Batch(requests)) => Ok(requests),
+        _ => Err(Error::new(Code::Invalid, "this frame is not a derive")),
+    }
 }
 
 fn op_of(request: &Request<'_>) -> Op {

@@ -6,31 +6,27 @@ mod answers;
 use std::{io, pin::pin, sync::Arc};
 
 use futures_util::{FutureExt as _, StreamExt as _};
+use kedge_api::listen;
 use kedge_core::{
-    error::Error,
-    frames::{self, Reply, RequestFrame},
+    frames::{self, Reply, Request, RequestFrame},
     wire,
 };
+use kedge_service::{Call, Client, Held, Leasing, Op, Order, turns};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
-    time::{Instant, timeout},
+    time::timeout,
 };
 
-use self::answers::Answers;
-use crate::{
-    api::{DEADLINE, listen},
-    client::{Client, Order, STALL_TIMEOUT},
-    metrics::Op,
-    rounds::Leasing,
-    shares::Held,
-    tls::Stream,
-};
+use self::answers::{Answers, Asked};
+use crate::{socket::STALL_TIMEOUT, tls::Stream};
 
 /// What a quiet connection keeps of each buffer.
 const IDLE_BUFFER_BYTES: usize = 2 << 10;
 /// The most that is read, or gathered for a write, in one turn. A longer frame needs memory from
 /// its app's share.
 const TURN_BYTES: usize = 32 << 10;
+/// About 30 µs of leased derives.
+const FRAMES_BETWEEN_PAUSES: usize = 128;
 const PREFIX_BYTES: usize = size_of::<u32>();
 
 pub async fn serve(stream: Box<Stream>, client: Arc<Client>, leasing: Option<Leasing>) {
@@ -80,18 +76,14 @@ impl Connection<'_> {
                 self.answers.finish(done);
             }
             self.send().await?;
+            turns::pause().await;
         }
         Ok(())
     }
 
     async fn answer_input(&mut self) -> io::Result<()> {
         loop {
-            let arrived = Instant::now();
-            let turn = self
-                .client
-                .turn(self.input.len() as u64 / 64, arrived + DEADLINE)
-                .await;
-            let used = self.answer_frames(&turn, arrived)?;
+            let used = self.answer_frames().await?;
             self.input.drain(..used);
             if self.answers.out.len() >= TURN_BYTES {
                 self.send().await?;
@@ -102,12 +94,7 @@ impl Connection<'_> {
             };
             let held = timeout(STALL_TIMEOUT, self.read_long_frame(length));
             if let Some(_held) = Box::pin(held).await?? {
-                let arrived = Instant::now();
-                let turn = self
-                    .client
-                    .turn(length as u64 / 256, arrived + DEADLINE)
-                    .await;
-                self.answer_frames(&turn, arrived)?;
+                self.answer_frames().await?;
             }
             self.input = Vec::new();
             return Ok(());
@@ -115,20 +102,24 @@ impl Connection<'_> {
     }
 
     /// Stops when it is time to write. Returns how many bytes it used.
-    fn answer_frames(&mut self, turn: &Result<(), Error>, arrived: Instant) -> io::Result<usize> {
-        let (mut used, mut grant) = (0, None);
+    async fn answer_frames(&mut self) -> io::Result<usize> {
+        let (mut used, mut count, mut grant) = (0, 0usize, None);
         while self.answers.out.len() < TURN_BYTES
             && let Some((frame, length)) =
                 frames::decode::<RequestFrame>(&self.input[used..]).map_err(io::Error::other)?
         {
-            self.answers.answer(
-                frame,
-                &self.input[used..][..length],
-                turn,
-                arrived,
-                &mut grant,
-            );
-            used += length;
+            let bytes = &self.input[used..][..length];
+            (used, count) = (used + length, count + 1);
+            if let Request::Batch(_) = frame.request {
+                grant = None;
+                Box::pin(self.answers.answer_batch(frame, bytes)).await;
+            } else {
+                self.answers.answer(frame, bytes, &mut grant);
+            }
+            if count.is_multiple_of(FRAMES_BETWEEN_PAUSES) {
+                grant = None;
+                turns::pause().await;
+            }
         }
         if used > 0 {
             self.client.touch();
@@ -157,7 +148,8 @@ impl Connection<'_> {
                     wire::decode_prefix(&self.input[PREFIX_BYTES..]).map_err(io::Error::other)?;
                 let mut rest = (&mut self.stream).take((length - have) as u64);
                 tokio::io::copy(&mut rest, &mut tokio::io::sink()).await?;
-                self.answers.fail(id, Op::Other, error);
+                let (op, call) = (Op::Other, Call::new(0));
+                self.answers.fail(Asked { id, op, call }, error);
                 Ok(None)
             }
         }
@@ -169,19 +161,9 @@ impl Connection<'_> {
         if out.is_empty() {
             return Ok(());
         }
-        // These answers exist already. Without memory for them, the client gets no time to be slow.
-        let held = (out.len() > 2 * TURN_BYTES).then(|| self.client.hold(out.len()));
-        let patience = if matches!(held, Some(Err(_))) {
-            STALL_TIMEOUT / 10
-        } else {
-            STALL_TIMEOUT
-        };
-        let write = async {
-            self.stream.write_all(out).await?;
-            self.stream.flush().await
-        };
-        timeout(patience, write).await??;
-        self.client.charge(5);
+        self.stream.write_all(out).await?;
+        self.stream.flush().await?;
+        self.answers.held.clear();
         out.clear();
         out.shrink_to(2 * TURN_BYTES);
         Ok(())

@@ -15,11 +15,12 @@ mod log;
 use std::{net::SocketAddr, num::NonZeroUsize, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use kedge_api::monitor::Monitor;
 use kedge_core::{
     attest::{Enclave, Role},
     ids::{NodeId, Nonce},
 };
-use kedge_front::{Front, monitor::Monitor};
+use kedge_front::Front;
 use kedge_net::{Badge, Endpoint, Network};
 use kedge_node::{Event, Node, Setup};
 use kedge_store::FsDisk;

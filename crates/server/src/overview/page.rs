@@ -3,7 +3,7 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use arc_swap::ArcSwapOption;
-use kedge_front::monitor::Monitor;
+use kedge_api::monitor::Monitor;
 use kedge_registry::admin::Status;
 use prometheus_client::{
     collector::Collector,

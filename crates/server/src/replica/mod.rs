@@ -12,13 +12,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use kedge_api::monitor::Monitor;
 use kedge_core::{
     attest::{Enclave, Role},
     format::Format,
     ids::Nonce,
     trust::RegistryRoot,
 };
-use kedge_front::monitor::Monitor;
 use kedge_net::{Badge, Network};
 use kedge_registry::{Config, Registry, StartError};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};

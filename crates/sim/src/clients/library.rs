@@ -20,7 +20,7 @@ use kedge_core::{
     limits::{DEFAULT_KEY_LENGTH, MAX_PAGE},
     write::Outcome,
 };
-use kedge_front::history::Changes;
+use kedge_service::history::Changes;
 use kedge_store::Page;
 use rand::{CryptoRng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -17,7 +17,7 @@ use kedge_core::{
     policy::Caller,
     write::{Outcome, Write, WriteId},
 };
-use kedge_front::history::Changes;
+use kedge_service::history::Changes;
 use kedge_store::Page;
 pub(crate) use library::CERTIFICATE;
 use library::{LIBRARY_CLIENT, Library};

@@ -10,10 +10,10 @@ use kedge_core::{
     log::Header,
     status::Refusal,
 };
-use kedge_front::history::History;
 use kedge_node::{
     Answer, Ask, Envelope, Event as NodeEvent, Gate, Job, Message, Node, Output, Setup,
 };
+use kedge_service::history::History;
 
 use super::{
     Ending, Event, Input, Pid, Process, World, network::REGIONS, process::Program, replica::decode,

@@ -9,7 +9,7 @@ use hyper_util::rt::TokioIo;
 use prometheus_client::{encoding::text, registry::Registry};
 use tokio::{net::TcpListener, time::timeout};
 
-use crate::api::{Rejection, Response, listen, places::Places, render};
+use crate::{Rejection, Response, listen, places::Places, render};
 
 /// Far more than probes and scrapers need, and few enough to leave files for clients. Beyond it
 /// the oldest goes, or silent connections could make a load balancer drop every node.

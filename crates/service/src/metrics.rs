@@ -6,6 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use kedge_core::error::Code;
@@ -21,7 +22,13 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::{lane::Lane, port::Shared};
+use crate::{Service, shares::Pool, turns::Turns};
+
+/// For requests in progress and answers not yet sent. Holds 25,000 small requests, which is more
+/// than a thread can answer in the longest round trip.
+const MEMORY_BYTES: usize = 64 << 20;
+const DERIVE_ON_TIME: Duration = Duration::from_millis(250);
+const OTHER_ON_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Op {
@@ -58,12 +65,20 @@ const RESULTS: [&str; Code::OutcomeUnknown as usize + 2] = [
 
 /// One lane's, so that no two threads write to a counter.
 #[derive(Default)]
-pub struct Counts {
+pub struct Meters {
+    pub(crate) turns: Arc<Turns>,
+    pub(crate) memory: Memory,
     requests: [[AtomicU64; RESULTS.len()]; OPS.len()],
+    /// Too slow, or failed for no fault of their app's.
+    late: [AtomicU64; OPS.len()],
+    pub(crate) cold_reads: AtomicU64,
+    pub handshakes_shed: AtomicU64,
     pub handshakes: AtomicU64,
     pub handshakes_failed: AtomicU64,
-    pub connections_refused: AtomicU64,
+    pub(crate) connections_refused: AtomicU64,
 }
+
+pub struct Memory(pub Pool);
 
 pub struct Timings {
     pub confirm: Histogram,
@@ -76,10 +91,25 @@ impl Op {
     }
 }
 
-impl Counts {
-    pub fn count(&self, op: Op, failure: Option<Code>) {
+impl Meters {
+    pub(crate) fn count(&self, op: Op, waited: Duration, failure: Option<Code>) {
         self.requests[op as usize][failure.map_or(0, |code| code as usize + 1)]
             .fetch_add(1, Relaxed);
+        let is_late = match (op, failure) {
+            (Op::Watch | Op::Status | Op::Other, _) | (_, Some(Code::Overloaded)) => false,
+            (_, Some(Code::Unavailable | Code::OutcomeUnknown)) => true,
+            (Op::Derive | Op::Batch, _) => waited > DERIVE_ON_TIME,
+            _ => waited > OTHER_ON_TIME,
+        };
+        if is_late {
+            self.late[op as usize].fetch_add(1, Relaxed);
+        }
+    }
+}
+
+impl Default for Memory {
+    fn default() -> Self {
+        Self(Pool::new(MEMORY_BYTES))
     }
 }
 
@@ -93,8 +123,8 @@ impl Default for Timings {
     }
 }
 
-pub fn register(registry: &mut Registry, shared: Arc<Shared>, lanes: Arc<[Arc<Lane>]>) {
-    let Timings { confirm, write } = &shared.timings;
+pub fn register(registry: &mut Registry, service: Arc<Service>) {
+    let Timings { confirm, write } = &service.timings;
     registry.register(
         "confirm_seconds",
         "How long clients' rounds waited for a confirm",
@@ -105,20 +135,17 @@ pub fn register(registry: &mut Registry, shared: Arc<Shared>, lanes: Arc<[Arc<La
         "How long forwarded writes waited for their outcome",
         write.clone(),
     );
-    registry.register_collector(Box::new(Node { shared, lanes }));
+    registry.register_collector(Box::new(Node { service }));
 }
 
 struct Node {
-    shared: Arc<Shared>,
-    lanes: Arc<[Arc<Lane>]>,
+    service: Arc<Service>,
 }
 
 impl Node {
-    fn sum(&self, counter: impl Fn(&Counts) -> &AtomicU64) -> u64 {
-        self.lanes
-            .iter()
-            .map(|lane| counter(&lane.counts).load(Relaxed))
-            .sum()
+    fn sum(&self, counter: impl Fn(&Meters) -> &AtomicU64) -> u64 {
+        let lanes = self.service.meters.iter();
+        lanes.map(|meters| counter(meters).load(Relaxed)).sum()
     }
 
     fn encode_requests(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
@@ -137,6 +164,14 @@ impl Node {
             }
         }
 
+        let help = "Requests that took too long here, or failed for no fault of their app's.";
+        let mut late =
+            encoder.encode_descriptor("requests_late", help, None, MetricType::Counter)?;
+        for (op, op_name) in OPS.into_iter().enumerate() {
+            let count = self.sum(|counts| &counts.late[op]);
+            late.encode_family(&[("op", op_name)])?
+                .encode_counter::<NoLabelSet, _, u64>(&count, None)?;
+        }
         Ok(())
     }
 
@@ -160,11 +195,21 @@ impl Node {
             self.sum(|counts| &counts.handshakes_failed),
         )?;
         counter(
+            "handshakes_shed",
+            "Handshakes given up on while they waited for their turn.",
+            self.sum(|counts| &counts.handshakes_shed),
+        )?;
+        counter(
+            "cold_reads",
+            "Reads that had to wait for the disk.",
+            self.sum(|counts| &counts.cold_reads),
+        )?;
+        counter(
             "connections_refused",
             "Connections past their app's share.",
             self.sum(|counts| &counts.connections_refused),
         )?;
-        let (trail, node) = (&self.shared.trail, &self.shared.gate.counters);
+        let (trail, node) = (&self.service.trail, &self.service.gate.counters);
         counter("audit_records", "Audit records made.", trail.records())?;
         counter(
             "audit_records_lost",
@@ -227,17 +272,17 @@ impl Node {
                 MetricType::Gauge,
             )?)
         };
-        let (shared, node) = (&self.shared, &self.shared.gate.counters);
-        let lanes = || self.lanes.iter();
+        let (service, node) = (&self.service, &self.service.gate.counters);
+        let lanes = || service.meters.iter();
         gauge(
             "serving",
             "1 while the node answers clients.",
-            u64::from(shared.refusal().is_none()),
+            u64::from(service.refusal().is_none()),
         )?;
         gauge(
             "epoch",
             "The epoch of its view.",
-            shared.gate.standing().epoch(),
+            service.gate.standing().epoch(),
         )?;
         gauge("term", "The sequencer's term.", node.term.load(Relaxed))?;
         gauge(
@@ -248,21 +293,21 @@ impl Node {
         gauge(
             "connections",
             "Clients' open connections.",
-            shared.connections.used() as u64,
+            service.connections.used() as u64,
         )?;
         gauge(
             "request_memory_bytes",
             "Memory held for requests in progress.",
-            lanes().map(|lane| lane.memory.used() as u64).sum(),
+            lanes().map(|lane| lane.memory.0.used() as u64).sum(),
         )?;
         gauge(
             "audit_unwritten_bytes",
             "Audit records that wait for the disk.",
-            shared.trail.unwritten_bytes() as u64,
+            service.trail.unwritten_bytes() as u64,
         )?;
         gauge(
             "requests_in_line",
-            "Requests that wait for their app's turn on a busy thread.",
+            "Connections that wait for their app's turn on a busy thread.",
             lanes().map(|lane| lane.turns.waiting() as u64).sum(),
         )
     }

@@ -9,22 +9,19 @@ mod body;
 mod conditions;
 mod derives;
 pub mod listen;
+pub mod monitor;
 pub mod places;
 pub mod render;
 mod route;
 mod target;
 
-use std::time::Duration;
-
 pub use body::{Body, BodyReader, Response, check_coding};
 pub use conditions::{Preconditions, Verdict};
 pub use derives::{DeriveJson, parse_batch, parse_derive};
 use kedge_core::error::{Code, Error};
+pub use kedge_core::limits::DEADLINE;
 pub use route::{MAX_DERIVE_BODY_BYTES, PendingWrite, Rejection, Route};
 pub use target::{decode_path, decode_query};
-
-/// How long a request may wait, in all. It leaves room to send the error within the published 5 s.
-pub const DEADLINE: Duration = Duration::from_millis(4500);
 
 /// Windows tools and .NET put a byte order mark before JSON, and RFC 8259 lets a parser skip it.
 pub fn without_bom(json: &[u8]) -> &[u8] {

@@ -10,10 +10,7 @@ use kedge_node::Request;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
-use crate::{
-    rounds::{MAX_LANES, Need, Ticket},
-    turns::Booking,
-};
+use crate::rounds::{MAX_LANES, Need, Ticket};
 
 /// No round is held for longer. Nearby, rounds then follow one another and grow with the load; over
 /// a long round trip they overlap.
@@ -44,7 +41,8 @@ pub struct Part {
 pub struct Open {
     pub ticket: Ticket,
     pub nonces: Vec<Hash>,
-    pub bookings: Vec<Booking>,
+    /// Whether an app has joined that should not wait for the rest of the lane's work.
+    pub is_urgent: bool,
     requests: usize,
     since: Instant,
 }
@@ -54,7 +52,6 @@ pub struct Sent {
     pub at: Instant,
     pub ticket: Ticket,
     pub nonces: Option<MerkleTree>,
-    pub bookings: Vec<Booking>,
     need: Need,
     requests: usize,
 }
@@ -110,7 +107,7 @@ impl Part {
             Open {
                 ticket: Ticket::default(),
                 nonces: Vec::new(),
-                bookings: Vec::new(),
+                is_urgent: false,
                 requests: 0,
                 since: Instant::now(),
             }
@@ -129,7 +126,8 @@ impl Part {
     pub fn due_at(&self, has_backlog: bool) -> Option<Instant> {
         let due_at = |need: Need| {
             let open = self.open[need as usize].as_ref()?;
-            let is_held = has_backlog || self.sent.iter().any(|sent| sent.need == need);
+            let is_held =
+                (has_backlog && !open.is_urgent) || self.sent.iter().any(|sent| sent.need == need);
             Some(match is_held {
                 true => self.sent_at[need as usize] + OVERLAP,
                 false => open.since,
@@ -141,7 +139,8 @@ impl Part {
     /// Until when it may wait for more requests, if it may.
     pub fn waits_until(&self, now: Instant) -> Option<Instant> {
         let until = self.open.iter().flatten().map(|it| it.since).min()? + OVERLAP;
-        ((BUSY..FULL).contains(&self.requests()) && now < until).then_some(until)
+        let is_urgent = self.open.iter().flatten().any(|it| it.is_urgent);
+        ((BUSY..FULL).contains(&self.requests()) && now < until && !is_urgent).then_some(until)
     }
 
     pub fn oldest_sent(&self) -> Option<&Sent> {
@@ -173,7 +172,6 @@ impl Part {
             at: now,
             ticket: open.ticket,
             nonces,
-            bookings: open.bookings,
             need,
             requests: open.requests,
         });

@@ -6,7 +6,9 @@ use std::{
     time::Duration,
 };
 
+use kedge_audit::Event;
 use kedge_core::{
+    audit::Verb,
     error::{Code, Error},
     frames::RosterUpdate,
     ids::{Hash, Nonce},
@@ -24,12 +26,11 @@ use tokio::{
 };
 
 use crate::{
-    audit::{Event, Log},
-    client::overloaded,
+    Service,
+    audit::Log,
     gather::{OVERLAP, Open, Part},
-    port::Shared,
-    shares::Held,
-    turns::{self, Line, Turns},
+    shares::{Held, overloaded},
+    turns::{self, Step},
 };
 
 /// A token's low byte names its lane.
@@ -38,8 +39,8 @@ pub const MAX_LANES: usize = 256;
 const BACKLOG: usize = 96;
 /// The node answers sooner, unless its thread is stuck.
 const PATIENCE: Duration = Duration::from_millis(3300);
-/// For a round and then a turn.
-const LONGEST_WAIT: Duration = (OVERLAP.saturating_add(PATIENCE)).saturating_add(turns::MAX_WAIT);
+/// For a turn after the round. Longer than a line of small requests can get within the app's memory.
+const MAX_WAIT: Duration = Duration::from_secs(1);
 /// Clients renew every 2 s, so few hold an older one.
 const ROSTERS_KEPT: usize = 16;
 
@@ -53,10 +54,14 @@ pub enum Need {
 
 pub struct Rounds {
     lane: usize,
-    shared: Arc<Shared>,
-    /// Bounded by the memory that each request holds until it is answered.
-    inbox: mpsc::UnboundedSender<Message>,
+    service: Arc<Service>,
     rosters: Mutex<VecDeque<(Hash, Arc<Roster>)>>,
+}
+
+/// A lane's courier reads it. Bounded by the memory that each request holds until it is answered.
+pub struct Mailbox {
+    sender: mpsc::UnboundedSender<Message>,
+    receiver: Mutex<Option<mpsc::UnboundedReceiver<Message>>>,
 }
 
 /// A request's place in a round.
@@ -70,14 +75,9 @@ pub struct Leasing {
     leaf: usize,
 }
 
-/// A request's place in a round, and then in its app's line.
-pub struct Booked {
-    ticket: Ticket,
-    turn: oneshot::Receiver<()>,
-}
-
 struct Confirmed {
     permit: Permit,
+    at: Instant,
     nonces: Option<MerkleTree>,
 }
 
@@ -93,7 +93,7 @@ pub struct Forward {
 struct Forwarded {
     caller: Arc<Caller>,
     name: String,
-    deletes: bool,
+    verb: Verb,
     at: Instant,
     done: oneshot::Sender<Result<Outcome, Error>>,
     _held: Held,
@@ -110,35 +110,40 @@ pub fn lane_of(reply: &Reply) -> usize {
     *token as usize % MAX_LANES
 }
 
+impl Default for Mailbox {
+    fn default() -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let receiver = Some(receiver).into();
+        Self { sender, receiver }
+    }
+}
+
+impl Mailbox {
+    pub fn deliver(&self, reply: Reply) {
+        let _ = self.sender.send(Message::Reply(Box::new(reply)));
+    }
+}
+
 impl Rounds {
-    pub fn start(lane: usize, shared: Arc<Shared>, audit: Arc<Log>, turns: Arc<Turns>) -> Self {
-        let (inbox, messages) = mpsc::unbounded_channel();
+    pub fn start(lane: usize, service: Arc<Service>, audit: Arc<Log>) -> Self {
+        let messages = service.mailboxes[lane].receiver.lock().take();
         let courier = Courier {
             lane,
-            shared: shared.clone(),
+            service: service.clone(),
             audit,
-            turns,
             token: lane as u64,
             writes: HashMap::new(),
         };
-        tokio::spawn(courier.run(messages));
+        tokio::spawn(courier.run(messages.expect("each lane starts once")));
         Self {
             lane,
-            shared,
-            inbox,
+            service,
             rosters: Mutex::default(),
         }
     }
 
     pub fn confirm(&self, need: Need) -> Ticket {
         self.join(need, |_| ()).0
-    }
-
-    /// The turn comes after the confirm, or a round would release a whole storm at once.
-    pub fn confirm_and_book(&self, need: Need, line: &Arc<Line>, cost: u64) -> Booked {
-        let (booking, turn) = line.book(cost);
-        let (ticket, ()) = self.join(need, |round| round.bookings.push(booking));
-        Booked { ticket, turn }
     }
 
     pub fn begin_lease(&self, nonce: Nonce) -> Leasing {
@@ -160,6 +165,8 @@ impl Rounds {
         held: Option<Hash>,
     ) -> Result<(Lease, RosterUpdate), Error> {
         let confirmed = ticket.confirmed().await?;
+        // A whole roster is tens of kilobytes, and one connection may ask for thousands.
+        turns::pause().await;
         let (Some((lease, roster)), Some(nonces)) = (&confirmed.permit.lease, &confirmed.nonces)
         else {
             return Err(Refusal::NoRegistry.into());
@@ -184,7 +191,7 @@ impl Rounds {
             return Err(Error::new(Code::Unavailable, why));
         }
         let (done, outcome) = oneshot::channel();
-        let _ = self.inbox.send(Message::Write(Box::new(forward), done));
+        self.send(Message::Write(Box::new(forward), done));
         let Ok(Ok(outcome)) = timeout_at(deadline, outcome).await else {
             let why = "the write was sent on but not confirmed in time, so it may apply; \
                        repeat it with the same Idempotency-Key, or read the secret";
@@ -193,14 +200,17 @@ impl Rounds {
         outcome
     }
 
-    pub fn deliver(&self, reply: Reply) {
-        let _ = self.inbox.send(Message::Reply(Box::new(reply)));
+    fn join<T>(&self, need: Need, add: impl FnOnce(&mut Open) -> T) -> (Ticket, T) {
+        let mut part = self.service.gather.part(self.lane);
+        let round = part.join(need, || self.send(Message::Opened));
+        if Step::current().is_modest && !std::mem::replace(&mut round.is_urgent, true) {
+            self.send(Message::Opened);
+        }
+        (round.ticket.clone(), add(round))
     }
 
-    fn join<T>(&self, need: Need, add: impl FnOnce(&mut Open) -> T) -> (Ticket, T) {
-        let mut part = self.shared.gather.part(self.lane);
-        let round = part.join(need, || _ = self.inbox.send(Message::Opened));
-        (round.ticket.clone(), add(round))
+    fn send(&self, message: Message) {
+        let _ = self.service.mailboxes[self.lane].sender.send(message);
     }
 }
 
@@ -209,38 +219,34 @@ impl Ticket {
         Ok(&self.confirmed().await?.permit)
     }
 
+    /// Fails if the app's turn then comes so late that its caller has probably gone.
+    pub async fn permit_by(&self, deadline: Instant) -> Result<&Permit, Error> {
+        // Only a request that has used up some of its time needs a timer.
+        let confirmed = if Step::current().began + OVERLAP + PATIENCE <= deadline {
+            self.confirmed().await?
+        } else if let Ok(confirmed) = Box::pin(timeout_at(deadline, self.confirmed())).await {
+            confirmed?
+        } else {
+            let why =
+                "the request ran out of time before the registry confirmed this node; try again";
+            return Err(Error::new(Code::Unavailable, why));
+        };
+        let is_timely = Step::current().began <= confirmed.at + MAX_WAIT;
+        is_timely
+            .then_some(&confirmed.permit)
+            .ok_or_else(overloaded)
+    }
+
     async fn confirmed(&self) -> Result<&Confirmed, Error> {
         self.0.wait().await.as_ref().map_err(Error::clone)
-    }
-}
-
-impl Booked {
-    /// Only a request that has used up some of its time needs a timer.
-    pub async fn permit_by(&mut self, deadline: Instant) -> Result<&Permit, Error> {
-        let has_turn = if Instant::now() + LONGEST_WAIT <= deadline {
-            (&mut self.turn).await.is_ok()
-        } else {
-            let turn = Box::pin(timeout_at(deadline, &mut self.turn));
-            matches!(turn.await, Ok(Ok(())))
-        };
-        match self.ticket.0.get() {
-            Some(Ok(confirmed)) if has_turn => Ok(&confirmed.permit),
-            Some(Ok(_)) => Err(overloaded()),
-            Some(Err(error)) => Err(error.clone()),
-            None => {
-                let why = "the request ran out of time before the registry confirmed this node; try again";
-                Err(Error::new(Code::Unavailable, why))
-            }
-        }
     }
 }
 
 /// Carries a lane's requests to the node, and wakes those who wait from the lane's own thread.
 struct Courier {
     lane: usize,
-    shared: Arc<Shared>,
+    service: Arc<Service>,
     audit: Arc<Log>,
-    turns: Arc<Turns>,
     token: u64,
     writes: HashMap<u64, Forwarded>,
 }
@@ -307,8 +313,8 @@ impl Courier {
         let due = self.due_at(&self.part());
         match due {
             Some(due) if due > now => return Some(due),
-            Some(_) => match self.shared.gather.leave(self.lane, now) {
-                Ok(requests) => requests.into_iter().for_each(&self.shared.to_node),
+            Some(_) => match self.service.gather.leave(self.lane, now) {
+                Ok(requests) => requests.into_iter().for_each(&self.service.to_node),
                 Err(until) => return Some(until),
             },
             None => {}
@@ -317,11 +323,11 @@ impl Courier {
     }
 
     fn due_at(&self, part: &Part) -> Option<Instant> {
-        part.due_at(self.turns.waiting() >= BACKLOG)
+        part.due_at(self.service.meters[self.lane].turns.waiting() >= BACKLOG)
     }
 
     fn part(&self) -> MutexGuard<'_, Part> {
-        self.shared.gather.part(self.lane)
+        self.service.gather.part(self.lane)
     }
 
     fn confirmed(&self, token: u64, result: Result<Permit, Refusal>) {
@@ -330,13 +336,10 @@ impl Courier {
             return;
         };
         let waited = now - sent.at;
-        self.shared.timings.confirm.observe(waited.as_secs_f64());
-        let (is_granted, nonces) = (result.is_ok(), sent.nonces);
-        let confirmed = result.map(|permit| Confirmed { permit, nonces });
+        self.service.timings.confirm.observe(waited.as_secs_f64());
+        let (at, nonces) = (now, sent.nonces);
+        let confirmed = result.map(|permit| Confirmed { permit, at, nonces });
         let _ = sent.ticket.0.set(confirmed.map_err(Error::from));
-        if is_granted {
-            self.turns.admit(sent.bookings, now);
-        }
     }
 
     fn forward(&mut self, forward: Forward, done: oneshot::Sender<Result<Outcome, Error>>) {
@@ -351,13 +354,13 @@ impl Courier {
         let forwarded = Forwarded {
             caller: caller.clone(),
             name: write.write().name.clone(),
-            deletes: write.write().action.removes(),
+            verb: Verb::of(&write.write().action),
             at: Instant::now(),
             done,
             _held: held,
         };
         self.writes.insert(token, forwarded);
-        (self.shared.to_node)(Request::Write {
+        (self.service.to_node)(Request::Write {
             token,
             caller,
             floor,
@@ -370,7 +373,7 @@ impl Courier {
         let Some(write) = self.writes.remove(&token) else {
             return;
         };
-        self.shared
+        self.service
             .timings
             .write
             .observe(write.at.elapsed().as_secs_f64());
@@ -379,10 +382,7 @@ impl Courier {
             .clone()
             .and_then(Outcome::into_result)
             .map_err(|error| error.code);
-        let event = match write.deletes {
-            true => Event::Delete { name, version },
-            false => Event::Put { name, version },
-        };
+        let event = Event::of_write(write.verb, name, version);
         self.audit.record(Some(&write.caller), event);
         let _ = write.done.send(result);
     }

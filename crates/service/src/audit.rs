@@ -2,8 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-pub use kedge_audit::Event;
-use kedge_audit::{Owner, Record};
+use kedge_audit::{Event, Owner, Record};
 use kedge_core::{
     audit::{AuditHead, AuditKey},
     format::Format,

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use kedge_audit::Event;
 use kedge_core::{
     error::{Code, Error},
     frames::{Change, WATCH_HEARTBEAT},
@@ -11,16 +12,11 @@ use kedge_core::{
 };
 use tokio::{
     sync::watch,
-    task,
     time::{Instant, sleep_until},
 };
 
-use crate::{
-    audit::Event,
-    client::{Client, Order},
-    rounds::Need,
-    shares::Held,
-};
+use super::{Call, Client, Order};
+use crate::{rounds::Need, shares::Held, turns};
 
 /// Leaves time for a confirm within the promised interval.
 const HEARTBEAT: Duration = WATCH_HEARTBEAT.saturating_sub(Duration::from_millis(200));
@@ -45,31 +41,32 @@ impl Watch {
         client: Arc<Client>,
         prefix: String,
         after: Option<u64>,
+        call: Call,
     ) -> Result<Self, Error> {
         limits::check_name_part(&prefix)?;
         let held = client.hold(WATCH_BYTES)?;
-        let shared = &client.lane.shared;
-        let round = client.lane.rounds.confirm(Need::Head);
+        let service = &client.lane.service;
+        let round = client.confirm_read(1, call).await?;
         let now = round
             .permit()
             .await?
             .list(&client.caller, &prefix, None, 1)?
             .version;
-        let (app, after) = (shared.gate.authorize(&client.caller)?, after.unwrap_or(now));
+        let (app, after) = (
+            service.gate.authorize(&client.caller)?,
+            after.unwrap_or(now),
+        );
         if after > now {
             let why = format!("a watch cannot start in the future; the newest version is {now}");
             return Err(Error::new(Code::Invalid, why));
         }
-        if after < now && !shared.history.has_begun() {
+        if after < now && !service.history.has_begun() {
             return Err(Refusal::CatchingUp.into());
         }
-        shared.history.since(app, &prefix, after)?;
-        client
-            .lane
-            .audit
-            .record(Some(&client.caller), Event::Watch { prefix: &prefix });
+        service.history.since(app, &prefix, after)?;
+        client.record(Event::Watch { prefix: &prefix });
         Ok(Self {
-            changed: shared.history.subscribe(app),
+            changed: client.app.changes(service, app),
             client,
             app,
             prefix,
@@ -85,10 +82,10 @@ impl Watch {
         let Self {
             client, changed, ..
         } = self;
-        let shared = &client.lane.shared;
+        let service = &client.lane.service;
         loop {
             if client.has_order(Order::Leave) {
-                shared.gate.authorize(&client.caller)?;
+                service.gate.authorize(&client.caller)?;
                 return Err(Refusal::Stopping.into());
             }
             if Instant::now() >= self.confirm_at {
@@ -97,12 +94,12 @@ impl Watch {
                 client.lane.rounds.confirm(Need::Head).permit().await?;
                 self.owes_heartbeat = true;
             }
+            turns::pause().await;
             changed.mark_unchanged();
-            let found = shared.history.since(self.app, &self.prefix, self.after);
+            let found = service.history.since(self.app, &self.prefix, self.after);
             // † After the history was read, so by a view no older than the floor of these changes.
-            shared.gate.authorize(&client.caller)?;
+            service.gate.authorize(&client.caller)?;
             let found = found?;
-            client.charge(1 + found.changes.len() as u64 / 2);
             self.after = found.through;
             if !found.changes.is_empty() || (self.owes_heartbeat && !found.more) {
                 self.owes_heartbeat &= found.more;
@@ -110,7 +107,6 @@ impl Watch {
                 return Ok((found.changes, found.through));
             }
             if found.more {
-                task::yield_now().await;
                 continue;
             }
             tokio::select! {

@@ -3,23 +3,18 @@
 //! An app may hold up to eight times what is still free. So one app alone can use most of the
 //! pool, greedy apps end up with equal parts, and there is always room for a modest one.
 
-use std::{
-    collections::HashMap,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use kedge_core::ids::AppName;
-use parking_lot::Mutex;
+use kedge_core::error::{Code, Error};
 
 const TIMES_FREE: usize = 8;
 
 pub struct Pool {
     capacity: usize,
     used: Arc<AtomicUsize>,
-    shares: Mutex<HashMap<AppName, Share>>,
 }
 
 #[derive(Clone)]
@@ -42,7 +37,6 @@ impl Pool {
         Self {
             capacity,
             used: Arc::default(),
-            shares: Mutex::default(),
         }
     }
 
@@ -50,25 +44,27 @@ impl Pool {
         self.used.load(Relaxed)
     }
 
-    pub fn share(&self, app: &AppName) -> Share {
-        let mut shares = self.shares.lock();
-        if shares.len() == shares.capacity() {
-            shares.retain(|_, share| Arc::strong_count(&share.0) > 1);
-        }
-        let open = || {
-            let (capacity, used_by_all) = (self.capacity, self.used.clone());
-            Share(Arc::new(Account {
-                capacity,
-                used_by_all,
-                used: AtomicUsize::new(0),
-            }))
-        };
-        shares.entry(app.clone()).or_insert_with(open).clone()
+    /// For one app.
+    pub fn share(&self) -> Share {
+        Share(Arc::new(Account {
+            capacity: self.capacity,
+            used_by_all: self.used.clone(),
+            used: AtomicUsize::new(0),
+        }))
     }
 }
 
 impl Share {
     pub fn hold(&self, amount: usize) -> Option<Held> {
+        self.hold_up_to(TIMES_FREE, amount)
+    }
+
+    /// Goes a little further, to finish what [`Self::hold`] began.
+    pub fn hold_more(&self, amount: usize) -> Option<Held> {
+        self.hold_up_to(2 * TIMES_FREE, amount)
+    }
+
+    fn hold_up_to(&self, times_free: usize, amount: usize) -> Option<Held> {
         let account = &self.0;
         let used = account.used.fetch_add(amount, Relaxed) + amount;
         let used_by_all = account.used_by_all.fetch_add(amount, Relaxed) + amount;
@@ -76,8 +72,13 @@ impl Share {
             share: self.clone(),
             amount,
         };
-        (used <= account.capacity.saturating_sub(used_by_all) * TIMES_FREE).then_some(held)
+        (used <= account.capacity.saturating_sub(used_by_all) * times_free).then_some(held)
     }
+}
+
+pub fn overloaded() -> Error {
+    let why = "this app is using more than its share of this node; slow down, or try another node";
+    Error::new(Code::Overloaded, why)
 }
 
 impl Drop for Held {
@@ -94,7 +95,7 @@ mod tests {
     #[test]
     fn a_greedy_app_leaves_room_and_ends_with_an_equal_part() {
         let pool = Pool::new(900);
-        let [first, second] = ["a", "b"].map(|app| pool.share(&app.parse().unwrap()));
+        let [first, second] = [pool.share(), pool.share()];
         let grab = |share: &Share| std::iter::from_fn(|| share.hold(1)).collect::<Vec<_>>();
         let mut of_first = grab(&first);
         assert_eq!(of_first.len(), 800);

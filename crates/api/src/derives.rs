@@ -25,6 +25,14 @@ pub struct DeriveJson<'a> {
 }
 
 impl DeriveJson<'_> {
+    pub fn into_owned(self) -> DeriveJson<'static> {
+        DeriveJson {
+            path: self.path.into_owned().into(),
+            context: self.context.into_owned().into(),
+            ..self
+        }
+    }
+
     pub fn request(&self) -> DeriveRequest<'_> {
         DeriveRequest {
             path: &self.path,

@@ -1,0 +1,164 @@
+//! Derives: at once under a lease, or else after a confirm.
+
+use std::{sync::atomic::Ordering::Relaxed, time::SystemTime};
+
+use kedge_core::{
+    derive::DeriveRequest,
+    error::{Code, Error},
+    limits,
+};
+use kedge_node::Keys;
+
+use super::{Call, Client};
+use crate::{
+    rounds::Need,
+    turns::{self, Step},
+};
+
+/// The most leased derives that share one check of the caller. Each check spends that many of the
+/// node's keys, so it starts at one and doubles.
+const MAX_GRANT: usize = 64;
+/// About 40 µs of a batch, after which it may pause.
+const STRETCH_BYTES: usize = 4 << 10;
+
+/// Leave to derive a few more keys, for requests that arrived together.
+pub struct Grant<'a> {
+    client: &'a Client,
+    keys: Keys<'a>,
+    lease: u64,
+    size: usize,
+    left: usize,
+    /// Read once for them all.
+    unix_ms: u64,
+}
+
+impl Client {
+    /// Appends the key to `out`. `None` if it needs [`Self::derive`]: the client has no lease, or one
+    /// newer than this node's view. `grant` must not be kept while waiting for anything.
+    pub fn derive_leased<'a>(
+        &'a self,
+        request: &DeriveRequest<'_>,
+        lease: u64,
+        grant: &mut Option<Grant<'a>>,
+        out: &mut Vec<u8>,
+    ) -> Result<Option<()>, Error> {
+        let grant = match grant {
+            Some(grant) if grant.lease == lease && grant.left > 0 => grant,
+            _ => {
+                let (size, unix_ms) = match grant.take() {
+                    Some(spent) => (MAX_GRANT.min(2 * spent.size), spent.unix_ms),
+                    None => (1, unix_ms()),
+                };
+                let Some(keys) = self.leased(lease, size, unix_ms)? else {
+                    return Ok(None);
+                };
+                grant.insert(Grant {
+                    client: self,
+                    keys,
+                    lease,
+                    size,
+                    left: size,
+                    unix_ms,
+                })
+            }
+        };
+        grant.left -= 1;
+        grant.keys.derive(request, out)?;
+        self.derived.fetch_add(1, Relaxed);
+        Ok(Some(()))
+    }
+
+    /// Like [`Self::derive_leased`], but it waits for its turns. After an error, `out` must be discarded.
+    pub async fn derive_batch_leased(
+        &self,
+        requests: &[DeriveRequest<'_>],
+        lease: u64,
+        out: &mut Vec<u8>,
+    ) -> Result<Option<()>, Error> {
+        check_batch(requests)?;
+        match self.leased(lease, requests.len(), unix_ms())? {
+            Some(keys) => self.derive_all(keys, requests, out).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// The keys, end to end, after a confirm.
+    pub async fn derive(
+        &self,
+        requests: &[DeriveRequest<'_>],
+        call: Call,
+    ) -> Result<Vec<u8>, Error> {
+        check_batch(requests)?;
+        let ticket = self.lane.rounds.confirm(Need::View);
+        let permit = ticket.permit_by(call.deadline()).await?;
+        call.check_lease(permit.epoch)?;
+        self.admit_keys(requests.len())?;
+        let keys = permit.keys(&self.caller, requests.len())?;
+        let mut out = Vec::with_capacity(Self::key_bytes(requests));
+        self.derive_all(keys, requests, &mut out).await?;
+        Ok(out)
+    }
+
+    /// The most that the answer to these can hold.
+    pub fn key_bytes(requests: &[DeriveRequest<'_>]) -> usize {
+        let length = |request: &DeriveRequest<'_>| request.length.min(*limits::KEY_LENGTHS.end());
+        requests.iter().map(length).sum()
+    }
+
+    async fn derive_all(
+        &self,
+        keys: Keys<'_>,
+        requests: &[DeriveRequest<'_>],
+        out: &mut Vec<u8>,
+    ) -> Result<(), Error> {
+        let mut stretch = 0;
+        for request in requests {
+            if stretch >= STRETCH_BYTES {
+                turns::pause().await;
+                stretch = 0;
+            }
+            keys.derive(request, out)?;
+            stretch += request.length + (request.path.len() + request.context.len()) / 4;
+        }
+        self.derived.fetch_add(requests.len() as u64, Relaxed);
+        Ok(())
+    }
+
+    fn leased(&self, lease: u64, count: usize, unix_ms: u64) -> Result<Option<Keys<'_>>, Error> {
+        if lease == 0 {
+            return Ok(None);
+        }
+        self.admit_keys(count)?;
+        let keys = self.gate().leased(&self.caller, lease, count, unix_ms);
+        if !matches!(keys, Ok(Some(_))) {
+            self.app.account.refund_keys(count);
+        }
+        keys
+    }
+
+    fn admit_keys(&self, count: usize) -> Result<(), Error> {
+        let (budget, now) = (self.gate().budget(), Step::current().began);
+        self.app.account.spend_keys(count, budget, now)
+    }
+}
+
+impl Drop for Grant<'_> {
+    fn drop(&mut self) {
+        if self.left > 0 {
+            self.client.app.account.refund_keys(self.left);
+        }
+    }
+}
+
+fn check_batch(requests: &[DeriveRequest<'_>]) -> Result<(), Error> {
+    if requests.len() > limits::MAX_BATCH {
+        let why = "a batch has at most 1,000 requests";
+        return Err(Error::new(Code::Invalid, why));
+    }
+    Ok(())
+}
+
+fn unix_ms() -> u64 {
+    let since_epoch = SystemTime::UNIX_EPOCH.elapsed();
+    since_epoch.unwrap_or_default().as_millis() as u64
+}

@@ -1,0 +1,302 @@
+//! One connected client, and its requests in the form that every interface shares.
+
+mod derives;
+mod reads;
+mod watch;
+mod writes;
+
+use std::{
+    collections::HashSet,
+    future::poll_fn,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU8, AtomicU64, Ordering::Relaxed},
+    },
+    task::{Poll, Waker},
+};
+
+use kedge_audit::Event;
+use kedge_core::{
+    error::{Code, Error},
+    frames::{self, RosterUpdate},
+    ids::{Hash, Nonce},
+    lease::Lease,
+    limits::DEADLINE,
+    policy::Caller,
+    status::Refusal,
+    view::{SlotState, View},
+};
+use kedge_node::Gate;
+use rand::seq::SliceRandom as _;
+use serde_json::json;
+use tokio::{sync::Notify, time::Instant};
+
+pub use self::{
+    derives::Grant,
+    watch::Watch,
+    writes::{Writer, Writing},
+};
+use crate::{
+    Leasing, aside,
+    lane::{App, Lane},
+    metrics::Op,
+    shares::{Held, overloaded},
+    turns::{Step, Task},
+};
+
+/// Roughly what a waiting request takes, besides its body.
+const REQUEST_BYTES: usize = 2 << 10;
+
+pub struct Client {
+    pub lane: Arc<Lane>,
+    pub caller: Arc<Caller>,
+    app: Arc<App>,
+    /// At its handshake.
+    was_barred: bool,
+    /// Keys given since the last audit record.
+    derived: AtomicU64,
+    last_active: AtomicU64,
+    order: AtomicU8,
+    ordered: Notify,
+    _place: Held,
+}
+
+/// What any request comes with.
+#[derive(Clone, Copy)]
+pub struct Call {
+    pub arrived: Instant,
+    /// The epoch of the client's lease, or 0.
+    pub lease: u64,
+}
+
+/// What the node wants of a connection. It only ever rises.
+#[derive(Debug, Clone, Copy)]
+pub enum Order {
+    /// Tell the client to move, and keep answering.
+    Leave = 1,
+    /// Answer what has been asked, then close.
+    Close = 2,
+}
+
+impl Call {
+    /// For a request that has just been read.
+    pub fn new(lease: u64) -> Self {
+        let arrived = Step::current().woken;
+        Self { arrived, lease }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.arrived + DEADLINE
+    }
+
+    /// A confirm is newer than any lease that came before it, unless the registry has been rolled back.
+    fn check_lease(&self, confirmed_epoch: u64) -> Result<(), Error> {
+        if confirmed_epoch < self.lease {
+            let why = "the registry is behind this client's lease; try another node";
+            return Err(Error::new(Code::Unavailable, why));
+        }
+        Ok(())
+    }
+}
+
+impl Client {
+    /// `None` if the app has its share of the node's connections.
+    pub fn new(lane: Arc<Lane>, caller: Caller) -> Option<Arc<Self>> {
+        let was_barred = view_for(&lane.service.gate, &caller).is_err();
+        let app = lane.app((!was_barred).then_some(&caller.app));
+        let Some(_place) = app.account.connections.hold(1) else {
+            lane.meters.connections_refused.fetch_add(1, Relaxed);
+            app.account.refused.fetch_add(1, Relaxed);
+            return None;
+        };
+        Some(Arc::new(Self {
+            app,
+            was_barred,
+            derived: AtomicU64::new(0),
+            last_active: AtomicU64::new(lane.seconds()),
+            order: AtomicU8::new(0),
+            ordered: Notify::new(),
+            caller: Arc::new(caller),
+            lane,
+            _place,
+        }))
+    }
+
+    /// All work for a client must run this way, in its app's share of the thread.
+    pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) -> Task<()> {
+        self.app.line.spawn(work)
+    }
+
+    /// Takes memory for a request and its `bytes` from the app's share.
+    pub fn hold(&self, bytes: usize) -> Result<Held, Error> {
+        let held = self.app.memory.hold(REQUEST_BYTES + bytes);
+        held.ok_or_else(overloaded)
+    }
+
+    /// For an answer that exists already, so it may go a little beyond [`Self::hold`].
+    pub fn hold_unsent(&self, bytes: usize) -> Option<Held> {
+        self.app.memory.hold_more(REQUEST_BYTES + bytes)
+    }
+
+    /// For a parse that would keep the thread from other apps for too long.
+    pub async fn parse_aside<T: Send + 'static>(
+        &self,
+        call: Call,
+        parse: impl FnOnce() -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let places = [&self.app.parser, &self.lane.service.parser];
+        aside::run(places, call.deadline(), parse).await
+    }
+
+    /// `held` is the roster that the client has, and `begun` a lease that its handshake asked for.
+    pub async fn lease(
+        &self,
+        nonce: Nonce,
+        held: Option<Hash>,
+        begun: Option<Leasing>,
+    ) -> Result<(Lease, RosterUpdate), Error> {
+        let (gate, rounds) = (self.gate(), &self.lane.rounds);
+        // A new client can do nothing until it has a lease, so it had better try elsewhere.
+        if held.is_none() && gate.is_out_of_touch() {
+            let refusal = gate.standing().refusal().cloned();
+            return Err(refusal.unwrap_or(Refusal::NoRegistry).into());
+        }
+        let begun = begun.filter(|begun| begun.nonce == nonce);
+        let leasing = begun.unwrap_or_else(|| rounds.begin_lease(nonce));
+        let lease = rounds.lease(leasing, held).await?;
+        self.ping().map(|()| lease)
+    }
+
+    /// Whether the node would answer this client.
+    pub fn ping(&self) -> Result<(), Error> {
+        self.gate().authorize(&self.caller).map(drop)
+    }
+
+    /// Needs no confirm, so that a node that refuses can say why.
+    pub fn status(&self) -> Result<serde_json::Value, Error> {
+        let (gate, refusal) = (self.gate(), self.lane.service.refusal());
+        let view = view_for(gate, &self.caller)?;
+        Ok(json!({
+            "node": gate.node,
+            "state": if refusal.is_none() { "serving" } else { "refusing" },
+            "reason": refusal.as_ref().map(Refusal::to_string),
+            "remedy": refusal.as_ref().map(Refusal::remedy),
+            "epoch": view.as_ref().map_or(0, |view| view.epoch),
+            "height": gate.counters.applied_height.load(Relaxed),
+            "secret_hash": view.and_then(|view| view.secret.hash()),
+        }))
+    }
+
+    /// Another member of each region, at random. A node that refuses all else still gives these.
+    pub fn directions(&self) -> Vec<String> {
+        let (view, node) = (
+            view_for(self.gate(), &self.caller).ok().flatten(),
+            self.gate().node,
+        );
+        let mut others: Vec<_> = (view.as_deref().into_iter().flat_map(View::incarnations))
+            .filter(|(_, slot, _)| slot.state == SlotState::Member && slot.node != node)
+            .collect();
+        others.shuffle(&mut rand::rng());
+        let mut regions = HashSet::new();
+        others.retain(|(_, slot, _)| regions.insert(&slot.region));
+        let others = others.iter().take(frames::MAX_DIRECTIONS);
+        others
+            .map(|(.., node)| node.client_address.clone())
+            .collect()
+    }
+
+    /// If not, its connection should end. One that was barred and no longer is must come in anew.
+    pub fn may_stay(&self) -> bool {
+        !self.was_barred && view_for(self.gate(), &self.caller).is_ok()
+    }
+
+    /// Counts an answer, and audits a denial that has no record of its own.
+    pub fn answered(&self, op: Op, call: Call, failure: Option<&Error>) {
+        let waited = Step::current().began - call.arrived;
+        (self.lane.meters).count(op, waited, failure.map(|error| error.code));
+        match failure {
+            Some(error) if error.code == Code::Overloaded => {
+                self.app.account.refused.fetch_add(1, Relaxed);
+            }
+            Some(Error { code, message })
+                if *code == Code::Forbidden && !matches!(op, Op::Get | Op::Put | Op::Delete) =>
+            {
+                let (request, why) = (op.name(), message);
+                self.record(Event::Denied { request, why });
+            }
+            _ => {}
+        }
+    }
+
+    pub fn record_derives(&self) {
+        let keys = self.derived.swap(0, Relaxed);
+        if keys > 0 {
+            self.record(Event::Derives { keys });
+        }
+    }
+
+    pub fn touch(&self) {
+        self.last_active.store(self.lane.seconds(), Relaxed);
+    }
+
+    pub fn idle_seconds(&self) -> u64 {
+        (self.lane.seconds()).saturating_sub(self.last_active.load(Relaxed))
+    }
+
+    pub fn order(&self, order: Order) {
+        if self.order.fetch_max(order as u8, Relaxed) < order as u8 {
+            self.ordered.notify_waiters();
+        }
+    }
+
+    pub fn has_order(&self, order: Order) -> bool {
+        self.order.load(Relaxed) >= order as u8
+    }
+
+    pub async fn ordered(&self, order: Order) {
+        loop {
+            let mut changed = pin!(self.ordered.notified());
+            let seen = self.order.load(Relaxed);
+            if seen >= order as u8 {
+                return;
+            }
+            // A connection polls this with every request, and polling `changed` takes a lock.
+            let mut known: Option<Waker> = None;
+            poll_fn(|cx| {
+                let is_known = known.as_ref().is_some_and(|it| it.will_wake(cx.waker()));
+                if self.order.load(Relaxed) != seen {
+                    return Poll::Ready(());
+                } else if is_known {
+                    return Poll::Pending;
+                }
+                known = Some(cx.waker().clone());
+                changed.as_mut().poll(cx)
+            })
+            .await;
+        }
+    }
+
+    fn gate(&self) -> &Gate {
+        &self.lane.service.gate
+    }
+
+    fn record(&self, event: Event<'_>) {
+        self.lane.audit.record(Some(&self.caller), event);
+    }
+}
+
+/// The node's view if it has one, whether or not it serves. Fails if that view bars the caller.
+fn view_for(gate: &Gate, caller: &Caller) -> Result<Option<Arc<View>>, Error> {
+    let view = gate.standing().view.clone();
+    if let Some(view) = &view {
+        view.authorize(caller, gate.time_ms())?;
+    }
+    Ok(view)
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.record_derives();
+    }
+}

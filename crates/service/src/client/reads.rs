@@ -1,0 +1,132 @@
+//! Reads: after a confirm, from the cache on this thread or else from the disk on another.
+
+use std::{borrow::Borrow as _, sync::atomic::Ordering::Relaxed};
+
+use bytes::Bytes;
+use kedge_audit::Event;
+use kedge_core::{
+    error::{Code, Error},
+    frames::{Listed, Page, Which},
+    limits,
+    policy::Caller,
+    query::{Found, Query},
+};
+use kedge_node::Permit;
+
+use super::{Call, Client};
+use crate::{
+    account::Rate,
+    aside,
+    rounds::{Need, Ticket},
+    shares::overloaded,
+    turns::{self, Step},
+};
+
+/// So many names in a page count as one read.
+const NAMES_A_READ: usize = 100;
+
+impl Client {
+    pub async fn get(&self, name: &str, which: Which, call: Call) -> Result<(u64, Bytes), Error> {
+        limits::check_name(name)?;
+        let ticket = self.confirm_read(1, call).await?;
+        let get =
+            move |name: &str, permit: &Permit, caller: &Caller| permit.get(caller, name, which);
+        let found = self.read(&ticket, name, get, |(_, value)| value.len(), call);
+        let found = found.await;
+        let version = found.as_ref().map(|(version, _)| *version);
+        self.record_get(name, version.map_err(|error| error.code));
+        found
+    }
+
+    pub async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: u32,
+        call: Call,
+    ) -> Result<Page, Error> {
+        limits::check_name_part(prefix)?;
+        limits::check_name_part(after.unwrap_or_default())?;
+        let limit = limit as usize;
+        if !(1..=limits::MAX_PAGE).contains(&limit) {
+            return Err(Error::new(Code::Invalid, "a page holds 1 to 1,000 names"));
+        }
+        let ticket = self
+            .confirm_read(limit.div_ceil(NAMES_A_READ), call)
+            .await?;
+        turns::pause().await;
+        let page = (ticket.permit().await?).list(&self.caller, prefix, after, limit)?;
+        self.record(Event::List { prefix });
+        let listed = |(name, version)| Listed { name, version };
+        Ok(Page {
+            secrets: page.secrets.into_iter().map(listed).collect(),
+            next: page.next,
+            version: page.version,
+        })
+    }
+
+    pub async fn query(&self, query: &Query, call: Call) -> Result<Found, Error> {
+        query.check()?;
+        let ticket = self.confirm_read(1, call).await?;
+        turns::pause().await;
+        let ask = |query: &Query, permit: &Permit, caller: &Caller| permit.query(caller, query);
+        let found = self.read(&ticket, query, ask, Found::weight, call).await;
+        match (query, &found) {
+            (Query::History { name, .. }, Ok(Found::History(Some(history)))) => {
+                let given = history.revisions.iter().filter(|it| it.value.is_some());
+                given.for_each(|it| self.record_get(name, Ok(it.version)));
+                if history.revisions.iter().all(|it| it.value.is_none()) {
+                    self.record(Event::List { prefix: name });
+                }
+            }
+            (Query::History { name, .. }, other) => {
+                let error = other.as_ref().err();
+                self.record_get(name, Err(error.map_or(Code::NotFound, |it| it.code)));
+            }
+            (Query::Names { prefix, .. }, Ok(_)) => self.record(Event::List { prefix }),
+            _ => {}
+        }
+        found
+    }
+
+    /// The ticket that it returns has its permit.
+    pub(super) async fn confirm_read(&self, reads: usize, call: Call) -> Result<Ticket, Error> {
+        (self.app.account).spend(Rate::Reads, reads, Step::current().began)?;
+        let ticket = self.lane.rounds.confirm(Need::Head);
+        call.check_lease(ticket.permit_by(call.deadline()).await?.epoch)?;
+        Ok(ticket)
+    }
+
+    async fn read<A: ToOwned<Owned: Send + 'static> + ?Sized, T: Send + 'static>(
+        &self,
+        ticket: &Ticket,
+        asked: &A,
+        read: impl Fn(&A, &Permit, &Caller) -> Result<T, Error> + Send + 'static,
+        bytes: fn(&T) -> usize,
+        call: Call,
+    ) -> Result<T, Error> {
+        let permit = ticket.permit().await?;
+        match read(asked, permit, &self.caller) {
+            Err(error) if error.code == Code::Overloaded => {}
+            found => return found,
+        }
+        self.lane.meters.cold_reads.fetch_add(1, Relaxed);
+        let (asked, permit, caller) = (asked.to_owned(), permit.clone(), self.caller.clone());
+        let memory = self.app.memory.clone();
+        let from_disk = move || {
+            let found = read(asked.borrow(), &permit, &caller)?;
+            // Until the client's connection takes it, which may be stuck.
+            let held = memory.hold(bytes(&found)).ok_or_else(overloaded)?;
+            Ok((found, held))
+        };
+        let places = [&self.app.account.disk, &self.lane.service.disk];
+        let (found, _) = Box::pin(aside::run(places, call.deadline(), from_disk)).await?;
+        Ok(found)
+    }
+
+    fn record_get(&self, name: &str, version: Result<u64, Code>) {
+        if version != Err(Code::Overloaded) {
+            self.record(Event::Get { name, version });
+        }
+    }
+}

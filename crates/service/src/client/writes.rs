@@ -1,0 +1,83 @@
+//! Writes: judged here before their value is read, and for good by the sequencer, in the log's order.
+
+use kedge_audit::Event;
+use kedge_core::{
+    audit::Verb,
+    error::Error,
+    status::Refusal,
+    write::{Outcome, Write, WriteId},
+};
+
+use super::{Call, Client};
+use crate::{
+    account::Rate,
+    rounds::{Forward, Need},
+    shares::Held,
+    turns::Step,
+};
+
+/// Leave to send one write on.
+pub struct Writing<'a> {
+    client: &'a Client,
+    call: Call,
+    /// The lease's epoch, or without one a confirmed epoch.
+    floor: u64,
+}
+
+pub enum Writer {
+    /// Repeats a write under the same id.
+    Library(WriteId),
+    /// May tell the time by its own clock.
+    Plain { clock_ms: Option<u64> },
+}
+
+impl Client {
+    pub async fn begin_write(
+        &self,
+        verb: Verb,
+        name: &str,
+        call: Call,
+    ) -> Result<Writing<'_>, Error> {
+        let floor = match (1..=self.gate().standing().epoch()).contains(&call.lease) {
+            true => call.lease,
+            false => self.lane.rounds.confirm(Need::View).permit().await?.epoch,
+        };
+        call.check_lease(floor)?;
+        let refused = |error: &Error| self.record(Event::of_write(verb, name, Err(error.code)));
+        self.authorize_write().inspect_err(refused)?;
+        (self.app.account).spend(Rate::Writes, 1, Step::current().began)?;
+        Ok(Writing {
+            client: self,
+            call,
+            floor,
+        })
+    }
+
+    fn authorize_write(&self) -> Result<(), Error> {
+        let (gate, standing) = (self.gate(), self.gate().standing());
+        gate.authorize(&self.caller)?;
+        let view = standing.view.as_ref().ok_or(Refusal::Registering)?;
+        (view.policy.authorize_write(&self.caller, gate.time_ms())).map(drop)
+    }
+}
+
+impl Writing<'_> {
+    /// `held` is the write's memory, which stays taken until its outcome even if the client leaves.
+    pub async fn finish(self, write: Write, writer: Writer, held: Held) -> Result<Outcome, Error> {
+        let Client { caller, lane, .. } = self.client;
+        let mut write = self.client.gate().take_write(caller, write)?;
+        let id;
+        (id, write.clock_ms) = match writer {
+            Writer::Library(id) => (Some(id), None),
+            Writer::Plain { clock_ms } => (None, clock_ms),
+        };
+        let forward = Forward {
+            write,
+            caller: caller.clone(),
+            floor: self.floor,
+            id,
+            held,
+        };
+        lane.rounds.write(forward, self.call.deadline()).await
+    }
+}

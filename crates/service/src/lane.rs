@@ -1,0 +1,147 @@
+//! One client thread's part of the service. A connection never changes lane, so lanes meet only when
+//! a confirm round leaves.
+
+use std::{
+    collections::HashMap,
+    net::IpAddr,
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use kedge_audit::Event;
+use kedge_core::ids::{AppId, AppName, Nonce};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+
+use crate::{
+    Leasing, Service,
+    account::Account,
+    audit::Log,
+    metrics::Meters,
+    rounds::Rounds,
+    shares::Share,
+    turns::{Line, Task},
+};
+
+pub struct Lane {
+    pub service: Arc<Service>,
+    pub meters: Arc<Meters>,
+    /// For connections whose app is not yet known.
+    pub strangers: Arc<Line>,
+    pub(crate) rounds: Rounds,
+    pub(crate) audit: Arc<Log>,
+    index: usize,
+    seconds: AtomicU64,
+    apps: Mutex<HashMap<Option<AppName>, Weak<App>>>,
+}
+
+/// One app's use of one lane.
+pub(crate) struct App {
+    pub account: Arc<Account>,
+    pub memory: Share,
+    pub line: Arc<Line>,
+    pub parser: Arc<Semaphore>,
+    relay: OnceLock<(watch::Receiver<()>, Task<()>)>,
+}
+
+impl Lane {
+    /// How often [`Self::tick`] must be called.
+    pub const TICK: Duration = Duration::from_secs(1);
+
+    /// Runs on the current runtime, which must have only one thread.
+    pub fn start(index: usize, service: Arc<Service>) -> Arc<Self> {
+        let meters = service.meters[index].clone();
+        let audit = Arc::new(Log {
+            gate: service.gate.clone(),
+            log: service.trail.log(index),
+        });
+        let turns = meters.turns.clone();
+        let lane = Self {
+            rounds: Rounds::start(index, service.clone(), audit.clone()),
+            strangers: turns.line(),
+            service,
+            meters,
+            audit,
+            index,
+            seconds: AtomicU64::new(0),
+            apps: Mutex::default(),
+        };
+        tokio::spawn(async move { turns.run().await });
+        Arc::new(lane)
+    }
+
+    /// Anyone can ask. It adds one leaf to a shared round, and only a client gets the result.
+    pub fn begin_lease(&self, nonce: Nonce) -> Leasing {
+        self.rounds.begin_lease(nonce)
+    }
+
+    pub fn certificate_refused(&self, from: IpAddr, why: &str) {
+        self.audit
+            .record(None, Event::CertificateRefused { from, why });
+    }
+
+    /// A clock that costs nothing to read.
+    pub fn seconds(&self) -> u64 {
+        self.seconds.load(Relaxed)
+    }
+
+    pub fn tick(&self) {
+        self.seconds.fetch_add(1, Relaxed);
+        self.apps.lock().retain(|_, app| {
+            let app = app.upgrade();
+            app.inspect(|app| app.settle()).is_some()
+        });
+        if self.index == 0 {
+            self.service.review();
+        }
+    }
+
+    /// All clients that the policy bars share one, so that they spend nothing of any app's.
+    pub(crate) fn app(&self, name: Option<&AppName>) -> Arc<App> {
+        let mut apps = self.apps.lock();
+        let known = apps.entry(name.cloned()).or_default();
+        known.upgrade().unwrap_or_else(|| {
+            let app = Arc::new(App {
+                account: self.service.account(name),
+                memory: self.meters.memory.0.share(),
+                line: self.meters.turns.line(),
+                parser: Arc::new(Semaphore::new(1)),
+                relay: OnceLock::new(),
+            });
+            *known = Arc::downgrade(&app);
+            app
+        })
+    }
+}
+
+impl App {
+    /// Tells of changes to the app's secrets. The node's thread wakes one task on this lane, which
+    /// wakes the watches in the app's own time.
+    pub fn changes(&self, service: &Service, id: AppId) -> watch::Receiver<()> {
+        let (changes, _) = self.relay.get_or_init(|| {
+            let (mut from_node, (tell, changes)) =
+                (service.history.subscribe(id), watch::channel(()));
+            let relay = async move {
+                while from_node.changed().await.is_ok() {
+                    tell.send_replace(());
+                }
+            };
+            (changes, self.line.spawn(relay))
+        });
+        changes.clone()
+    }
+
+    fn settle(&self) {
+        let busy_us = self.line.take_busy().as_micros() as u64;
+        self.account.busy_us.fetch_add(busy_us, Relaxed);
+    }
+}
+
+impl Drop for App {
+    fn drop(&mut self) {
+        self.settle();
+    }
+}

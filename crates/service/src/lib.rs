@@ -1,0 +1,26 @@
+//! What a client's request means on a key node, whichever way it came. There are no sockets here.
+//!
+//! An interface makes a [`Client`] of each caller, runs its connection in that app's line of [`turns`],
+//! and calls one method for each request. That method admits it (`account`, `shares`), waits for a
+//! confirm if it needs one (`rounds`), has the node's gate authorize and answer it, and audits it.
+//! `docs/sharing.md` lists all that apps share, and each app's part of it.
+
+mod account;
+mod aside;
+mod audit;
+mod client;
+mod gather;
+pub mod history;
+mod lane;
+mod metrics;
+mod rounds;
+mod service;
+mod shares;
+pub mod turns;
+
+pub use client::{Call, Client, Grant, Order, Watch, Writer, Writing};
+pub use lane::Lane;
+pub use metrics::Op;
+pub use rounds::{Leasing, MAX_LANES};
+pub use service::{Service, Setup};
+pub use shares::Held;

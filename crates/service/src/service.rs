@@ -1,0 +1,159 @@
+//! What all of a node's client threads have in common, and what the node tells them.
+
+use std::{
+    collections::HashMap,
+    io,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use kedge_audit::{Room, Trail};
+use kedge_core::{ids::AppName, log::Block, status::Refusal};
+use kedge_node::{Gate, Reply, Request};
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
+
+use crate::{
+    account::Account,
+    aside,
+    audit::Audited,
+    gather::Gather,
+    history::History,
+    metrics::{self, Meters, Timings},
+    rounds::{self, Mailbox},
+    shares::Pool,
+};
+
+const TRAIL_PATIENCE: Duration = Duration::from_secs(1);
+/// Long enough for the node's next report to carry the trail's head.
+const REPORT_WAIT: Duration = Duration::from_millis(500);
+
+pub struct Setup {
+    pub gate: Arc<Gate>,
+    /// How many threads will each start a [`Lane`](crate::Lane).
+    pub lanes: usize,
+    pub connections: usize,
+    /// The audit trail's folder.
+    pub audit: PathBuf,
+    /// Must neither block nor drop. The service bounds what is outstanding.
+    pub to_node: Box<dyn Fn(Request) + Send + Sync>,
+}
+
+/// No method blocks.
+pub struct Service {
+    pub gate: Arc<Gate>,
+    pub(crate) to_node: Box<dyn Fn(Request) + Send + Sync>,
+    pub(crate) gather: Gather,
+    pub(crate) history: History,
+    pub(crate) trail: Trail,
+    pub(crate) connections: Pool,
+    pub(crate) disk: Arc<Semaphore>,
+    pub(crate) parser: Arc<Semaphore>,
+    pub(crate) timings: Timings,
+    /// One of each for each lane.
+    pub(crate) meters: Box<[Arc<Meters>]>,
+    pub(crate) mailboxes: Box<[Mailbox]>,
+    accounts: Mutex<HashMap<Option<AppName>, Arc<Account>>>,
+    draining: AtomicBool,
+}
+
+impl Service {
+    pub fn start(setup: Setup, metrics: &mut Registry) -> io::Result<Arc<Self>> {
+        let (owner, lanes) = (Audited(setup.gate.clone()), setup.lanes);
+        let service = Arc::new(Self {
+            gather: Gather::new(lanes),
+            history: History::default(),
+            trail: Trail::start(setup.audit, Room::default(), owner, lanes)?,
+            connections: Pool::new(setup.connections),
+            disk: Arc::new(Semaphore::new(aside::READ_THREADS)),
+            parser: Arc::new(Semaphore::new(aside::PARSE_THREADS)),
+            timings: Timings::default(),
+            meters: (0..lanes).map(|_| Arc::default()).collect(),
+            mailboxes: (0..lanes).map(|_| Mailbox::default()).collect(),
+            accounts: Mutex::default(),
+            draining: AtomicBool::new(false),
+            gate: setup.gate,
+            to_node: setup.to_node,
+        });
+        metrics::register(metrics, service.clone());
+        Ok(service)
+    }
+
+    pub fn reply(&self, reply: Reply) {
+        self.mailboxes[rounds::lane_of(&reply)].deliver(reply);
+    }
+
+    pub fn applied(&self, block: &Block) {
+        self.history.apply(block);
+        self.trail.applied(block);
+    }
+
+    /// Why clients should go elsewhere, if they should.
+    pub fn refusal(&self) -> Option<Refusal> {
+        let refusal = self.gate.standing().refusal().cloned();
+        refusal.or_else(|| self.is_draining().then_some(Refusal::Stopping))
+    }
+
+    pub fn begin_draining(&self) {
+        self.draining.store(true, Relaxed);
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.draining.load(Relaxed)
+    }
+
+    /// Gives the chain's end a moment to reach the disk, and its head the registry.
+    pub async fn close_trail(&self) {
+        let deadline = Instant::now() + TRAIL_PATIENCE;
+        self.trail.close();
+        if self.trail.records() == 0 {
+            return;
+        }
+        while !self.trail.is_closed() && Instant::now() < deadline {
+            sleep(TRAIL_PATIENCE / 100).await;
+        }
+        sleep(REPORT_WAIT).await;
+    }
+
+    pub(crate) fn account(&self, app: Option<&AppName>) -> Arc<Account> {
+        let mut accounts = self.accounts.lock();
+        let open = |app: &Option<AppName>| {
+            let account = Account::new(self.connections.share());
+            self.set_rates(app, &account);
+            Arc::new(account)
+        };
+        accounts
+            .entry(app.cloned())
+            .or_insert_with_key(open)
+            .clone()
+    }
+
+    /// Once a second.
+    pub(crate) fn review(&self) {
+        let (budget, now) = (self.gate.budget(), Instant::now());
+        self.accounts.lock().retain(|app, account| {
+            self.set_rates(app, account);
+            let is_kept = Arc::strong_count(account) > 1 || !account.is_settled(budget, now);
+            account.refused.swap(0, Relaxed);
+            account.busy_us.swap(0, Relaxed);
+            is_kept
+        });
+    }
+
+    fn set_rates(&self, app: &Option<AppName>, account: &Account) {
+        let standing = self.gate.standing();
+        if let Some(app) =
+            (standing.view.as_ref()).and_then(|view| view.policy.apps.get(app.as_ref()?))
+        {
+            account.set_rates(app.rates);
+        }
+    }
+}

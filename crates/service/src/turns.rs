@@ -1,0 +1,293 @@
+//! Sharing a thread between apps by the time that each has used.
+//!
+//! A runtime's run queue is first come, first served, so one app's storm would delay all. Instead each
+//! app's tasks wait in a line of its own, and the line that has run least goes next (start-time fair
+//! queueing). Time is measured, so TLS, parsing and refusals all count. The thread never idles meanwhile.
+
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, VecDeque},
+    future::poll_fn,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use async_task::Runnable;
+pub use async_task::Task;
+use parking_lot::Mutex;
+use tokio::{task, time::Instant};
+
+/// How long tasks run between two looks for new input, and one task before it should pause.
+const SLICE: Duration = Duration::from_micros(100);
+/// How far ahead of the busy lines one that was idle may start.
+const HEAD_START: Duration = Duration::from_millis(1);
+/// A longer step is the machine's doing, not the app's.
+const MOST_CHARGED: Duration = Duration::from_millis(5);
+/// So that lines take turns on a frozen clock too.
+const LEAST_CHARGED: Duration = Duration::from_nanos(500);
+/// A task that pauses goes on before the others of its line, this many times in a row.
+const MAX_RESUMES: u32 = 32;
+
+#[derive(Default)]
+pub struct Turns {
+    ready: Mutex<Ready>,
+    waiting: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Ready {
+    /// The lines in which something waits, by the time that they have used and then by arrival.
+    lines: BTreeMap<(Duration, u64), Arc<Line>>,
+    arrivals: u64,
+    /// What the last line to go had used.
+    level: Duration,
+    runner: Option<Waker>,
+}
+
+/// One app's tasks on one thread.
+pub struct Line {
+    turns: Arc<Turns>,
+    state: Mutex<LineState>,
+    busy_ns: AtomicU64,
+}
+
+#[derive(Default)]
+struct LineState {
+    /// With when each was woken.
+    tasks: VecDeque<(Runnable, Instant)>,
+    used: Duration,
+    /// Whether it is among the ready lines, or running.
+    is_active: bool,
+    resumes: u32,
+}
+
+/// One poll of one task.
+#[derive(Clone, Copy)]
+pub struct Step {
+    /// So also, nearly, when the input that it reads had arrived.
+    pub woken: Instant,
+    pub began: Instant,
+    /// Whether other lines wait, while its own has nothing more.
+    pub is_modest: bool,
+}
+
+thread_local! {
+    static STEP: Cell<Option<Step>> = const { Cell::new(None) };
+}
+
+impl Turns {
+    pub fn line(self: &Arc<Self>) -> Arc<Line> {
+        Arc::new(Line {
+            turns: self.clone(),
+            state: Mutex::default(),
+            busy_ns: AtomicU64::new(0),
+        })
+    }
+
+    /// How many tasks could run.
+    pub fn waiting(&self) -> usize {
+        self.waiting.load(Relaxed)
+    }
+
+    pub async fn run(&self) {
+        loop {
+            let mut next = Some(poll_fn(|cx| self.poll_line(cx)).await);
+            let (mut now, mut left) = (Instant::now(), SLICE);
+            while let Some(line) = next {
+                line.run(&mut now, &mut left);
+                next = has_time(left).then(|| self.ready.lock().pop()).flatten();
+            }
+            STEP.set(None);
+            if !has_time(left) {
+                // Returns after the runtime's other tasks have run, and new input has been polled.
+                task::yield_now().await;
+            }
+        }
+    }
+
+    fn poll_line(&self, cx: &Context<'_>) -> Poll<Arc<Line>> {
+        let mut ready = self.ready.lock();
+        let line = ready.pop();
+        if line.is_none() {
+            ready.runner = Some(cx.waker().clone());
+        }
+        line.map_or(Poll::Pending, Poll::Ready)
+    }
+
+    fn list(&self, line: &Arc<Line>, used: &mut Duration) {
+        let mut ready = self.ready.lock();
+        *used = (*used).max(ready.level.saturating_sub(HEAD_START));
+        ready.arrivals += 1;
+        let place = (*used, ready.arrivals);
+        ready.lines.insert(place, line.clone());
+        if let Some(runner) = ready.runner.take() {
+            runner.wake();
+        }
+    }
+}
+
+impl Ready {
+    fn pop(&mut self) -> Option<Arc<Line>> {
+        let ((used, _), line) = self.lines.pop_first()?;
+        self.level = self.level.max(used);
+        Some(line)
+    }
+}
+
+impl Line {
+    /// Dropping the task ends it.
+    pub fn spawn(self: &Arc<Self>, future: impl Future<Output = ()> + Send + 'static) -> Task<()> {
+        let line = self.clone();
+        let builder = async_task::Builder::new().propagate_panic(true);
+        let (runnable, task) = builder.spawn(|()| future, move |it| line.push(it));
+        runnable.schedule();
+        task
+    }
+
+    /// The thread's time that it has had since the last call.
+    pub fn take_busy(&self) -> Duration {
+        Duration::from_nanos(self.busy_ns.swap(0, Relaxed))
+    }
+
+    fn push(self: &Arc<Self>, task: Runnable) {
+        let mut state = self.state.lock();
+        state.tasks.push_back((task, Instant::now()));
+        self.turns.waiting.fetch_add(1, Relaxed);
+        if !std::mem::replace(&mut state.is_active, true) {
+            self.turns.list(self, &mut state.used);
+        }
+    }
+
+    fn run(self: &Arc<Self>, now: &mut Instant, left: &mut Duration) {
+        let mut state = self.state.lock();
+        let before = state.used;
+        while has_time(*left)
+            && let Some((task, woken)) = state.tasks.pop_front()
+        {
+            let (began, is_alone) = (*now, state.tasks.is_empty());
+            drop(state);
+            let is_modest = self.turns.waiting.fetch_sub(1, Relaxed) > 1 && is_alone;
+            STEP.set(Some(Step {
+                woken,
+                began,
+                is_modest,
+            }));
+            let woke_itself = task.run();
+            *now = Instant::now();
+            let took = (*now - began).clamp(LEAST_CHARGED, MOST_CHARGED);
+            *left = left.saturating_sub(took);
+            state = self.state.lock();
+            state.used += took;
+            // Finishing long answers one by one gets the first out sooner, and the last no later.
+            if woke_itself && took >= SLICE && state.resumes < MAX_RESUMES {
+                state.resumes += 1;
+                state.tasks.rotate_right(1);
+            } else {
+                state.resumes = 0;
+            }
+        }
+        let busy = state.used - before;
+        self.busy_ns.fetch_add(busy.as_nanos() as u64, Relaxed);
+        state.is_active = !state.tasks.is_empty();
+        if state.is_active {
+            self.turns.list(self, &mut state.used);
+        }
+    }
+}
+
+impl Step {
+    /// Costs no look at the clock, unless the caller runs outside any line.
+    pub fn current() -> Self {
+        STEP.get().unwrap_or_else(|| {
+            let now = Instant::now();
+            Self {
+                woken: now,
+                began: now,
+                is_modest: false,
+            }
+        })
+    }
+}
+
+/// For work that could go on and on: lets other lines go first if this step has had its time.
+pub fn poll_pause(cx: &Context<'_>, now: Instant) -> Poll<()> {
+    if STEP.get().is_none_or(|step| now < step.began + SLICE) {
+        return Poll::Ready(());
+    }
+    cx.waker().wake_by_ref();
+    Poll::Pending
+}
+
+/// Pauses once at most, so that each of a task's futures gets on.
+pub async fn pause() {
+    let mut has_paused = false;
+    poll_fn(|cx| match std::mem::replace(&mut has_paused, true) {
+        true => Poll::Ready(()),
+        false => poll_pause(cx, Instant::now()),
+    })
+    .await;
+}
+
+/// Without the runtime's own budget, every socket would only say "later".
+fn has_time(left: Duration) -> bool {
+    !left.is_zero() && task::coop::has_budget_remaining()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn work(time: Duration) {
+        let began = Instant::now();
+        while began.elapsed() < time {}
+    }
+
+    async fn finish(turns: &Turns, tasks: Vec<Task<()>>) {
+        tokio::select! {
+            _ = futures_util::future::join_all(tasks) => {}
+            () = turns.run() => {}
+        }
+        assert_eq!(turns.waiting(), 0);
+    }
+
+    #[tokio::test]
+    async fn a_modest_app_overtakes_a_storm_which_keeps_its_order() {
+        let (turns, done) = (Arc::<Turns>::default(), Arc::<Mutex<Vec<_>>>::default());
+        let (storm, modest) = (turns.line(), turns.line());
+        let spawn = |line: &Arc<Line>, number| {
+            let done = done.clone();
+            line.spawn(async move {
+                work(SLICE);
+                done.lock().push(number);
+            })
+        };
+        let mut all: Vec<_> = (0..20).map(|number| spawn(&storm, number)).collect();
+        all.push(spawn(&modest, 99));
+        finish(&turns, all).await;
+        let expected: Vec<_> = [0, 99].into_iter().chain(1..20).collect();
+        assert_eq!(*done.lock(), expected);
+    }
+
+    #[tokio::test]
+    async fn a_task_that_never_ends_lets_other_apps_and_its_own_go_on() {
+        let turns = Arc::<Turns>::default();
+        let (greedy, other) = (turns.line(), turns.line());
+        let endless = greedy.spawn(async {
+            loop {
+                work(SLICE);
+                pause().await;
+            }
+        });
+        let tasks = [&greedy, &other].map(|line| line.spawn(async {}));
+        let end = async move {
+            futures_util::future::join_all(tasks).await;
+            endless.cancel().await;
+        };
+        finish(&turns, vec![other.spawn(end)]).await;
+        assert!(greedy.take_busy() >= SLICE * MAX_RESUMES);
+    }
+}
