@@ -90,6 +90,11 @@ pub struct ServerUsage {
 }
 
 impl Timeline {
+    pub fn region(&self, position: u8) -> String {
+        let name = self.regions.get(usize::from(position)).cloned();
+        name.unwrap_or_else(|| format!("region {position}"))
+    }
+
     /// Adds what another machine did and saw. A fault lasts from the first machine's start to the last one's end.
     pub fn merge(&mut self, other: Self) -> Result<()> {
         for (own, theirs) in self.faults.iter_mut().zip(other.faults) {
@@ -112,6 +117,7 @@ impl Timeline {
                 self.events.push(event);
             }
         }
+        self.events.sort_by_key(|event| event.at);
         self.joins.extend(other.joins);
         self.recoveries.extend(other.recoveries);
         self.crashes.extend(other.crashes);

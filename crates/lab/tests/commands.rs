@@ -77,6 +77,21 @@ fn every_kind_of_fault_leaves_every_answer_right() {
 }
 
 #[test]
+fn each_abuse_reaches_the_nodes_and_leaves_the_others_answers_right() {
+    let workloads = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let args = "run abuse.toml --nodes 3 --scale 0.001 --secrets 200 --clients 30 --seconds 40";
+    let report = report(&mut lab(&workloads, args), &[0, 2]);
+    let events = report["events"].as_array().unwrap().iter();
+    let got_through = |event: &&Value| {
+        let signs = ["× connected", "× key", " revoked"];
+        signs
+            .iter()
+            .any(|sign| event[1].as_str().unwrap().contains(sign))
+    };
+    assert!(events.filter(got_through).count() >= 10, "{report:#}");
+}
+
+#[test]
 fn a_missed_expectation_exits_2_and_a_mistake_exits_3() {
     let folder = tempfile::tempdir().unwrap();
     fs::write(

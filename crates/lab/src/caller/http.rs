@@ -11,8 +11,9 @@ use hyper::{Request, Response};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::ClientConfig;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpSocket, lookup_host};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Protocol {
@@ -34,6 +35,26 @@ impl Protocol {
     }
 }
 
+pub async fn dial(
+    tls: Arc<ClientConfig>,
+    source: Option<IpAddr>,
+    address: &str,
+) -> Result<TlsStream<TcpStream>> {
+    let target = lookup_host(address).await?.find(SocketAddr::is_ipv4);
+    let socket = TcpSocket::new_v4()?;
+    socket.set_nodelay(true)?;
+    if let Some(source) = source {
+        socket.bind((source, 0).into())?;
+    }
+    let stream = socket
+        .connect(target.context("the host has no IPv4 address")?)
+        .await?;
+    let name = kedge_server::config::host_of(address)?
+        .to_owned()
+        .try_into()?;
+    Ok(TlsConnector::from(tls).connect(name, stream).await?)
+}
+
 impl Connection {
     pub async fn open(
         tls: Arc<ClientConfig>,
@@ -41,23 +62,7 @@ impl Connection {
         source: Option<IpAddr>,
         address: &str,
     ) -> Result<Self> {
-        let target = lookup_host(address).await?.find(SocketAddr::is_ipv4);
-        let socket = TcpSocket::new_v4()?;
-        socket.set_nodelay(true)?;
-        if let Some(source) = source {
-            socket.bind((source, 0).into())?;
-        }
-        let stream = socket
-            .connect(target.context("the host has no IPv4 address")?)
-            .await?;
-        let name = kedge_server::config::host_of(address)?
-            .to_owned()
-            .try_into()?;
-        Self::over(
-            TlsConnector::from(tls).connect(name, stream).await?,
-            protocol,
-        )
-        .await
+        Self::over(dial(tls, source, address).await?, protocol).await
     }
 
     pub async fn over(

@@ -11,7 +11,7 @@ use kedge_client::{
 };
 use kedge_core::ids::NodeId;
 
-pub use self::http::{Connection, Protocol};
+pub use self::http::{Connection, Protocol, dial};
 pub use self::plain::{NOT_SENT, Plain};
 
 #[derive(Clone)]

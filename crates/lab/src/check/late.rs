@@ -27,6 +27,10 @@ pub struct FaultSummary {
     pub what: String,
     pub lasted_s: f64,
     pub write_pause_s: Option<f64>,
+    /// Of the requests in its whole seconds.
+    pub on_time_share: Option<f64>,
+    /// For derives, reads and writes: the p99 in those seconds, and before the first fault.
+    pub p99_ms: Vec<(&'static str, f64, f64)>,
     /// Only the kinds of request that were ever late.
     pub late: Vec<Lateness>,
     /// Each node that it hit or added, and the seconds from its end until that node served. Null is never.
@@ -85,7 +89,22 @@ pub fn by_fault(timeline: &Timeline, waits: &Waits) -> Vec<FaultSummary> {
             let (from, to) = (fault.to, *to);
             (node.clone(), Span { from, to }.seconds())
         });
+        let is_during = |second| (fault.from..fault.to).contains(&(second + SECOND / 2));
+        let p99 = |class: Class| {
+            let p99 = |wanted: &dyn Fn(Micros) -> bool| {
+                waits
+                    .total(|second, it| it == class && wanted(second))
+                    .quantile_of_all_ms(0.99)
+            };
+            let quiet = p99(&|second| second + SECOND / 2 < timeline.faults[0].from)?;
+            Some((class.name(), p99(&is_during)?, quiet))
+        };
         FaultSummary {
+            on_time_share: waits.total(|second, _| is_during(second)).on_time_share(),
+            p99_ms: [Class::Derive, Class::Get, Class::Put]
+                .into_iter()
+                .filter_map(p99)
+                .collect(),
             what: fault.what.clone(),
             lasted_s: seconds(fault.to.saturating_sub(fault.from)),
             write_pause_s: waits.write_outage_s(&span.outside()),

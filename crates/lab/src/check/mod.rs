@@ -128,6 +128,8 @@ impl Checker {
         let p99 = |class: Class| classes[class as usize].quantile_of_all_ms(0.99);
         let avoidable = waits.late.iter().filter(|late| late.is_avoidable(timeline));
         let avoidable_late = avoidable.count() as u64;
+        let faults = late::by_fault(timeline, &waits);
+        let p99s = faults.iter().flat_map(|fault| &fault.p99_ms);
         let values = [
             all.on_time_share(),
             all.share(avoidable_late),
@@ -135,6 +137,8 @@ impl Checker {
             p99(Class::Get),
             p99(Class::Put),
             p99(Class::Connect),
+            p99s.map(|(_, during, quiet)| during / quiet)
+                .reduce(f64::max),
             all.refused_share(),
             classes[Class::Derive as usize].refused_share(),
             waits.write_outage_s(&timeline.majority_down),
@@ -163,19 +167,20 @@ impl Checker {
                 .by_region
                 .iter()
                 .map(|(&(region, class), tally)| {
-                    let name = timeline.regions.get(usize::from(region));
-                    let name = name.cloned().unwrap_or(format!("region {region}"));
-                    (name, ClassSummary::new(class.name(), tally))
+                    (
+                        timeline.region(region),
+                        ClassSummary::new(class.name(), tally),
+                    )
                 })
                 .collect(),
             late: all.requests - all.on_time,
             avoidable_late,
-            faults: late::by_fault(timeline, &waits),
+            faults,
             clock_error_ms: clock_error as f64 / 1000.0,
             windows: timeline
                 .windows
                 .iter()
-                .map(|window| summarise(window, &waits))
+                .map(|window| summarise(window, timeline, &waits))
                 .collect(),
             worst_send_lag_ms: all.worst_lag as f64 / 1000.0,
             events: timeline
@@ -190,15 +195,24 @@ impl Checker {
     }
 }
 
-fn summarise(&Window { ref what, from, to }: &Window, waits: &Waits) -> WindowSummary {
+fn summarise(
+    &Window { ref what, from, to }: &Window,
+    timeline: &Timeline,
+    waits: &Waits,
+) -> WindowSummary {
     let summary = |wanted: Class| {
         let tally = waits.total(|second, class| class == wanted && (from..to).contains(&second));
         ClassSummary::new(wanted.name(), &tally)
     };
+    let span = Span { from, to: Some(to) };
+    let writes = waits.writes_in(span).into_iter();
     WindowSummary {
+        writes_by_region: writes
+            .map(|(region, tally)| (timeline.region(region), ClassSummary::new("put", &tally)))
+            .collect(),
         what: what.clone(),
         classes: Class::ALL.map(summary).into(),
-        write_outage_s: waits.write_outage_s(&Span { from, to: Some(to) }.outside()),
+        write_outage_s: waits.write_outage_s(&span.outside()),
     }
 }
 

@@ -29,6 +29,9 @@ impl fmt::Display for Report {
             let outage = number(window.write_outage_s, 2);
             write!(f, "\n{}: writes paused for {outage} s", window.what)?;
             write_classes(f, &window.classes)?;
+            for (region, row) in &window.writes_by_region {
+                write_row(f, &format!("  put {region}"), row)?;
+            }
         }
         for fault in &self.faults {
             write!(f, "\n{fault}")?;
@@ -104,18 +107,20 @@ fn write_classes<'a>(
         f,
         "\n                requests  answered   on time    p50 ms    p99 ms  p99.9 ms    max ms"
     )?;
-    for row in rows.into_iter().filter(|row| row.requests > 0) {
-        write!(
-            f,
-            "{:<14}{:>10}{:>10}{:>10}",
-            row.class, row.requests, row.answered, row.on_time
-        )?;
-        for wait in [row.p50_ms, row.p99_ms, row.p999_ms, row.max_ms] {
-            write!(f, "{:>10}", number(wait, 1))?;
-        }
-        writeln!(f)?;
+    let mut rows = rows.into_iter().filter(|row| row.requests > 0);
+    rows.try_for_each(|row| write_row(f, row.class, row))
+}
+
+fn write_row(f: &mut fmt::Formatter<'_>, name: &str, row: &ClassSummary) -> fmt::Result {
+    write!(
+        f,
+        "{name:<14}{:>10}{:>10}{:>10}",
+        row.requests, row.answered, row.on_time
+    )?;
+    for wait in [row.p50_ms, row.p99_ms, row.p999_ms, row.max_ms] {
+        write!(f, "{:>10}", number(wait, 1))?;
     }
-    Ok(())
+    writeln!(f)
 }
 
 fn number(value: Option<f64>, digits: usize) -> String {
@@ -134,6 +139,17 @@ impl fmt::Display for FaultSummary {
             f,
             "{what}, for {lasted_s:.1} s: writes paused for {pause} s"
         )?;
+        if let Some(share) = self.on_time_share {
+            write!(
+                f,
+                "  {:.5}% on time during it; p99 in ms (and before any fault):",
+                share * 100.0
+            )?;
+            for (class, during, quiet) in &self.p99_ms {
+                write!(f, " {class} {during:.1} ({quiet:.1})")?;
+            }
+            writeln!(f)?;
+        }
         for late in &self.late {
             write!(f, "  {:<8} {} late during it", late.class, late.during)?;
             if let Some(last) = late.last_during_s {

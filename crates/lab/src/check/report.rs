@@ -92,6 +92,7 @@ pub struct ClassSummary {
 pub struct WindowSummary {
     pub what: String,
     pub classes: Vec<ClassSummary>,
+    pub writes_by_region: Vec<(String, ClassSummary)>,
     pub write_outage_s: Option<f64>,
 }
 

@@ -1,7 +1,7 @@
 //! Measures the service: waits, refusals and outages, in total and second by second.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fmt::Write;
+use std::fmt::Write as _;
 
 use hdrhistogram::Histogram;
 use rayon::prelude::*;
@@ -45,11 +45,16 @@ pub struct Waits {
     /// By the position of the client's region.
     pub by_region: BTreeMap<(u8, Class), Tally>,
     pub late: Vec<Late>,
-    /// When each write was due, and when it was answered.
-    writes: Vec<Micros>,
+    writes: Vec<Write>,
     write_answers: Vec<Micros>,
     /// When each node last answered anything.
     pub last_answer: HashMap<u32, Micros>,
+}
+
+struct Write {
+    due: Micros,
+    wait: Option<Micros>,
+    region: u8,
 }
 
 impl Class {
@@ -111,7 +116,11 @@ impl Waits {
             });
         }
         if record.request.is_write() {
-            self.writes.push(record.due);
+            self.writes.push(Write {
+                due: record.due,
+                wait,
+                region: record.region,
+            });
             self.write_answers
                 .extend(wait.map(|wait| record.due + wait));
         }
@@ -153,6 +162,18 @@ impl Waits {
         total
     }
 
+    /// The writes that were due in the span, by their client's region.
+    pub fn writes_in(&self, span: Span) -> BTreeMap<u8, Tally> {
+        let mut tallies = BTreeMap::<_, Tally>::new();
+        for write in self.writes.iter().filter(|it| span.contains(it.due)) {
+            tallies
+                .entry(write.region)
+                .or_default()
+                .add(write.wait, DEADLINE);
+        }
+        tallies
+    }
+
     /// The start of the first whole second after `time` in which the cluster served, if there was one.
     pub fn serving_again(&self, time: Micros) -> Option<Micros> {
         let later: Vec<_> = self
@@ -169,12 +190,13 @@ impl Waits {
     /// The longest time for which a write waited and none at all was answered.
     pub fn write_outage_s(&self, apart: &[Span]) -> Option<f64> {
         let answers = &self.write_answers;
-        let end = self.writes.iter().max()? + DEADLINE;
+        let end = self.writes.iter().map(|it| it.due).max()? + DEADLINE;
         let counted = self
             .writes
             .iter()
-            .filter(|&&due| !apart.iter().any(|span| span.contains(due)));
-        let outage = |&due: &Micros| {
+            .map(|it| it.due)
+            .filter(|&due| !apart.iter().any(|span| span.contains(due)));
+        let outage = |due: Micros| {
             let answered = answers
                 .get(answers.partition_point(|&at| at < due))
                 .copied()

@@ -11,6 +11,8 @@ pub struct Machine {
     pub host: String,
     /// One machine acts as the admin.
     pub gives_orders: bool,
+    /// And one as the app that abuses.
+    pub abuses: bool,
     pub needs_shim: bool,
     pub needs_routes: bool,
 }
@@ -51,6 +53,10 @@ impl Cluster {
 
     pub fn spans_machines(&self) -> bool {
         self.machine.is_some()
+    }
+
+    pub fn abuses(&self) -> bool {
+        self.machine.as_ref().is_none_or(|it| it.abuses)
     }
 
     pub fn gives_orders(&self) -> bool {

@@ -1,5 +1,6 @@
 //! Carries out a workload's faults on time, and notes what the checker needs to know about them.
 
+mod abuse;
 mod majority;
 mod plan;
 mod strike;
@@ -81,6 +82,9 @@ impl<'a> Injector<'a> {
             }
         }
         cluster.wait_serving(&cluster.here(&cluster.nodes()))?;
+        if strikes.iter().any(|it| it.fault.action == Action::Abuse) {
+            cluster.order(&["app", "create", abuse::APP])?;
+        }
         let spares = cluster.prepare_nodes(added_nodes(&strikes))?;
         Ok(Self {
             cluster,
@@ -185,12 +189,10 @@ impl<'a> Injector<'a> {
         let fault = self.strikes[index].fault.clone();
         self.spares.retain(|id| !victims.contains(id));
         let names: Vec<_> = victims.iter().map(Id::to_string).collect();
-        self.note(format!(
-            "{} {} ({})",
-            fault.action,
-            fault.target,
-            names.join(" ")
-        ));
+        self.note(match fault.target {
+            Target::All | Target::Everything => fault.to_string(),
+            _ => format!("{fault} ({})", names.join(" ")),
+        });
 
         let began = record::now();
         self.active.insert(
@@ -204,7 +206,7 @@ impl<'a> Injector<'a> {
         self.struck.insert(
             index,
             Struck {
-                what: format!("{} {}", fault.action, fault.target),
+                what: fault.to_string(),
                 victims: names,
                 from: began,
                 to: began,
@@ -238,7 +240,15 @@ impl<'a> Injector<'a> {
             return Ok(());
         };
         let fault = &self.strikes[index].fault;
-        self.note(format!("end of {} {}", fault.action, fault.target));
+        let ended = format!("end of {fault}");
+        if let Undo::EndAbuse(abuser) = undo {
+            self.watch(index, &[])?;
+            abuser
+                .into_iter()
+                .for_each(|it| self.note(format!("{ended}: {}", it.stop())));
+            return Ok(());
+        }
+        self.note(ended);
         undo.apply(self.cluster, &victims)?;
         self.track_majority();
         self.watch(index, &victims)

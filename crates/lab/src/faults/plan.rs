@@ -86,6 +86,8 @@ impl Planner<'_> {
                 for_s,
                 nodes_only: false,
                 loses: None,
+                with: None,
+                amount: None,
             };
             match (action, damage(action)) {
                 // The cluster keeps its size, however long the run.

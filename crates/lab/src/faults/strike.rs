@@ -5,6 +5,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
+use super::abuse::Abuser;
 use super::{Damage, DamageKind, START_DISK, damage, sleep_until};
 use crate::cluster::{Cluster, Harmed, Id};
 use crate::host::disk;
@@ -24,6 +25,8 @@ pub enum Undo {
     /// Puts back the disks saved under this name, with a restart.
     RestoreDisk(String),
     EndClones(Vec<Id>),
+    /// `None` if another machine does the abuse.
+    EndAbuse(Option<Abuser>),
 }
 
 const SLOWDOWN: u32 = 10;
@@ -49,6 +52,12 @@ pub fn strike(
             is_last_rollback,
             rng,
         );
+    }
+    if let Some((abuse, amount)) = fault.with.zip(fault.amount) {
+        let mut nodes = cluster.nodes();
+        nodes.retain(|node| victims.contains(node));
+        let start = || Abuser::start(cluster, abuse, amount, &nodes);
+        return Ok(Undo::EndAbuse(cluster.abuses().then(start).transpose()?));
     }
     if let Some(rules) = rules(cluster, fault, victims, rng) {
         return Ok(Undo::Mend(cluster.harm(rules)?));
@@ -104,7 +113,7 @@ impl Undo {
     pub fn apply(self, cluster: &mut Cluster, victims: &[Id]) -> Result<()> {
         let victims = &cluster.here(victims)[..];
         match self {
-            Self::Nothing => return Ok(()),
+            Self::Nothing | Self::EndAbuse(_) => return Ok(()),
             Self::Start => {}
             Self::Resume => victims.iter().for_each(|&id| cluster[id].resume()),
             Self::Mend(harmed) => return cluster.mend(harmed),

@@ -113,6 +113,10 @@ impl Player<'_> {
         host(&self.cast.check) == self.me
     }
 
+    fn abuses(&self) -> bool {
+        host(self.cast.abuse.as_ref().unwrap_or(&self.cast.check)) == self.me
+    }
+
     fn round_trip_to_check(&self) -> Result<Micros> {
         let own = self.workload.region_index(self.cast.region_of(self.me))?;
         let theirs = self.workload.region_index(&self.cast.check.region)?;
@@ -132,7 +136,7 @@ impl Player<'_> {
             let secret = reference::master_secret(cluster.folder(), &cluster[Id::Node(0)].folder)?;
             fs::write(results.join(MASTER_SECRET), secret.expose())?;
         }
-        let has_faults = self.checks() || self.cast.has_servers(self.me);
+        let has_faults = self.checks() || self.abuses() || self.cast.has_servers(self.me);
         let strikes = if has_faults {
             self.strikes.clone()
         } else {
@@ -197,6 +201,7 @@ impl Player<'_> {
         let machine = Machine {
             host: self.me.into(),
             gives_orders: self.checks(),
+            abuses: self.abuses(),
             needs_shim: needs(Action::needs_shim),
             needs_routes: needs(Action::is_partition),
         };

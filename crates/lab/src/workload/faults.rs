@@ -18,6 +18,27 @@ pub struct Fault {
     pub nodes_only: bool,
     /// What the targets of a one-way partition lose. By default the seed decides.
     pub loses: Option<Direction>,
+    /// What an abuse overuses, and how much.
+    pub with: Option<Abuse>,
+    pub amount: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Abuse {
+    Derives,
+    Batches,
+    Reads,
+    Writes,
+    LargeWrites,
+    Lists,
+    Expiries,
+    Watches,
+    Connections,
+    Handshakes,
+    SlowReaders,
+    Revocations,
+    BulkRevocation,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
@@ -41,6 +62,7 @@ pub enum Action {
     Remove,
     Upgrade,
     RaiseFormat,
+    Abuse,
     Partition,
     PartitionOneWay,
     PartitionPartial,
@@ -117,13 +139,13 @@ impl Action {
         )
     }
 
-    /// Every fault but an admin's planned changes. Random faults use `add` only to replace a revoked node.
+    /// Every fault but an admin's planned changes and an app's abuse. Random faults use `add` only to replace a revoked node.
     pub fn drawn_at_random() -> Vec<Self> {
         let all = Self::VARIANTS.iter().copied();
         all.filter(|&action| {
             !matches!(
                 action,
-                Self::Add | Self::Remove | Self::Upgrade | Self::RaiseFormat
+                Self::Add | Self::Remove | Self::Upgrade | Self::RaiseFormat | Self::Abuse
             )
         })
         .collect()
@@ -185,6 +207,15 @@ impl fmt::Display for Target {
             Self::All => f.write_str("all"),
             Self::Everything => f.write_str("everything"),
         }
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.action, self.target)?;
+        self.with.map_or(Ok(()), |abuse| {
+            f.write_str(" with ").and_then(|()| abuse.serialize(f))
+        })
     }
 }
 

@@ -6,12 +6,12 @@ mod like;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-pub use self::faults::{Action, Direction, Fault, RandomFaults, Target};
+pub use self::faults::{Abuse, Action, Direction, Fault, RandomFaults, Target};
 use crate::record::{Micros, SECOND};
 use crate::timeline::Window;
 use crate::value;
@@ -84,7 +84,10 @@ pub struct Phase {
 /// Changes to a workload's size from the command line.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Overrides {
-    /// Multiply every rate by this.
+    /// Go on with this workload's phases and faults, on the same cluster. It may be repeated.
+    #[arg(long, value_name = "FILE")]
+    pub then: Vec<PathBuf>,
+    /// Multiply every rate, and each abuse, by this.
     #[arg(long, value_name = "F")]
     pub scale: Option<f64>,
     /// Multiply the rates of writes by this instead.
@@ -108,13 +111,14 @@ pub struct Overrides {
 }
 
 /// The figures that `[expect]` may bound, in the order in which reports print them.
-pub const FIGURES: [&str; 12] = [
+pub const FIGURES: [&str; 13] = [
     "min_on_time_share",
     "max_avoidable_late_share",
     "derive_p99_ms",
     "get_p99_ms",
     "put_p99_ms",
     "connect_p99_ms",
+    "max_p99_over_quiet",
     "max_refused_share",
     "max_derive_refused_share",
     "max_write_outage_s",
@@ -148,6 +152,14 @@ impl Workload {
     }
 
     pub fn resized(mut self, overrides: &Overrides) -> Result<Self> {
+        for path in &overrides.then {
+            let (next, from) = (Self::read(path, &Overrides::default())?, self.seconds());
+            self.phases.extend(next.phases);
+            self.faults.extend(next.faults.into_iter().map(|it| Fault {
+                at_s: from + it.at_s,
+                ..it
+            }));
+        }
         let scale = overrides.scale.unwrap_or(1.0);
         ensure!(scale.is_finite() && scale > 0.0, "--scale must be above 0");
         let write_scale = overrides.write_scale.unwrap_or(scale);
@@ -160,6 +172,9 @@ impl Workload {
                 .for_each(|rate| *rate *= scale);
             [phase.put_per_s, phase.cas_per_s, phase.delete_per_s] =
                 writes.map(|rate| rate * write_scale);
+        }
+        for amount in self.faults.iter_mut().flat_map(|fault| &mut fault.amount) {
+            *amount = (*amount as f64 * scale).ceil() as usize;
         }
         if let Some(nodes) = overrides.nodes {
             let ratio = nodes as f64 / self.nodes as f64;
@@ -311,9 +326,9 @@ impl Workload {
                 | Target::Replica(_)
                 | Target::RegistryLeader
                 | Target::Everything,
-                Action::Revoke | Action::Remove,
+                Action::Revoke | Action::Remove | Action::Abuse,
             ) => {
-                bail!("only key nodes can be revoked or removed")
+                bail!("only key nodes can be revoked, removed or abused")
             }
             (Target::Registry(count), _) => {
                 ensure!(
@@ -343,6 +358,12 @@ impl Workload {
         ensure!(
             fault.action == Action::PartitionOneWay || fault.loses.is_none(),
             "loses is for partition_one_way"
+        );
+        let is_abuse = fault.action == Action::Abuse;
+        let has = [fault.with.is_some(), fault.amount.is_some()];
+        ensure!(
+            has == [is_abuse; 2],
+            "an abuse, and nothing else, needs `with` and `amount`"
         );
         let permanent = matches!(
             fault.action,

@@ -77,3 +77,14 @@ fn a_workload_like_another_takes_its_size_and_rates_but_not_its_faults() {
     let error = read(&own.replace("base", "w")).unwrap_err();
     assert!(format!("{error:#}").contains("like"), "{error:#}");
 }
+
+#[test]
+fn a_second_workloads_faults_follow_the_first_ones_phases() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/harborline.toml");
+    let overrides = Overrides {
+        then: vec![path.clone()],
+        ..Overrides::default()
+    };
+    let twice = Workload::read(&path, &overrides).unwrap();
+    assert_eq!((twice.seconds(), twice.faults[7].at_s), (480.0, 260.0));
+}

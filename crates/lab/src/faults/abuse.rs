@@ -1,0 +1,243 @@
+//! One app that overuses something which all apps share, as fast as it can and whatever it is told.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use hyper::Request;
+use kedge_client::Client;
+use parking_lot::Mutex;
+use rustls::ClientConfig;
+use tokio::io::AsyncWriteExt;
+use tokio::runtime::Runtime;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use crate::caller::{self, Connection, Protocol};
+use crate::cluster::{Cluster, Id};
+use crate::layout::Operator;
+use crate::value;
+use crate::workload::Abuse;
+
+/// It has the quotas and limits of a new app.
+pub const APP: &str = "greedy";
+
+/// Abuses until it is stopped.
+pub struct Abuser {
+    runtime: Runtime,
+    outcomes: Outcomes,
+}
+
+/// How often each thing happened.
+type Outcomes = Arc<Mutex<BTreeMap<String, u64>>>;
+
+/// One connection, and the requests on it.
+struct Lane {
+    abuse: Abuse,
+    address: String,
+    source: Option<std::net::IpAddr>,
+    /// For HTTP/1.1 and HTTP/2.
+    tls: [Arc<ClientConfig>; 2],
+    outcomes: Outcomes,
+}
+
+const STREAMS: usize = 64;
+const INSTANCES: usize = 32;
+const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+const ORDERS_PER_S: u32 = 20;
+
+impl Abuser {
+    /// `amount` is connections, or for revocations the instances in each second or in the one order.
+    pub fn start(cluster: &Cluster, abuse: Abuse, amount: usize, nodes: &[Id]) -> Result<Self> {
+        let abuser = Self {
+            runtime: Runtime::new()?,
+            outcomes: Outcomes::default(),
+        };
+        let _entered = abuser.runtime.enter();
+        let (operator, outcomes) = (cluster.operator.clone(), abuser.outcomes.clone());
+        let instances = (0..INSTANCES)
+            .map(|number| cluster.instance(APP, number as u32, cluster[nodes[0]].region));
+        let instances = instances.collect::<Result<Vec<_>>>()?;
+        match abuse {
+            Abuse::Revocations => _ = tokio::spawn(keep_revoking(operator, amount, outcomes)),
+            Abuse::BulkRevocation => _ = tokio::spawn(revoke(operator, amount, outcomes)),
+            Abuse::Derives => {
+                for instance in instances.iter().cycle().take(amount) {
+                    let client = Client::new(cluster.access.library(instance)?);
+                    for _ in 0..STREAMS {
+                        tokio::spawn(keep_deriving(client.clone(), outcomes.clone()));
+                    }
+                }
+            }
+            _ => {
+                let tls = instances.iter().map(|it| {
+                    let [http1, http2] = [Protocol::Http1, Protocol::Http2]
+                        .map(|protocol| cluster.access.tls(it, protocol));
+                    Ok(([http1?, http2?], it.source))
+                });
+                let tls = tls.collect::<Result<Vec<_>>>()?;
+                for (&node, (tls, source)) in
+                    nodes.iter().cycle().zip(tls.iter().cycle()).take(amount)
+                {
+                    tokio::spawn(
+                        Arc::new(Lane {
+                            abuse,
+                            address: cluster.key_node(node)?.site.address.clone(),
+                            source: *source,
+                            tls: tls.clone(),
+                            outcomes: outcomes.clone(),
+                        })
+                        .run(),
+                    );
+                }
+            }
+        }
+        drop(_entered);
+        Ok(abuser)
+    }
+
+    /// Closes its connections, and says what it got.
+    pub fn stop(self) -> String {
+        self.runtime.shutdown_background();
+        let outcomes = self.outcomes.lock();
+        let counts = outcomes
+            .iter()
+            .map(|(what, count)| format!("{count} × {what}"));
+        counts.collect::<Vec<_>>().join(", ")
+    }
+}
+
+impl Lane {
+    async fn run(self: Arc<Self>) {
+        loop {
+            if self.connect_and_abuse().await.is_err() {
+                count(&self.outcomes, "closed");
+                sleep(REDIAL_PAUSE).await;
+            }
+        }
+    }
+
+    async fn connect_and_abuse(self: &Arc<Self>) -> Result<()> {
+        let is_raw = matches!(
+            self.abuse,
+            Abuse::Handshakes | Abuse::Connections | Abuse::SlowReaders
+        );
+        let tls = self.tls[usize::from(!is_raw)].clone();
+        let mut stream = caller::dial(tls, self.source, &self.address).await?;
+        count(&self.outcomes, "connected");
+        match self.abuse {
+            Abuse::Handshakes => return Ok(()),
+            Abuse::Connections => {}
+            Abuse::SlowReaders => {
+                let body = batch();
+                let head = format!(
+                    "POST /v1/derive/batch HTTP/1.1\r\nhost: a\r\ncontent-length: {}\r\n\r\n",
+                    body.len()
+                );
+                stream
+                    .write_all((head + &body).repeat(4).as_bytes())
+                    .await?;
+                stream.flush().await?;
+            }
+            _ => {
+                let connection = Connection::over(stream, Protocol::Http2).await?;
+                let mut streams = tokio::task::JoinSet::new();
+                for number in 0..STREAMS {
+                    streams.spawn(
+                        self.clone()
+                            .keep_asking(connection.share().context("it is HTTP/2")?, number),
+                    );
+                }
+                return streams.join_next().await.context("there are streams")??;
+            }
+        }
+        std::future::pending().await
+    }
+
+    async fn keep_asking(self: Arc<Self>, mut connection: Connection, stream: usize) -> Result<()> {
+        let (batch, large) = (
+            Bytes::from(batch()),
+            Bytes::from(vec![b'v'; value::MAX_BYTES as usize]),
+        );
+        let mut has_written = stream > 0;
+        loop {
+            let (name, small) = (rand::random::<u64>(), large.slice(..100));
+            let put = |query: &str| Request::put(format!("/v1/secrets/n{name:x}{query}"));
+            let get = |target| Request::get(target).body(Bytes::new());
+            let request = match self.abuse {
+                Abuse::Batches => Request::post("/v1/derive/batch").body(batch.clone()),
+                Abuse::Reads if !has_written => {
+                    Request::put("/v1/secrets/large").body(large.clone())
+                }
+                Abuse::Reads => get("/v1/secrets/large"),
+                Abuse::Lists => get("/v1/secrets"),
+                // A watch never ends, so the first stream makes the changes that the others follow.
+                Abuse::Watches if stream > 0 => get("/v1/watch"),
+                Abuse::Expiries => put("?ttl=1").body(small),
+                Abuse::LargeWrites => put("").body(large.clone()),
+                _ => put("").header("idempotency-key", name).body(small),
+            };
+            let status = connection.send(&self.address, request?).await?.status();
+            has_written |= status.is_success();
+            count(&self.outcomes, status.as_str());
+        }
+    }
+}
+
+async fn keep_deriving(client: Client, outcomes: Outcomes) {
+    loop {
+        match client.derive("any", "", caller::KEY_BYTES).await {
+            Ok(_) => count(&outcomes, "key"),
+            Err(error) => count(&outcomes, &format!("{:?}", error.code)),
+        }
+        tokio::task::coop::consume_budget().await;
+    }
+}
+
+async fn keep_revoking(operator: Operator, per_s: usize, outcomes: Outcomes) {
+    let mut pace = interval(Duration::from_secs(1) / ORDERS_PER_S);
+    pace.set_missed_tick_behavior(MissedTickBehavior::Burst);
+    loop {
+        pace.tick().await;
+        tokio::spawn(revoke(
+            operator.clone(),
+            per_s.div_ceil(ORDERS_PER_S as usize),
+            outcomes.clone(),
+        ));
+    }
+}
+
+async fn revoke(operator: Operator, instances: usize, outcomes: Outcomes) {
+    let order = async {
+        let list = tempfile::NamedTempFile::new()?;
+        let names = (0..instances).map(|_| format!("lost-{:x}\n", rand::random::<u64>()));
+        std::fs::write(&list, names.collect::<String>())?;
+        let mut command = operator.command(["app", "revoke", APP, "--from-file"]);
+        command.arg(list.path());
+        let output = tokio::process::Command::from(command)
+            .kill_on_drop(true)
+            .output()
+            .await?;
+        ensure!(
+            output.status.success(),
+            "{}",
+            String::from_utf8_lossy(&output.stderr).trim()
+        );
+        Ok(format!("{instances} revoked"))
+    };
+    count(
+        &outcomes,
+        &order.await.unwrap_or_else(|error| error.to_string()),
+    );
+}
+
+/// The largest that is allowed.
+fn batch() -> String {
+    let requests = vec![r#"{"path":"a","length":1024}"#; 1000];
+    format!(r#"{{"requests":[{}]}}"#, requests.join(","))
+}
+
+fn count(outcomes: &Outcomes, what: &str) {
+    *outcomes.lock().entry(what.into()).or_default() += 1;
+}
