@@ -15,6 +15,8 @@ use crate::{
     state::State,
 };
 
+const HISTORY_DIVISOR: u64 = 8;
+
 #[derive(Default)]
 pub struct Chain {
     stored: BTreeMap<Hash, Stored>,
@@ -41,9 +43,21 @@ pub struct Extent {
 
 /// An unbroken run of blocks that ends with the applied one.
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "(VecDeque<Extent>, u64)")]
 pub struct History {
     blocks: VecDeque<Extent>,
     bytes: u64,
+    /// How many of the blocks each segment has.
+    #[serde(skip)]
+    by_segment: BTreeMap<u32, usize>,
+}
+
+impl From<(VecDeque<Extent>, u64)> for History {
+    fn from((blocks, _): (VecDeque<Extent>, u64)) -> Self {
+        let mut history = Self::default();
+        blocks.into_iter().for_each(|it| history.add(it));
+        history
+    }
 }
 
 impl Chain {
@@ -100,7 +114,8 @@ impl Chain {
         }
         for stored in path.iter().rev() {
             frame::apply_changes(&mut state.index, &stored.changes, &stored.places);
-            self.history.push(stored.extent, tuning);
+            let share = state.index.totals().value_bytes / HISTORY_DIVISOR;
+            self.history.push(stored.extent, tuning, share);
         }
         (state.applied, state.head) = (header.clone(), head);
         self.drop_excluded(head);
@@ -145,13 +160,7 @@ impl History {
     }
 
     pub fn segments(&self) -> BTreeSet<u32> {
-        let mut ids: Vec<u32> = self
-            .blocks
-            .iter()
-            .map(|extent| extent.place.segment)
-            .collect();
-        ids.dedup();
-        ids.into_iter().collect()
+        self.by_segment.keys().copied().collect()
     }
 
     /// Forgets the oldest blocks, until the rest take at most this much.
@@ -161,17 +170,29 @@ impl History {
         }
     }
 
-    fn push(&mut self, extent: Extent, tuning: &Tuning) {
-        self.blocks.push_back(extent);
-        self.bytes += u64::from(extent.len);
-        self.trim(tuning.history_bytes);
+    fn push(&mut self, extent: Extent, tuning: &Tuning, share: u64) {
+        self.add(extent);
+        self.trim(tuning.history_bytes.max(share));
         while self.blocks.len() > tuning.history_blocks {
             self.pop();
         }
     }
 
     fn pop(&mut self) {
-        let oldest = self.blocks.pop_front();
-        self.bytes = oldest.map_or(0, |it| self.bytes - u64::from(it.len));
+        let Some(Extent { place, len }) = self.blocks.pop_front() else {
+            return;
+        };
+        self.bytes -= u64::from(len);
+        let count = self.by_segment.entry(place.segment).or_default();
+        *count -= 1;
+        if *count == 0 {
+            self.by_segment.remove(&place.segment);
+        }
+    }
+
+    fn add(&mut self, extent: Extent) {
+        self.blocks.push_back(extent);
+        self.bytes += u64::from(extent.len);
+        *self.by_segment.entry(extent.place.segment).or_default() += 1;
     }
 }

@@ -22,13 +22,19 @@ use kedge_core::{
 };
 use parking_lot::{Mutex, RwLock};
 
-use crate::{Disk, File, frame::Frame, index::Place};
+use crate::{
+    Disk, File,
+    frame::Frame,
+    index::{Place, Slot},
+};
 
 pub const TAG_BYTES: usize = Cipher::TAG_BYTES;
 /// The file's marker, then the lengths of the sealed frame and of its sealed values.
 const HEADER_BYTES: usize = 16;
 /// Lengths are read before they can be checked, so a damaged one must not cost more memory than this.
 const MAX_FRAME_BYTES: usize = 256 << 20;
+/// Reading over this much costs about as much as another call.
+const MAX_GAP_BYTES: usize = 4 << 10;
 const WRITE_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -242,6 +248,38 @@ impl DataFile {
     pub fn read_value(&self, offset: u64, value: &ValueRef) -> Option<Bytes> {
         let sealed = self.read(offset, value.len as usize + TAG_BYTES)?;
         Some(self.cipher.open(offset, &value.hash, sealed)?.into())
+    }
+
+    /// Gives `visit` the value of each item, or `None`. They are in the file's order, and neighbours share a read.
+    pub fn read_each<'a, T>(
+        &self,
+        mut items: &'a [T],
+        slot: impl Fn(&T) -> Slot,
+        mut visit: impl FnMut(&'a T, Option<&[u8]>),
+    ) {
+        let range = |item: &T| {
+            let Slot { value, place } = slot(item);
+            place.offset as usize..place.offset as usize + value.len as usize + TAG_BYTES
+        };
+        let durable = self.durable() as usize;
+        let is_near = |pair: &&[T]| {
+            let (last, next) = (range(&pair[0]), range(&pair[1]));
+            (last.end..last.end + MAX_GAP_BYTES).contains(&next.start) && next.end <= durable
+        };
+        while !items.is_empty() {
+            let group;
+            (group, items) = items.split_at(1 + items.windows(2).take_while(is_near).count());
+            let (start, end) = (range(&group[0]).start, range(&group[group.len() - 1]).end);
+            let mut bytes = self.read(start as u64, end - start).unwrap_or_default();
+            for item in group {
+                let (at, hash) = (range(item), slot(item).value.hash);
+                let sealed = bytes.get_mut(at.start - start..at.end - start);
+                visit(
+                    item,
+                    sealed.and_then(|it| self.cipher.open_in_place(at.start as u64, &hash, it)),
+                );
+            }
+        }
     }
 
     pub fn read_frame(&self, offset: u64) -> Option<Found> {

@@ -34,6 +34,14 @@ pub enum Frame {
     Start { applied: Header, history: History },
     /// The rest of a checkpoint.
     Leaves(Vec<SavedLeaf>),
+    /// From a peer's state: these leaves replace the keys from `start` up to but not including `end`.
+    Spliced {
+        start: PackedKey,
+        end: PackedKey,
+        leaves: Vec<SavedLeaf>,
+    },
+    /// Followed by these values from a peer, in a segment of their own. Only [`Frame::Spliced`] says whose they are.
+    Loose(Vec<ValueRef>),
 }
 
 /// An effect without its value.
@@ -96,6 +104,7 @@ impl Frame {
         match self {
             Self::Block { changes, .. } => changes.iter().filter_map(put).collect(),
             Self::Values(values) => values.iter().map(|(_, value)| *value).collect(),
+            Self::Loose(values) => values.clone(),
             _ => Vec::new(),
         }
     }
@@ -105,6 +114,7 @@ impl Frame {
         match self {
             Self::Block { changes, .. } | Self::Merged(changes) => 1 + changes.len() as u64,
             Self::Values(values) => 1 + values.len() as u64,
+            Self::Spliced { leaves, .. } => 1 + leaves.len() as u64,
             _ => 1,
         }
     }

@@ -12,7 +12,7 @@
 //! |---|---|---|
 //! | [`Store::sync`] | after every event | [`Store::synced`] |
 //! | [`Store::maintain`] | every 100 ms, and after each finish | [`Store::finish`] |
-//! | [`Store::next_copy_request`] | after every event; a peer runs [`Reader::serve_copy`] | [`Store::merge`] or [`Store::copy_failed`] |
+//! | [`Store::next_copy_request`] | after every event; a peer runs [`Reader::serve_copy`] | [`Store::unpack`] and [`Store::merge_unpacked`], or [`Store::copy_failed`] |
 
 mod chain;
 mod copy;
@@ -33,14 +33,14 @@ mod tuning;
 
 use std::{io, sync::Arc};
 
-pub use copy::{CopyReply, CopyRequest};
+pub use copy::{CopyReply, CopyRequest, UnpackJob, Unpacked};
 pub use disk::{Disk, File, FsDisk, MemDisk, make_folder};
 pub use index::Queue;
 pub use kedge_core::frames::Which;
 use kedge_core::log::{Record, Space};
 pub use log::{SyncDone, SyncJob};
 pub use maintenance::{Maintained, MaintenanceJob};
-pub use past::PastBlocks;
+pub use past::{PastBlocks, Run};
 pub use reader::{Page, Reader};
 pub use sealed::{read_sealed, write_sealed};
 pub use store::Store;

@@ -168,13 +168,25 @@ impl<'a> Recovery<'a> {
     }
 
     fn take(&mut self, file: &DataFile, found: Found) {
+        if matches!(found.frame, Frame::Loose(_)) {
+            return;
+        }
         let mut places = Vec::new();
         file.read_values(&found, |place, value| {
             places.push(value.map_or(Place::MISSING, |_| place))
         });
         self.replay.weight += found.frame.weight();
         let state = &mut self.state;
+        let exists = |slot: Slot| {
+            let end = u64::from(slot.place.offset) + u64::from(slot.value.len) + TAG_BYTES as u64;
+            let segment = state.segments.get(&slot.place.segment);
+            segment.is_some_and(|segment| end <= segment.durable())
+        };
         match found.frame {
+            Frame::Spliced { start, end, leaves } => {
+                drop(state.index.splice((&start, &end), &leaves, exists))
+            }
+            Frame::Loose(_) => {}
             Frame::Block { ref header, .. } => {
                 // A block that is written again may be torn where the first copy is whole.
                 let is_new = self.chain.get(&header.head().hash).is_none();
@@ -194,14 +206,6 @@ impl<'a> Recovery<'a> {
                 self.chain.history = history;
             }
             Frame::Leaves(leaves) => {
-                let exists = |slot: Slot| {
-                    let end =
-                        u64::from(slot.place.offset) + u64::from(slot.value.len) + TAG_BYTES as u64;
-                    state
-                        .segments
-                        .get(&slot.place.segment)
-                        .is_some_and(|segment| end <= segment.durable())
-                };
                 leaves
                     .iter()
                     .for_each(|leaf| state.index.load(leaf, exists));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kedge_core::log::Block;
 
-use crate::{Store, index::Place, state::Shared};
+use crate::{Store, index::Place, state::Shared, tuning::Room};
 
 /// Reads them from disk, newest first, and skips those that are damaged or have gone since.
 pub struct PastBlocks {
@@ -19,6 +19,38 @@ impl Store {
             shared: self.shared.clone(),
             places: Vec::from_iter(extents.map(|extent| extent.place)).into_iter(),
         }
+    }
+}
+
+/// Consecutive applied blocks, which it reads from disk, lowest first. It ends at one that is damaged or has gone.
+pub struct Run(PastBlocks);
+
+impl Store {
+    /// From height `first` through `last`, or until they have about `bytes`. Empty unless the history has `first`.
+    pub fn run(&self, first: u64, last: u64, bytes: usize) -> Run {
+        let extent =
+            |height| (self.chain.history).at_depth(self.applied.height.checked_sub(height)?);
+        let mut room = Room {
+            items: usize::MAX,
+            bytes,
+        };
+        let extents = (first..=last).map_while(extent);
+        let places = extents.take_while(|it| room.take(1, it.len as usize));
+        Run(PastBlocks {
+            shared: self.shared.clone(),
+            places: Vec::from_iter(places.map(|extent| extent.place)).into_iter(),
+        })
+    }
+}
+
+impl Run {
+    pub fn is_empty(&self) -> bool {
+        self.0.places.as_slice().is_empty()
+    }
+
+    pub fn read(self) -> impl Iterator<Item = Block> {
+        let PastBlocks { shared, places } = self.0;
+        places.map_while(move |place| shared.read_block(place))
     }
 }
 

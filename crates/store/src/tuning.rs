@@ -9,6 +9,7 @@ pub struct Tuning {
     /// What one damaged byte of a checkpoint costs.
     pub(crate) checkpoint_frame_bytes: usize,
     pub(crate) history_blocks: usize,
+    /// Or an eighth of all values, if that is more: blocks are the quickest way back for a node that missed them.
     pub(crate) history_bytes: u64,
     /// The most records or values in a copy reply or a step of compaction. It bounds the pause to take them in.
     pub(crate) batch_items: usize,
@@ -23,7 +24,7 @@ impl Default for Tuning {
             segment_bytes: 64 << 20,
             slack_bytes: 16 << 20,
             checkpoint_frame_bytes: 16 << 10,
-            history_blocks: 1 << 15,
+            history_blocks: 1 << 18,
             history_bytes: 64 << 20,
             batch_items: 4096,
             batch_bytes: 3 << 20,

@@ -3,7 +3,10 @@
 use std::fmt;
 
 use bytes::Bytes;
-use kedge_core::log::{Head, Record, ValueRef};
+use kedge_core::{
+    format::since_2,
+    log::{Head, Record, ValueRef},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::index::{PackedKey, Summary};
@@ -29,6 +32,9 @@ pub(super) struct Question {
     pub count: u64,
     /// The asker has so few of them that digests would save nothing.
     pub list: bool,
+    /// Asks for a [`Span`] of the records and values whose versions are above this one.
+    #[serde(with = "since_2")]
+    pub above: Option<u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,6 +60,20 @@ pub(super) enum Answer {
         records: Vec<Record>,
         end: PackedKey,
     },
+    Span(Span),
+}
+
+/// Records with their values, from the question's start up to but not including `end`. It is a few
+/// runs of bytes, so that only jobs go through its items.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Span {
+    pub end: PackedKey,
+    /// Encoded, in order.
+    pub records: Bytes,
+    /// Those values of each record that were asked for, without gaps.
+    pub values: Bytes,
+    /// The positions among those of the ones that the source could not read. Their bytes are zeros.
+    pub lacking: Vec<u32>,
 }
 
 impl CopyReply {
@@ -65,6 +85,19 @@ impl CopyReply {
     /// Whether the source had none of the values that were asked for.
     pub fn is_empty(&self) -> bool {
         matches!(&self.given, Given::Values(values) if values.iter().all(Option::is_none))
+    }
+
+    /// Roughly its size.
+    pub fn weight(&self) -> usize {
+        let of_answer = |answer: &Answer| match answer {
+            Answer::Parts(parts) => 128 * parts.len(),
+            Answer::Records { records, .. } => 128 * records.len(),
+            Answer::Span(span) => 1024 + span.records.len() + span.values.len(),
+        };
+        match &self.given {
+            Given::Ranges(answers) => answers.iter().map(of_answer).sum(),
+            Given::Values(values) => values.iter().flatten().map(|it| it.len() + 8).sum(),
+        }
     }
 
     /// The floor epoch of the newest data in the reply.

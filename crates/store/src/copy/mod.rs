@@ -1,36 +1,41 @@
-//! State copy and repair: first the records, then the values that they lack.
+//! State copy and repair: what to ask of peers next.
 //!
 //! While the index's digest differs from the applied header's, the store compares ranges of keys
 //! with peers, and narrows down on those that differ. Blocks go on being applied meanwhile, so a
 //! key that one of them wrote is already right, and every other key is as the peer has it.
+//! Large differences come as spans, with their values. Any value that is still missing comes last.
 
+mod merge;
 mod messages;
 mod recent;
 mod serve;
+mod span;
+mod unpack;
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use bytes::Bytes;
-use kedge_core::log::{Record, ValueRef};
-use messages::{Answer, Given, Question, Wanted};
 pub use messages::{CopyReply, CopyRequest};
+use messages::{Question, Wanted};
 use recent::RecentKeys;
 pub use serve::serve;
+pub use unpack::{UnpackJob, Unpacked};
 
 use crate::{
     Store,
-    frame::{self, Change, Frame},
-    index::{END, PackedKey, Summary, pack},
+    file::DataFile,
+    frame::Change,
+    index::{END, PackedKey, pack},
 };
 
 /// Into how many parts a source cuts a range.
 const FAN_OUT: usize = 16;
 /// Comparing the parts of one range takes as long as taking in this many records.
 const SPLIT_COST: usize = 128;
-/// Enough to keep several sources and a long link busy, for 24 MiB of replies.
-const MAX_OUTSTANDING: usize = 8;
-/// The records' share of the progress, in thousandths.
-const RECORDS_SHARE: u64 = 100;
+/// The comparison's share of the progress, in thousandths, without spans and with them.
+const RECORDS_SHARE: [u64; 2] = [100, 950];
 
 #[derive(Default)]
 pub(crate) struct Copy {
@@ -48,6 +53,13 @@ pub(crate) struct Copy {
     is_resting: bool,
     most_missing: u64,
     pub copied_bytes: u64,
+    /// Whether peers know spans.
+    may_span: bool,
+    /// The highest version in the last state whose records were all here.
+    verified_version: u64,
+    /// Segments for loose values: those that wait for the next job, and those that jobs have.
+    spare: Vec<Arc<DataFile>>,
+    lent: BTreeSet<u32>,
 }
 
 struct Comparison {
@@ -56,6 +68,9 @@ struct Comparison {
     open: Vec<Question>,
     /// How many records the source had.
     total: u64,
+    /// The first pass asks only for what is newer than this version. That leaves deletes for the second.
+    above: Option<u64>,
+    has_begun: bool,
 }
 
 impl Copy {
@@ -74,8 +89,20 @@ impl Copy {
     fn reset(&mut self) {
         *self = Self {
             copied_bytes: self.copied_bytes,
+            may_span: self.may_span,
+            verified_version: self.verified_version,
+            lent: std::mem::take(&mut self.lent),
             ..Self::new(self.next_id)
         };
+    }
+
+    /// Whether values may yet be put in this segment, so that it must stay although it looks empty.
+    pub fn is_filling(&self, segment: u32) -> bool {
+        self.lent.contains(&segment) || self.spare.iter().any(|it| it.id == segment)
+    }
+
+    fn is_recent(&self, key: &[u8]) -> bool {
+        (self.comparison.as_ref()).is_some_and(|it| it.recent.contains(key))
     }
 
     fn may_start_pass(&mut self) -> bool {
@@ -84,11 +111,16 @@ impl Copy {
 }
 
 impl Store {
+    /// For a cluster at format 2. Release 0.1.0 can read neither the questions nor what they leave on disk.
+    pub fn allow_spans(&mut self) {
+        self.copy.may_span = true;
+    }
+
     /// The next thing to ask of any peer. Each request must come back, through [`Self::merge`] or
     /// [`Self::copy_failed`]. Cheap when there is nothing to ask.
     pub fn next_copy_request(&mut self) -> Option<CopyRequest> {
         self.take_damage_reports();
-        if self.copy.outstanding.len() >= MAX_OUTSTANDING || self.is_disk_behind() {
+        if self.is_disk_behind() {
             return None;
         }
         let (wanted, count) = match self.copy.comparison {
@@ -110,61 +142,41 @@ impl Store {
         }
     }
 
-    /// Takes in a peer's reply. One that can't be used counts as a failure: so does a reply about
-    /// records from above the applied height, or from below where the copy began.
-    pub fn merge(&mut self, request: CopyRequest, reply: CopyReply) {
-        if !self.copy.outstanding.contains_key(&request.id) {
-            return;
-        }
-        let since = self
-            .copy
-            .comparison
-            .as_ref()
-            .map(|comparison| comparison.recent.since());
-        let is_in_time =
-            since.is_some_and(|since| (since..=self.applied.height).contains(&reply.head.height));
-        let id = request.id;
-        match (request.wanted, reply.given) {
-            (Wanted::Ranges(questions), Given::Ranges(answers)) if reply.id == id && is_in_time => {
-                self.copy.outstanding.remove(&id);
-                self.merge_ranges(questions, answers);
-            }
-            (Wanted::Values(wanted), Given::Values(values)) => {
-                self.copy.outstanding.remove(&id);
-                self.merge_values(wanted, values);
-            }
-            (wanted, _) => self.copy_failed(CopyRequest { id, wanted }),
-        }
-    }
-
     /// In thousandths, while records or values are missing.
     pub fn copy_progress(&self) -> Option<u16> {
         let share_done = |left: u64, all: u64, share: u64| {
             all.saturating_sub(left).saturating_mul(share) / all.max(1)
         };
+        let first = RECORDS_SHARE[usize::from(self.copy.may_span)];
         if let Some(comparison) = &self.copy.comparison {
             let counts = comparison.open.iter().map(|question| &question.count);
             let left = counts
                 .chain(self.copy.outstanding.values())
                 .fold(0, |sum, count| count.saturating_add(sum));
-            return Some(share_done(left, comparison.total, RECORDS_SHARE) as u16);
+            return Some(share_done(left, comparison.total, first) as u16);
         }
         let missing = self.missing_values();
-        (missing > 0).then(|| {
-            (RECORDS_SHARE + share_done(missing, self.copy.most_missing, 1000 - RECORDS_SHARE))
-                as u16
-        })
+        (missing > 0)
+            .then(|| (first + share_done(missing, self.copy.most_missing, 1000 - first)) as u16)
     }
 
     /// Starts or ends the comparison of records, as the digests demand.
     pub(crate) fn check_digest(&mut self) {
         let is_verified = self.shared.state.read().is_verified();
+        if is_verified {
+            self.copy.verified_version = self.applied.version;
+        }
         if is_verified == self.copy.comparison.is_some() {
             self.copy.reset();
+            let since = self.copy.verified_version;
+            // A few changes are cheaper to find by their digests than by a walk through every key.
+            let is_far = self.applied.version >= since + self.shared.tuning.batch_items as u64;
             self.copy.comparison = (!is_verified).then(|| Comparison {
                 recent: RecentKeys::new(self.applied.height, self.shared.tuning.recent_keys),
                 open: Vec::new(),
                 total: 0,
+                above: (since > 0 && is_far).then_some(since),
+                has_begun: false,
             });
         }
     }
@@ -185,17 +197,22 @@ impl Store {
 
     fn next_ranges(&mut self) -> Option<(Wanted, u64)> {
         if self.copy.comparison.as_ref()?.open.is_empty() && self.copy.may_start_pass() {
+            let comparison = self.copy.comparison.as_mut()?;
+            if std::mem::replace(&mut comparison.has_begun, true) {
+                comparison.above = None;
+            }
             self.ask_again([Question {
                 start: Vec::new(),
                 end: END.to_vec(),
                 count: 0,
                 list: false,
+                above: None,
             }]);
         }
         let open = &mut self.copy.comparison.as_mut()?.open;
         let (mut questions, mut cost, mut count) = (Vec::new(), 0, 0u64);
         while let Some(question) = open.pop_if(|question| {
-            cost += if question.list {
+            cost += if question.list || question.above.is_some() {
                 question.count as usize + 1
             } else {
                 SPLIT_COST
@@ -239,124 +256,6 @@ impl Store {
     fn ask_again(&mut self, questions: impl IntoIterator<Item = Question>) {
         if let Some(comparison) = &mut self.copy.comparison {
             comparison.open.extend(questions);
-        }
-    }
-
-    fn merge_ranges(&mut self, questions: Vec<Question>, answers: Vec<Answer>) {
-        let (mut answers, mut changes) = (answers.into_iter(), Vec::new());
-        for question in questions {
-            let left = match answers.next() {
-                Some(Answer::Parts(parts)) => self.compare_parts(&question, parts),
-                Some(Answer::Records { records, end }) => {
-                    self.compare_records(&question, records, end, &mut changes)
-                }
-                None => None,
-            };
-            self.ask_again(left.unwrap_or_else(|| vec![question]));
-        }
-        if !changes.is_empty() {
-            frame::apply_changes(&mut self.shared.state.write().index, &changes, &[]);
-            self.log.append(&Frame::Merged(changes), [].into_iter());
-            self.copy.is_resting = false;
-            self.check_digest();
-        }
-    }
-
-    /// Returns the parts that differ, or `None` if they don't make up the question's range.
-    fn compare_parts(&mut self, question: &Question, parts: Vec<Summary>) -> Option<Vec<Question>> {
-        if !(2..=FAN_OUT).contains(&parts.len()) || parts.last()?.end != question.end {
-            return None;
-        }
-        let state = self.shared.state.read();
-        let (mut differing, mut start, mut total) = (Vec::new(), question.start.clone(), 0u64);
-        for theirs in parts {
-            if theirs.end <= start {
-                return None;
-            }
-            let ours = state.index.summarize(&start, &theirs.end);
-            total = total.saturating_add(theirs.count);
-            if ours.digest != theirs.digest {
-                let list = theirs.count <= self.shared.tuning.batch_items as u64
-                    && ours.count * 2 < theirs.count;
-                differing.push(Question {
-                    start,
-                    end: ours.end,
-                    count: theirs.count,
-                    list,
-                });
-            }
-            start = theirs.end;
-        }
-        let comparison = self.copy.comparison.as_mut()?;
-        comparison.total = comparison.total.max(total);
-        differing.reverse();
-        Some(differing)
-    }
-
-    /// Adds what makes our records the peer's to `changes`. Returns what is left of the range, or
-    /// `None` if the records don't lie in it.
-    fn compare_records(
-        &self,
-        question: &Question,
-        records: Vec<Record>,
-        mut end: PackedKey,
-        changes: &mut Vec<Change>,
-    ) -> Option<Vec<Question>> {
-        let mut theirs: BTreeMap<_, _> = records
-            .into_iter()
-            .map(|record| (pack(&record.key), record))
-            .collect();
-        let is_inside = |key: &PackedKey| (&question.start..&end).contains(&key);
-        if end <= question.start || end > question.end || !theirs.keys().all(is_inside) {
-            return None;
-        }
-        let recent = &self.copy.comparison.as_ref()?.recent;
-        let count = question.count.saturating_sub(theirs.len() as u64);
-        self.shared
-            .state
-            .read()
-            .index
-            .scan(&question.start, |key, entry| {
-                if key >= end.as_slice() {
-                    return false;
-                }
-                // We may have any number of records where the peer has none.
-                if changes.len() >= self.shared.tuning.batch_items {
-                    end = key.to_vec();
-                    return false;
-                }
-                let ours = entry.record(key);
-                match theirs.remove(key) {
-                    Some(record) if record == ours => {}
-                    _ if recent.contains(key) => {}
-                    Some(record) => changes.push(Change::Put(record)),
-                    None => changes.push(Change::Delete(ours.key, 0)),
-                }
-                true
-            });
-        let new = theirs
-            .into_iter()
-            .filter(|(key, _)| *key < end && !recent.contains(key));
-        changes.extend(new.map(|(_, record)| Change::Put(record)));
-        let rest = (end < question.end).then(|| Question {
-            start: end,
-            count,
-            ..question.clone()
-        });
-        Some(rest.into_iter().collect())
-    }
-
-    fn merge_values(&mut self, wanted: Vec<(PackedKey, ValueRef)>, values: Vec<Option<Bytes>>) {
-        let given = wanted
-            .into_iter()
-            .zip(values)
-            .filter_map(|(wanted, bytes)| Some((wanted, bytes?)));
-        let (wanted, values): (Vec<_>, Vec<_>) = given
-            .filter(|((_, value), bytes)| self.digest_key.matches(value, bytes))
-            .unzip();
-        if !wanted.is_empty() {
-            self.copy.copied_bytes += self.write_values(wanted, &values);
-            self.copy.is_resting = false;
         }
     }
 }

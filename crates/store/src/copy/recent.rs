@@ -36,8 +36,11 @@ impl RecentKeys {
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {
-        let key = fingerprint(key);
-        self.newer.keys.contains(&key) || self.older.keys.contains(&key)
+        self.has(&fingerprint(key))
+    }
+
+    pub fn has(&self, fingerprint: &[u8; 16]) -> bool {
+        self.newer.keys.contains(fingerprint) || self.older.keys.contains(fingerprint)
     }
 
     pub fn add_block(&mut self, height: u64, keys: impl Iterator<Item = Vec<u8>>) {
@@ -52,6 +55,6 @@ impl RecentKeys {
     }
 }
 
-fn fingerprint(key: &[u8]) -> [u8; 16] {
+pub fn fingerprint(key: &[u8]) -> [u8; 16] {
     Hash::of_bytes(key).truncated()
 }

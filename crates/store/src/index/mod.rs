@@ -7,6 +7,7 @@ mod cell;
 mod ends;
 mod entry;
 mod leaf;
+mod splice;
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -22,6 +23,7 @@ use kedge_core::{
 };
 use leaf::Leaf;
 pub use leaf::SavedLeaf;
+pub use splice::build_leaves;
 
 use crate::{Usage, file::TAG_BYTES};
 

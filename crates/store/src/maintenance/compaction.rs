@@ -131,7 +131,7 @@ impl Store {
         let mut old: Vec<_> = state
             .segments
             .values()
-            .filter(|segment| segment.order < replayed_from)
+            .filter(|segment| segment.order < replayed_from && !self.copy.is_filling(segment.id))
             .collect();
         if !old.is_empty() {
             let history = self.chain.history.segments();

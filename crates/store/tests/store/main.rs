@@ -8,4 +8,5 @@ mod histories;
 mod random;
 mod releases;
 mod space;
+mod spans;
 mod support;

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use kedge_core::log::Block;
 use kedge_store::{
     CopyReply, CopyRequest, Disk, Maintained, MaintenanceJob, MemDisk, SyncDone, SyncJob,
+    UnpackJob, Unpacked,
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
 
@@ -24,6 +25,10 @@ enum Step {
     Merge {
         fails: bool,
     },
+    Unpack,
+    /// An empty disk, and a jump to the head.
+    Wipe,
+    AllowSpans,
     Kill,
     LosePower(u64),
     Full(bool),
@@ -64,6 +69,9 @@ fn honest_step() -> impl Strategy<Value = Step> {
         80 => Just(Step::Maintain),
         20 => Just(Step::Ask),
         30 => prop::bool::weighted(0.1).prop_map(|fails| Step::Merge { fails }),
+        30 => Just(Step::Unpack),
+        1 => Just(Step::Wipe),
+        6 => Just(Step::AllowSpans),
         1 => Just(Step::Kill),
         2 => any::<u64>().prop_map(Step::LosePower),
         2 => prop::bool::weighted(0.2).prop_map(Step::Full),
@@ -117,6 +125,8 @@ struct Jobs {
     syncing: Promise,
     maintenance: Stage<MaintenanceJob, Maintained>,
     replies: VecDeque<(CopyRequest, CopyReply)>,
+    unpacking: VecDeque<UnpackJob>,
+    unpacked: VecDeque<Unpacked>,
 }
 
 struct World {
@@ -151,6 +161,9 @@ impl World {
         }
         while !matches!(self.jobs.maintenance, Stage::Idle) {
             self.step(Step::Maintain);
+        }
+        while !(self.jobs.unpacking.is_empty() && self.jobs.unpacked.is_empty()) {
+            self.step(Step::Unpack);
         }
         self.jobs
             .replies
@@ -219,11 +232,24 @@ impl World {
             Step::Merge { fails } => match self.jobs.replies.pop_front() {
                 Some((request, _)) if fails => store.copy_failed(request),
                 Some((request, reply)) => {
-                    later.iter().for_each(|block| store.apply(block));
-                    store.merge(request, reply);
+                    self.jobs.unpacking.push_back(store.unpack(request, reply))
                 }
                 None => {}
             },
+            Step::Unpack => {
+                if let Some(unpacked) = self.jobs.unpacked.pop_front() {
+                    later.iter().for_each(|block| store.apply(block));
+                    store.merge_unpacked(unpacked);
+                }
+                (self.jobs.unpacked).extend(self.jobs.unpacking.pop_front().map(UnpackJob::run));
+            }
+            Step::AllowSpans => store.allow_spans(),
+            Step::Wipe => {
+                (self.node.disk, self.snapshot) = (MemDisk::new(), MemDisk::default());
+                self.promised = Promise::default();
+                self.restart();
+                self.step(Step::Jump);
+            }
             Step::Kill => self.restart(),
             Step::LosePower(seed) => {
                 self.node.disk.crash_torn(seed);

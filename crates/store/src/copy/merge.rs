@@ -1,0 +1,272 @@
+//! Taking a peer's reply into the index and the log.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use kedge_core::log::Record;
+
+use super::{
+    FAN_OUT,
+    messages::{CopyReply, CopyRequest, Question, Wanted},
+    unpack::{Content, Leaves, Part, UnpackJob, Unpacked, Values},
+};
+use crate::{
+    Store,
+    file::{DataFile, Kind},
+    frame::{self, Change, Frame},
+    index::{PackedKey, Summary, pack},
+};
+
+/// A range is copied whole if the source has this many times our records there.
+const WHOLE_FACTOR: u64 = 8;
+/// One question for newer records may have the source pass over this many batches of others.
+const NEWER_BATCHES: u64 = 8;
+
+impl Store {
+    /// The first of the two steps that take in a reply.
+    pub fn unpack(&mut self, request: CopyRequest, reply: CopyReply) -> UnpackJob {
+        let is_whole = |question: &Question| question.above == Some(0);
+        let needs_segment =
+            matches!(&request.wanted, Wanted::Ranges(it) if it.iter().any(is_whole));
+        UnpackJob {
+            shared: self.shared.clone(),
+            digest_key: self.digest_key.clone(),
+            segment: needs_segment.then(|| self.lend_segment()),
+            request,
+            reply,
+        }
+    }
+
+    /// A reply that can't be used counts as a failure: so does one about records from above the
+    /// applied height, or from below where the copy began. Returns false if the disk failed.
+    pub fn merge_unpacked(&mut self, unpacked: Unpacked) -> bool {
+        let Unpacked {
+            request,
+            height,
+            segment,
+            content,
+        } = unpacked;
+        let is_written = !matches!(content, Content::DiskFailed);
+        if let Some(segment) = segment {
+            self.take_back_segment(segment, is_written);
+        }
+        if !self.copy.outstanding.contains_key(&request.id) {
+            return is_written;
+        }
+        let since = (self.copy.comparison.as_ref()).map(|comparison| comparison.recent.since());
+        let is_in_time = since.is_some_and(|since| (since..=self.applied.height).contains(&height));
+        let id = request.id;
+        match (request.wanted, content) {
+            (Wanted::Ranges(questions), Content::Ranges(parts)) if is_in_time => {
+                self.copy.outstanding.remove(&id);
+                self.merge_ranges(questions, parts);
+            }
+            (Wanted::Values(_), Content::Values(values)) => {
+                self.copy.outstanding.remove(&id);
+                self.merge_values(values);
+            }
+            (wanted, _) => self.copy_failed(CopyRequest { id, wanted }),
+        }
+        is_written
+    }
+
+    /// Both steps at once, for a caller that can wait.
+    pub fn merge(&mut self, request: CopyRequest, reply: CopyReply) {
+        let unpacked = self.unpack(request, reply).run();
+        self.merge_unpacked(unpacked);
+    }
+
+    fn lend_segment(&mut self) -> Arc<DataFile> {
+        let segment = self.copy.spare.pop().unwrap_or_else(|| {
+            // No replay needs what it holds, so it sorts before the whole log.
+            let segment = Arc::new(self.log.new_file(Kind::Segment, 0));
+            let mut state = self.shared.state.write();
+            state.segments.insert(segment.id, segment.clone());
+            segment
+        });
+        self.copy.lent.insert(segment.id);
+        segment
+    }
+
+    fn take_back_segment(&mut self, segment: Arc<DataFile>, is_sound: bool) {
+        self.copy.lent.remove(&segment.id);
+        let has_room = segment.size() < self.shared.tuning.segment_bytes;
+        if is_sound && has_room && self.copy.comparison.is_some() {
+            self.copy.spare.push(segment);
+        } else if segment.durable() == 0 {
+            // Or each try on a full disk would keep its bytes in memory.
+            self.shared.state.write().segments.remove(&segment.id);
+        }
+    }
+
+    fn merge_ranges(&mut self, questions: Vec<Question>, parts: Vec<Part>) {
+        let (mut parts, mut changes, mut values) = (parts.into_iter(), Vec::new(), Vec::new());
+        for question in questions {
+            let left = match parts.next() {
+                Some(Part::Summaries(parts)) => self.compare_parts(&question, parts),
+                Some(Part::All { records, end }) => {
+                    self.compare_records(&question, records, end, &mut changes)
+                }
+                Some(Part::Newer {
+                    records,
+                    values: more,
+                    end,
+                }) => {
+                    let is_news = |it: &Record| !self.copy.is_recent(&pack(&it.key));
+                    changes.extend(records.into_iter().filter(is_news).map(Change::Put));
+                    values.extend(more);
+                    Some(question.rest(end, 0))
+                }
+                Some(Part::Leaves(leaves)) => Some(self.splice(&question, leaves)),
+                None => None,
+            };
+            self.ask_again(left.unwrap_or_else(|| vec![question]));
+        }
+        if !changes.is_empty() {
+            frame::apply_changes(&mut self.shared.state.write().index, &changes, &[]);
+            self.log.append(&Frame::Merged(changes), [].into_iter());
+            self.copy.is_resting = false;
+        }
+        self.merge_values(values);
+        self.check_digest();
+    }
+
+    /// Returns what is left of the range.
+    fn splice(&mut self, question: &Question, new: Leaves) -> Vec<Question> {
+        let (start, end) = (question.start.clone(), new.end);
+        let mut state = self.shared.state.write();
+        let mut ours = state.index.splice((&start, &end), &new.leaves, |_| true);
+        // † What blocks have written or deleted since the copy began is newer than the peer's record.
+        ours.retain(|(key, _)| self.copy.is_recent(key));
+        let recent = self.copy.comparison.as_ref().map(|it| &it.recent);
+        let is_deleted = |(key, fingerprint): &&(PackedKey, [u8; 16])| {
+            recent.is_some_and(|it| it.has(fingerprint))
+                && ours.binary_search_by(|(kept, _)| kept.cmp(key)).is_err()
+        };
+        let deleted: Vec<_> = new.keys.iter().filter(is_deleted).collect();
+        for (key, entry) in ours {
+            state.index.put_back(&key, entry);
+        }
+        deleted.iter().for_each(|(key, _)| state.index.remove(key));
+        let leaves = state.index.save_range((&start, &end));
+        drop(state);
+        let rest = question.rest(end.clone(), new.keys.len());
+        (self.log).append(&Frame::Spliced { start, end, leaves }, [].into_iter());
+        self.copy.copied_bytes += new.bytes;
+        self.copy.is_resting = false;
+        rest
+    }
+
+    /// Returns the parts that differ, or `None` if they don't make up the question's range.
+    fn compare_parts(&mut self, question: &Question, parts: Vec<Summary>) -> Option<Vec<Question>> {
+        if !(2..=FAN_OUT).contains(&parts.len()) || parts.last()?.end != question.end {
+            return None;
+        }
+        let state = self.shared.state.read();
+        let (mut differing, mut start, mut total) = (Vec::new(), question.start.clone(), 0u64);
+        for theirs in parts {
+            if theirs.end <= start {
+                return None;
+            }
+            let ours = state.index.summarize(&start, &theirs.end);
+            total = total.saturating_add(theirs.count);
+            if ours.digest != theirs.digest {
+                let (list, above) = self.method(ours.count, theirs.count);
+                differing.push(Question {
+                    start,
+                    end: ours.end,
+                    count: theirs.count,
+                    list,
+                    above,
+                });
+            }
+            start = theirs.end;
+        }
+        let comparison = self.copy.comparison.as_mut()?;
+        comparison.total = comparison.total.max(total);
+        differing.reverse();
+        Some(differing)
+    }
+
+    /// Adds what makes our records the peer's to `changes`. Returns what is left of the range, or
+    /// `None` if the records don't lie in it.
+    fn compare_records(
+        &self,
+        question: &Question,
+        records: Vec<Record>,
+        mut end: PackedKey,
+        changes: &mut Vec<Change>,
+    ) -> Option<Vec<Question>> {
+        let mut theirs: BTreeMap<_, _> = records
+            .into_iter()
+            .map(|record| (pack(&record.key), record))
+            .collect();
+        let is_inside = |key: &PackedKey| (&question.start..&end).contains(&key);
+        if end <= question.start || end > question.end || !theirs.keys().all(is_inside) {
+            return None;
+        }
+        let recent = &self.copy.comparison.as_ref()?.recent;
+        let count = theirs.len();
+        self.shared
+            .state
+            .read()
+            .index
+            .scan(&question.start, |key, entry| {
+                if key >= end.as_slice() {
+                    return false;
+                }
+                // We may have any number of records where the peer has none.
+                if changes.len() >= self.shared.tuning.batch_items {
+                    end = key.to_vec();
+                    return false;
+                }
+                let ours = entry.record(key);
+                match theirs.remove(key) {
+                    Some(record) if record == ours => {}
+                    _ if recent.contains(key) => {}
+                    Some(record) => changes.push(Change::Put(record)),
+                    None => changes.push(Change::Delete(ours.key, 0)),
+                }
+                true
+            });
+        let new = theirs
+            .into_iter()
+            .filter(|(key, _)| *key < end && !recent.contains(key));
+        changes.extend(new.map(|(_, record)| Change::Put(record)));
+        Some(question.rest(end, count))
+    }
+
+    /// How to ask about a range that differs: whether to list it, and above which version to take a span.
+    fn method(&self, ours: u64, theirs: u64) -> (bool, Option<u64>) {
+        let batch = self.shared.tuning.batch_items as u64;
+        let list = theirs <= batch && ours * 2 < theirs;
+        // A few records are not worth leaves of their own.
+        if !self.copy.may_span || theirs < batch / 16 {
+            (list, None)
+        } else if ours * WHOLE_FACTOR < theirs {
+            (list, (theirs <= batch).then_some(0))
+        } else {
+            let above = self.copy.comparison.as_ref().and_then(|it| it.above);
+            (list, above.filter(|_| theirs <= NEWER_BATCHES * batch))
+        }
+    }
+
+    fn merge_values(&mut self, values: Values) {
+        let (wanted, values): (Vec<_>, Vec<_>) = values.into_iter().unzip();
+        if !wanted.is_empty() {
+            self.copy.copied_bytes += self.write_values(wanted, &values);
+            self.copy.is_resting = false;
+        }
+    }
+}
+
+impl Question {
+    /// What is left once `count` records up to `end` have come.
+    fn rest(&self, end: PackedKey, count: usize) -> Vec<Self> {
+        let rest = (end < self.end).then(|| Self {
+            start: end,
+            count: self.count.saturating_sub(count as u64),
+            ..self.clone()
+        });
+        rest.into_iter().collect()
+    }
+}

@@ -1,0 +1,110 @@
+//! The source's side of a [`Span`]: a range's records and their values, in one reply.
+
+use kedge_core::{log::Record, wire};
+
+use super::{
+    messages::{Question, Span},
+    serve::{RECORD_BYTES, verified},
+};
+use crate::{
+    index::{Slot, pack},
+    state::Shared,
+    tuning::Room,
+};
+
+/// How many entries it visits under one lock.
+const CHUNK: usize = 512;
+
+/// A value to read: where it is, whose it is, and where it goes in the reply.
+struct Wanted {
+    slot: Slot,
+    record: usize,
+    position: u32,
+    offset: usize,
+}
+
+pub(super) fn read(
+    shared: &Shared,
+    question: &Question,
+    above: u64,
+    room: &mut Room,
+) -> Option<Span> {
+    let (mut records, mut wanted, mut len) = (Vec::<Record>::new(), Vec::new(), 0);
+    let mut next = question.start.clone();
+    while next < question.end && !room.is_used_up() {
+        let (from, mut visited) = (std::mem::replace(&mut next, question.end.clone()), 0);
+        verified(shared)?.index.scan(&from, |key, entry| {
+            if key >= question.end.as_slice() {
+                return false;
+            }
+            if visited == CHUNK || room.is_used_up() {
+                next = key.to_vec();
+                return false;
+            }
+            visited += 1;
+            if above == 0 || entry.held.version > above {
+                let before = len;
+                for slot in entry.slots().filter(|it| it.value.version > above) {
+                    wanted.push(Wanted {
+                        slot,
+                        record: records.len(),
+                        position: wanted.len() as u32,
+                        offset: len,
+                    });
+                    len += slot.value.len as usize;
+                }
+                room.take(1, key.len() + RECORD_BYTES + len - before);
+                records.push(entry.record(key));
+            }
+            true
+        });
+    }
+    let mut values = vec![0; len];
+    let lacking = read_values(shared, &records, wanted, &mut values);
+    Some(Span {
+        end: next,
+        records: wire::encode(&records).into(),
+        values: values.into(),
+        lacking,
+    })
+}
+
+/// In the disk's order, so that neighbours share a read. Returns the positions of those that it could not read.
+fn read_values(
+    shared: &Shared,
+    records: &[Record],
+    mut wanted: Vec<Wanted>,
+    out: &mut [u8],
+) -> Vec<u32> {
+    wanted.sort_unstable_by_key(|it| (it.slot.place.segment, it.slot.place.offset));
+    let mut lacking = Vec::new();
+    for group in wanted.chunk_by(|a, b| a.slot.place.segment == b.slot.place.segment) {
+        let segment = shared
+            .state
+            .read()
+            .segments
+            .get(&group[0].slot.place.segment)
+            .cloned();
+        let mut unread = Vec::new();
+        match segment {
+            Some(segment) => segment.read_each(
+                group,
+                |it| it.slot,
+                |it, value| match value {
+                    Some(value) => out[it.offset..][..value.len()].copy_from_slice(value),
+                    None => unread.push(it),
+                },
+            ),
+            None => unread.extend(group),
+        }
+        // Each may have moved since, or be damaged, which a single read reports.
+        for it in unread {
+            match shared.read_current(&pack(&records[it.record].key), it.slot.value) {
+                Some(value) => out[it.offset..][..value.len()].copy_from_slice(&value),
+                None => lacking.push(it.position),
+            }
+        }
+    }
+    lacking.sort_unstable();
+    lacking
+}

@@ -1,0 +1,201 @@
+//! The slow part of taking in a reply: checking its values, and for a range that is copied whole,
+//! writing them to disk and building its part of the index.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kedge_core::{
+    log::{DigestKey, Record, ValueRef},
+    wire,
+};
+
+use super::{
+    messages::{Answer, CopyReply, CopyRequest, Given, Question, Span, Wanted},
+    recent::fingerprint,
+};
+use crate::{
+    file::DataFile,
+    frame::Frame,
+    index::{Entry, PackedKey, Place, SavedLeaf, Summary, build_leaves, pack},
+    state::Shared,
+};
+
+/// Run it on any thread, and give the result to [`Store::merge_unpacked`](crate::Store::merge_unpacked).
+pub struct UnpackJob {
+    pub(super) shared: Arc<Shared>,
+    pub(super) digest_key: DigestKey,
+    pub(super) request: CopyRequest,
+    pub(super) reply: CopyReply,
+    /// A segment that nothing else writes meanwhile, if the reply needs one.
+    pub(super) segment: Option<Arc<DataFile>>,
+}
+
+pub struct Unpacked {
+    pub(super) request: CopyRequest,
+    /// Of the source's state.
+    pub(super) height: u64,
+    pub(super) segment: Option<Arc<DataFile>>,
+    pub(super) content: Content,
+}
+
+pub(super) enum Content {
+    /// In the request's order, up to the first answer that does not fit its question.
+    Ranges(Vec<Part>),
+    Values(Values),
+    Useless,
+    DiskFailed,
+}
+
+/// Each has passed its check.
+pub(super) type Values = Vec<((PackedKey, ValueRef), Bytes)>;
+
+pub(super) enum Part {
+    Summaries(Vec<Summary>),
+    /// Every record up to `end`.
+    All {
+        records: Vec<Record>,
+        end: PackedKey,
+    },
+    /// Those up to `end` that are above the question's version.
+    Newer {
+        records: Vec<Record>,
+        values: Values,
+        end: PackedKey,
+    },
+    Leaves(Leaves),
+}
+
+/// Every record up to `end`, with its values on disk.
+pub(super) struct Leaves {
+    pub leaves: Vec<SavedLeaf>,
+    /// With their fingerprints.
+    pub keys: Vec<(PackedKey, [u8; 16])>,
+    pub end: PackedKey,
+    pub bytes: u64,
+}
+
+impl UnpackJob {
+    pub fn run(self) -> Unpacked {
+        Unpacked {
+            content: self.content(),
+            height: self.reply.head.height,
+            request: self.request,
+            segment: self.segment,
+        }
+    }
+
+    fn content(&self) -> Content {
+        let content = match (&self.request.wanted, &self.reply.given) {
+            (Wanted::Ranges(questions), Given::Ranges(answers))
+                if self.reply.id == self.request.id =>
+            {
+                let parts = questions.iter().zip(answers);
+                Content::Ranges(
+                    parts
+                        .map_while(|(it, answer)| self.part(it, answer))
+                        .collect(),
+                )
+            }
+            (Wanted::Values(wanted), Given::Values(values)) => {
+                let given = wanted.iter().zip(values);
+                let given =
+                    given.filter_map(|(wanted, bytes)| Some((wanted.clone(), bytes.clone()?)));
+                Content::Values(
+                    given
+                        .filter(|((_, it), bytes)| self.is_right(it, bytes))
+                        .collect(),
+                )
+            }
+            _ => Content::Useless,
+        };
+        // † The index will name these places, and a sync of the log vouches for all that the index names.
+        let flush = |it: &Arc<DataFile>| it.flush(&*self.shared.disk, &it.name, it.size());
+        match self.segment.as_ref().map_or(Ok(()), flush) {
+            Ok(()) => content,
+            Err(_) => Content::DiskFailed,
+        }
+    }
+
+    /// † The digest covers only records, so a value counts only if it has the hash in its record.
+    fn is_right(&self, value: &ValueRef, bytes: &[u8]) -> bool {
+        self.digest_key.matches(value, bytes)
+    }
+
+    fn part(&self, question: &Question, answer: &Answer) -> Option<Part> {
+        let (span, above) = match (answer, question.above) {
+            (Answer::Parts(parts), None) => return Some(Part::Summaries(parts.clone())),
+            (Answer::Records { records, end }, None) => {
+                let (records, end) = (records.clone(), end.clone());
+                return Some(Part::All { records, end });
+            }
+            (Answer::Span(span), Some(above)) => (span, above),
+            _ => return None,
+        };
+        let records: Vec<Record> = wire::decode(&span.records).ok()?;
+        let keys: Vec<_> = records.iter().map(|record| pack(&record.key)).collect();
+        let is_inside = |key: &PackedKey| (&question.start..&span.end).contains(&key);
+        let fits = span.end > question.start && span.end <= question.end;
+        if !(fits && keys.is_sorted_by(|a, b| a < b) && keys.iter().all(is_inside)) {
+            return None;
+        }
+        let (values, end) = (self.check_values(&records, span, above)?, span.end.clone());
+        if above > 0 {
+            let owned =
+                |(record, value, bytes): (usize, _, _)| ((keys[record].clone(), value), bytes);
+            let values = values.into_iter().map(owned).collect();
+            return Some(Part::Newer {
+                records,
+                values,
+                end,
+            });
+        }
+        let frame = Frame::Loose(values.iter().map(|(_, value, _)| *value).collect());
+        let places =
+            (self.segment.as_ref()?).append(&frame, values.iter().map(|(.., bytes)| bytes));
+        let mut placed = values.iter().zip(places).peekable();
+        let entry = |(at, (key, record)): (usize, (PackedKey, &Record))| {
+            let mut entry = Entry::new(record, Place::MISSING, None);
+            for (value, place) in record.values().zip(&mut entry.places) {
+                let found = placed.next_if(|(it, _)| (it.0, it.1) == (at, value));
+                *place = found.map_or(Place::MISSING, |(_, place)| place);
+            }
+            (key, entry)
+        };
+        let entries: Vec<_> = keys
+            .into_iter()
+            .zip(&records)
+            .enumerate()
+            .map(entry)
+            .collect();
+        let with_fingerprint = |(key, _): (PackedKey, Entry)| {
+            let fingerprint = fingerprint(&key);
+            (key, fingerprint)
+        };
+        Some(Part::Leaves(Leaves {
+            leaves: build_leaves(&question.start, &entries, &self.digest_key),
+            keys: entries.into_iter().map(with_fingerprint).collect(),
+            end,
+            bytes: values.iter().map(|(.., bytes)| bytes.len() as u64).sum(),
+        }))
+    }
+
+    /// Those that are right, each with the position of its record.
+    fn check_values(
+        &self,
+        records: &[Record],
+        span: &Span,
+        above: u64,
+    ) -> Option<Vec<(usize, ValueRef, Bytes)>> {
+        let (mut rest, mut right) = (span.values.clone(), Vec::new());
+        let all = records.iter().enumerate();
+        let all = all.flat_map(|(at, record)| record.values().map(move |value| (at, value)));
+        for (position, (at, value)) in (0..).zip(all.filter(|(_, it)| it.version > above)) {
+            let len = value.len as usize;
+            let bytes = (len <= rest.len()).then(|| rest.split_to(len))?;
+            if span.lacking.binary_search(&position).is_err() && self.is_right(&value, &bytes) {
+                right.push((at, value, bytes));
+            }
+        }
+        Some(right)
+    }
+}

@@ -1,0 +1,112 @@
+//! Replacing a whole range of keys by leaves that another thread has built.
+
+use std::ops::Bound::{Excluded, Included};
+
+use kedge_core::log::{Digest, DigestKey};
+
+use super::{Bound, Entry, Index, PackedKey, Place, SavedLeaf, Slot, cell, leaf, leaf::Leaf};
+
+/// Leaves room in a leaf for its keys' next writes.
+const FILL_BYTES: usize = leaf::MAX_BYTES * 7 / 8;
+
+/// The entries are in order, and none is below `start`, which is the first leaf's bound.
+pub fn build_leaves(
+    start: &[u8],
+    mut entries: &[(PackedKey, Entry)],
+    digest_key: &DigestKey,
+) -> Vec<SavedLeaf> {
+    let (mut leaves, mut bound, mut scratch) = (Vec::new(), start, Vec::new());
+    loop {
+        let mut cells = 0;
+        let fits = |(count, (key, entry)): &(usize, &(PackedKey, Entry))| {
+            scratch.clear();
+            cell::write(key, entry, &mut scratch);
+            cells += scratch.len();
+            *count == 0 || cells <= FILL_BYTES + count * leaf::shared_len(&entries[0].0, key)
+        };
+        let (taken, rest) = entries.split_at(entries.iter().enumerate().take_while(fits).count());
+        leaves.push(Leaf::build(taken, digest_of(taken, digest_key)).save(bound));
+        let (Some((below, _)), Some((above, _))) = (taken.last(), rest.first()) else {
+            return leaves;
+        };
+        (bound, entries) = (&above[..=leaf::shared_len(below, above)], rest);
+    }
+}
+
+fn digest_of(entries: &[(PackedKey, Entry)], digest_key: &DigestKey) -> Digest {
+    let mut digest = Digest::default();
+    for (key, entry) in entries {
+        digest ^= digest_key.record(&entry.record(key));
+    }
+    digest
+}
+
+impl Index {
+    /// Puts `leaves` in place of all from `start` up to but not including `end`, and returns that.
+    pub fn splice(
+        &mut self,
+        (start, end): (&[u8], &[u8]),
+        leaves: &[SavedLeaf],
+        exists: impl Fn(Slot) -> bool,
+    ) -> Vec<(PackedKey, Entry)> {
+        let bounds = self.leaves_from(start).map(|(bound, _)| bound);
+        let bounds: Vec<Bound> = bounds.take_while(|it| *it < end).map(Into::into).collect();
+        let mut inside: Vec<_> = bounds.iter().flat_map(|it| self.take_leaf(it)).collect();
+        let above = inside.split_off(inside.partition_point(|(key, _)| key.as_slice() < end));
+        let below = inside.partition_point(|(key, _)| key.as_slice() < start);
+        let below: Vec<_> = inside.drain(..below).collect();
+        if bounds[0].as_slice() < start && (bounds[0].is_empty() || !below.is_empty()) {
+            self.restore(&bounds[0], &below);
+        }
+        if !above.is_empty() {
+            self.restore(end, &above);
+        }
+        leaves.iter().for_each(|leaf| self.load(leaf, &exists));
+        inside
+    }
+
+    /// Puts back an entry that [`Self::splice`] returned. It takes the places that it lacks from the one it replaces.
+    pub fn put_back(&mut self, key: &[u8], mut entry: Entry) {
+        self.update(key, true, |other| {
+            for (value, place) in entry.held.values().zip(&mut entry.places) {
+                let slot = other.and_then(|it| it.slot(value));
+                if let Some(slot) = slot.filter(|_| *place == Place::MISSING) {
+                    *place = slot.place;
+                }
+            }
+            Some(entry)
+        });
+    }
+
+    pub fn remove(&mut self, key: &[u8]) {
+        self.update(key, true, |_| None);
+    }
+
+    /// The leaves whose bounds are in a range.
+    pub fn save_range(&self, (start, end): (&[u8], &[u8])) -> Vec<SavedLeaf> {
+        let leaves = self
+            .leaves
+            .range::<[u8], _>((Included(start), Excluded(end)));
+        leaves.map(|(bound, leaf)| leaf.save(bound)).collect()
+    }
+
+    fn take_leaf(&mut self, bound: &Bound) -> Vec<(PackedKey, Entry)> {
+        let leaf = self
+            .leaves
+            .remove(bound)
+            .expect("the caller has just seen it");
+        self.totals.leaf_bytes -= leaf.size() as u64;
+        self.totals.digest ^= leaf.digest;
+        self.ends.remove(bound, &leaf.firsts);
+        let entries = leaf.entries();
+        for (key, entry) in &entries {
+            self.totals.count(key, entry, -1);
+        }
+        entries
+    }
+
+    fn restore(&mut self, bound: &[u8], entries: &[(PackedKey, Entry)]) {
+        let leaf = Leaf::build(entries, digest_of(entries, &self.digest_key));
+        self.load(&leaf.save(bound), |_| true);
+    }
+}
