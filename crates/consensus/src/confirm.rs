@@ -6,8 +6,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use bytes::Bytes;
+
 use crate::{
-    ConfirmId, Confirmed,
+    ConfirmId, Confirmed, Position,
     membership::{MAX_SLOTS, slot_of},
     message::{Committed, Witness},
 };
@@ -35,6 +37,8 @@ pub(crate) struct Confirms {
     started_at: Duration,
     retry_at: Duration,
     rounds: BTreeMap<u64, Round>,
+    /// Rounds that have their quorum, by what they cover, and how far this replica must first apply.
+    fates: BTreeMap<u64, Position>,
     /// The slots that answered the last round first, and until when they alone may be asked.
     quorum: Slots,
     thrifty_until: Duration,
@@ -48,6 +52,8 @@ const EVERYONE: Slots = [true; MAX_SLOTS];
 struct Round {
     covers: u64,
     witnesses: Vec<Witness>,
+    /// The furthest that a leader among them has offered, and not seen committed.
+    offered: Option<Position>,
 }
 
 impl Confirms {
@@ -61,6 +67,7 @@ impl Confirms {
             started_at: Duration::ZERO,
             retry_at: Duration::ZERO,
             rounds: BTreeMap::new(),
+            fates: BTreeMap::new(),
             quorum: EVERYONE,
             thrifty_until: Duration::ZERO,
         }
@@ -97,6 +104,7 @@ impl Confirms {
             Round {
                 covers: self.asked,
                 witnesses: Vec::new(),
+                offered: None,
             },
         );
         Some((self.next_round, whom))
@@ -111,13 +119,47 @@ impl Confirms {
         let (committed, quorum) = round.outcome()?;
         let (position, summary) = (committed.position, committed.summary.clone());
         self.quorum = quorum;
-        self.answered = round.covers;
-        self.rounds.retain(|_, round| round.covers > self.answered);
-        Some(Confirmed {
-            id: ConfirmId(self.answered),
+        let covers = round.covers;
+        // † Another follower may have applied all that was offered, and told of it, before this round began.
+        if let Some(offered) = round.offered {
+            if self.fates.len() == MAX_ROUNDS {
+                self.fates.pop_first();
+            }
+            self.fates.entry(covers).or_insert(offered.max(position));
+            self.rounds.remove(&number);
+            return None;
+        }
+        Some(self.answer(covers, position, summary))
+    }
+
+    pub fn await_fate(&mut self, number: u64, offered: Position) {
+        if let Some(round) = self.rounds.get_mut(&number) {
+            round.offered = round.offered.max(Some(offered));
+        }
+    }
+
+    /// Answers from this replica's own state, once that has passed the offer: in its term, or in a later one.
+    pub fn settle(
+        &mut self,
+        applied: Position,
+        summary: impl FnOnce() -> Vec<u8>,
+    ) -> Option<Confirmed> {
+        let (&covers, _) = self
+            .fates
+            .iter()
+            .rfind(|(_, offered)| applied >= **offered)?;
+        Some(self.answer(covers, applied, summary().into()))
+    }
+
+    fn answer(&mut self, covers: u64, position: Position, summary: Bytes) -> Confirmed {
+        self.answered = covers;
+        self.rounds.retain(|_, round| round.covers > covers);
+        self.fates.retain(|&later, _| later > covers);
+        Confirmed {
+            id: ConfirmId(covers),
             position,
             summary,
-        })
+        }
     }
 }
 
@@ -141,7 +183,7 @@ impl Round {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Position, membership::Membership};
+    use crate::membership::Membership;
 
     fn follower(id: u64, term: u64) -> Witness {
         Witness {
@@ -194,6 +236,22 @@ mod tests {
         let asked = |id| whom[usize::from(slot_of(id))];
         assert_eq!([1, 2, 3].map(asked), [true, false, true]);
         assert_eq!(confirms.start_round(ms(1) + QUICK).unwrap().1, EVERYONE);
+    }
+
+    #[test]
+    fn a_round_waits_for_the_fate_of_what_the_leader_has_offered() {
+        let at = |term, index| Position { term, index };
+        for applied in [at(5, 12), at(6, 11)] {
+            let mut confirms = Confirms::new(0);
+            let id = confirms.ask();
+            let (round, _) = confirms.start_round(Duration::ZERO).unwrap();
+            confirms.await_fate(round, at(5, 12));
+            confirms.record(round, leader(1, 5));
+            assert!(confirms.record(round, follower(2, 5)).is_none());
+            assert!(confirms.settle(at(5, 11), Vec::new).is_none());
+            let confirmed = confirms.settle(applied, Vec::new).unwrap();
+            assert_eq!((confirmed.id, confirmed.position), (id, applied));
+        }
     }
 
     #[test]

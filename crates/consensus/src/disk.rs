@@ -14,8 +14,11 @@ use crate::{
 
 const FORMAT: u8 = 1;
 
-/// Appending this much, or a snapshot's worth if that is more, makes it time to start again from a snapshot.
+/// It is time to start again from a snapshot after appending so many times its size, within these bounds, but never
+/// before its size. Acks wait while a snapshot is written.
+const SNAPSHOTS_WORTH: usize = 32;
 const REWRITE_AFTER_BYTES: usize = 1 << 20;
+const MAX_APPENDED_BYTES: usize = 32 << 20;
 
 /// What the caller adds to a record for its length, nonce and tag, roughly.
 const RECORD_OVERHEAD: usize = 64;
@@ -118,9 +121,11 @@ impl Disk {
     }
 
     pub fn wants_snapshot(&self) -> bool {
-        self.log
-            .as_ref()
-            .is_none_or(|log| self.appended_bytes > REWRITE_AFTER_BYTES.max(log.snapshot.len()))
+        self.log.as_ref().is_none_or(|log| {
+            let worth = (SNAPSHOTS_WORTH * log.snapshot.len())
+                .clamp(REWRITE_AFTER_BYTES, MAX_APPENDED_BYTES);
+            self.appended_bytes > worth.max(log.snapshot.len())
+        })
     }
 
     pub fn promise(&mut self, group: u64) {

@@ -36,6 +36,27 @@ pub(crate) enum Body {
     /// From the coordinator of a cold start.
     Request(Attempt, Request),
     Reply(Attempt, Reply),
+    /// These three are sent only once a proposal has been hurried.
+    Offer(Offer),
+    /// A copy of a follower's ack to the leader of `position.term`.
+    Stored {
+        id: NodeId,
+        position: Position,
+    },
+    /// From a leader whose followers may have applied more than it has.
+    WitnessAhead {
+        round: u64,
+        witness: Witness,
+        offered: Position,
+    },
+}
+
+/// The leader's leave to apply its log this far, as soon as a quorum of this configuration has stored it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub leader: NodeId,
+    pub position: Position,
+    pub membership: Membership,
 }
 
 /// What a process says of itself. It binds nobody, and no rule of safety rests on it.
@@ -167,7 +188,9 @@ impl std::fmt::Debug for Message {
             Body::Pong { .. } => "Pong",
             Body::Raft(_) => "Raft",
             Body::Confirm { .. } => "Confirm",
-            Body::Witness { .. } => "Witness",
+            Body::Witness { .. } | Body::WitnessAhead { .. } => "Witness",
+            Body::Offer(_) => "Offer",
+            Body::Stored { .. } => "Stored",
             Body::Request(..) => "ColdStartRequest",
             Body::Reply(..) => "ColdStartReply",
         })

@@ -119,6 +119,12 @@ impl<M: StateMachine> Replica<M> {
         Ok(id)
     }
 
+    /// Lets followers apply the proposals so far as soon as they can tell that those are committed. That costs
+    /// messages between all followers, of kinds that format 1 lacks.
+    pub fn hurry(&mut self) {
+        self.group.iter_mut().for_each(Group::hurry);
+    }
+
     /// Starts a round at the next poll, and retries until `Confirmed`. It works outside the group too.
     pub fn confirm(&mut self) -> ConfirmId {
         self.confirms.ask()
@@ -293,6 +299,10 @@ impl<M: StateMachine> Replica<M> {
         if let Some(group) = &mut self.group {
             group.poll(&mut self.cx);
         }
+        let settled = self
+            .confirms
+            .settle(self.cx.applied, || self.cx.machine.summary());
+        self.cx.events.extend(settled.map(Event::Confirmed));
         self.cx
             .events
             .extend(self.cx.disk.next_write(now).map(Event::Store));
@@ -323,8 +333,17 @@ impl<M: StateMachine> Replica<M> {
                 self.handle_raft(from, message);
             }
             Body::Confirm { round } => {
-                if let Some(witness) = self.group.as_ref().map(|group| group.witness(&self.cx)) {
-                    self.cx.send(from, Body::Witness { round, witness });
+                if let Some(group) = &self.group {
+                    let witness = group.witness(&self.cx);
+                    let answer = match group.unsettled_offer(&self.cx) {
+                        Some(offered) => Body::WitnessAhead {
+                            round,
+                            witness,
+                            offered,
+                        },
+                        None => Body::Witness { round, witness },
+                    };
+                    self.cx.send(from, answer);
                 }
             }
             Body::Witness { round, witness } if slot_of(witness.id) == from.slot => {
@@ -332,11 +351,33 @@ impl<M: StateMachine> Replica<M> {
                     .events
                     .extend(self.confirms.record(round, witness).map(Event::Confirmed));
             }
+            Body::WitnessAhead {
+                round,
+                witness,
+                offered,
+            } => {
+                self.confirms.await_fate(round, offered);
+                self.handle(from, Body::Witness { round, witness });
+            }
+            Body::Offer(offer) if slot_of(offer.leader) == from.slot => {
+                if let Some(group) = &mut self.group {
+                    group.on_offer(&mut self.cx, offer);
+                }
+            }
+            Body::Stored { id, position } if slot_of(id) == from.slot => {
+                if let Some(group) = &mut self.group {
+                    group.on_stored(&mut self.cx, id, position);
+                }
+            }
             Body::Request(attempt, request) => self.take_part(from, attempt, request),
             Body::Reply(attempt, reply) => {
                 self.coordinator.receive(&mut self.cx, from, attempt, reply)
             }
-            Body::Pong { .. } | Body::Raft(_) | Body::Witness { .. } => {}
+            Body::Pong { .. }
+            | Body::Raft(_)
+            | Body::Offer(_)
+            | Body::Stored { .. }
+            | Body::Witness { .. } => {}
         }
     }
 

@@ -46,6 +46,7 @@ pub(super) struct Leader {
     snapshot_sent_at: BTreeMap<NodeId, Duration>,
     /// Commands that the next poll appends together.
     queued: Vec<Payload>,
+    is_hurried: bool,
     /// The queued proposals, after those that are appended and not yet committed.
     proposals: VecDeque<ProposalId>,
     placement: Placement,
@@ -68,6 +69,7 @@ impl Leader {
             heard_at: BTreeMap::new(),
             snapshot_sent_at: BTreeMap::new(),
             queued: Vec::new(),
+            is_hurried: false,
             proposals: VecDeque::new(),
             placement: Placement::default(),
             hand_over: None,
@@ -127,6 +129,12 @@ impl Group {
         Ok(())
     }
 
+    pub fn hurry(&mut self) {
+        self.leader
+            .iter_mut()
+            .for_each(|leader| leader.is_hurried = true);
+    }
+
     /// Keeps `self.leader` in step with Raft.
     pub(super) fn track_leadership<M: StateMachine>(&mut self, cx: &mut Context<M>) {
         let term = (self.raft.state == StateRole::Leader).then_some(self.raft.term);
@@ -143,6 +151,10 @@ impl Group {
             return;
         };
         self.append(std::mem::take(&mut leader.queued));
+        if std::mem::take(&mut leader.is_hurried) {
+            let (term, index) = (leader.term, self.raft.raft_log.last_index());
+            self.early.hurried = Position { term, index };
+        }
         if cx.now() >= leader.heartbeat_at {
             leader.heartbeat_at = cx.now() + HEARTBEAT_INTERVAL;
             self.beat(cx, &mut leader);

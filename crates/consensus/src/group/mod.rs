@@ -6,6 +6,7 @@
 //! to be, of no lower rank than Raft's; no entry is acknowledged or counted before it is durable.
 
 mod convert;
+mod early;
 mod election;
 mod leader;
 mod memory;
@@ -17,7 +18,7 @@ use std::{cell::Cell, collections::VecDeque};
 
 use raft::{Raft, RaftState, StateRole, Storage, eraftpb::HardState};
 
-use self::{election::Election, leader::Leader, memory::Memory};
+use self::{early::Early, election::Election, leader::Leader, memory::Memory};
 use crate::{
     BadSnapshot, Event, Peer, Position, Role, StateMachine,
     api::{first_term_of, group_of},
@@ -38,6 +39,7 @@ pub(crate) struct Group {
     membership: Membership,
     /// The unapplied entries up to this one are routine.
     routine_through: Cell<Position>,
+    early: Early,
     election: Election,
     leader: Option<Leader>,
     /// The last process that spoke as a leader.
@@ -118,6 +120,7 @@ impl Group {
             raft,
             membership,
             routine_through: Cell::default(),
+            early: Early::default(),
             election,
             leader: None,
             followed: None,
@@ -169,6 +172,11 @@ impl Group {
         }
     }
 
+    /// What it has offered as leader, and not yet seen committed. Followers may have applied that.
+    pub fn unsettled_offer<M: StateMachine>(&self, cx: &Context<M>) -> Option<Position> {
+        Some(self.early.offered).filter(|it| self.is_leading() && *it > cx.applied)
+    }
+
     /// After an error, this process must leave the group.
     pub fn receive<M: StateMachine>(
         &mut self,
@@ -204,6 +212,7 @@ impl Group {
         self.lead(cx);
         self.campaign_if_due(cx);
         self.count_durable(cx);
+        self.offer(cx);
         self.settle(cx);
     }
 
@@ -230,10 +239,12 @@ impl Group {
     fn settle<M: StateMachine>(&mut self, cx: &mut Context<M>) {
         self.track_leadership(cx);
         self.keep_new_entries();
+        self.learn();
         self.apply_committed(cx);
         self.track_leadership(cx);
         self.store_log(cx);
         self.send_messages(cx);
+        self.tell_of_ack(cx);
     }
 
     fn install_snapshot<M: StateMachine>(
@@ -376,7 +387,7 @@ impl Group {
         let released =
             std::iter::from_fn(|| self.held_acks.pop_front_if(|(rank, _)| *rank <= durable));
         if let Some((_, newest)) = released.max_by_key(|(rank, ack)| (ack.term, rank.index)) {
-            send(cx, newest);
+            self.send(cx, newest);
         }
     }
 
@@ -409,7 +420,7 @@ impl Group {
                 }
                 _ => {}
             }
-            send(cx, message);
+            self.send(cx, message);
         }
     }
 
@@ -420,12 +431,15 @@ impl Group {
             self.held_acks.push_back((rank, ack));
         }
     }
-}
 
-fn send<M: StateMachine>(cx: &mut Context<M>, message: RaftMessage) {
-    let incarnation = cx
-        .peers
-        .with_id(message.to)
-        .map(|(peer, _)| peer.incarnation);
-    cx.send_to_slot(slot_of(message.to), incarnation, Body::Raft(message));
+    fn send<M: StateMachine>(&mut self, cx: &mut Context<M>, message: RaftMessage) {
+        if let RaftKind::Appended { index } = message.kind {
+            self.early.on_own_ack(message.term, index);
+        }
+        let incarnation = cx
+            .peers
+            .with_id(message.to)
+            .map(|(peer, _)| peer.incarnation);
+        cx.send_to_slot(slot_of(message.to), incarnation, Body::Raft(message));
+    }
 }

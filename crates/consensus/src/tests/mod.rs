@@ -1,6 +1,7 @@
 //! Whole groups of replicas on a simulated network. The `checker` watches every test.
 
 mod checker;
+mod early;
 mod rules;
 mod seeds;
 mod service;

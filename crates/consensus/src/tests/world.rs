@@ -36,6 +36,8 @@ pub struct World {
     pub commit_waits: Vec<Duration>,
     pub confirm_waits: Vec<Duration>,
     pub abandoned: usize,
+    /// Whether followers may apply proposals early.
+    pub hurries: bool,
     filter: Option<Filter>,
     held: Vec<Delivery>,
     queue: BTreeMap<(Duration, u64), Delivery>,
@@ -98,6 +100,7 @@ impl World {
             commit_waits: Vec::new(),
             confirm_waits: Vec::new(),
             abandoned: 0,
+            hurries: !seed.is_multiple_of(3),
             filter: None,
             held: Vec::new(),
             queue: BTreeMap::new(),
@@ -233,6 +236,9 @@ impl World {
                 .map(|id| process.proposals.insert(id, (self.counter, self.now)))
                 .is_ok()
         });
+        if self.hurries {
+            process.replica.hurry();
+        }
         self.poll(host);
         taken
     }
