@@ -271,6 +271,11 @@ impl Policy {
         Ok(app)
     }
 
+    /// What the revoked clients add to a whole view.
+    pub fn revoked_client_bytes(&self) -> usize {
+        16 * (self.revoked_clients.values().map(RevokedClients::count)).sum::<usize>()
+    }
+
     /// Without the revoked clients' ids, which may be millions. It is fit only to be shown.
     pub fn outline(&self) -> Self {
         let mut outline = self.clone();

@@ -22,6 +22,9 @@ const SILENCE: Duration = Duration::from_secs(8);
 const OUT_OF_TOUCH: Duration = Duration::from_secs(1);
 /// Cluster time moves about twice a second while it is kept up.
 const MAX_TIME_LAG: Duration = Duration::from_secs(4);
+const MIN_KEEP_PAUSE: Duration = Duration::from_millis(500);
+/// With a million revoked clients, once in 4 s.
+const WHOLE_VIEW_BYTES_A_MS: u64 = 4000;
 
 pub(crate) struct Knowledge {
     /// The newest of each part. Blank until the first confirm.
@@ -30,6 +33,9 @@ pub(crate) struct Knowledge {
     file: KeptFile<SignedView>,
     /// A newer one, which waits for this boot's first anchor.
     unkept: Option<SignedView>,
+    /// When the whole view may next be written, and shown.
+    keep_at: Duration,
+    show_at: Duration,
     file_key: SecretKey,
     registry: PublicKey,
     genesis: Genesis,
@@ -71,6 +77,8 @@ impl Knowledge {
             file,
             genesis,
             unkept: None,
+            keep_at: Duration::ZERO,
+            show_at: Duration::ZERO,
             file_key,
             registry: setup.root.registry,
             rolled_back: None,
@@ -115,6 +123,13 @@ impl Knowledge {
 
     pub fn signed_view(&self) -> Option<&SignedView> {
         self.file.get()
+    }
+
+    /// For a recovery. `None` also while a large view was shown a moment ago.
+    pub fn view_to_show(&mut self, now: Duration) -> Option<SignedView> {
+        let signed = self.file.get().filter(|_| now >= self.show_at)?;
+        self.show_at = now + pause_after(&signed.view);
+        Some(signed.clone())
     }
 
     /// The least that the registry can say in a round that starts now.
@@ -289,14 +304,27 @@ impl Knowledge {
             || self
                 .signed_view()
                 .is_some_and(|kept| kept.view.secret.is_anchored());
-        if let Some(signed) = self
-            .unkept
-            .take_if(|_| self.stored_at.is_some() || !has_history)
+        let may_keep = self.stored_at.is_some() || !has_history;
+        // A storm of clients' revocations must not keep the disk busy with the whole view.
+        let may_wait = |new: &View| {
+            self.file.get().is_some_and(|SignedView { view, .. }| {
+                (view.era, &view.slots, &view.policy.standings)
+                    == (new.era, &new.slots, &new.policy.standings)
+                    && view.policy.revoked_clients != new.policy.revoked_clients
+            })
+        };
+        if let Some(signed) = (self.unkept)
+            .take_if(|new| may_keep && (cx.now >= self.keep_at || !may_wait(&new.view)))
         {
+            self.keep_at = cx.now + pause_after(&signed.view).max(MIN_KEEP_PAUSE);
             self.file.set(Some(signed));
         }
         self.file.advance(&self.file_key, cx);
     }
+}
+
+fn pause_after(view: &View) -> Duration {
+    Duration::from_millis(view.policy.revoked_client_bytes() as u64 / WHOLE_VIEW_BYTES_A_MS)
 }
 
 fn blank(era: u32, epoch: u64) -> Stamp {

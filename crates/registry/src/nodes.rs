@@ -8,6 +8,7 @@ use kedge_core::{
     ids::{Hash, IncarnationId, NodeId, Nonce},
     session::{Confirm, Confirmed, Fenced, Links, Reach, Registration, Stamp, ToNode, ToRegistry},
     status::Refusal,
+    view::ViewUpdate,
 };
 
 use crate::{
@@ -22,8 +23,12 @@ use crate::{
 
 /// A node that confirmed here this recently is told of each epoch. The others have another replica.
 const AT_HOME_FOR: Duration = Duration::from_secs(1);
+const LARGE_UPDATE_BYTES: usize = 64 << 10;
+const SLOW_LINK_BYTES_A_SECOND: u64 = 4 << 20;
 
 pub(crate) struct Nodes {
+    /// The epoch of each node's last large update, and until when that may be on its way.
+    sent: BTreeMap<IncarnationId, (u64, Duration)>,
     nonce_key: SecretKey,
     /// Linked processes that have or had a slot, and when each last confirmed here.
     linked: BTreeMap<IncarnationId, Option<Duration>>,
@@ -57,6 +62,7 @@ impl Nodes {
         Self {
             nonce_key,
             linked: BTreeMap::new(),
+            sent: BTreeMap::new(),
             applicants: BTreeMap::new(),
             anchorer: None,
             noticed: None,
@@ -65,6 +71,7 @@ impl Nodes {
 
     pub fn disconnected(&mut self, id: &IncarnationId) {
         self.linked.remove(id);
+        self.sent.remove(id);
         self.applicants.remove(id);
         self.anchorer.take_if(|(anchorer, _)| anchorer == id);
     }
@@ -265,12 +272,25 @@ impl Registry {
                 let confirmed = Confirmed {
                     id,
                     stamp,
-                    view: self.publisher.update(self.state(), epoch),
+                    view: self.update_for(from, epoch),
                     lease: nonces.and_then(|_| leases.next()),
                 };
                 self.tell(from, ToNode::Confirmed(Box::new(confirmed)));
             }
         }
+    }
+
+    /// A node's rounds overlap, and each names the same old epoch. A large update goes only with the first.
+    fn update_for(&mut self, id: IncarnationId, epoch: u64) -> Option<ViewUpdate> {
+        let (now, sent) = (self.now(), self.nodes.sent.get(&id));
+        let sent = sent.filter(|(_, until)| now < *until);
+        let after = sent.map_or(epoch, |&(sent, _)| sent.max(epoch));
+        let (update, bytes) = self.publisher.update(self.state(), after)?;
+        if bytes >= LARGE_UPDATE_BYTES {
+            let until = now + Duration::from_secs(1 + bytes as u64 / SLOW_LINK_BYTES_A_SECOND);
+            self.nodes.sent.insert(id, (self.state().view.epoch, until));
+        }
+        Some(update)
     }
 
     /// Returns false for a confirm that is to be granted.

@@ -44,22 +44,27 @@ impl Publisher {
         is_new
     }
 
-    pub fn update(&self, state: &State, after: u64) -> Option<ViewUpdate> {
+    /// With its size, where that can be large.
+    pub fn update(&self, state: &State, after: u64) -> Option<(ViewUpdate, usize)> {
         let behind = self.view.epoch.checked_sub(after).filter(|&it| it > 0)?;
         let seal = self
             .seal
             .get_or_init(|| self.key.sign(&self.cluster, self.view.seal()))
             .clone();
-        Some(match (state.history.len() as u64).checked_sub(behind) {
-            Some(known) => ViewUpdate::Changes {
-                after,
-                batches: state.history.range(known as usize..).cloned().collect(),
-                seal,
-            },
-            None => ViewUpdate::Whole(SignedView {
-                view: self.view.clone(),
-                seal,
-            }),
+        Some(match state.history.newest(behind) {
+            Some((batches, bytes)) => {
+                let changes = ViewUpdate::Changes {
+                    after,
+                    batches,
+                    seal,
+                };
+                (changes, bytes)
+            }
+            None => {
+                let view = self.view.clone();
+                let whole = ViewUpdate::Whole(SignedView { view, seal });
+                (whole, self.view.policy.revoked_client_bytes())
+            }
         })
     }
 

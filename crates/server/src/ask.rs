@@ -9,7 +9,7 @@ use tokio::{
 };
 
 /// How long one server has before the next is asked too.
-const STAGGER: Duration = Duration::from_millis(250);
+pub(crate) const STAGGER: Duration = Duration::from_millis(250);
 /// A handshake and a quorum round over slow links.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -20,6 +20,7 @@ pub(crate) struct Failures(Vec<(String, anyhow::Error)>);
 /// Returns the first answer that is `conclusive`, or failing that the first answer.
 pub(crate) async fn ask_each<T, F>(
     questions: impl IntoIterator<Item = (String, F)>,
+    stagger: Duration,
     conclusive: impl Fn(&T) -> bool,
 ) -> Result<T, Failures>
 where
@@ -34,7 +35,7 @@ where
         }
         let finished = tokio::select! {
             finished = asked.join_next() => finished,
-            () = sleep(STAGGER) => continue,
+            () = sleep(stagger) => continue,
         };
         let Some(Ok((address, outcome))) = finished else {
             return fallback.ok_or(failures);

@@ -15,7 +15,7 @@ use kedge_net::{Badge, BootKey, Connection, Endpoint, LinkError, Role};
 use rand::seq::SliceRandom;
 
 use crate::{
-    ask::ask_each,
+    ask::{STAGGER, ask_each},
     authority::{MESSAGE_BYTES, Ruling},
     files::{self, Stored},
 };
@@ -69,10 +69,11 @@ impl Boot {
         loop {
             let question = self.question(endpoint, nonce());
             let ask = |address: String| (address.clone(), question.clone().ask(address));
-            let why = match ask_each(authorities.clone().into_iter().map(ask), |_| true).await {
-                Ok(attestation) => return attestation,
-                Err(failures) => failures.to_string(),
-            };
+            let why =
+                match ask_each(authorities.clone().into_iter().map(ask), STAGGER, |_| true).await {
+                    Ok(attestation) => return attestation,
+                    Err(failures) => failures.to_string(),
+                };
             // The first tries pass in silence, because a cluster's processes start in any order.
             if pause == MAX_RETRY && why != logged {
                 tracing::warn!("no authority has attested this process, which keeps asking: {why}");

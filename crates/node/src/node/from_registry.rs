@@ -267,7 +267,7 @@ impl Node {
         };
         let fenced = Fenced {
             attempt: fence.attempt,
-            view: self.knowledge.signed_view().cloned(),
+            view: self.knowledge.view_to_show(self.cx.now),
             stamp,
             disk,
         };

@@ -101,10 +101,12 @@ impl Inquiry {
             return;
         }
         let secret = (fenced.view.as_ref()).and_then(|it| it.view.secret.anchored_hash());
+        // A large view comes only with some of a node's reports.
+        let had_view = (self.witnesses.get(&node)).is_some_and(|it| it.id == id && it.has_view);
         let witness = Witness {
             id,
             heard_at: cx.now,
-            has_view: fenced.view.is_some_and(|view| self.record_view(cx, view)),
+            has_view: (fenced.view).map_or(had_view, |view| self.record_view(cx, view)),
             stamp: fenced.stamp,
             disk: fenced.disk,
         };

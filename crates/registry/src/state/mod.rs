@@ -7,6 +7,7 @@
 
 mod audit;
 mod destruction;
+mod history;
 mod judging;
 mod log;
 mod orders;
@@ -21,6 +22,7 @@ use std::{
     sync::Arc,
 };
 
+use history::History;
 use kedge_consensus::{BadSnapshot, StateMachine};
 use kedge_core::{
     audit::AuditHead,
@@ -41,9 +43,6 @@ pub(crate) use recovery::{Adoption, Recovery, Resumption};
 use serde::{Deserialize, Serialize};
 
 use crate::{admin::ActionRecord, candidate::Candidate};
-
-/// Seconds' worth in a join storm. A node that is further behind gets the whole view.
-const MAX_HISTORY: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct State {
@@ -88,9 +87,8 @@ pub(crate) struct State {
     said_meanwhile: Vec<PolicyChange>,
     #[serde(skip)]
     record_index: RecordIndex,
-    /// The batches that led to `view`, newest last.
     #[serde(skip)]
-    pub history: VecDeque<Arc<Vec<Change>>>,
+    pub history: History,
     /// What the command in hand has changed so far.
     #[serde(skip)]
     batch: Vec<Change>,
@@ -169,7 +167,7 @@ impl State {
             volumes: Volumes::default(),
             said_meanwhile: Vec::new(),
             record_index: RecordIndex::new(),
-            history: VecDeque::new(),
+            history: History::default(),
             batch: Vec::new(),
         }
     }
@@ -246,11 +244,7 @@ impl State {
 
     fn next_epoch(&mut self) {
         Arc::make_mut(&mut self.view).epoch += 1;
-        if self.history.len() == MAX_HISTORY {
-            self.history.pop_front();
-        }
-        self.history
-            .push_back(Arc::new(std::mem::take(&mut self.batch)));
+        self.history.push(std::mem::take(&mut self.batch));
         if self.sequencer.is_some_and(|id| !self.is_member(&id)) {
             self.begin_term(None);
         }

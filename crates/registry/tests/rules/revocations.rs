@@ -3,6 +3,7 @@
 use kedge_core::{
     ids::{AppName, Hash},
     policy::{Caller, Expiry, Fate},
+    session::{Confirm, ToNode, ToRegistry},
     status::Refusal,
 };
 use kedge_registry::admin::*;
@@ -170,6 +171,33 @@ fn revoking_clients_begins_no_term() {
     assert_eq!(world.stamp().term, term);
     let admitted = ["a", "i-99999", "i-100000"].map(|name| admits(&world, name));
     assert_eq!(admitted, [false, false, true]);
+}
+
+#[test]
+fn a_large_view_is_sent_once_however_many_rounds_ask_for_it_and_again_if_it_was_lost() {
+    let mut world = with_app(3);
+    let names = (0..10_000).map(|it| format!("i-{it}")).collect();
+    let list = Revocation::Instances(pay(), Instances::new(&pay(), names), Expiry::NEVER);
+    world.must(Action::Revoke(list));
+    for _ in 0..2 {
+        world.run(2000);
+        world.nodes[0].boot.heard.clear();
+        for id in 0..5 {
+            let (epoch, nonces, report) = (0, None, None);
+            world.send(
+                0,
+                ToRegistry::Confirm(Confirm {
+                    id,
+                    epoch,
+                    nonces,
+                    report,
+                }),
+            );
+        }
+        world.run(300);
+        let has_view = |it: &&ToNode| matches!(it, ToNode::Confirmed(it) if it.view.is_some());
+        assert_eq!(world.nodes[0].boot.heard.iter().filter(has_view).count(), 1);
+    }
 }
 
 #[test]
