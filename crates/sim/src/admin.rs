@@ -1,4 +1,4 @@
-//! An admin, who repeats each order until the registry has decided it.
+//! The admins, who repeat each order until the registry has decided it.
 
 use std::time::Duration;
 
@@ -7,11 +7,13 @@ use kedge_core::{
     trust::Endorsed,
     wire,
 };
-use kedge_registry::admin::{Action, Answer, Call, Order, Reply, Request, Revocation, Session};
+use kedge_registry::admin::{
+    Action, Answer, Call, Destruction, Order, Reply, Request, Revocation, Session,
+};
 use rand::RngExt;
 
 use crate::{
-    oracle::Checked,
+    oracle::{Checked, require},
     world::{Event, Input, MachineId, World, clock::true_wall_ms, keys::Keys},
 };
 
@@ -34,6 +36,8 @@ struct Errand {
     /// With the replica whose status it was made from.
     order: Option<(u8, Endorsed<Order>)>,
     doubted_since: Option<Duration>,
+    is_alone: bool,
+    must_fail: bool,
 }
 
 impl Admin {
@@ -47,14 +51,43 @@ impl Admin {
         }
     }
 
+    pub fn give_up(&mut self) {
+        self.errands.fill_with(|| None);
+    }
+
     pub fn pending(&self) -> Option<&Action> {
         self.errands.iter().flatten().map(|it| &it.action).next()
     }
 }
 
 impl World {
+    /// With as many signatures as it needs.
     pub fn order(&mut self, action: Action) {
-        tracing::info!("the admin orders: {action}");
+        let is_alone = matches!(action, Action::Revoke(_));
+        self.run_errand(action, is_alone, false);
+    }
+
+    /// One admin may only revoke, or call a destruction off.
+    pub fn order_alone(&mut self, action: Action) {
+        let may = matches!(
+            action,
+            Action::Revoke(_) | Action::Destroy(_, Destruction::CallOff)
+        );
+        self.run_errand(action, true, !may);
+    }
+
+    /// The threshold signs what the registry must refuse.
+    pub fn order_in_vain(&mut self, action: Action) {
+        self.run_errand(action, false, true);
+    }
+
+    pub fn restore(&mut self, revocation: Revocation) {
+        self.oracle.revoked.retain(|(it, _)| *it != revocation);
+        self.order(Action::Restore(revocation));
+    }
+
+    fn run_errand(&mut self, action: Action, is_alone: bool, must_fail: bool) {
+        tracing::info!(is_alone, must_fail, "the admin orders: {action}");
         if self.admin.pending().is_none() {
             self.after(Duration::ZERO, Event::AdminTick);
         }
@@ -62,6 +95,8 @@ impl World {
             action,
             order: None,
             doubted_since: None,
+            is_alone,
+            must_fail,
         }));
     }
 
@@ -99,18 +134,33 @@ impl World {
                     recover.clock_ms = true_wall_ms(self.now);
                 } else if !status.confirmed {
                     return Ok(());
+                } else if let Action::SetTime(times) = action
+                    && !errand.must_fail
+                {
+                    (times.cluster_ms, times.clock_ms) =
+                        (status.stamp.time_ms, true_wall_ms(self.now));
                 }
                 let order = Order::new(action.clone(), &status, Nonce::random(&mut self.rng));
-                errand.order = Some((status.replica, self.keys.endorse(order)));
+                let order = match errand.is_alone {
+                    true => self.keys.endorse_alone(order),
+                    false => self.keys.endorse(order),
+                };
+                errand.order = Some((status.replica, order));
                 self.call(id as usize);
             }
             (Answer::Done { epoch }, action) => {
                 tracing::info!("done at epoch {epoch}: {action}");
+                require!(
+                    NothingLost,
+                    !errand.must_fail,
+                    "the registry agreed to {action}"
+                );
                 if let Action::Revoke(revocation) = action {
                     self.oracle.revoked.push((revocation.clone(), self.now));
                 }
                 *place = None;
             }
+            (Answer::Refused(_), _) if errand.must_fail => *place = None,
             // The replica has restarted, and has a new challenge.
             (Answer::Refused(why), Action::Recover(_)) => {
                 tracing::info!("the admin recovers again: {why}");
@@ -142,6 +192,7 @@ impl World {
             (Answer::WouldLose(loss), Action::Recover(recover)) => {
                 tracing::info!("the admin agrees to lose {loss}");
                 (recover.told, errand.order) = (Some(loss), None);
+                return self.agree_to(loss);
             }
             (Answer::Pending(why), action) => tracing::debug!("{action} waits: {why}"),
             _ => {}

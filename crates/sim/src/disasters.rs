@@ -3,8 +3,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use kedge_core::ids::Nonce;
-use kedge_registry::admin::{Action, Recover};
+use kedge_registry::admin::Action;
 use kedge_store::MemDisk;
 use rand::{
     RngExt,
@@ -13,6 +12,7 @@ use rand::{
 
 use crate::{
     faults::{Fault, Nemesis},
+    mistakes::recovery,
     oracle::Checked,
     progress::PATIENCE,
     world::{Ending, MachineId, World, network::Cut},
@@ -51,15 +51,9 @@ impl Disaster {
 }
 
 pub(crate) fn order_recovery(world: &mut World, accept_empty: bool) {
-    world.order(Action::Recover(Recover {
-        challenge: Nonce::default(),
-        clock_ms: 0,
-        dead: Vec::new(),
-        accept_empty,
-        accept_loss: false,
-        secret: None,
-        told: None,
-    }));
+    world.order(Action::Recover(recovery(|it| {
+        it.accept_empty = accept_empty
+    })));
 }
 
 pub(crate) fn revoke_a_client(world: &mut World) -> Checked {

@@ -1,7 +1,7 @@
 //! A seeded simulator that drives the production key node, registry and store on one thread.
 //!
 //! A `world` is machines, a network and a queue of events. `clients` and `admin` use it, `faults`
-//! attack it, and the `oracle` checks each [`Promise`] as it goes. `scenario` makes one run of a
+//! and `mistakes` attack it, and the `oracle` checks each [`Promise`] as it goes. `scenario` makes one run of a
 //! seed from those, and [`scale`] measures large clusters. See `docs/simulator.md`.
 
 mod admin;
@@ -10,6 +10,7 @@ mod clients;
 mod cuts;
 mod disasters;
 mod faults;
+mod mistakes;
 mod oracle;
 mod progress;
 #[cfg(test)]

@@ -39,6 +39,21 @@ impl World {
         }
     }
 
+    /// Runs until every order is decided, whether or not the cluster can serve.
+    pub fn await_orders(&mut self) -> Checked {
+        let deadline = self.now + PATIENCE;
+        while let Some(action) = self.admin.pending() {
+            require!(
+                Progress,
+                self.now < deadline,
+                "the admin still waits to {action}"
+            );
+            self.start_the_stopped();
+            self.run_for(STEP)?;
+        }
+        Ok(())
+    }
+
     /// Writes through every node, then lists everything at every node.
     pub fn demand_progress(&mut self, limit: Duration) -> Checked {
         let deadline = self.now + limit;
@@ -59,6 +74,10 @@ impl World {
                 self.now < deadline,
                 "all serve, but requests fail for {limit:?}"
             );
+        }
+        // By now each replica has noted the secret in its folder.
+        for machine in self.replicas() {
+            self.machines[machine].genesis.learn(self.oracle.secret);
         }
         (self.oracle.history).p2_failed_writes_change_nothing(&self.clients.operations)?;
         self.in_service()
@@ -135,7 +154,13 @@ impl World {
                     self.end(pid, Ending::Kill);
                 }
             }
-            if self.machines[machine].running.is_empty() {
+        }
+        self.start_the_stopped();
+    }
+
+    pub fn start_the_stopped(&mut self) {
+        for machine in 0..self.machines.len() {
+            if self.machines[machine].running.is_empty() && !self.machines[machine].retired {
                 self.boot(machine);
             }
         }

@@ -1,4 +1,4 @@
-//! One seed's run: a cluster of some shape, a storm of faults, perhaps a disaster, then progress.
+//! One seed's run: a cluster of some shape, a storm of faults, perhaps a disaster or a mistake, then progress.
 
 use std::{
     collections::BTreeMap,
@@ -24,6 +24,7 @@ use crate::{
     clients::{APPS, Load, app},
     disasters::DISASTERS,
     faults::{Fault, Nemesis},
+    mistakes::Mistake,
     oracle::Checked,
     progress::PATIENCE,
     world::{Layout, World},
@@ -77,6 +78,7 @@ pub fn run(seed: u64) -> Report {
     counts.insert("blocks".to_owned(), world.oracle.history.head.height);
     counts.insert("doubts overruled".to_owned(), world.admin.doubts_overruled);
     counts.insert("library results".to_owned(), world.clients.library_results);
+    counts.insert("losses agreed".to_owned(), world.oracle.losses.taken);
     counts.insert("events".to_owned(), world.queue.pushed);
     counts.insert(
         "forged secrets".to_owned(),
@@ -154,6 +156,12 @@ fn play(world: &mut World, nemesis: &mut Nemesis, counts: &mut BTreeMap<String, 
         counts.insert(format!("disaster {disaster:?}"), 1);
         disaster.strike(world, nemesis)?;
         world.demand_progress(PATIENCE)?;
+    }
+    let format = world.oracle.view().map_or(Format::V1, |view| view.format);
+    let mistake = Mistake::VARIANTS.get(world.rng.random_range(0..16));
+    if let Some(mistake) = mistake.filter(|it| it.is_survivable_at(format)) {
+        counts.insert(format!("mistake {mistake:?}"), 1);
+        mistake.make(world, nemesis)?;
     }
     world.p7_goes_quiet()?;
     world.lifetimes_end()

@@ -99,7 +99,6 @@ pub(crate) enum Kind {
 pub(crate) struct Attempt {
     pub operation: usize,
     pub node: Pid,
-    pub sent_at: Duration,
     /// The epoch of its lease.
     pub epoch: Option<u64>,
     /// When the client sent it, or for a leased derive or write, made the lease's nonce. It must
@@ -294,7 +293,6 @@ impl World {
         self.clients.attempts.push(Attempt {
             operation: number,
             node,
-            sent_at: self.now,
             epoch,
             vouched_after,
         });

@@ -159,7 +159,8 @@ impl World {
 
     fn disk_keys(&self, machine: MachineId) -> Option<Vec<SecretKey>> {
         let process = self.processes.iter().find(|it| it.machine == machine)?;
-        let node_keys = (self.keys.root).node_keys(&self.machines[machine].node, self.release);
+        let generation = self.release + 1;
+        let node_keys = (self.keys.root).node_keys(&self.machines[machine].node, generation);
         let disk_key = |key| kedge_node::disk_key(&process.sealing_key, key);
         Some(node_keys.iter().map(disk_key).collect())
     }

@@ -43,8 +43,8 @@ pub(crate) struct History {
     pub latest_ms: u64,
     /// By the version whose lifetime it is.
     ends: HashMap<u64, u64>,
-    /// The values of secrets that have expired, which may come back.
-    expired: HashMap<(AppId, String), Bytes>,
+    /// Secrets that may come back: the value, its end, and the version at which it expired.
+    expired: BTreeMap<(AppId, String), (Bytes, u64, u64)>,
     /// Versions that a read found gone before the log said so, each with the number of operations by then.
     hidden: HashMap<u64, usize>,
     chain: Vec<Head>,
@@ -67,7 +67,7 @@ impl Default for History {
             version: 0,
             latest_ms: 0,
             ends: HashMap::new(),
-            expired: HashMap::new(),
+            expired: BTreeMap::new(),
             hidden: HashMap::new(),
             chain: vec![head],
             names: BTreeMap::new(),
@@ -100,6 +100,28 @@ impl History {
         block.head().height > self.head.height
     }
 
+    pub fn contradicts(&self, block: &Block) -> bool {
+        (self.chain.get(block.head().height as usize)).is_some_and(|known| *known != block.head())
+    }
+
+    /// Forgets all that came after this block, whose highest version is given.
+    pub fn cut_back(&mut self, head: Head, version: u64) {
+        self.chain.truncate(head.height as usize + 1);
+        (self.head, self.version) = (head, version);
+        (self.names.values_mut()).for_each(|versions| versions.retain(|(it, _)| *it <= version));
+        self.puts.retain(|_, it| *it <= version);
+        self.made.retain(|_, it| *it <= version);
+        self.hidden.clear();
+        self.expired.retain(|_, (.., at)| *at <= version);
+    }
+
+    /// A secret that has expired and is still kept, though it ends after this time.
+    pub fn expired_before(&self, time_ms: u64) -> Option<&str> {
+        let mut expired = self.expired.iter();
+        let found = expired.find(|(_, (_, end_ms, _))| *end_ms > time_ms)?;
+        Some(&found.0.1)
+    }
+
     /// Cluster time has gone back, so what reads have hidden may show again.
     pub fn unhide(&mut self) {
         self.hidden.clear();
@@ -126,10 +148,13 @@ impl History {
         self.chain.push(head);
         for effect in block.effects() {
             let (key, version) = (effect.key(), effect.version());
+            let name = (key.app, key.name.to_string());
             let Some(exists) = effect.leaves_secret() else {
+                if matches!(effect, Effect::Erase { .. }) {
+                    self.expired.remove(&name);
+                }
                 continue;
             };
-            let name = (key.app, key.name.to_string());
             let value = self.value_after(effect, &name).filter(|_| exists);
             let before = self.newest_version(key.app, &key.name);
             require!(
@@ -159,12 +184,13 @@ impl History {
         };
         if record.expired {
             let (_, value) = self.names.get(name)?.last()?;
-            self.expired.insert(name.clone(), value.clone()?);
+            let kept = (value.clone()?, record.expires_ms?, record.version);
+            self.expired.insert(name.clone(), kept);
             return None;
         }
         (self.ends).extend(record.expires_ms.map(|end_ms| (record.version, end_ms)));
         let kept = self.expired.remove(name);
-        effect.value().cloned().or(kept)
+        effect.value().cloned().or(kept.map(|it| it.0))
     }
 
     fn p2_at_most_once(&mut self, block: &Block) -> Checked {

@@ -10,7 +10,7 @@ use kedge_core::{
 
 use super::{Checked, history::marks_in, require};
 use crate::{
-    clients::Kind,
+    clients::{Kind, Operation},
     world::{MachineId, Pid, World, clock::true_wall_ms},
 };
 
@@ -21,12 +21,17 @@ const PLAUSIBLE_MS: u64 = 3000;
 /// A lifetime's slack, and the most that a sequencer's own clock can add.
 const LONGEST_SLACK_MS: u64 = 7000 + DRIFT_MS;
 
+const HELD_BACK_MS: u64 = 14 * 60_000;
+
 #[derive(Default)]
 pub(crate) struct Times {
     /// The latest that a node has gone by in an answer.
     pub floor_ms: u64,
     /// Since when time may have gone back: the admins have ordered it, or nothing remembers it.
     pub excused_at: Option<Duration>,
+    are_early_ends_undone: bool,
+    /// By more than erasure allows for, which is a documented limit.
+    was_held_back: bool,
     /// Replicas whose hosts have told a lie that they could not see through.
     misled: BTreeSet<MachineId>,
 }
@@ -50,6 +55,8 @@ impl World {
     pub(crate) fn time_never_leaps(&mut self, time_ms: u64) -> Checked {
         let history = &mut self.oracle.history;
         history.latest_ms = history.latest_ms.max(time_ms);
+        self.oracle.times.was_held_back |=
+            time_ms > 0 && time_ms + HELD_BACK_MS < true_wall_ms(self.now);
         let lead_ms = time_ms.saturating_sub(true_wall_ms(self.now));
         require!(
             Time,
@@ -109,6 +116,25 @@ impl World {
         );
         let overdue = (self.oracle.history).alive_past(stamp.time_ms.saturating_sub(2000));
         require!(Time, overdue.is_none(), "{overdue:?} has not expired");
+        let early = self.oracle.history.expired_before(stamp.time_ms + 2000);
+        require!(
+            NothingLost,
+            early.is_none() || !self.oracle.times.are_early_ends_undone,
+            "{early:?} expired too early, and has not come back"
+        );
+        Ok(())
+    }
+
+    /// The admins have set the time.
+    pub(crate) fn time_is_corrected(&mut self) -> Checked {
+        let now_ms = true_wall_ms(self.now);
+        let error_ms = self.stamp().map_or(0, |it| it.time_ms.abs_diff(now_ms));
+        require!(
+            Time,
+            error_ms < 2000,
+            "cluster time is still {error_ms} ms off"
+        );
+        self.oracle.times.are_early_ends_undone = true;
         Ok(())
     }
 
@@ -155,6 +181,7 @@ impl World {
         let (key, version) = (effect.key(), effect.version());
         let mut outcomes = block.receipts().iter().map(|it| it.outcome);
         if self.oracle.destroyed.contains(&key.app)
+            || self.oracle.times.was_held_back
             || outcomes.any(|it| it == Outcome::Done { version })
         {
             return Ok(());
@@ -168,17 +195,17 @@ impl World {
         if matches!(effect, Effect::Delete { .. }) && self.format_of(block) == Format::V1 {
             return self.has_ended(key);
         }
-        let is_written = |attempt: &crate::clients::Attempt| {
-            let operation = &self.clients.operations[attempt.operation];
+        let deletes_it = |operation: &Operation| {
             let app = self.clients.all[operation.client].caller.app.id();
-            let is_recent = self.now < attempt.sent_at + Duration::from_secs(60);
-            matches!(&operation.kind, Kind::Write(write) if *write.name == *key.name && app == key.app && is_recent)
+            matches!(&operation.kind, Kind::Write(write)
+                if write.action == Action::Delete && *write.name == *key.name && app == key.app)
         };
-        let is_replaced = matches!(effect, Effect::Erase { .. })
-            && self.clients.attempts.iter().rev().any(is_written);
+        let is_deleted = matches!(effect, Effect::Erase { .. })
+            && (block.receipts().iter()).any(|it| it.outcome == Outcome::NotFound)
+            && self.clients.operations.iter().any(deletes_it);
         require!(
             NothingLost,
-            is_replaced,
+            is_deleted,
             "{} is erased, and its app did not ask",
             key.name
         );

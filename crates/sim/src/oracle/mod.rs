@@ -4,6 +4,7 @@
 mod disks;
 pub(crate) mod history;
 mod lifetimes;
+mod losses;
 mod secrecy;
 mod watches;
 
@@ -77,6 +78,7 @@ pub(crate) use require;
 pub(crate) struct Oracle {
     pub history: History,
     pub times: lifetimes::Times,
+    pub losses: losses::Losses,
     /// Each view that some node was the first to reach, by epoch.
     pub views: BTreeMap<u64, Arc<View>>,
     /// With the time at which the admin was told that it was done.
@@ -96,7 +98,7 @@ pub(crate) struct Oracle {
     unacknowledged: VecDeque<Block>,
     /// Which machine has applied which height, as opposed to skipping it in a copy.
     applied: BTreeSet<(u64, MachineId)>,
-    secret: Option<Hash>,
+    pub secret: Option<Hash>,
     keys: HashMap<(AppName, String), Vec<u8>>,
     news: HashMap<Pid, News>,
     /// By holder, asker and id: whether a question first came after the asker's revocation.
@@ -130,7 +132,14 @@ impl Oracle {
 
 impl World {
     pub(crate) fn see_view(&mut self, view: &Arc<View>) -> Checked {
-        let old = self.oracle.view().cloned();
+        let (old, anchored) = (self.oracle.view().cloned(), view.secret.anchored_hash());
+        require!(
+            P5OneGenesis,
+            anchored
+                .zip(self.oracle.secret)
+                .is_none_or(|(it, first)| it == first),
+            "a second secret is anchored"
+        );
         if old.as_ref().is_some_and(|old| old.epoch >= view.epoch) {
             return Ok(());
         }
@@ -189,6 +198,7 @@ impl World {
                 .applied
                 .insert((block.head().height, self.processes[pid].machine));
         }
+        self.take_agreed_loss(block)?;
         if self.oracle.history.is_new(block) {
             self.see_lifetimes(block)?;
         }

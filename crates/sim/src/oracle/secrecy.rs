@@ -7,13 +7,19 @@ use kedge_node::{Answer, Envelope, Message};
 use kedge_registry::admin::Revocation;
 
 use super::{Checked, history::marks_in, require};
-use crate::world::{Pid, World, keys::measurement};
+use crate::world::{
+    Pid, World,
+    keys::{is_issued, measurement},
+};
 
 impl World {
     pub(crate) fn revoked_at(&self, pid: Pid) -> Option<Duration> {
         let process = &self.processes[pid];
         self.first_revocation(|revocation| match revocation {
             Revocation::Node(node) => *node == self.machines[process.machine].node,
+            Revocation::Issuer(_) => {
+                is_issued(process.machine) && self.nodes().contains(&process.machine)
+            }
             Revocation::Release(hash) => *hash == measurement(process.release),
             _ => false,
         })
@@ -24,8 +30,11 @@ impl World {
         let (attempt, name) = (&self.clients.attempts[attempt], self.processes[pid].name);
         let number = attempt.operation;
         let caller = &self.clients.all[self.clients.operations[number].client].caller;
-        let caller_revoked_at = self.first_revocation(|revocation| {
-            matches!(revocation, Revocation::Instance(_, instance) if *instance == caller.instance)
+        let caller_revoked_at = self.first_revocation(|revocation| match revocation {
+            Revocation::Instance(_, instance) => *instance == caller.instance,
+            Revocation::App(app) => *app == caller.app,
+            Revocation::ClientCa(hash) => *hash == caller.ca,
+            _ => false,
         });
         let is_allowed = |at: Option<Duration>| at.is_none_or(|at| attempt.vouched_after <= at);
         require!(

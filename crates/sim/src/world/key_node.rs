@@ -93,7 +93,7 @@ impl World {
             disk: process.mount.clone(),
             seed: SecretKey::random(&mut self.rng),
         };
-        let node = Node::with_tuning(setup, self.layout.tuning.clone());
+        let node = Node::with_tuning(setup, self.layout.tuning.clone()).knowing(host.genesis);
         Box::new(KeyNode {
             gate: node.gate(),
             history: History::default(),
@@ -136,6 +136,10 @@ impl World {
             tracing::info!("refusal: {refusal:?}");
         }
         if let Some(view) = &standing.view {
+            let machine = self.processes[pid].machine;
+            self.machines[machine]
+                .genesis
+                .learn(view.secret.anchored_hash());
             self.see_view(view)?;
         }
         self.sleep(pid, span);

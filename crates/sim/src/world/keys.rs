@@ -2,8 +2,8 @@
 
 use kedge_core::{
     attest::{
-        Attestation, BootKeys, Enclave, Platform, PlatformCertificate, PlatformCredential, Release,
-        Role, StandIn,
+        Attestation, BootKeys, Enclave, Issuer, Platform, PlatformCertificate, PlatformCredential,
+        Release, Role, StandIn,
     },
     crypto::{SecretKey, SigningKey, Statement},
     format::Format,
@@ -16,23 +16,26 @@ pub(crate) struct Keys {
     pub trust: TrustRoot,
     pub cluster: ClusterId,
     pub root: RegistryRoot,
+    /// Of three admins, two must sign.
     pub admin: SigningKey,
+    second_admin: SigningKey,
+    pub issuer: SigningKey,
     authority: SigningKey,
     platforms: SecretKey,
 }
 
 impl Keys {
     pub fn new(replicas: usize, min_nodes: u16, format: Format, rng: &mut ChaCha8Rng) -> Self {
-        let admin = SigningKey::from_seed(&SecretKey::random(rng));
-        let authority = SigningKey::from_seed(&SecretKey::random(rng));
+        let [admin, second_admin, absent, issuer, authority] =
+            [(); 5].map(|()| SigningKey::from_seed(&SecretKey::random(rng)));
         let (root, platforms) = (RegistryRoot::random(rng), SecretKey::random(rng));
         let platform =
             |machine| SigningKey::from_seed(&platform_seed(&platforms, machine)).public();
         let trust = TrustRoot {
             admins: AdminSet {
                 generation: 0,
-                keys: vec![admin.public()],
-                threshold: 1,
+                keys: vec![admin.public(), second_admin.public(), absent.public()],
+                threshold: 2,
             },
             authority: authority.public(),
             registry: root.signing_key().public(),
@@ -49,6 +52,8 @@ impl Keys {
             trust,
             root,
             admin,
+            second_admin,
+            issuer,
             authority,
             platforms,
         }
@@ -61,7 +66,15 @@ impl Keys {
             region: region.to_owned(),
             role,
         };
-        let certificate = PlatformCertificate::ByAdmins(self.endorse(platform));
+        let certificate = if role == Role::Node && is_issued(machine) {
+            let (key, cap) = (self.issuer.public(), u16::MAX);
+            PlatformCertificate::ByIssuer {
+                issuer: self.endorse(Issuer { key, cap }),
+                platform: self.issuer.sign(&self.cluster, platform),
+            }
+        } else {
+            PlatformCertificate::ByAdmins(self.endorse(platform))
+        };
         PlatformCredential { seed, certificate }
     }
 
@@ -78,8 +91,18 @@ impl Keys {
     }
 
     pub fn endorse<T: Statement>(&self, statement: T) -> Endorsed<T> {
+        self.endorse_alone(statement)
+            .signed_by(&self.second_admin, &self.cluster)
+    }
+
+    pub fn endorse_alone<T: Statement>(&self, statement: T) -> Endorsed<T> {
         Endorsed::unsigned(statement, Vec::new()).signed_by(&self.admin, &self.cluster)
     }
+}
+
+/// Whether a key node on this machine has its credential from the issuer.
+pub(crate) fn is_issued(machine: usize) -> bool {
+    !machine.is_multiple_of(3)
 }
 
 pub(crate) fn measurement(release: u32) -> Hash {

@@ -20,6 +20,7 @@ use clock::HostClock;
 use kedge_core::{
     attest::{Enclave, PlatformCredential, Role},
     format::Format,
+    genesis::Genesis,
     ids::{IncarnationId, NodeId},
     wire,
 };
@@ -89,6 +90,8 @@ pub(crate) struct Machine {
     /// Revoked or removed, so nobody starts it again.
     pub retired: bool,
     pub revoked: bool,
+    /// What its folder remembers, outside the data directory.
+    pub genesis: Genesis,
     credential: PlatformCredential,
     boots: usize,
 }
@@ -132,13 +135,21 @@ impl World {
         trace::at(world.now, None);
         for slot in 0..world.layout.replicas {
             world.add_machine(slot, Role::Replica { slot: slot as u8 });
-            let (keys, machine) = (&world.keys, &world.machines[slot]);
-            let sealing_key = keys.launch(&machine.credential, 0).sealing_key();
-            let log =
-                kedge_registry::first_log(&keys.trust, &keys.root, &sealing_key, &mut world.rng);
-            machine.disk.plant(replica::LOG, log);
+            let disk = world.first_disk(slot);
+            world.machines[slot].disk.restore(&disk);
         }
         world
+    }
+
+    /// As `init` leaves it.
+    pub fn first_disk(&mut self, slot: usize) -> MemDisk {
+        let (keys, disk) = (&self.keys, MemDisk::default());
+        let sealing_key = keys
+            .launch(&self.machines[slot].credential, 0)
+            .sealing_key();
+        let log = kedge_registry::first_log(&keys.trust, &keys.root, &sealing_key, &mut self.rng);
+        disk.plant(replica::LOG, log);
+        disk
     }
 
     /// The regions take turns.
@@ -215,6 +226,7 @@ impl World {
             forges: false,
             retired: false,
             revoked: false,
+            genesis: self.oracle.secret.map_or(Genesis::Unknown, Genesis::Made),
             credential,
             boots: 0,
         });

@@ -102,7 +102,9 @@ impl World {
             }
         }
         Box::new(Replica {
-            registry: registry.expect("a replica starts from any disk"),
+            registry: registry
+                .expect("a replica starts from any disk")
+                .knowing(self.machines[self.processes[pid].machine].genesis),
             storing: None,
         })
     }

@@ -87,15 +87,15 @@ impl Draft {
             return Some(());
         };
         self.review(&key, facts);
+        let removes = matches!(write.action, Action::Delete | Action::Revise(Revise::Purge));
         match self.record(&key, facts) {
             Some(record) if !record.expired => {
                 facts.time_lag?;
                 // † Reads hide it soon after its end, so no later block may treat it as there.
                 self.lifetimes.rest_on(end_ms);
             }
-            // A write to its history may yet be refused, or change nothing.
-            Some(_) if matches!(&write.action, Action::Revise(it) if *it != Revise::Purge) => {}
-            Some(record) if write.condition.holds(None) => self.erase(record, facts),
+            // It is told that there is none, so no correction of the time may bring one back.
+            Some(record) if removes && write.condition.holds(None) => self.erase(record, facts),
             _ => {}
         }
         Some(())

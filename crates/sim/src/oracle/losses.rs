@@ -1,0 +1,76 @@
+//! The one way in which acknowledged writes may go: the threshold is told which, and agrees.
+
+use kedge_core::log::{Block, ERA_SHIFT};
+use kedge_registry::admin::Loss;
+
+use super::{Checked, require};
+use crate::{clients::Kind, progress::PROBE_CLIENT, world::World};
+
+#[derive(Default)]
+pub(crate) struct Losses {
+    /// Set when the hosts have truly destroyed blocks, but none up to this height.
+    pub may_lose_above: Option<u64>,
+    agreed: Option<Loss>,
+    pub taken: u64,
+}
+
+impl World {
+    /// The admins sign for what the registry has named. That excuses only a loss that is real.
+    pub(crate) fn agree_to(&mut self, loss: Loss) -> Checked {
+        if let Some(height) = self.oracle.losses.may_lose_above {
+            require!(
+                NothingLost,
+                loss.keeps.height >= height,
+                "block {height} is on a disk, and the admins are asked to lose {loss}"
+            );
+            self.oracle.losses.agreed = Some(loss);
+        }
+        Ok(())
+    }
+
+    /// Cuts the history back, if this block is the first to leave the chain after an agreed loss.
+    pub(crate) fn take_agreed_loss(&mut self, block: &Block) -> Checked {
+        let (history, losses) = (&mut self.oracle.history, &mut self.oracle.losses);
+        let Some(loss) = losses.agreed.take_if(|_| history.contradicts(block)) else {
+            return Ok(());
+        };
+        let header = block.header();
+        require!(
+            NothingLost,
+            header.parent == loss.keeps.hash
+                && header.version >> ERA_SHIFT > loss.version >> ERA_SHIFT,
+            "the admins agreed to lose {loss}, and the log goes on with {header:?}"
+        );
+        history.cut_back(loss.keeps, loss.version);
+        (losses.may_lose_above, losses.taken) = (None, losses.taken + 1);
+        self.oracle.unacknowledged.clear();
+        self.oracle
+            .applied
+            .retain(|(height, _)| *height <= loss.keeps.height);
+        Ok(())
+    }
+
+    /// A list shows only versions, so this reads every value that the probe's app has ever had.
+    pub(crate) fn read_everything(&mut self) -> Checked {
+        let app = self.clients.all[PROBE_CLIENT].caller.app.id();
+        let names = self.oracle.history.names_under(app, "");
+        let mut names: Vec<_> = names.map(|(name, _)| name.clone()).collect();
+        for _ in 0..10 {
+            let pids: Vec<_> = self.in_service().collect();
+            let read = |(name, pid): (&String, &_)| {
+                self.begin(PROBE_CLIENT, Kind::Get(name.clone()), Some(*pid))
+            };
+            let numbers: Vec<_> = names.iter().zip(pids.iter().cycle()).map(read).collect();
+            self.run_for(std::time::Duration::from_millis(500))?;
+            let mut is_open = numbers
+                .iter()
+                .map(|&it| self.clients.operations[it].answer.is_none());
+            names.retain(|_| is_open.next().unwrap_or(true));
+            if names.is_empty() {
+                break;
+            }
+        }
+        require!(NothingLost, names.is_empty(), "no node gives {names:?}");
+        Ok(())
+    }
+}
