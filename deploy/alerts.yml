@@ -60,6 +60,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} got a reply that failed a check. A peer may be broken or tampered with."
 
+      - alert: KedgeDiskShort
+        expr: kedge_disk_room_bytes < kedge_disk_used_bytes / 3
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is short of disk. Once most nodes are, the largest apps' writes are refused."
+
       - alert: KedgeDiskDamaged
         expr: increase(kedge_disk_damage_total[10m]) > 0
         labels: { severity: ticket }

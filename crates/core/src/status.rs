@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     audit::AuditHead,
     error::{Code, Error},
+    format::since_2,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -103,10 +104,28 @@ pub struct DiskSpace {
     pub room: u64,
 }
 
-/// The room or capacity that two thirds of the nodes have, out of each one's.
-pub fn of_two_thirds(mut amounts: Vec<u64>) -> Option<u64> {
+impl DiskSpace {
+    /// An app may grow until it takes this many times the room that is left. So the largest is
+    /// refused first, and always leaves some for the others.
+    pub const SHARE: u64 = 4;
+
+    /// Whether an app that had all of the data would be refused, or soon.
+    pub fn is_short(&self) -> bool {
+        self.room.saturating_mul(Self::SHARE - 1) <= self.used
+    }
+
+    /// Whether it could be short within seconds.
+    pub fn may_refuse(&self) -> bool {
+        let room = self.room.saturating_sub(1 << 30);
+        Self { room, ..*self }.is_short()
+    }
+}
+
+/// The amount that two thirds of these nodes have, and also a majority of all members if it is among them.
+pub fn of_most(mut amounts: Vec<u64>, members: usize) -> Option<u64> {
     amounts.sort_unstable();
-    amounts.get(amounts.len() / 3).copied()
+    let spare = amounts.len().saturating_sub(members / 2 + 1);
+    amounts.get(spare.min(amounts.len() / 3)).copied()
 }
 
 /// What a node tells the registry about itself, a few times a second.
@@ -124,4 +143,6 @@ pub struct Report {
     pub stalled_term: Option<u64>,
     /// The end of this boot's audit chain.
     pub audit: Option<AuditHead>,
+    #[serde(with = "since_2")]
+    pub disk: Option<DiskSpace>,
 }

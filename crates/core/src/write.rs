@@ -190,6 +190,8 @@ pub enum Outcome {
         added: Added,
     },
     MustFollow,
+    /// Format 2's. Clients get it as an error, which those of every release can read.
+    DisksFull,
 }
 
 impl Outcome {
@@ -224,6 +226,10 @@ impl Outcome {
             Self::QuotaExceeded => (
                 Code::QuotaExceeded,
                 "the app's storage quota is used up; delete secrets, or ask an admin to raise it",
+            ),
+            Self::DisksFull => (
+                Code::QuotaExceeded,
+                "the cluster's disks are nearly full, and this app has more than its share of them; delete secrets, or ask an admin for larger disks",
             ),
             Self::TooManyIdempotencyKeys => (
                 Code::Overloaded,

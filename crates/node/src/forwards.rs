@@ -214,7 +214,10 @@ impl Forwards {
             else {
                 continue;
             };
-            let mut result = Ok(receipt.outcome);
+            let mut result = match receipt.outcome {
+                full @ Outcome::DisksFull => full.into_result().map(|_| full),
+                outcome => Ok(outcome),
+            };
             if let Some(Client { job, .. }) = &mut waiting.client {
                 if receipt.write != write_key(job.caller.app.id(), job.id.nonce) {
                     continue;

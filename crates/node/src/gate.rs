@@ -76,6 +76,8 @@ pub struct Counters {
     pub blocks_fetched: AtomicU64,
     pub pieces_fetched: AtomicU64,
     pub damage_found: AtomicU64,
+    pub disk_room: AtomicU64,
+    pub disk_used: AtomicU64,
 }
 
 pub struct Standing {

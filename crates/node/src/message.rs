@@ -116,6 +116,8 @@ pub enum Message {
         writes: Vec<Forwarded>,
         hops: u8,
     },
+    /// To the sequencer, at format 2: the sender's disk is short, and has room for this many bytes.
+    Room(u64),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -291,6 +291,16 @@ impl Node {
             node.applied_height.load(Relaxed),
         )?;
         gauge(
+            "disk_room_bytes",
+            "How much more data its disk can take.",
+            node.disk_room.load(Relaxed),
+        )?;
+        gauge(
+            "disk_used_bytes",
+            "The data on its disk, without garbage.",
+            node.disk_used.load(Relaxed),
+        )?;
+        gauge(
             "connections",
             "Clients' open connections.",
             service.connections.used() as u64,

@@ -182,6 +182,10 @@ impl Log {
         self.is_durable(self.needed) && !self.is_setting_aside()
     }
 
+    pub fn appended_bytes(&self) -> u64 {
+        self.appended
+    }
+
     pub fn unsynced_bytes(&self) -> u64 {
         self.appended - self.durable
     }

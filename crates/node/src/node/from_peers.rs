@@ -62,6 +62,7 @@ impl Node {
                 self.hear_of_term(term);
                 self.inbox.add(term, writes);
             }
+            Message::Room(room) => self.on_room(self.cx.seat_of(&from), room),
             Message::Suspect { term } => self.forwards.on_suspect(term, &mut self.cx),
             Message::Spread(spread) => self.on_spread(Some(from), spread),
             Message::Acks { term, groups } => self.on_acks(term, epoch, &groups, Way::Tree),

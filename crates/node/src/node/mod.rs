@@ -1,5 +1,6 @@
 //! The node's parts, and the order in which they move.
 
+mod disks;
 mod from_peers;
 mod from_registry;
 mod reaching;
@@ -13,6 +14,7 @@ use kedge_core::{error::Error, genesis::Genesis, log::Head, status::Refusal};
 use kedge_store::{DiskError, Tuning};
 
 use self::{
+    disks::Disks,
     reaching::Reaching,
     role::Role,
     sequencing::{Stop, Succession},
@@ -58,6 +60,7 @@ pub struct Node {
     secret: Option<Secret>,
     opening: Opening,
     ledger: Option<Ledger>,
+    disks: Disks,
     receipts: Receipts,
     fetcher: Fetcher,
     source: Source,
@@ -97,6 +100,7 @@ impl Node {
             secret: None,
             opening: Opening::NotYet,
             ledger: None,
+            disks: Disks::default(),
             receipts: Receipts::default(),
             fetcher: Fetcher::default(),
             source: Source::default(),
@@ -198,6 +202,7 @@ impl Node {
             &mut self.rounds,
             &mut self.cx,
         );
+        self.measure_disks();
         self.sequence();
         if let Some(ack) = self
             .ledger

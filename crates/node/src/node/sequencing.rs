@@ -88,6 +88,7 @@ impl Node {
                 store: &ledger.store,
                 policy: &view.policy,
                 format: view.format,
+                disk_room: self.disks.room(&ledger.store),
                 receipts_since: self.receipts.since(),
                 time_ms: stamp.time_ms,
                 time_lag: self.knowledge.time_lag(self.cx.now),

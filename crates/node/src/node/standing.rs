@@ -4,7 +4,10 @@ mod company;
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use kedge_core::status::{Refusal, Report};
+use kedge_core::{
+    format::Format,
+    status::{Refusal, Report},
+};
 
 use self::company::Company;
 use super::{Node, Opening};
@@ -114,6 +117,7 @@ impl Node {
             clock_ms: self.cx.unix_ms,
             stalled_term: self.published.stalled_term,
             audit: self.cx.gate.audit_head.load().as_deref().copied(),
+            disk: (self.disks.own).filter(|_| self.cx.view.format >= Format::V2),
         }
     }
 

@@ -36,6 +36,8 @@ pub(crate) struct Facts<'a> {
     pub store: &'a Store,
     pub policy: &'a Policy,
     pub format: Format,
+    /// What most members' disks can still take.
+    pub disk_room: u64,
     pub receipts_since: u64,
     pub time_ms: u64,
     /// `None` after an outage, when cluster time is too old to start a lifetime from.
@@ -227,6 +229,10 @@ impl Draft {
         }
         let expires_ms = self.lifetimes.end_of_key(clock_ms, facts)?;
         let outcome = self.write(app.id, app.quota, &job.hashed, facts)?;
+        // Remembering this refusal would take the room that is lacking, and bar a retry.
+        if outcome == Outcome::DisksFull {
+            return Some(outcome);
+        }
         let answer = Bytes::from(wire::encode(&(request, outcome)));
         let hashed = (answer.clone(), self.digest_key.value_hash(&answer));
         let version = self.put(key, old, hashed, Some(expires_ms), facts);

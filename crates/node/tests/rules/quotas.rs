@@ -5,7 +5,8 @@ use std::sync::Arc;
 use kedge_core::{
     ids::{Hash, Nonce},
     limits::MIN_IDEMPOTENCY_KEYS,
-    policy::{PolicyChange, Quota},
+    policy::{Caller, PolicyChange, Quota},
+    seats::Seat,
     session::ToNode,
     write::{Action, Condition, Outcome, Write, WriteId},
 };
@@ -32,15 +33,64 @@ fn an_apps_idempotency_keys_are_limited_and_those_it_has_still_answer() {
     );
 }
 
-/// Has the node, as the sequencer, decide one delete under each key.
+#[test]
+fn when_most_disks_are_short_the_largest_app_is_refused_first_and_deletes_go_on() {
+    let mut script = Script::sequencing();
+    let small = Caller {
+        app: "small".parse().unwrap(),
+        ..caller()
+    };
+    script.change_policy(PolicyChange::App(small.app.clone(), Quota::default()));
+    let put = |name| Write::new(name, Action::put(vec![0; 50_000]), Condition::Always);
+    let delete = |name| Write::new(name, Action::Delete, Condition::Always);
+    let stored = ["a", "b", "c", "d", "d"].map(put);
+    decide(&mut script, caller(), stored.into());
+    let mut is_done = |short: &[Seat], caller: Caller, write: Write| {
+        for seat in [OTHER, SEQUENCER] {
+            let room = if short.contains(&seat) {
+                40_000
+            } else {
+                1 << 20
+            };
+            script.hear(script.process(seat), Message::Room(room));
+        }
+        script.pass(11 * MOMENT);
+        match decide(&mut script, caller, vec![write])[0] {
+            Outcome::Done { .. } => true,
+            Outcome::DisksFull => false,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert!(is_done(&[OTHER], caller(), put("e")));
+    let most = [OTHER, SEQUENCER];
+    assert!(!is_done(&most, caller(), put("f")));
+    assert!(is_done(&most, small, put("f")));
+    assert!(is_done(&most, caller(), put("d")));
+    for name in ["a", "b", "c"] {
+        assert!(is_done(&most, caller(), delete(name)));
+    }
+    assert!(is_done(&most, caller(), put("f")));
+}
+
+/// One delete under each key.
 fn delete_under(script: &mut Script, keys: &[u64]) -> Vec<Outcome> {
+    let delete = |key: &u64| Write {
+        idempotency_key: Some(key.to_string()),
+        ..Write::new("name", Action::Delete, Condition::Always)
+    };
+    decide(script, caller(), keys.iter().map(delete).collect())
+}
+
+/// Has the node, as the sequencer, decide these writes.
+fn decide(script: &mut Script, caller: Caller, writes: Vec<Write>) -> Vec<Outcome> {
     // A key's lifetime needs cluster time that is moving.
     for _ in 0..2 {
         script.stamp.time_ms += 1;
         script.confirm();
     }
-    let (birth, caller) = (script.stamp.head.height, Arc::new(caller()));
-    let forward = |&key: &u64| Forwarded {
+    let (birth, caller) = (script.stamp.head.height, Arc::new(caller));
+    let count = writes.len();
+    let forward = |(key, write): (u64, Write)| Forwarded {
         ticket: key,
         job: Some(ClientWrite {
             caller: caller.clone(),
@@ -51,14 +101,11 @@ fn delete_under(script: &mut Script, keys: &[u64]) -> Vec<Outcome> {
             hashed: Arc::new(HashedWrite {
                 request_hash: [0; 16],
                 value_hash: [0; 16],
-                write: Write {
-                    idempotency_key: Some(key.to_string()),
-                    ..Write::new("name", Action::Delete, Condition::Always)
-                },
+                write,
             }),
         }),
     };
-    let (term, writes) = (script.stamp.term, keys.iter().map(forward).collect());
+    let (term, writes) = (script.stamp.term, (0..).zip(writes).map(forward).collect());
     script.outputs.clear();
     script.hear(script.process(OTHER), Message::Forward { term, writes });
     loop {
@@ -71,7 +118,7 @@ fn delete_under(script: &mut Script, keys: &[u64]) -> Vec<Outcome> {
             _ => &[],
         });
         let outcomes: Vec<_> = receipts.map(|receipt| receipt.outcome).collect();
-        if outcomes.len() == keys.len() {
+        if outcomes.len() == count {
             return outcomes;
         }
     }

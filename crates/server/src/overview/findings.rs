@@ -45,6 +45,7 @@ pub fn all(status: &Status, nodes: &[Node]) -> Vec<Finding> {
         findings.extend(status.removal.iter().map(|it| removal(it, status)));
         findings.extend(of_registry_regions(status));
         findings.extend(of_nodes(status, nodes));
+        findings.extend(super::disks::findings(status));
         findings.extend(of_releases(status, nodes));
         findings.extend(of_revoked_replicas(status));
     }
@@ -306,7 +307,7 @@ fn of_revoked_replicas(status: &Status) -> Option<Finding> {
     (!slots.is_empty()).then(|| finding(Health::AtRisk, problem, remedy))
 }
 
-fn some_of(ids: &[NodeId]) -> String {
+pub(super) fn some_of(ids: &[NodeId]) -> String {
     let named: Vec<_> = ids
         .iter()
         .take(NAMED_NODES)
@@ -319,7 +320,11 @@ fn some_of(ids: &[NodeId]) -> String {
     }
 }
 
-fn finding(health: Health, problem: impl Into<String>, remedy: impl Into<String>) -> Finding {
+pub(super) fn finding(
+    health: Health,
+    problem: impl Into<String>,
+    remedy: impl Into<String>,
+) -> Finding {
     Finding {
         health,
         problem: problem.into(),

@@ -2,6 +2,7 @@
 //!
 //! That port asks for no credential, so this holds nothing about apps or their secrets.
 
+mod disks;
 pub mod findings;
 pub mod nodes;
 pub(crate) mod page;

@@ -33,6 +33,11 @@ impl Store {
         })
     }
 
+    /// Since it was opened.
+    pub fn written_bytes(&self) -> u64 {
+        self.log.appended_bytes()
+    }
+
     /// `free` was measured while the store's files had `ours` bytes.
     pub(super) fn space_measured(&mut self, free: u64, ours: u64) {
         self.maintenance.space = Some(free.saturating_add(ours));

@@ -7,6 +7,7 @@ use kedge_core::{
     log::{Effect, Key, Record, Revision, Settings, ValueRef},
     policy::Quota,
     revise::{Added, MAX_KEPT, Revise, copy_name},
+    status::DiskSpace,
     write::{Action, Outcome},
 };
 
@@ -15,6 +16,9 @@ use crate::HashedWrite;
 
 /// Roughly what each kept revision adds to a block.
 const REVISION_BYTES: usize = 40;
+
+/// Roughly what a record takes on disk, besides its values.
+const RECORD_BYTES: u64 = 256;
 
 /// What is left to do once a record is edited.
 enum Verdict {
@@ -86,6 +90,12 @@ impl Draft {
             },
             Verdict::Store(_) if !is_moved && !self.fits(quota, old.as_ref(), &record, facts) => {
                 Outcome::QuotaExceeded
+            }
+            Verdict::Store(_) if !is_moved && !self.has_disk_for(old.as_ref(), &record, facts) => {
+                match facts.format {
+                    Format::V1 => Outcome::QuotaExceeded,
+                    _ => Outcome::DisksFull,
+                }
             }
             Verdict::Store(outcome) => {
                 self.bytes += REVISION_BYTES * record.revisions.len().saturating_sub(2);
@@ -201,6 +211,24 @@ impl Draft {
         old.inspect(|old| after.count(old.key.space, old, -1));
         after.secrets <= before.secrets.max(quota.secrets)
             && after.bytes <= before.bytes.max(quota.bytes)
+    }
+
+    /// Only a write that brings a value or a new name can be refused, so deletes always go on.
+    fn has_disk_for(&mut self, old: Option<&Record>, new: &Record, facts: &Facts<'_>) -> bool {
+        if facts.disk_room == u64::MAX || (old.is_some() && new.brought().is_none()) {
+            return true;
+        }
+        let usage = *self.usage(new.key.app, facts);
+        let records = usage.secrets + usage.expired + usage.idempotency_keys + 1;
+        let taken = usage.bytes + usage.expired_bytes + RECORD_BYTES * records;
+        let stored = |record: &Record| record.values().map(|it| u64::from(it.len)).sum::<u64>();
+        // An app that may not grow can still rotate its secrets, until garbage takes the last room.
+        let share = match old.is_some_and(|old| stored(new) <= stored(old)) {
+            true => 4 * DiskSpace::SHARE,
+            false => DiskSpace::SHARE,
+        };
+        let room = facts.disk_room.saturating_sub(self.bytes as u64);
+        taken <= room.saturating_mul(share)
     }
 
     fn settings(&mut self, app: AppId, facts: &Facts<'_>) -> Settings {

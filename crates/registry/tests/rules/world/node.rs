@@ -242,6 +242,7 @@ impl Node {
         } else {
             let height = self.boot.stamp.map(|it| it.head.height);
             let report = Report {
+                disk: None,
                 height: height.filter(|_| progress.is_none()),
                 refusal: progress,
                 copied: None,

@@ -1,0 +1,60 @@
+//! Whether the key nodes' disks hold what is stored, and what the quotas promise.
+
+use kedge_core::status::{DiskSpace, of_most};
+use kedge_registry::admin::Status;
+
+use super::findings::{Finding, Health, finding, some_of};
+
+pub fn findings(status: &Status) -> Vec<Finding> {
+    let live = status.nodes.iter().filter(|node| node.live);
+    let disks: Vec<_> = live
+        .filter_map(|node| Some((node.node, node.report.as_ref()?.disk?)))
+        .collect();
+    let members = status.margin.members as usize;
+    let most = |amount: fn(&DiskSpace) -> u64| {
+        of_most(disks.iter().map(|(_, it)| amount(it)).collect(), members)
+    };
+    let (Some(capacity), Some(room)) = (most(|it| it.capacity), most(|it| it.room)) else {
+        return Vec::new();
+    };
+    let mut findings = Vec::new();
+    let short = disks.iter().filter(|(_, disk)| disk.is_short());
+    let short: Vec<_> = short.map(|(node, _)| *node).collect();
+    if !short.is_empty() {
+        let (health, effect) = match room <= capacity / 32 {
+            true => (Health::AtRisk, "most writes are refused"),
+            false => (Health::Degraded, "the largest apps are refused first"),
+        };
+        findings.push(finding(
+            health,
+            format!(
+                "{}: its disk is nearly full; most nodes have room for {}, and {effect}",
+                some_of(&short),
+                size(room)
+            ),
+            "enlarge the disks, or have apps delete secrets",
+        ));
+    }
+    // The value before the newest takes the disk, but not the quota.
+    let quotas = status.view.policy.apps.values().map(|app| app.quota.bytes);
+    let promised = quotas.fold(0, u64::saturating_add).saturating_mul(2);
+    if promised > capacity {
+        findings.push(finding(
+            Health::Safe,
+            format!(
+                "the apps' quotas promise {}, with previous values, but the disks hold {}",
+                size(promised),
+                size(capacity)
+            ),
+            "enlarge the disks, or lower quotas with `kedge app quota`; else the largest apps are refused when the disks fill",
+        ));
+    }
+    findings
+}
+
+fn size(bytes: u64) -> String {
+    match bytes >> 20 {
+        mebibytes @ ..10_240 => format!("{mebibytes} MiB"),
+        mebibytes => format!("{} GiB", mebibytes >> 10),
+    }
+}
