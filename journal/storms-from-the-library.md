@@ -74,3 +74,8 @@ reaches the next region.
 
 The 3 s after which a silent node was replaced also applied when all were silent, so a longer stall cost every client all its links.
 Now silence counts against a node only once another has been answering for a second, or after 12 s.
+
+A frozen region showed the same storm from the other side. Its clients were well served abroad, but each kept two or more dials hanging at
+home, since every node there was a new candidate. At the thaw they all ended at once: with 1,200 clients on one thread, the load itself
+fell 190 ms behind, and 1,080 derives were late. Now a client whose dials hang makes one at a time, up to 16 s apart. It may so stay abroad
+that much longer, where it is slower but on time.

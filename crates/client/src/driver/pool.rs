@@ -76,6 +76,8 @@ pub(super) struct Pool {
     last_id: LinkId,
     /// Connections that have failed since a node last answered a ping, in steps of the back-off.
     failures: u32,
+    /// Dials to the home region that have hung, since one last got through.
+    hung_at_home: u32,
     /// Dials that have not been polled yet.
     unpolled: bool,
     reach_at: Instant,
@@ -92,6 +94,7 @@ struct Dial {
     /// The node that should be there, and its region. Unknown for a seed.
     target: Option<(IncarnationId, usize)>,
     offered: Option<Challenge>,
+    began: Instant,
     future: Pin<Box<dyn Future<Output = Result<Box<Connection>, Error>> + Send>>,
 }
 
@@ -113,6 +116,7 @@ impl Pool {
             seeds: Seeds::new(config.seeds),
             last_id: 0,
             failures: 0,
+            hung_at_home: 0,
             unpolled: false,
             reach_at: now,
             upkeep_at: now + UPKEEP_BUSY,
@@ -318,6 +322,15 @@ impl Pool {
             if let Some((expected, _)) = dial.target.filter(|target| Some(target.0) != found) {
                 self.atlas.shun(expected, now);
             }
+            if dial
+                .target
+                .is_some_and(|(_, region)| Some(region) == self.atlas.home())
+            {
+                self.hung_at_home = match found {
+                    Some(_) => 0,
+                    None => self.hung_at_home + u32::from(now - dial.began > SILENCE),
+                };
+            }
             match result {
                 Ok(connection) => self.add_link(dial, connection, epoch, now),
                 Err(error) if dial.target.is_some() => self.failed(error, 1, now),
@@ -436,6 +449,7 @@ impl Pool {
             address,
             target,
             offered,
+            began: Instant::now(),
             future: Box::pin(future),
         });
         self.unpolled = true;

@@ -90,12 +90,15 @@ impl Pool {
     /// the same change does not shake hands at once.
     fn warm_up(&mut self, wanted: &[IncarnationId], now: Instant) {
         let missing = wanted.iter().find(|&&node| !self.has(node));
-        let room = self.links.len() + self.dials.len() < MAX_LINKS + 2 * WARM_LINKS;
+        // Dials that hang in a frozen region all end in the moment when it thaws.
+        let may_hang = self.hung_at_home > 0 && !self.dials.is_empty();
+        let room = self.links.len() + self.dials.len() < MAX_LINKS + 2 * WARM_LINKS && !may_hang;
+        let spread = WARM_UP_SPREAD * (1 << self.hung_at_home.min(3));
         let Some(&node) = missing.filter(|_| room) else {
             self.warm_up_at.take_if(|_| !wanted.is_empty());
             return;
         };
-        let later = || now + WARM_UP_SPREAD.mul_f32(random(|rng| rng.random()));
+        let later = || now + spread.mul_f32(random(|rng| rng.random()));
         let is_urgent = self.is_being_left() && self.dials.is_empty();
         if is_urgent || *self.warm_up_at.get_or_insert_with(later) <= now {
             self.warm_up_at = None;
