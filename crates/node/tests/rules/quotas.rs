@@ -48,7 +48,7 @@ fn when_most_disks_are_short_the_largest_app_is_refused_first_and_deletes_go_on(
     let mut is_done = |short: &[Seat], caller: Caller, write: Write| {
         for seat in [OTHER, SEQUENCER] {
             let room = if short.contains(&seat) {
-                40_000
+                100_000
             } else {
                 1 << 20
             };
