@@ -26,7 +26,11 @@ impl Store {
 pub struct Run(PastBlocks);
 
 impl Store {
-    /// From height `first` through `last`, or until they have about `bytes`. Empty unless the history has `first`.
+    pub fn run_blocks(&self) -> u64 {
+        self.shared.tuning.run_blocks
+    }
+
+    /// From height `first` through `last`, or until they have about `bytes` or are a full run. Empty unless the history has `first`.
     pub fn run(&self, first: u64, last: u64, bytes: usize) -> Run {
         let extent =
             |height| (self.chain.history).at_depth(self.applied.height.checked_sub(height)?);
@@ -34,7 +38,9 @@ impl Store {
             items: usize::MAX,
             bytes,
         };
-        let extents = (first..=last).map_while(extent);
+        let extents = (first..=last)
+            .take(self.run_blocks() as usize)
+            .map_while(extent);
         let places = extents.take_while(|it| room.take(1, it.len as usize));
         Run(PastBlocks {
             shared: self.shared.clone(),

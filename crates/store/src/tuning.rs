@@ -11,6 +11,8 @@ pub struct Tuning {
     pub(crate) history_blocks: usize,
     /// Or an eighth of all values, if that is more: blocks are the quickest way back for a node that missed them.
     pub(crate) history_bytes: u64,
+    /// The most blocks that a peer gets at once. Each costs two reads, however small it is.
+    pub(crate) run_blocks: u64,
     /// The most records or values in a copy reply or a step of compaction. It bounds the pause to take them in.
     pub(crate) batch_items: usize,
     pub(crate) batch_bytes: usize,
@@ -26,6 +28,7 @@ impl Default for Tuning {
             checkpoint_frame_bytes: 16 << 10,
             history_blocks: 1 << 18,
             history_bytes: 64 << 20,
+            run_blocks: 1024,
             batch_items: 4096,
             batch_bytes: 3 << 20,
             recent_keys: 400_000,
@@ -42,9 +45,18 @@ impl Tuning {
             checkpoint_frame_bytes: 1 << 10,
             history_blocks: 32,
             history_bytes: 32 << 10,
+            run_blocks: 4,
             batch_items: 64,
             batch_bytes: 8 << 10,
             recent_keys: 200,
+        }
+    }
+
+    /// For simulations: keeps as many recent blocks as a store with far more data would.
+    pub fn keeping(history_bytes: u64) -> Self {
+        Self {
+            history_bytes,
+            ..Self::default()
         }
     }
 
