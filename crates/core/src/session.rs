@@ -3,6 +3,8 @@
 //! Any message may be lost or repeated, and the node asks again until it sees the effect. A node may
 //! talk to any replica, which passes on to the leader what it cannot answer itself.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -61,6 +63,8 @@ pub enum ToRegistry {
     Links(Links),
     /// As [`Self::FetchCarried`], but only the blocks above this height.
     FetchCarriedAbove(u64),
+    /// Asks for a [`ToNode::Notice`] whenever the head moves, for [`FOLLOW_FOR`].
+    Follow,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -165,6 +169,8 @@ pub enum ToNode {
     Carried(Vec<CarriedBlock>),
     Reach(Reach),
 }
+
+pub const FOLLOW_FOR: Duration = Duration::from_millis(1500);
 
 /// The peers that have lately answered a node's pings.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

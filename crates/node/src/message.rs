@@ -118,6 +118,11 @@ pub enum Message {
     },
     /// To the sequencer, at format 2: the sender's disk is short, and has room for this many bytes.
     Room(u64),
+    /// From the sequencer to a far region's first relay: the acks of the sequencer's own region.
+    HomeAcks {
+        term: u64,
+        groups: Vec<AckGroup>,
+    },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

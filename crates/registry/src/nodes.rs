@@ -6,7 +6,10 @@ use kedge_core::{
     crypto::SecretKey,
     format::Format,
     ids::{Hash, IncarnationId, NodeId, Nonce},
-    session::{Confirm, Confirmed, Fenced, Links, Reach, Registration, Stamp, ToNode, ToRegistry},
+    session::{
+        Confirm, Confirmed, FOLLOW_FOR, Fenced, Links, Reach, Registration, Stamp, ToNode,
+        ToRegistry,
+    },
     status::Refusal,
     view::ViewUpdate,
 };
@@ -36,6 +39,8 @@ pub(crate) struct Nodes {
     applicants: BTreeMap<IncarnationId, Applicant>,
     /// Who last sent an anchor here, and whether it is owed a notice.
     anchorer: Option<(IncarnationId, bool)>,
+    /// Who wants a notice of each new head, and until when.
+    followers: BTreeMap<IncarnationId, Duration>,
     /// What the last notices said.
     noticed: Option<Stamp>,
 }
@@ -65,6 +70,7 @@ impl Nodes {
             sent: BTreeMap::new(),
             applicants: BTreeMap::new(),
             anchorer: None,
+            followers: BTreeMap::new(),
             noticed: None,
         }
     }
@@ -125,6 +131,7 @@ impl Registry {
             ToRegistry::Leave => self.tell_leader(Errand::Leave(from)),
             ToRegistry::FetchCarried => self.ask(from, true, Ask::Carried(0)),
             ToRegistry::FetchCarriedAbove(height) => self.ask(from, true, Ask::Carried(height)),
+            ToRegistry::Follow => _ = self.nodes.followers.insert(from, self.now() + FOLLOW_FOR),
             ToRegistry::Links(links) => self.links(from, links),
             ToRegistry::Anchor(anchor)
                 if anchor.term < self.state().term
@@ -386,6 +393,16 @@ impl Registry {
         };
         let (stamp, now) = (self.state().stamp(leader.slot), self.now());
         let before = self.nodes.noticed.replace(stamp).unwrap_or(stamp);
+        if before.head != stamp.head {
+            (self.nodes.followers)
+                .retain(|id, until| now < *until && self.census.seated.contains_key(id));
+            let notices = self
+                .nodes
+                .followers
+                .keys()
+                .map(|&id| Output::ToNode(id, ToNode::Notice(stamp)));
+            self.outputs.extend(notices);
+        }
         // The replica that a node relies on may have died with the sequencer or the leader.
         let is_urgent = (before.term, before.leader) != (stamp.term, stamp.leader);
         if !is_urgent && before.epoch == stamp.epoch {

@@ -57,7 +57,7 @@ struct Waits {
 }
 
 /// With the sequencer next to the registry's leader.
-fn settled(nodes: usize, seed: u64) -> Checked<World> {
+pub(crate) fn settled(nodes: usize, seed: u64) -> Checked<World> {
     let layout = Layout {
         replicas: 5,
         regions: 3,
@@ -72,13 +72,13 @@ fn settled(nodes: usize, seed: u64) -> Checked<World> {
 }
 
 impl World {
-    fn home(&self) -> usize {
+    pub(crate) fn home(&self) -> usize {
         let sequencer = self.sequencer().expect("the cluster serves");
         self.machines[self.processes[sequencer].machine].region
     }
 
     /// The key nodes of a region, and the others.
-    fn sides(&self, region: usize) -> (Vec<MachineId>, Vec<MachineId>) {
+    pub(crate) fn sides(&self, region: usize) -> (Vec<MachineId>, Vec<MachineId>) {
         self.nodes()
             .partition(|&it| self.machines[it].region == region)
     }

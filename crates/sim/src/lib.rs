@@ -18,6 +18,8 @@ mod regressions;
 pub mod scale;
 mod scenario;
 mod trace;
+#[cfg(test)]
+mod waits;
 mod world;
 
 pub use oracle::{Promise, Violation};

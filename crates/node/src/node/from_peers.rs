@@ -65,11 +65,12 @@ impl Node {
             Message::Room(room) => self.on_room(self.cx.seat_of(&from), room),
             Message::Suspect { term } => self.forwards.on_suspect(term, &mut self.cx),
             Message::Spread(spread) => self.on_spread(Some(from), spread),
-            Message::Acks { term, groups } => self.on_acks(term, epoch, &groups, Way::Tree),
+            Message::Acks { term, groups } => self.on_acks(term, epoch, &groups, Some(Way::Tree)),
             Message::FosteredAcks { term, groups, hops } => {
-                self.on_acks(term, epoch, &groups, Way::Fostered(hops))
+                self.on_acks(term, epoch, &groups, Some(Way::Fostered(hops)))
             }
             Message::FosteredForward { term, writes, hops } => self.pass_on(term, writes, hops),
+            Message::HomeAcks { term, groups } => self.on_acks(term, epoch, &groups, None),
             Message::Ping { id, wants_news } => self.on_ping(from, id, wants_news),
             Message::Pong {
                 id,
@@ -84,16 +85,18 @@ impl Node {
         }
     }
 
-    fn on_acks(&mut self, term: u64, epoch: u64, groups: &[AckGroup], way: Way) {
+    /// Acks that are not on their way to the sequencer have no `way`.
+    fn on_acks(&mut self, term: u64, epoch: u64, groups: &[AckGroup], way: Option<Way>) {
         for (seat, ack) in groups.iter().flat_map(|group| group.acks()) {
             // † In the sender's view, the seat may have been another process's.
             if !self.cx.view.seated_since(seat, epoch) {
                 continue;
             }
-            match self.role.sequencer_mut() {
-                Some(sequencer) => sequencer.on_ack(seat, ack, way),
-                None if term == self.relay.term() => self.relay.on_ack(seat, ack, way),
-                None => {}
+            match (self.role.sequencer_mut(), way) {
+                (Some(sequencer), Some(way)) => sequencer.on_ack(seat, ack, way),
+                _ if term != self.relay.term() => {}
+                (_, Some(way)) => self.relay.on_ack(seat, ack, way),
+                (_, None) => self.relay.count_ack(seat, ack),
             }
         }
     }

@@ -10,7 +10,7 @@ mod standing;
 
 use std::{sync::Arc, time::Duration};
 
-use kedge_core::{error::Error, genesis::Genesis, log::Head, status::Refusal};
+use kedge_core::{error::Error, genesis::Genesis, log::Head, session::ToRegistry, status::Refusal};
 use kedge_store::{DiskError, Tuning};
 
 use self::{
@@ -215,6 +215,10 @@ impl Node {
         self.reach_out();
         if let Some(sequencer) = self.role.sequencer_mut() {
             sequencer.tell_registry(&self.knowledge.stamp, &self.replicas, &mut self.cx);
+            sequencer.tell_hubs(&self.relay, &mut self.cx);
+        } else if self.relay.is_follow_due(&mut self.cx) {
+            let nearest = self.replicas.best(self.cx.now);
+            self.cx.tell_registry(nearest, ToRegistry::Follow);
         }
         self.fetch_carried();
         self.confirm();

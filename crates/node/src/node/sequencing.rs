@@ -50,10 +50,17 @@ impl Node {
     /// Tells of a new anchor before this node applies its blocks, since other nodes' clients wait for that word.
     pub(super) fn announce(&mut self) -> bool {
         let head = self.knowledge.stamp.head;
-        let Some(spread) = self.role.sequencer_mut().and_then(|it| it.announce(head)) else {
+        let news = match self.role.sequencer_mut() {
+            Some(sequencer) => sequencer.announce(head).map(|spread| (None, spread)),
+            None if self.relay.term() < self.knowledge.stamp.term => None,
+            None => {
+                (self.relay.verdict(head, &self.cx)).map(|(parent, spread)| (Some(parent), spread))
+            }
+        };
+        let Some((parent, spread)) = news else {
             return false;
         };
-        self.on_spread(None, spread);
+        self.on_spread(parent, spread);
         self.cx.outputs.push_back(Output::Flush);
         true
     }

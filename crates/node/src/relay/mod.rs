@@ -2,20 +2,25 @@
 
 mod contacts;
 mod foster;
+mod hub;
 mod tree;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
+    format::Format,
     ids::IncarnationId,
     log::Head,
     seats::{Seat, Seats},
+    session::FOLLOW_FOR,
+    view::{Storers, View},
 };
 
 pub(crate) use self::foster::{QUIET, Uplink};
 use self::{
     contacts::Contacts,
     foster::{Fostering, MAX_DETOURS},
+    hub::Hub,
 };
 use crate::{
     context::Context,
@@ -58,6 +63,10 @@ pub(crate) struct Relay {
     /// By their hops.
     fostered: BTreeMap<u8, BTreeMap<Seat, Ack>>,
     held_since: Option<Duration>,
+    /// Whether the acks in hand have just made a majority.
+    is_enough: bool,
+    /// While this node's parent is in another region.
+    hub: Option<Hub>,
 }
 
 impl Relay {
@@ -90,6 +99,7 @@ impl Relay {
             self.acks.clear();
             self.fostered.clear();
             self.fostering.on_term();
+            self.hub = None;
         }
         let news = |route| {
             Message::Spread(Spread {
@@ -107,7 +117,14 @@ impl Relay {
             .is_some_and(|seat| spread.route.prompt.contains(seat));
         self.fostering
             .on_tree_news(is_prompt || parent.is_none(), cx.now);
-        self.parent = parent;
+        if std::mem::replace(&mut self.parent, parent) != parent || self.hub.is_none() {
+            let seat = parent.and_then(|it| cx.seat_of(&it));
+            let is_far = seat.is_some_and(|it| cx.view.slots[&it].region != cx.region);
+            self.hub = (is_far && cx.view.format >= Format::V2).then(Hub::default);
+        }
+        if self.hub.as_mut().is_some_and(|hub| !hub.on_spread(spread)) {
+            return;
+        }
         if spread.route != self.route {
             self.route = spread.route.clone();
             self.children = None;
@@ -128,7 +145,59 @@ impl Relay {
         }
     }
 
+    /// The children in other regions that count acks for themselves.
+    pub fn hubs(&self, cx: &Context) -> Vec<Seat> {
+        let children = self.children.iter().flatten().map(|&(seat, _)| seat);
+        let is_far = |seat: &Seat| {
+            cx.view
+                .slots
+                .get(seat)
+                .is_some_and(|it| it.region != cx.region)
+        };
+        children
+            .filter(is_far)
+            .filter(|&seat| self.route.prompt.contains(seat))
+            .collect()
+    }
+
+    /// An ack that is not for passing on.
+    pub fn count_ack(&mut self, seat: Seat, ack: Ack) {
+        self.hub.iter_mut().for_each(|hub| hub.on_ack(seat, ack));
+    }
+
+    /// As a hub: news for this region that the sequencer has yet to send, as if from the parent.
+    pub fn verdict(&mut self, anchored: Head, cx: &Context) -> Option<(IncarnationId, Spread)> {
+        let (hub, parent) = self.hub.as_mut().zip(self.parent)?;
+        if hub.count(&cx.view) {
+            // The sequencer needs no more acks than these either.
+            self.is_enough = true;
+        }
+        // The route would pass for fresh word from the sequencer.
+        let stored = hub
+            .verdict(anchored)
+            .filter(|_| !self.fostering.is_orphan(cx.now))?;
+        let (term, route) = (self.term, self.route.clone());
+        Some((
+            parent,
+            Spread {
+                term,
+                block: None,
+                anchored,
+                stored,
+                route,
+            },
+        ))
+    }
+
+    /// Whether it is time for a hub to ask its replica again for word of each anchor.
+    pub fn is_follow_due(&mut self, cx: &mut Context) -> bool {
+        let is_prompt = !self.fostering.needs_foster(cx.now);
+        (self.hub.as_mut())
+            .is_some_and(|hub| is_prompt && cx.every(&mut hub.next_follow, FOLLOW_FOR / 3))
+    }
+
     pub fn on_ack(&mut self, seat: Seat, ack: Ack, way: Way) {
+        self.count_ack(seat, ack);
         match way {
             Way::Tree => keep_newer(&mut self.acks, seat, ack),
             Way::Fostered(MAX_HOPS..) => {}
@@ -141,7 +210,12 @@ impl Relay {
     pub fn on_view(&mut self, old_epoch: u64, cx: &Context) {
         self.children = None;
         // † An ack dies with the process that made it.
-        for acks in self.fostered.values_mut().chain([&mut self.acks]) {
+        for acks in self
+            .fostered
+            .values_mut()
+            .chain([&mut self.acks])
+            .chain(self.hub.as_mut().map(Hub::acks_mut))
+        {
             acks.retain(|&seat, _| cx.view.seated_since(seat, old_epoch));
         }
     }
@@ -162,7 +236,8 @@ impl Relay {
             .iter()
             .chain(cx.seat)
             .filter(|&seat| self.route.prompt.contains(seat));
-        let complete = awaited.all(|seat| self.acks.contains_key(&seat));
+        let complete = std::mem::take(&mut self.is_enough)
+            || awaited.all(|seat| self.acks.contains_key(&seat));
         if !complete && !cx.due(*self.held_since.get_or_insert(cx.now) + HOLD) {
             return;
         }
@@ -180,6 +255,23 @@ impl Relay {
             cx.send_to(&way_up, Message::FosteredAcks { term, groups, hops });
         }
     }
+}
+
+/// By their seats in this view.
+pub(crate) fn storers<'a>(acks: impl Iterator<Item = (&'a Seat, &'a Ack)>, view: &View) -> Storers {
+    let mut storers = Storers {
+        epoch: view.epoch,
+        ..Storers::default()
+    };
+    for (&seat, ack) in acks {
+        if ack.whole {
+            &mut storers.whole
+        } else {
+            &mut storers.tail
+        }
+        .insert(seat);
+    }
+    storers
 }
 
 fn keep_newer(acks: &mut BTreeMap<Seat, Ack>, seat: Seat, ack: Ack) {

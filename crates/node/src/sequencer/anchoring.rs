@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use kedge_core::{
-    carry::{CarryKey, MAX_CARRIED_BYTES},
+    carry::{CarryKey, max_carried_bytes},
     format::Format,
     log::{Block, Head},
     session::{Anchor, Stamp, ToRegistry},
@@ -132,11 +132,12 @@ impl Anchoring {
         // Half, since the registry lets go of blocks a little after this node does.
         let bytes: usize = above(self.stored).map(|block| block.bytes().len()).sum();
         let limit = if is_far(tally, cx) {
-            MAX_CARRIED_BYTES / 2
+            max_carried_bytes(cx.view.format) / 2
         } else {
             MAX_NEAR_BYTES
         };
-        if bytes > limit {
+        // While nothing is stored, each carried block is one more that readers must fetch.
+        if bytes > limit || tally.is_overdue(self.stored + 1, cx.now) {
             return;
         }
         if let Some((anchor, _)) = self.held.take() {
@@ -155,6 +156,10 @@ impl Anchoring {
                 lifetimes_from_ms: self.lifetimes_from_ms(self.carried.0),
             },
         );
+    }
+
+    pub fn carries(&self, height: u64) -> bool {
+        height <= self.carried.0
     }
 
     fn lifetimes_from_ms(&self, through: u64) -> Option<u64> {

@@ -17,6 +17,7 @@ pub(crate) use draft::{Facts, write_key};
 pub(crate) use inbox::Inbox;
 use kedge_core::{
     derive::MasterSecret,
+    format::Format,
     log::{Block, Head, Header},
     seats::{Seat, Seats},
     session::Stamp,
@@ -28,9 +29,9 @@ use window::Window;
 
 use crate::{
     context::Context,
-    message::Spread,
+    message::{Message, Spread},
     receipts::Receipts,
-    relay::{Ack, Way},
+    relay::{Ack, Relay, Way},
     replicas::Replicas,
 };
 
@@ -247,6 +248,21 @@ impl Sequencer {
             .extend((!block.is_empty()).then_some(block.head().height));
         (self.made_at, self.floor) = (Some(cx.now), block.header().floor);
         block
+    }
+
+    /// Tells the far regions who has stored a block here, while that can settle a write there.
+    pub fn tell_hubs(&mut self, relay: &Relay, cx: &mut Context) {
+        let is_of_use = self
+            .awaited
+            .front()
+            .is_some_and(|&it| self.anchoring.carries(it));
+        let acks = self.tally.take_home_acks(cx);
+        if let Some(groups) = acks.filter(|_| is_of_use && cx.view.format >= Format::V2) {
+            for hub in relay.hubs(cx) {
+                let (term, groups) = (self.term, groups.clone());
+                cx.send(hub, Message::HomeAcks { term, groups });
+            }
+        }
     }
 
     pub fn on_stamp(&mut self, stamp: &Stamp, now: Duration) {

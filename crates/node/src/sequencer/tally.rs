@@ -14,8 +14,8 @@ use kedge_core::{
 
 use crate::{
     context::Context,
-    message::{HEARD_FOR, Route},
-    relay::{Ack, Way},
+    message::{AckGroup, HEARD_FOR, Route},
+    relay::{Ack, Way, storers},
 };
 
 /// A seat is late when its ack takes this long, or three times as long as a quorum's if that is more.
@@ -36,6 +36,8 @@ pub(super) struct Tally {
     in_tree: BTreeMap<Seat, u64>,
     /// The seats that have acknowledged since the last review.
     fresh: Seats,
+    /// The seats whose acks the far regions have not been told of.
+    untold: Seats,
     /// For each seat, a time before its last ack. `None` while the format has no room for that.
     heard_at: Option<BTreeMap<Seat, Duration>>,
     /// Whether an ack has come through a foster since the last review.
@@ -55,6 +57,7 @@ impl Tally {
             acks: BTreeMap::new(),
             in_tree: BTreeMap::new(),
             fresh: Seats::default(),
+            untold: Seats::default(),
             heard_at: (cx.view.format >= Format::V2).then(BTreeMap::new),
             is_fostering: false,
             reviewed_at: cx.now,
@@ -99,6 +102,7 @@ impl Tally {
                 .is_none_or(|old| old.head.height <= ack.head.height)
         {
             self.acks.insert(seat, ack);
+            self.untold.insert(seat);
             self.changed = true;
         }
     }
@@ -221,19 +225,33 @@ impl Tally {
     }
 
     fn storers(&self, view: &View, counts: impl Fn(Seat, &Ack) -> bool) -> Storers {
-        let mut storers = Storers {
-            epoch: view.epoch,
-            ..Storers::default()
+        storers(
+            self.acks.iter().filter(|(seat, ack)| counts(**seat, ack)),
+            view,
+        )
+    }
+
+    /// The acks of this node's own region, if there are new ones.
+    pub fn take_home_acks(&mut self, cx: &Context) -> Option<Vec<AckGroup>> {
+        let is_home = |seat: &Seat| {
+            cx.view
+                .slots
+                .get(seat)
+                .is_some_and(|it| it.region == cx.region)
         };
-        for (&seat, ack) in self.acks.iter().filter(|(seat, ack)| counts(**seat, ack)) {
-            if ack.whole {
-                &mut storers.whole
-            } else {
-                &mut storers.tail
-            }
-            .insert(seat);
-        }
-        storers
+        let untold = std::mem::take(&mut self.untold);
+        let acks: BTreeMap<_, _> = untold
+            .iter()
+            .filter(is_home)
+            .filter_map(|seat| Some((seat, *self.acks.get(&seat)?)))
+            .collect();
+        (!acks.is_empty()).then(|| AckGroup::of(&acks))
+    }
+
+    /// Whether the block at this height should have been stored by now.
+    pub fn is_overdue(&self, height: u64, now: Duration) -> bool {
+        self.sent_at(height)
+            .is_some_and(|(_, at)| now >= at + self.lateness())
     }
 
     fn sent_at(&self, height: u64) -> Option<(Head, Duration)> {

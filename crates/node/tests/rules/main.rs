@@ -8,6 +8,7 @@ mod aside;
 mod company;
 mod exchange;
 mod gaps;
+mod hubs;
 mod lifetimes;
 mod quotas;
 mod registry;

@@ -18,6 +18,7 @@ use inquiry::Inquiry;
 use judging::Judging;
 use kedge_consensus::{ProposalId, Replica};
 use kedge_core::{
+    format::Format,
     genesis::Genesis as Known,
     ids::{Hash, IncarnationId, Nonce},
     trust::TrustRoot,
@@ -158,7 +159,12 @@ impl Leader {
                 if state.is_sequencer(carry.from, carry.term)
                     && self.time.admits(lifetimes_from_ms, cx) =>
             {
+                let is_spread = cx.fellows.iter().any(|(_, it)| it.region != cx.me.region);
+                let may_hurry = is_spread && state.view.format >= Format::V2;
                 cx.propose(&Command::Carry(carry));
+                if may_hurry {
+                    cx.group.hurry();
+                }
             }
             // † A log that was restored from before the genesis would take a second secret.
             Errand::Claim(..) if cx.genesis != Known::Unknown => {}

@@ -1,7 +1,7 @@
 //! Terms and anchors: who may move the head, and what an anchor proves.
 
 use kedge_core::{
-    carry::MAX_CARRIED_BYTES,
+    carry::max_carried_bytes,
     ids::IncarnationId,
     session::Anchor,
     status::Refusal,
@@ -40,7 +40,7 @@ impl State {
             // † The head moves without storers only when the block that it names is kept with it.
             let continues =
                 block.parent == self.head.hash && block.head.height == self.head.height + 1;
-            if continues && bytes + block.sealed.len() <= MAX_CARRIED_BYTES {
+            if continues && bytes + block.sealed.len() <= max_carried_bytes(self.view.format) {
                 bytes += block.sealed.len();
                 (self.head, self.head_term) = (block.head, term);
                 self.carried.push_back(block);

@@ -1,0 +1,77 @@
+//! How long requests take from each region, in simulated time.
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+
+use crate::{
+    clients::{Kind, Load},
+    cuts::settled,
+    oracle::Checked,
+    world::{World, network::one_way},
+};
+
+/// A library client in each region.
+const CLIENTS: [usize; 3] = [3, 1, 5];
+const STEP: Duration = Duration::from_micros(250);
+
+impl World {
+    /// The sorted waits of each region's client, at nodes of its own region.
+    fn time_requests(&mut self, kind: impl Fn(&Self) -> Kind) -> Checked<[Vec<Duration>; 3]> {
+        let (mut open, mut waits) = (Vec::new(), [const { Vec::new() }; 3]);
+        for step in 0..6000 {
+            if step % 13 == 0 && step < 4000 {
+                let region = step % 3;
+                let machine = *self
+                    .sides(region)
+                    .0
+                    .choose(&mut self.rng)
+                    .expect("it has nodes");
+                let node = self.machines[machine].running[0];
+                open.push((region, self.begin(CLIENTS[region], kind(self), Some(node))));
+            }
+            self.run_for(STEP)?;
+            let operations = &self.clients.operations;
+            for (region, number) in open.extract_if(.., |it| operations[it.1].answer.is_some()) {
+                waits[region].push(self.now - operations[number].started_at);
+            }
+        }
+        assert!(open.is_empty(), "{open:?} are unanswered");
+        waits.iter_mut().for_each(|it| it.sort_unstable());
+        Ok(waits)
+    }
+}
+
+fn takes_one_round_trip(nodes: usize, writes_a_second: u32) -> Checked {
+    let mut world = settled(nodes, 0)?;
+    assert_eq!(world.home(), 0);
+    world.set_load(Some(Load::Puts(Duration::from_secs(1) / writes_a_second)));
+    world.run_for(Duration::from_secs(1))?;
+    let writes = world.time_requests(|it| {
+        Kind::Write(it.put(format!("timed/{}", it.clients.operations.len()), 1024))
+    })?;
+    let reads = world.time_requests(|_| Kind::Get("timed/0".into()))?;
+    let mut is_quick = true;
+    for (kind, waits) in [("write", writes), ("read", reads)] {
+        for (region, waits) in waits.iter().enumerate() {
+            let floor = 2 * one_way(0, region.max(1));
+            let (median, worst) = (waits[waits.len() / 2], waits[waits.len() - 1]);
+            println!(
+                "{nodes} nodes, a {kind} from region {region}: median {median:?}, worst {worst:?}, floor {floor:?}"
+            );
+            is_quick &= median < floor.mul_f64(1.15) && worst < floor.mul_f64(1.375);
+        }
+    }
+    assert!(is_quick);
+    Ok(())
+}
+
+#[test]
+fn each_region_of_60_nodes_writes_and_reads_in_one_round_trip() -> Checked {
+    takes_one_round_trip(60, 1000)
+}
+
+#[test]
+fn ten_thousand_writes_a_second_take_one_round_trip_too() -> Checked {
+    takes_one_round_trip(9, 10_000)
+}
