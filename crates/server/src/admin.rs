@@ -7,9 +7,9 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use bytes::Bytes;
 use kedge_core::{
     crypto::SigningKey,
+    ids::{ClusterId, PublicKey},
     trust::{Succession, TrustRoot},
     wire,
 };
@@ -24,22 +24,33 @@ use crate::{
 
 /// A replica answers within a second, and each other one that is asked would repeat its work.
 const ORDER_STAGGER: Duration = Duration::from_millis(1200);
+/// A request's id, and its session's key and signature.
+const ENVELOPE_BYTES: usize = 128;
 /// An idle link answers no pings, so the replica soon drops it.
 const IDLE_FOR: Duration = Duration::from_millis(800);
 
+/// Takes any number of calls at once.
 pub struct Admin {
-    endpoint: Endpoint,
     replicas: Vec<String>,
-    session: Session,
-    links: Arc<Mutex<Links>>,
+    links: Arc<Links>,
 }
 
-/// A handshake costs far more than an order.
-#[derive(Default)]
 struct Links {
-    idle: BTreeMap<String, Vec<(Connection, Instant)>>,
+    cluster: ClusterId,
+    registry: PublicKey,
+    key: SigningKey,
+    successions: Vec<Succession>,
+    /// By address. A handshake costs far more than an order.
+    idle: Mutex<BTreeMap<String, Vec<Link>>>,
     /// The slot that last gave a conclusive answer.
-    best: Option<u8>,
+    best: Mutex<Option<u8>>,
+}
+
+/// A replica sends its replies to a key, by any link that has it. So each link has a key of its own.
+struct Link {
+    connection: Connection,
+    session: Session,
+    used_at: Instant,
 }
 
 /// An order may still have been carried out. Repeating it unchanged is safe.
@@ -55,13 +66,15 @@ impl Admin {
         key: &SigningKey,
         successions: Vec<Succession>,
     ) -> Self {
-        let (link, cluster) = (BootKey::generate(), root.cluster());
-        Self {
-            endpoint: Endpoint::new(&link, Badge::Admin, cluster, root.registry),
-            replicas,
-            session: Session::new(key, &cluster, link.id(), successions),
-            links: Arc::default(),
-        }
+        let links = Arc::new(Links {
+            cluster: root.cluster(),
+            registry: root.registry,
+            key: key.clone(),
+            successions,
+            idle: Mutex::default(),
+            best: Mutex::default(),
+        });
+        Self { replicas, links }
     }
 
     /// Asks the replicas in turn. [`Answer::Pending`], or a status that is not confirmed, means that none knew better.
@@ -75,18 +88,13 @@ impl Admin {
     }
 
     async fn ask(&self, slot: Option<u8>, call: Call) -> Result<Answer, Unreachable> {
-        let best = self.links.lock().best;
+        let best = *self.links.best.lock();
         let stagger = match (&call, best) {
             (Call::Order(_) | Call::Insist(_), Some(_)) => ORDER_STAGGER,
             _ => STAGGER,
         };
-        let request = Request {
-            id: 0,
-            session: self.session.clone(),
-            call,
-        };
-        let request = Bytes::from(wire::encode(&request));
-        if request.len() > STRANGER_MESSAGE_BYTES {
+        let successions = &self.links.successions;
+        if wire::encode(&(&call, successions)).len() + ENVELOPE_BYTES > STRANGER_MESSAGE_BYTES {
             return Ok(Answer::Refused(
                 "the order is over 1 MiB; split it into smaller ones".into(),
             ));
@@ -94,13 +102,7 @@ impl Admin {
         let mut addresses = self.replicas.clone();
         addresses.rotate_left(usize::from(slot.or(best).unwrap_or(0)).min(self.replicas.len()));
         let questions = addresses.into_iter().map(|address| {
-            let question = exchange(
-                self.endpoint.clone(),
-                self.links.clone(),
-                address.clone(),
-                slot,
-                request.clone(),
-            );
+            let question = (self.links.clone()).exchange(address.clone(), slot, call.clone());
             (address, question)
         });
         let conclusive = |(_, answer): &(u8, Answer)| match answer {
@@ -111,42 +113,53 @@ impl Admin {
         };
         let answer = ask_each(questions, stagger, conclusive).await;
         let answer = answer.map_err(|failures| Unreachable(failures.to_string()))?;
-        self.links.lock().best = conclusive(&answer).then_some(answer.0);
+        *self.links.best.lock() = conclusive(&answer).then_some(answer.0);
         Ok(answer.1)
     }
 }
 
-/// Returns the replica's slot with its answer.
-async fn exchange(
-    endpoint: Endpoint,
-    links: Arc<Mutex<Links>>,
-    address: String,
-    wanted: Option<u8>,
-    request: Bytes,
-) -> Result<(u8, Answer)> {
-    let idle = links.lock().take(&address);
-    let mut connection = match idle {
-        Some(connection) => connection,
-        None => Connection::open(&endpoint, &address).await?,
-    };
-    let Role::Replica { slot } = connection.peer().role else {
-        return Err(LinkError::Unexpected(connection.peer()).into());
-    };
-    ensure!(
-        wanted.is_none_or(|wanted| wanted == slot),
-        "it is slot {slot}"
-    );
-    connection.send(request).await?;
-    let reply: Reply = wire::decode(&connection.receive(MAX_FRAME_BYTES).await?)?;
-    let idle = (connection, Instant::now());
-    links.lock().idle.entry(address).or_default().push(idle);
-    Ok((slot, reply.answer))
-}
-
 impl Links {
-    fn take(&mut self, address: &str) -> Option<Connection> {
-        let idle = self.idle.get_mut(address)?;
-        idle.retain(|(_, since)| since.elapsed() < IDLE_FOR);
-        idle.pop().map(|(connection, _)| connection)
+    /// Returns the replica's slot with its answer.
+    async fn exchange(
+        self: Arc<Self>,
+        address: String,
+        wanted: Option<u8>,
+        call: Call,
+    ) -> Result<(u8, Answer)> {
+        let mut link = match self.take_idle(&address) {
+            Some(link) => link,
+            None => self.open(&address).await?,
+        };
+        let Role::Replica { slot } = link.connection.peer().role else {
+            return Err(LinkError::Unexpected(link.connection.peer()).into());
+        };
+        ensure!(
+            wanted.is_none_or(|wanted| wanted == slot),
+            "it is slot {slot}"
+        );
+        let (id, session) = (0, link.session.clone());
+        let request = wire::encode(&Request { id, session, call });
+        link.connection.send(request.into()).await?;
+        let reply: Reply = wire::decode(&link.connection.receive(MAX_FRAME_BYTES).await?)?;
+        link.used_at = Instant::now();
+        self.idle.lock().entry(address).or_default().push(link);
+        Ok((slot, reply.answer))
+    }
+
+    async fn open(&self, address: &str) -> Result<Link> {
+        let key = BootKey::generate();
+        let endpoint = Endpoint::new(&key, Badge::Admin, self.cluster, self.registry);
+        Ok(Link {
+            connection: Connection::open(&endpoint, address).await?,
+            session: Session::new(&self.key, &self.cluster, key.id(), self.successions.clone()),
+            used_at: Instant::now(),
+        })
+    }
+
+    fn take_idle(&self, address: &str) -> Option<Link> {
+        let mut idle = self.idle.lock();
+        let idle = idle.get_mut(address)?;
+        idle.retain(|link| link.used_at.elapsed() < IDLE_FOR);
+        idle.pop()
     }
 }

@@ -1,4 +1,4 @@
-//! Whom an admin believes.
+//! Whom an admin believes, and about what.
 
 use kedge_core::{
     crypto::{SecretKey, SigningKey},
@@ -7,22 +7,21 @@ use kedge_core::{
     wire,
 };
 use kedge_net::{Badge, BootKey, Charge, Endpoint, Inbox, Network, Peer};
-use kedge_registry::admin::{Answer, Call, Reply};
+use kedge_registry::admin::{Answer, Call, Reply, Request};
 use kedge_server::admin::Admin;
 use tokio::{net::TcpListener, runtime::Handle, sync::mpsc};
 
-struct Callers(mpsc::UnboundedSender<Peer>);
+struct Callers(mpsc::UnboundedSender<(Peer, Request)>);
 
 impl Inbox for Callers {
     const STRANGER_MESSAGE_BYTES: usize = 1 << 16;
 
-    async fn deliver(&self, from: Peer, _: &[u8], _: Charge) {
-        self.0.send(from).unwrap();
+    async fn deliver(&self, from: Peer, bytes: &[u8], _: Charge) {
+        self.0.send((from, wire::decode(bytes).unwrap())).unwrap();
     }
 }
 
-#[tokio::test]
-async fn an_admin_believes_only_a_process_with_a_replicas_pass() {
+fn cluster() -> (SigningKey, TrustRoot) {
     let key = SigningKey::from_seed(&SecretKey::from_bytes([1; 32]));
     let root = TrustRoot {
         admins: AdminSet {
@@ -38,6 +37,12 @@ async fn an_admin_believes_only_a_process_with_a_replicas_pass() {
         min_nodes: 1,
         charter: Charter::of(Format::NEWEST),
     };
+    (key, root)
+}
+
+#[tokio::test]
+async fn an_admin_believes_only_a_process_with_a_replicas_pass() {
+    let (key, root) = cluster();
     let boot = BootKey::generate();
     let (slot, incarnation) = (0, boot.id());
     let pass = key.sign(&root.cluster(), ReplicaPass { slot, incarnation });
@@ -48,12 +53,41 @@ async fn an_admin_believes_only_a_process_with_a_replicas_pass() {
         let (inbox, mut callers) = mpsc::unbounded_channel();
         let network = Network::start(endpoint, listener, Callers(inbox), Handle::current());
         tokio::spawn(async move {
-            while let Some(caller) = callers.recv().await {
+            while let Some((caller, _)) = callers.recv().await {
                 let answer = Answer::Refused("no".into());
                 network.reply(caller.id, wire::encode(&Reply { id: 0, answer }).into());
             }
         });
         let admin = Admin::new(&root, vec![address], &key, Vec::new());
         assert_eq!(admin.call(Call::Actions).await.is_ok(), is_believed);
+    }
+}
+
+#[tokio::test]
+async fn calls_at_once_each_get_their_own_answer() {
+    let ((key, root), boot) = (cluster(), BootKey::generate());
+    let (slot, incarnation) = (0, boot.id());
+    let badge = Badge::Replica(key.sign(&root.cluster(), ReplicaPass { slot, incarnation }));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let endpoint = Endpoint::new(&boot, badge, root.cluster(), root.registry);
+    let (inbox, mut callers) = mpsc::unbounded_channel();
+    let network = Network::start(endpoint, listener, Callers(inbox), Handle::current());
+    tokio::spawn(async move {
+        while let Some(first) = callers.recv().await {
+            for (caller, Request { id, call, .. }) in [callers.recv().await.unwrap(), first] {
+                let answer = Answer::Refused(format!("{call:?}"));
+                network.reply(caller.id, wire::encode(&Reply { id, answer }).into());
+            }
+        }
+    });
+    let admin = Admin::new(&root, vec![address], &key, Vec::new());
+    let is_own = async |call: Call| {
+        let answer = admin.call(call.clone()).await.unwrap();
+        matches!(answer, Answer::Refused(why) if why == format!("{call:?}"))
+    };
+    for _ in 0..2 {
+        let both = tokio::join!(is_own(Call::Status), is_own(Call::Actions));
+        assert_eq!(both, (true, true));
     }
 }
