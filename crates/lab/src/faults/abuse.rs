@@ -10,7 +10,8 @@ use hyper::Request;
 use kedge_client::Client;
 use parking_lot::Mutex;
 use rustls::ClientConfig;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
@@ -45,6 +46,7 @@ struct Lane {
 const STREAMS: usize = 64;
 const INSTANCES: usize = 32;
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+const LARGE_BODY_BYTES: usize = 8_000_000;
 const ORDERS_PER_S: u32 = 20;
 
 impl Abuser {
@@ -119,9 +121,14 @@ impl Lane {
     }
 
     async fn connect_and_abuse(self: &Arc<Self>) -> Result<()> {
+        if self.abuse == Abuse::SilentConnections {
+            let mut stream = TcpStream::connect(&self.address).await?;
+            count(&self.outcomes, "connected");
+            return Ok(stream.read_u8().await.map(drop)?);
+        }
         let is_raw = matches!(
             self.abuse,
-            Abuse::Handshakes | Abuse::Connections | Abuse::SlowReaders
+            Abuse::Handshakes | Abuse::Connections | Abuse::SlowReaders | Abuse::SlowWriters
         );
         let tls = self.tls[usize::from(!is_raw)].clone();
         let mut stream = caller::dial(tls, self.source, &self.address).await?;
@@ -129,14 +136,21 @@ impl Lane {
         match self.abuse {
             Abuse::Handshakes => return Ok(()),
             Abuse::Connections => {}
+            Abuse::SlowWriters => {
+                stream
+                    .write_all(batch_head(LARGE_BODY_BYTES).as_bytes())
+                    .await?;
+                stream.write_all(&vec![b' '; LARGE_BODY_BYTES / 8]).await?;
+                loop {
+                    stream.write_all(b" ").await?;
+                    stream.flush().await?;
+                    sleep(REDIAL_PAUSE).await;
+                }
+            }
             Abuse::SlowReaders => {
                 let body = batch();
-                let head = format!(
-                    "POST /v1/derive/batch HTTP/1.1\r\nhost: a\r\ncontent-length: {}\r\n\r\n",
-                    body.len()
-                );
                 stream
-                    .write_all((head + &body).repeat(4).as_bytes())
+                    .write_all((batch_head(body.len()) + &body).repeat(4).as_bytes())
                     .await?;
                 stream.flush().await?;
             }
@@ -164,13 +178,15 @@ impl Lane {
         loop {
             let (name, small) = (rand::random::<u64>(), large.slice(..100));
             let put = |query: &str| Request::put(format!("/v1/secrets/n{name:x}{query}"));
-            let get = |target| Request::get(target).body(Bytes::new());
+            let get = |target: &str| Request::get(target).body(Bytes::new());
             let request = match self.abuse {
                 Abuse::Batches => Request::post("/v1/derive/batch").body(batch.clone()),
                 Abuse::Reads if !has_written => {
                     Request::put("/v1/secrets/large").body(large.clone())
                 }
                 Abuse::Reads => get("/v1/secrets/large"),
+                Abuse::Malformed => Request::post("/v1/derive").body(small),
+                Abuse::MissingNames => get(&format!("/v1/secrets/{name:0512}")),
                 Abuse::Lists => get("/v1/secrets"),
                 // A watch never ends, so the first stream makes the changes that the others follow.
                 Abuse::Watches if stream > 0 => get("/v1/watch"),
@@ -230,6 +246,10 @@ async fn revoke(operator: Operator, instances: usize, outcomes: Outcomes) {
         &outcomes,
         &order.await.unwrap_or_else(|error| error.to_string()),
     );
+}
+
+fn batch_head(bytes: usize) -> String {
+    format!("POST /v1/derive/batch HTTP/1.1\r\nhost: a\r\ncontent-length: {bytes}\r\n\r\n")
 }
 
 /// The largest that is allowed.

@@ -37,6 +37,10 @@ pub enum Abuse {
     Connections,
     Handshakes,
     SlowReaders,
+    SlowWriters,
+    SilentConnections,
+    Malformed,
+    MissingNames,
     Revocations,
     BulkRevocation,
 }
