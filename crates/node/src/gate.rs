@@ -280,6 +280,7 @@ impl Keys<'_> {
 pub struct Permit {
     pub(crate) gate: Arc<Gate>,
     pub(crate) read: bool,
+    pub(crate) is_cached_only: bool,
     /// Cluster time at the confirmed head.
     pub(crate) time_ms: u64,
     /// The confirmed epoch: the floor for a write.
@@ -289,6 +290,14 @@ pub struct Permit {
 }
 
 impl Permit {
+    /// One whose reads fail as [`Code::Overloaded`] where they would wait for the disk.
+    pub fn cached_only(&self) -> Self {
+        Self {
+            is_cached_only: true,
+            ..self.clone()
+        }
+    }
+
     pub fn keys<'a>(&self, caller: &'a Caller, count: usize) -> Result<Keys<'a>, Error> {
         self.gate.keys(caller, count)
     }
@@ -340,18 +349,20 @@ impl Permit {
         let (right, view) = before.reading()?;
         // No block that is anchored after this head treats those secrets as there.
         let ended_before_ms = self.time_ms.saturating_sub(MAX_LIFETIME_LAG_MS);
-        let result = read(
-            &right.reader.hiding_before(ended_before_ms),
-            view.authorize(caller, self.gate.time_ms())?.id,
-        );
+        let mut reader = right.reader.hiding_before(ended_before_ms);
+        if self.is_cached_only {
+            reader = reader.cached_only();
+        }
+        let result = read(&reader, view.authorize(caller, self.gate.time_ms())?.id);
         if !Arc::ptr_eq(&before, &self.gate.standing()) {
             self.gate.authorize(caller)?;
         }
-        result.map_err(|error| {
-            Error::new(
+        result.map_err(|error| match error {
+            ReadError::NotCached => Error::new(Code::Overloaded, error.to_string()),
+            _ => Error::new(
                 Code::Unavailable,
                 format!("this node is repairing its data ({error}); try another node"),
-            )
+            ),
         })
     }
 }

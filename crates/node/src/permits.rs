@@ -106,6 +106,7 @@ impl Permits {
                 }
             };
             let permit = Permit {
+                is_cached_only: false,
                 gate: cx.gate.clone(),
                 read: waiter.read,
                 epoch: cx.view.epoch,

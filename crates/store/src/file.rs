@@ -74,6 +74,13 @@ pub struct DataFile {
     tail: Mutex<VecDeque<(u64, Bytes)>>,
 }
 
+/// How far a read may go.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    Cache,
+    Disk,
+}
+
 /// A frame that verified.
 pub struct Found {
     pub frame: Frame,
@@ -245,8 +252,8 @@ impl DataFile {
     }
 
     /// The seal binds the value's hash, so these are the bytes that `value` stands for, or none.
-    pub fn read_value(&self, offset: u64, value: &ValueRef) -> Option<Bytes> {
-        let sealed = self.read(offset, value.len as usize + TAG_BYTES)?;
+    pub fn read_value(&self, offset: u64, value: &ValueRef, from: Source) -> Option<Bytes> {
+        let sealed = self.read_from(from, offset, value.len as usize + TAG_BYTES)?;
         Some(self.cipher.open(offset, &value.hash, sealed)?.into())
     }
 
@@ -352,6 +359,10 @@ impl DataFile {
 
     /// The bytes must lie within one frame, or all be durable.
     fn read(&self, offset: u64, len: usize) -> Option<Vec<u8>> {
+        self.read_from(Source::Disk, offset, len)
+    }
+
+    fn read_from(&self, source: Source, offset: u64, len: usize) -> Option<Vec<u8>> {
         if offset >= self.durable() {
             let tail = self.tail.lock();
             if let Some(index) = tail
@@ -363,12 +374,15 @@ impl DataFile {
             }
         }
         let mut bytes = vec![0; len];
-        self.file
-            .read()
-            .as_ref()?
-            .read_at(offset, &mut bytes)
-            .ok()?;
-        Some(bytes)
+        let read = match source {
+            Source::Cache => self
+                .file
+                .read()
+                .as_ref()?
+                .read_cached_at(offset, &mut bytes),
+            Source::Disk => self.file.read().as_ref()?.read_at(offset, &mut bytes),
+        };
+        read.ok().map(|()| bytes)
     }
 
     /// Seals `bytes[start..]`, where `bytes` will lie at `offset`.

@@ -62,6 +62,8 @@ pub enum ReadError {
     Damaged,
     #[error("the state is still being copied")]
     Incomplete,
+    #[error("the value is not in memory")]
+    NotCached,
 }
 
 /// One app's secrets.

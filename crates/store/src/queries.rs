@@ -62,7 +62,7 @@ impl Reader {
         drop(state);
 
         let read = |located: Option<Located>| -> Result<Option<Bytes>, ReadError> {
-            let read = |located| self.0.read(&key, &located).ok_or(ReadError::Damaged);
+            let read = |located| self.value(&key, &located);
             located.map(read).transpose()
         };
         let kept = |(revision, located): (&Revision, _)| {

@@ -12,8 +12,9 @@ use parking_lot::RwLockReadGuard;
 
 use crate::{
     CopyReply, CopyRequest, ReadError, copy,
+    file::Source,
     index::{Entry, NAME_START, pack, pack_parts},
-    state::{Shared, State},
+    state::{Located, Shared, State},
 };
 
 /// A page ends early after passing over this many deleted secrets, since blocks wait for it.
@@ -25,6 +26,7 @@ pub struct Reader(
     pub(crate) Arc<Shared>,
     /// Secrets that end before this time count as expired.
     pub(crate) u64,
+    pub(crate) Source,
 );
 
 #[derive(Clone, PartialEq, Eq)]
@@ -40,7 +42,20 @@ pub struct Page {
 impl Reader {
     /// One that does not wait for the sequencer to mark the secrets that end before this time.
     pub fn hiding_before(&self, time_ms: u64) -> Self {
-        Self(self.0.clone(), time_ms)
+        Self(self.0.clone(), time_ms, self.2)
+    }
+
+    /// One that fails with [`ReadError::NotCached`] where it would wait for the disk.
+    pub fn cached_only(self) -> Self {
+        Self(self.0, self.1, Source::Cache)
+    }
+
+    pub(crate) fn value(&self, key: &[u8], located: &Located) -> Result<Bytes, ReadError> {
+        match self.2 {
+            // A read from the disk then finds out if it is damaged.
+            Source::Cache => located.read_from(Source::Cache).ok_or(ReadError::NotCached),
+            Source::Disk => self.0.read(key, located).ok_or(ReadError::Damaged),
+        }
     }
 
     pub(crate) fn as_seen(&self, mut entry: Entry) -> Entry {
@@ -70,7 +85,7 @@ impl Reader {
         };
         let located = state.locate(slot);
         drop(state);
-        let value = self.0.read(&key, &located).ok_or(ReadError::Damaged)?;
+        let value = self.value(&key, &located)?;
         Ok(Some((version, value)))
     }
 

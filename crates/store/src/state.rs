@@ -8,7 +8,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     Disk, Tuning,
-    file::DataFile,
+    file::{DataFile, Source},
     index::{Index, PackedKey, Place, Slot},
 };
 
@@ -78,8 +78,12 @@ impl State {
 
 impl Located {
     pub fn read(&self) -> Option<Bytes> {
+        self.read_from(Source::Disk)
+    }
+
+    pub fn read_from(&self, source: Source) -> Option<Bytes> {
         self.segment
             .as_ref()?
-            .read_value(self.slot.place.offset.into(), &self.slot.value)
+            .read_value(self.slot.place.offset.into(), &self.slot.value, source)
     }
 }

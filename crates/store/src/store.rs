@@ -13,6 +13,7 @@ use crate::{
     DiskError, Queue, Reader, Stats, SyncDone, SyncJob, Usage,
     chain::{Chain, Stored},
     copy::Copy,
+    file::Source,
     frame::{self, Frame},
     index::{PackedKey, pack},
     log::Log,
@@ -229,7 +230,7 @@ impl Store {
     }
 
     pub fn reader(&self) -> Reader {
-        Reader(self.shared.clone(), 0)
+        Reader(self.shared.clone(), 0, Source::Disk)
     }
 
     pub(crate) fn is_disk_behind(&self) -> bool {

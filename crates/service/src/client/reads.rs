@@ -97,6 +97,7 @@ impl Client {
         Ok(ticket)
     }
 
+    /// No client thread waits for the disk.
     async fn read<A: ToOwned<Owned: Send + 'static> + ?Sized, T: Send + 'static>(
         &self,
         ticket: &Ticket,
@@ -106,7 +107,7 @@ impl Client {
         call: Call,
     ) -> Result<T, Error> {
         let permit = ticket.permit().await?;
-        match read(asked, permit, &self.caller) {
+        match read(asked, &permit.cached_only(), &self.caller) {
             Err(error) if error.code == Code::Overloaded => {}
             found => return found,
         }

@@ -123,6 +123,19 @@ impl File for fs::File {
         self.read_exact_at(buffer, offset)
     }
 
+    /// Only Linux can tell, and not on every file system.
+    fn read_cached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        {
+            use rustix::io::{ReadWriteFlags, preadv2};
+            let (wanted, buffers) = (buffer.len(), &mut [io::IoSliceMut::new(buffer)]);
+            if preadv2(self, buffers, offset, ReadWriteFlags::NOWAIT)? == wanted {
+                return Ok(());
+            }
+        }
+        Err(io::ErrorKind::WouldBlock.into())
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.write_all_at(bytes, offset)
     }
