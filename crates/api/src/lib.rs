@@ -8,6 +8,7 @@
 mod body;
 mod conditions;
 mod derives;
+pub mod http1;
 pub mod listen;
 pub mod monitor;
 pub mod places;

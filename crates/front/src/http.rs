@@ -30,7 +30,7 @@ impl<B: hyper::body::Body<Data = Bytes> + Unpin> RequestBody for B {}
 pub struct Exchange<'a> {
     client: &'a Arc<Client>,
     call: Call,
-    is_head: bool,
+    pub is_head: bool,
     /// `None` for a derive. Thousands wait for each round, and must still be in the cache when it comes.
     other: Option<Box<Other>>,
 }
@@ -41,20 +41,20 @@ struct Other {
 }
 
 impl<'a> Exchange<'a> {
-    /// Keeps nothing of the head, which frees the buffer that it was read into.
-    pub fn new(client: &'a Arc<Client>, head: &Parts) -> Self {
+    /// No head means a derive. It keeps nothing of one, which frees the buffer that it was read into.
+    pub fn new(client: &'a Arc<Client>, head: Option<&Parts>) -> Self {
         client.touch();
         Self {
             client,
             call: Call::new(0),
-            is_head: head.method == Method::HEAD,
-            other: match Route::parse(head) {
+            is_head: head.is_some_and(|head| head.method == Method::HEAD),
+            other: head.and_then(|head| match Route::parse(head) {
                 Ok(Route::Derive) => None,
-                route => Some(Box::new(Other {
-                    route,
-                    clock_ms: clock_ms(head),
-                })),
-            },
+                route => {
+                    let clock_ms = clock_ms(head);
+                    Some(Box::new(Other { route, clock_ms }))
+                }
+            }),
         }
     }
 

@@ -2,12 +2,11 @@
 //! round releases leave in one write.
 
 use std::{
-    cell::RefCell,
     future::poll_fn,
     pin::{Pin, pin},
     sync::Arc,
     task::{Context, Poll, ready},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use bytes::{Buf, Bytes};
@@ -19,7 +18,7 @@ use hyper::{
     body::{Body as _, Frame, SizeHint},
     header::{CONTENT_LENGTH, DATE, HeaderValue},
 };
-use kedge_api::{Body, Response, listen};
+use kedge_api::{Body, Response, http1, listen};
 use kedge_service::{Client, Held, Order};
 use tokio::{sync::mpsc, time::timeout};
 
@@ -83,7 +82,10 @@ fn respond(
 ) -> impl Future<Output = ()> {
     let (head, stream) = request.into_parts();
     let declared = (head.headers.get(CONTENT_LENGTH)).and_then(|it| it.to_str().ok()?.parse().ok());
-    let (exchange, mut body) = (Exchange::new(client, &head), Received { stream, declared });
+    let (exchange, mut body) = (
+        Exchange::new(client, Some(&head)),
+        Received { stream, declared },
+    );
     async move {
         // One derive costs less than looking for its caller would.
         let is_dear = !exchange.is_derive();
@@ -111,7 +113,8 @@ fn send(
     response: Response,
 ) -> Result<Option<Chunks>, h2::Error> {
     let (mut head, body) = response.into_parts();
-    head.headers.insert(DATE, date());
+    head.headers
+        .insert(DATE, http1::with_date(HeaderValue::clone));
     if let Body::Whole(bytes) = &body
         && head.status != StatusCode::NOT_MODIFIED
     {
@@ -156,24 +159,6 @@ async fn send_chunks(
         let sent = stream.send_data(Unsent { bytes, _held: None }, is_last);
         sent.ok().filter(|()| !is_last)?;
     }
-}
-
-fn date() -> HeaderValue {
-    thread_local! {
-        static LAST: RefCell<(u64, HeaderValue)> = const { RefCell::new((0, HeaderValue::from_static(""))) };
-    }
-    let now = SystemTime::now();
-    let second = now
-        .duration_since(SystemTime::UNIX_EPOCH)
-        .map_or(0, |it| it.as_secs());
-    LAST.with_borrow_mut(|last| {
-        if last.0 != second
-            && let Ok(date) = httpdate::fmt_http_date(now).try_into()
-        {
-            *last = (second, date);
-        }
-        last.1.clone()
-    })
 }
 
 impl hyper::body::Body for Received {
