@@ -1,9 +1,16 @@
-//! Measures a store with secrets of 1,000 bytes in 2,000 apps. Each stage is a process of its own,
-//! so that its peak memory is its own. Run them in order, and delete the folder afterwards:
+//! Measures a store with secrets in 2,000 apps. Each stage is a process of its own, so that its
+//! peak memory is its own. Start with `fill`, and delete the folder afterwards:
 //!
 //! ```text
-//! cargo run --release -p kedge-store --example measure -- write|read|copy FOLDER SECRETS
+//! cargo run --release -p kedge-store --example measure -- STAGE FOLDER SECRETS VALUE_BYTES
 //! ```
+//!
+//! | Stage | What it does, after opening the store |
+//! |---|---|
+//! | `fill` | Writes every secret once, in a random order, beside a reader. Repeat it for previous values. |
+//! | `some` | The same for a fiftieth of them, and stops without waiting for upkeep |
+//! | `open` | Nothing more |
+//! | `read`, `copy` | Reads at random; copies the store, and catches up after missed writes |
 
 use std::{
     error::Error,
@@ -21,11 +28,12 @@ use bytes::Bytes;
 use kedge_core::{
     crypto::SecretKey,
     ids::{AppId, Hash},
-    log::{Block, DigestKey, Effect, Key, Record, ValueRef},
+    log::{Block, DigestKey, Effect, Key, Record, Revision, ValueRef},
     wire,
 };
 use kedge_store::{CopyReply, CopyRequest, FsDisk, Maintained, Reader, Store, SyncDone, Which};
-use rand::{RngExt, seq::SliceRandom};
+use nix::time::{ClockId, clock_gettime};
+use rand::RngExt;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -34,53 +42,61 @@ const BLOCK_WRITES: usize = 256;
 const TICK: Duration = Duration::from_millis(100);
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let usage = "usage: measure write|read|copy FOLDER SECRETS";
-    let [stage, folder, secrets] =
-        <[String; 3]>::try_from(std::env::args().skip(1).collect::<Vec<_>>()).map_err(|_| usage)?;
+    let usage = "usage: measure fill|some|open|read|copy FOLDER SECRETS VALUE_BYTES";
+    let [stage, folder, secrets, value_bytes] =
+        <[String; 4]>::try_from(std::env::args().skip(1).collect::<Vec<_>>()).map_err(|_| usage)?;
     let (folder, secrets) = (Path::new(&folder), secrets.parse()?);
-    let node = Node::open(&folder.join("source"))?;
+    let mut node = Node::open(&folder.join("source"))?;
+    node.value_bytes = value_bytes.parse()?;
     match stage.as_str() {
-        "write" => write(node, secrets),
+        "fill" => write(&mut node, secrets, secrets),
+        "some" => write(&mut node, secrets, secrets / 50),
+        "open" => {}
         "read" => read(&node, secrets),
-        "copy" => copy(node, Node::open(&folder.join("copy"))?, secrets),
+        "copy" => copy(&mut node, Node::open(&folder.join("copy"))?, secrets),
         _ => return Err(usage.into()),
     }
     let status = std::fs::read_to_string("/proc/self/status")?;
-    status
-        .lines()
-        .filter(|line| line.starts_with("VmHWM") || line.starts_with("VmRSS"))
-        .for_each(|line| println!("{line}"));
-    Ok(())
+    for (field, name) in [("VmHWM:", "at the peak"), ("VmRSS:", "now")] {
+        let line = status.lines().find_map(|line| line.strip_prefix(field));
+        let kibibytes: u64 = line.ok_or(field)?.trim_end_matches("kB").trim().parse()?;
+        let each = (kibibytes << 10) as f64 / f64::from(secrets);
+        println!(
+            "resident {name}: {} MiB, {each:.1} bytes a key",
+            kibibytes >> 10
+        );
+    }
+    // Freeing the index is not part of any stage.
+    std::process::exit(0)
 }
 
-/// Writes every key three times, each time in a random order, beside a reader.
-fn write(mut node: Node, secrets: u32) {
+fn write(node: &mut Node, secrets: u32, writes: u32) {
     let (reader, stop) = (node.store.reader(), AtomicBool::new(false));
     thread::scope(|scope| {
         let reading =
             scope.spawn(|| read_until(&reader, secrets, &stop, Duration::from_micros(100)));
-        let mut order: Vec<u32> = (0..secrets).collect();
-        for round in 1..=3 {
-            order.shuffle(&mut rand::rng());
-            let start = Instant::now();
-            order.chunks(BLOCK_WRITES).for_each(|keys| node.put(keys));
-            let rates =
-                [start.elapsed(), node.busy].map(|time| f64::from(secrets) / time.as_secs_f64());
-            println!(
-                "round {round}: {:.0} puts/s, {:.0} a second inside the store",
-                rates[0], rates[1]
-            );
-            node.report();
-        }
+        // A prime stride visits each key once, with no list of them to count as memory.
+        let first = rand::rng().random_range(0..u64::from(secrets));
+        let key = |n: u32| ((first + u64::from(n) * 2_654_435_761) % u64::from(secrets)) as u32;
         let start = Instant::now();
-        node.settle();
-        println!("settled after {:.1?}", start.elapsed());
+        for from in (0..writes).step_by(BLOCK_WRITES) {
+            node.put(&Vec::from_iter((from..writes).take(BLOCK_WRITES).map(key)));
+        }
+        let rates = [start.elapsed(), node.busy].map(|time| f64::from(writes) / time.as_secs_f64());
+        println!(
+            "{:.0} puts/s, {:.0} a CPU-second inside the store",
+            rates[0], rates[1]
+        );
+        if writes == secrets {
+            node.settle();
+        }
+        while !node.store.is_synced() {
+            node.poll(Duration::from_millis(1));
+        }
         node.report();
         stop.store(true, Relaxed);
-        println!(
-            "slowest read {:.1?}",
-            reading.join().expect("reads succeed").1
-        );
+        let slowest = reading.join().expect("reads succeed").1;
+        println!("slowest read {slowest:.1?}");
     });
 }
 
@@ -102,7 +118,7 @@ fn read(node: &Node, secrets: u32) {
 }
 
 /// Copies everything, then catches up after missing more and more writes.
-fn copy(mut source: Node, mut node: Node, secrets: u32) {
+fn copy(source: &mut Node, mut node: Node, secrets: u32) {
     for missed in [0, 1, 100, 10_000] {
         (0..missed).for_each(|_| source.put(&[rand::rng().random_range(0..secrets)]));
         let (start, reader, mut sent) = (Instant::now(), source.store.reader(), 0);
@@ -157,6 +173,10 @@ fn key(n: u32) -> Key {
     )
 }
 
+fn cpu_time(clock: ClockId) -> Duration {
+    clock_gettime(clock).expect("Linux has this clock").into()
+}
+
 fn digest_key() -> DigestKey {
     DigestKey::new(&SecretKey::from_bytes([1; 32]))
 }
@@ -166,8 +186,11 @@ struct Node {
     store: Store,
     done: (Sender<Done>, Receiver<Done>),
     next_tick: Instant,
+    value_bytes: u32,
+    /// These two are CPU time, since a shared machine can stall any call.
     busy: Duration,
     longest_call: (Duration, &'static str),
+    longest_wait: (Duration, &'static str),
 }
 
 enum Done {
@@ -187,14 +210,17 @@ impl Node {
         )?;
         assert!(store.is_whole());
         println!(
-            "opened {} secrets in {:.2?}",
+            "opened {} secrets in {:.2?}, with {:.2?} of CPU",
             store.stats().secrets,
-            start.elapsed()
+            start.elapsed(),
+            cpu_time(ClockId::CLOCK_PROCESS_CPUTIME_ID)
         );
         Ok(Self {
             store,
             done: channel(),
             next_tick: start,
+            value_bytes: 0,
+            longest_wait: Default::default(),
             busy: Duration::ZERO,
             longest_call: Default::default(),
         })
@@ -203,7 +229,7 @@ impl Node {
     fn put(&mut self, keys: &[u32]) {
         let (digests, mut header) = (digest_key(), self.store.applied().clone());
         (header.parent, header.height) = (header.head().hash, header.height + 1);
-        let value = Bytes::from(vec![header.height as u8; 1000]);
+        let value = Bytes::from(vec![header.height as u8; self.value_bytes as usize]);
         let hash = digests.value_hash(&value);
         let put = |n: &u32| {
             header.version += 1;
@@ -211,13 +237,23 @@ impl Node {
                 key(*n),
                 ValueRef {
                     version: header.version,
-                    len: 1000,
+                    len: self.value_bytes,
                     hash,
                 },
             );
             let old = self.store.record(&key);
-            let previous = old.as_ref().and_then(|old| old.current()?.value);
-            let record = Record::plain(key, current, previous, None);
+            let previous = old.as_ref().and_then(Record::current).copied();
+            let revision = Revision {
+                number: previous.map_or(1, |it| it.number + 1),
+                // As if there were a few writes a second.
+                created_s: 1_800_000_000 + (header.version / 4) as u32,
+                ..Revision::plain(current.shortened())
+            };
+            let record = Record {
+                version: header.version,
+                revisions: previous.into_iter().chain([revision]).collect(),
+                ..Record::empty(key)
+            };
             old.iter()
                 .chain([&record])
                 .for_each(|record| header.digest ^= digests.record(record));
@@ -293,22 +329,25 @@ impl Node {
     }
 
     fn timed<T>(&mut self, name: &'static str, call: impl FnOnce(&mut Store) -> T) -> T {
-        let start = Instant::now();
+        let (start, before) = (Instant::now(), cpu_time(ClockId::CLOCK_THREAD_CPUTIME_ID));
         let outcome = call(&mut self.store);
-        self.busy += start.elapsed();
-        self.longest_call = self.longest_call.max((start.elapsed(), name));
+        let spent = cpu_time(ClockId::CLOCK_THREAD_CPUTIME_ID) - before;
+        self.busy += spent;
+        self.longest_call = self.longest_call.max((spent, name));
+        self.longest_wait = self.longest_wait.max((start.elapsed(), name));
         outcome
     }
 
     fn report(&mut self) {
         let stats = self.store.stats();
         println!(
-            "  {} MB of values, disk {:.2} times that, {} MB compacted; {:.1?} in the store, longest call {:.1?}",
+            "  {} MB of values, disk {:.2} times that, {} MB compacted; {:.1?} in the store, longest call {:.1?}, or {:.1?} with waits",
             stats.value_bytes / 1_000_000,
             stats.disk_bytes as f64 / stats.value_bytes as f64,
             stats.compacted_bytes / 1_000_000,
             std::mem::take(&mut self.busy),
             std::mem::take(&mut self.longest_call),
+            std::mem::take(&mut self.longest_wait),
         );
     }
 }

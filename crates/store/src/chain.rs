@@ -103,22 +103,31 @@ impl Chain {
     /// Moves the state to an anchored header, applying whichever of its ancestors are stored.
     /// Returns those, so that they are freed after the caller has unlocked the state.
     pub fn advance(&mut self, state: &mut State, header: &Header, tuning: &Tuning) -> Vec<Stored> {
-        let head = header.head();
-        let (mut path, mut base) = (Vec::new(), head.hash);
+        let (head, values) = (header.head(), state.index.totals().value_bytes);
+        let path = self.take_path(state.head, head, values, tuning);
+        for stored in &path {
+            frame::apply_changes(&mut state.index, &stored.changes, &stored.places);
+        }
+        (state.applied, state.head) = (header.clone(), head);
+        path
+    }
+
+    /// The stored ancestors of an anchored head, lowest first, which the caller must apply.
+    pub fn take_path(&mut self, from: Head, to: Head, values: u64, tuning: &Tuning) -> Vec<Stored> {
+        let (mut path, mut base) = (Vec::new(), to.hash);
         while let Some(stored) = self.remove(&base) {
             base = stored.header.parent;
             path.push(stored);
         }
-        if base != state.head.hash {
+        if base != from.hash {
             self.history = History::default();
         }
-        for stored in path.iter().rev() {
-            frame::apply_changes(&mut state.index, &stored.changes, &stored.places);
-            let share = state.index.totals().value_bytes / HISTORY_DIVISOR;
-            self.history.push(stored.extent, tuning, share);
+        path.reverse();
+        for stored in &path {
+            self.history
+                .push(stored.extent, tuning, values / HISTORY_DIVISOR);
         }
-        (state.applied, state.head) = (header.clone(), head);
-        self.drop_excluded(head);
+        self.drop_excluded(to);
         path
     }
 

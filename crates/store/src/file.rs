@@ -7,6 +7,7 @@
 use std::{
     collections::VecDeque,
     io,
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -87,6 +88,14 @@ pub struct Found {
     pub offset: u64,
     values_start: u64,
     pub end: u64,
+}
+
+/// What [`DataFile::read_stretch`] has found.
+pub struct Stretch {
+    pub range: Range<u64>,
+    /// From the first frame's start to the last one's end.
+    pub frames: Option<Range<u64>>,
+    pub is_unbroken: bool,
 }
 
 #[derive(Debug)]
@@ -329,27 +338,33 @@ impl DataFile {
         }
     }
 
-    /// Visits every frame that verifies. Says whether those are the whole file.
-    pub fn read_all(&self, mut visit: impl FnMut(Found)) -> bool {
-        let (mut offset, mut is_clean) = (0, true);
-        while offset < self.durable() {
-            if let Some(found) = self.read_frame(offset) {
-                offset = found.end;
-                visit(found);
-            } else {
-                offset = self.next_marker(offset + 1);
-                is_clean = false;
-            }
+    /// Visits every frame that starts within the range and verifies.
+    pub fn read_stretch(&self, range: Range<u64>, mut visit: impl FnMut(Found)) -> Stretch {
+        let (mut offset, end) = (range.start, range.end.min(self.durable()));
+        let (mut frames, mut is_unbroken) = (None::<Range<u64>>, true);
+        while offset < end {
+            let Some(found) = self.read_frame(offset) else {
+                offset = self.next_marker(offset + 1, end);
+                continue;
+            };
+            let so_far = frames.get_or_insert(offset..offset);
+            is_unbroken &= so_far.end == offset;
+            (so_far.end, offset) = (found.end, found.end);
+            visit(found);
         }
-        is_clean && offset == self.durable()
+        Stretch {
+            range,
+            frames,
+            is_unbroken,
+        }
     }
 
-    fn next_marker(&self, mut offset: u64) -> u64 {
+    fn next_marker(&self, mut offset: u64, end: u64) -> u64 {
         const WINDOW: u64 = 16 << 10;
-        while offset < self.durable() {
+        while offset < end {
             let len = (WINDOW + 7).min(self.durable() - offset);
             let window = self.read(offset, len as usize).unwrap_or_default();
-            if let Some(at) = window.windows(8).position(|bytes| bytes == self.marker) {
+            if let Some(at) = memchr::memmem::find(&window, &self.marker) {
                 return offset + at as u64;
             }
             offset += WINDOW;

@@ -97,12 +97,8 @@ impl Frame {
 
     /// The values that follow this frame, in order.
     pub fn values(&self) -> Vec<ValueRef> {
-        let put = |change: &Change| match change {
-            Change::Put(record) => record.brought(),
-            Change::Delete(..) | Change::Erase(..) => None,
-        };
         match self {
-            Self::Block { changes, .. } => changes.iter().filter_map(put).collect(),
+            Self::Block { changes, .. } => changes.iter().filter_map(Change::brought).collect(),
             Self::Values(values) => values.iter().map(|(_, value)| *value).collect(),
             Self::Loose(values) => values.clone(),
             _ => Vec::new(),
@@ -121,6 +117,20 @@ impl Frame {
 }
 
 impl Change {
+    pub fn apply(&self, index: &mut Index, place: Place) {
+        match self {
+            Self::Put(record) => index.put(record, place),
+            Self::Delete(key, _) | Self::Erase(key, _) => index.delete(key),
+        }
+    }
+
+    fn brought(&self) -> Option<ValueRef> {
+        match self {
+            Self::Put(record) => record.brought(),
+            Self::Delete(..) | Self::Erase(..) => None,
+        }
+    }
+
     pub fn key(&self) -> &Key {
         match self {
             Self::Put(record) => &record.key,
@@ -130,23 +140,23 @@ impl Change {
 }
 
 /// `places` has one for each value that a put brings, or none at all.
-pub fn apply_changes(index: &mut Index, changes: &[Change], places: &[Place]) {
+pub fn with_places<'a>(
+    changes: &'a [Change],
+    places: &[Place],
+) -> impl Iterator<Item = (&'a Change, Place)> {
     let mut places = places.iter().copied();
-    for change in changes {
-        match change {
-            Change::Put(record) => {
-                let place = record.brought().and_then(|_| places.next());
-                index.put(record, place.unwrap_or(Place::MISSING))
-            }
-            Change::Delete(key, _) | Change::Erase(key, _) => index.delete(key),
-        }
-    }
+    changes.iter().map(move |change| {
+        let place = change.brought().and_then(|_| places.next());
+        (change, place.unwrap_or(Place::MISSING))
+    })
+}
+
+pub fn apply_changes(index: &mut Index, changes: &[Change], places: &[Place]) {
+    with_places(changes, places).for_each(|(change, place)| change.apply(index, place));
 }
 
 pub fn apply_values(index: &mut Index, values: &[(PackedKey, ValueRef)], places: &[Place]) {
     for ((key, value), place) in values.iter().zip(places) {
-        if *place != Place::MISSING {
-            index.place(key, *value, *place);
-        }
+        index.place(key, *value, *place);
     }
 }

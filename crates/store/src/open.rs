@@ -3,26 +3,24 @@
 //! Every frame that verifies is used and the rest are skipped. Whether the outcome is the applied
 //! block's state is for the digest alone to say.
 
+mod replay;
+mod threads;
+
 use std::{io, sync::Arc};
 
-use kedge_core::{
-    crypto::SecretKey,
-    log::{DigestKey, Header},
-};
+use kedge_core::{crypto::SecretKey, log::DigestKey};
 use parking_lot::RwLock;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use replay::Recovered;
 
 use crate::{
     Disk, DiskError, Store, Tuning,
-    chain::{Chain, Extent},
     copy::Copy,
-    file::{DataFile, Found, Kind, TAG_BYTES},
-    frame::{self, Frame},
-    index::{Index, Place, Slot},
-    log::{Log, Replay},
+    file::{DataFile, Kind},
+    log::Log,
     maintenance::{self, Checkpoints, Maintenance},
-    state::{Shared, State},
+    state::Shared,
     tuning::Room,
 };
 
@@ -59,22 +57,12 @@ impl Store {
             .into_iter()
             .partition(|file| file.kind == Kind::Segment);
         let checkpoint = checkpoints.pop();
-        let mut recovery = Recovery::new(&segments, digest_key.clone(), &tuning);
-        let replayed_from = checkpoint.as_ref().map_or(0, |file| file.order);
-        let replayed = segments
-            .iter()
-            .filter(|segment| segment.order >= replayed_from);
-        for file in checkpoint.iter().chain(replayed) {
-            recovery.read(file);
-        }
-
-        let Recovery {
+        let Recovered {
             state,
             mut chain,
             replay,
             is_clean,
-            ..
-        } = recovery;
+        } = replay::recover(checkpoint.as_deref(), &segments, &digest_key, &tuning);
         let applied = state.applied.clone();
         let shared = Arc::new(Shared {
             disk,
@@ -126,90 +114,4 @@ fn open_files(disk: &dyn Disk, keys: &[SecretKey]) -> io::Result<Vec<Arc<DataFil
     disk.sync()?;
     files.sort_by_key(|file| file.order);
     Ok(files)
-}
-
-struct Recovery<'a> {
-    tuning: &'a Tuning,
-    state: State,
-    chain: Chain,
-    replay: Replay,
-    is_clean: bool,
-}
-
-impl<'a> Recovery<'a> {
-    fn new(segments: &[Arc<DataFile>], digest_key: DigestKey, tuning: &'a Tuning) -> Self {
-        let state = State {
-            index: Index::new(digest_key),
-            applied: Header::genesis(),
-            head: Header::genesis().head(),
-            segments: segments
-                .iter()
-                .map(|segment| (segment.id, segment.clone()))
-                .collect(),
-        };
-        Self {
-            tuning,
-            state,
-            chain: Chain::default(),
-            replay: Replay::default(),
-            is_clean: true,
-        }
-    }
-
-    fn read(&mut self, file: &DataFile) {
-        self.is_clean &= file.read_all(|found| self.take(file, found));
-        match file.kind {
-            Kind::Segment => {
-                self.replay.segments += 1;
-                self.replay.bytes += file.durable();
-            }
-            Kind::Checkpoint => self.replay = Replay::default(),
-        }
-    }
-
-    fn take(&mut self, file: &DataFile, found: Found) {
-        if matches!(found.frame, Frame::Loose(_)) {
-            return;
-        }
-        let mut places = Vec::new();
-        file.read_values(&found, |place, value| {
-            places.push(value.map_or(Place::MISSING, |_| place))
-        });
-        self.replay.weight += found.frame.weight();
-        let state = &mut self.state;
-        let exists = |slot: Slot| {
-            let end = u64::from(slot.place.offset) + u64::from(slot.value.len) + TAG_BYTES as u64;
-            let segment = state.segments.get(&slot.place.segment);
-            segment.is_some_and(|segment| end <= segment.durable())
-        };
-        match found.frame {
-            Frame::Spliced { start, end, leaves } => {
-                drop(state.index.splice((&start, &end), &leaves, exists))
-            }
-            Frame::Loose(_) => {}
-            Frame::Block { ref header, .. } => {
-                // A block that is written again may be torn where the first copy is whole.
-                let is_new = self.chain.get(&header.head().hash).is_none();
-                if is_new || !places.contains(&Place::MISSING) {
-                    let extent = Extent {
-                        place: file.place(found.offset),
-                        len: (found.end - found.offset) as u32,
-                    };
-                    self.chain.add(found.frame, extent, places, None);
-                }
-            }
-            Frame::Applied(header) => drop(self.chain.advance(state, &header, self.tuning)),
-            Frame::Merged(changes) => frame::apply_changes(&mut state.index, &changes, &[]),
-            Frame::Values(values) => frame::apply_values(&mut state.index, &values, &places),
-            Frame::Start { applied, history } => {
-                (state.head, state.applied) = (applied.head(), applied);
-                self.chain.history = history;
-            }
-            Frame::Leaves(leaves) => {
-                leaves
-                    .iter()
-                    .for_each(|leaf| state.index.load(leaf, exists));
-            }
-        }
-    }
 }

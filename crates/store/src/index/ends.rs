@@ -6,7 +6,6 @@ use kedge_core::{
     ids::AppId,
     log::{Key, Space},
 };
-use smallvec::SmallVec;
 
 use super::{Bound, Entry, Index, entry};
 
@@ -26,7 +25,7 @@ pub type End = (Queue, AppId, u64);
 
 /// A leaf's lowest end for each queue and app.
 #[derive(Clone, Default, PartialEq, Eq)]
-pub struct Firsts(SmallVec<[End; 1]>);
+pub struct Firsts(Box<[End]>);
 
 #[derive(Default)]
 pub struct Ends(BTreeSet<(End, Bound)>);
@@ -58,7 +57,7 @@ impl Firsts {
         for end in ends_of(key, entry) {
             match self.0.iter_mut().find(|it| (it.0, it.1) == (end.0, end.1)) {
                 Some(first) => *first = end.min(*first),
-                None => self.0.push(end),
+                None => self.0 = [&self.0[..], &[end]].concat().into(),
             }
         }
     }
@@ -69,6 +68,10 @@ impl Firsts {
 }
 
 impl Ends {
+    pub fn append(&mut self, mut other: Self) {
+        self.0.append(&mut other.0);
+    }
+
     pub fn insert(&mut self, bound: &Bound, firsts: &Firsts) {
         (self.0).extend(firsts.0.iter().map(|end| (*end, bound.clone())));
     }

@@ -56,17 +56,18 @@ impl Leaf {
             cell::write(middle, entry, &mut bytes);
         }
         let lengths = [prefix.len() as u16, tail.len() as u16];
-        Self::from_parts(bytes.as_slice().into(), lengths, digest)
+        Self::from_parts(bytes.as_slice().into(), lengths, digest, |_, _| {})
     }
 
-    pub fn load(saved: &SavedLeaf) -> Self {
+    /// Shows `visit` each entry.
+    pub fn load(saved: &SavedLeaf, visit: impl FnMut(&[u8], &Entry)) -> Self {
         let mut bytes = saved.bytes.to_vec();
         if saved.tail_len.is_none() {
             bytes.truncate(saved.prefix_len.into());
             cell::from_format_1(&saved.bytes[saved.prefix_len.into()..], &mut bytes);
         }
         let lengths = [saved.prefix_len, saved.tail_len.unwrap_or(0)];
-        Self::from_parts(bytes, lengths, saved.digest)
+        Self::from_parts(bytes, lengths, saved.digest, visit)
     }
 
     /// In format 1, if that can hold every entry.
@@ -137,7 +138,7 @@ impl Leaf {
             self.count_in(key, new);
         }
         if at.entry.is_some_and(|old| self.firsts.rests_on(key, &old)) {
-            self.firsts = self.counts().firsts;
+            self.firsts = self.counts(|_, _| {}).firsts;
         }
     }
 
@@ -158,14 +159,19 @@ impl Leaf {
         self.cells().map(entry).collect()
     }
 
-    fn from_parts(bytes: Vec<u8>, [prefix_len, tail_len]: [u16; 2], digest: Digest) -> Self {
+    fn from_parts(
+        bytes: Vec<u8>,
+        [prefix_len, tail_len]: [u16; 2],
+        digest: Digest,
+        visit: impl FnMut(&[u8], &Entry),
+    ) -> Self {
         let leaf = Self {
             bytes,
             prefix_len,
             tail_len,
             ..Self::default()
         };
-        let counts = leaf.counts();
+        let counts = leaf.counts(visit);
         Self {
             bytes: leaf.bytes,
             prefix_len,
@@ -175,10 +181,11 @@ impl Leaf {
         }
     }
 
-    fn counts(&self) -> Self {
+    fn counts(&self, mut visit: impl FnMut(&[u8], &Entry)) -> Self {
         let mut counts = Self::default();
         self.scan(&[], &mut |key, entry| {
             counts.count_in(key, &entry);
+            visit(key, &entry);
             true
         });
         counts

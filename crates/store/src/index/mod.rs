@@ -7,29 +7,24 @@ mod cell;
 mod ends;
 mod entry;
 mod leaf;
+mod parts;
 mod splice;
+mod totals;
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::BTreeMap,
     ops::Bound::{Excluded, Included, Unbounded},
 };
 
 use ends::Ends;
 pub use ends::Queue;
 pub use entry::{END, Entry, NAME_START, PackedKey, Place, Slot, pack, pack_parts};
-use kedge_core::{
-    ids::AppId,
-    log::{Digest, DigestKey, Key, Record, Space, ValueRef},
-};
+use kedge_core::log::{Digest, DigestKey, Key, Record, ValueRef};
 use leaf::Leaf;
 pub use leaf::SavedLeaf;
+pub use parts::Parts;
 pub use splice::build_leaves;
-
-use crate::{Usage, file::TAG_BYTES};
-
-/// The most that a moved value takes besides its key and its bytes. Counting less would make small
-/// values look like garbage, and compaction would move them for ever.
-const VALUE_OVERHEAD: usize = TAG_BYTES + 31;
+pub use totals::Totals;
 
 /// The lowest key that a leaf may hold. Most fit inline, which saves a cache miss at each comparison.
 type Bound = smallvec::SmallVec<[u8; 32]>;
@@ -40,19 +35,6 @@ pub struct Index {
     leaves: BTreeMap<Bound, Leaf>,
     ends: Ends,
     totals: Totals,
-}
-
-#[derive(Default)]
-pub struct Totals {
-    pub digest: Digest,
-    pub records: u64,
-    pub secrets: u64,
-    pub value_bytes: u64,
-    pub leaf_bytes: u64,
-    pub missing_values: u64,
-    pub by_app: HashMap<AppId, Usage>,
-    /// The bytes in use, for each segment that has any.
-    pub by_segment: BTreeMap<u32, u64>,
 }
 
 /// Stands for the records from where the last summary ended, up to but not including `end`.
@@ -95,7 +77,9 @@ impl Index {
 
     /// Notes a copy of a value, if the key still has that value.
     pub fn place(&mut self, key: &[u8], value: ValueRef, place: Place) {
-        self.move_slot(key, place, |slot| slot.value == value);
+        if place != Place::MISSING {
+            self.move_slot(key, place, |slot| slot.value == value);
+        }
     }
 
     /// Notes that a value can't be read, unless it has moved since.
@@ -170,15 +154,13 @@ impl Index {
 
     /// Takes in a saved leaf, forgetting the places of values that no longer `exist`.
     pub fn load(&mut self, saved: &SavedLeaf, exists: impl Fn(Slot) -> bool) {
-        let leaf = Leaf::load(saved);
         let mut gone = Vec::new();
-        leaf.scan(&[], &mut |key, entry| {
-            self.totals.count(key, &entry, 1);
+        let leaf = Leaf::load(saved, |key, entry| {
+            self.totals.count(key, entry, 1);
             let lost = entry
                 .slots()
                 .filter(|slot| !slot.is_missing() && !exists(*slot));
             gone.extend(lost.map(|slot| (key.to_vec(), slot.place)));
-            true
         });
         self.totals.digest ^= leaf.digest;
         self.insert_leaf(saved.bound.as_slice().into(), leaf);
@@ -235,12 +217,7 @@ impl Index {
 
     /// Splits a leaf in two, or drops it if it is empty.
     fn reshape(&mut self, bound: Bound) {
-        let leaf = self
-            .leaves
-            .remove(&bound)
-            .expect("the caller has just seen it");
-        self.totals.leaf_bytes -= leaf.size() as u64;
-        self.ends.remove(&bound, &leaf.firsts);
+        let leaf = self.take_out(&bound);
         let entries = leaf.entries();
         let (low, high) = entries.split_at(entries.len() / 2);
         let (Some((below, _)), Some((above, _))) = (low.last(), high.first()) else {
@@ -253,6 +230,15 @@ impl Index {
         low_digest ^= high_digest;
         self.insert_leaf(bound, Leaf::build(low, low_digest));
         self.insert_leaf(middle.into(), Leaf::build(high, high_digest));
+    }
+
+    /// Its entries stay in the totals.
+    fn take_out(&mut self, bound: &Bound) -> Leaf {
+        let leaf = self.leaves.remove(bound);
+        let leaf = leaf.expect("the caller has just seen it");
+        self.totals.leaf_bytes -= leaf.size() as u64;
+        self.ends.remove(bound, &leaf.firsts);
+        leaf
     }
 
     fn insert_leaf(&mut self, bound: Bound, leaf: Leaf) {
@@ -270,33 +256,5 @@ impl Index {
     fn leaves_from(&self, key: &[u8]) -> impl Iterator<Item = (&[u8], &Leaf)> + use<'_> {
         let later = self.leaves.range::<[u8], _>((Excluded(key), Unbounded));
         std::iter::once(self.leaf_of(key)).chain(later.map(|(bound, leaf)| (&**bound, leaf)))
-    }
-}
-
-impl Totals {
-    /// Adds an entry with a `sign` of 1, and takes it away with -1.
-    fn count(&mut self, key: &[u8], entry: &Entry, sign: i64) {
-        let add =
-            |total: &mut u64, amount: u64| *total = total.wrapping_add_signed(sign * amount as i64);
-        add(&mut self.records, 1);
-        let (app, space) = entry::owner(key);
-        let usage = self.by_app.entry(app).or_default();
-        usage.count(space, &entry.held, sign);
-        add(&mut self.secrets, (space == Space::Secret).into());
-        for slot in entry.slots() {
-            add(&mut self.value_bytes, slot.value.len.into());
-            if slot.is_missing() {
-                add(&mut self.missing_values, 1);
-                continue;
-            }
-            let used = self.by_segment.entry(slot.place.segment).or_default();
-            add(
-                used,
-                u64::from(slot.value.len) + (key.len() + VALUE_OVERHEAD) as u64,
-            );
-            if *used == 0 {
-                self.by_segment.remove(&slot.place.segment);
-            }
-        }
     }
 }

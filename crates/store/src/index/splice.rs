@@ -91,13 +91,8 @@ impl Index {
     }
 
     fn take_leaf(&mut self, bound: &Bound) -> Vec<(PackedKey, Entry)> {
-        let leaf = self
-            .leaves
-            .remove(bound)
-            .expect("the caller has just seen it");
-        self.totals.leaf_bytes -= leaf.size() as u64;
+        let leaf = self.take_out(bound);
         self.totals.digest ^= leaf.digest;
-        self.ends.remove(bound, &leaf.firsts);
         let entries = leaf.entries();
         for (key, entry) in &entries {
             self.totals.count(key, entry, -1);

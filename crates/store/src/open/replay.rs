@@ -1,0 +1,250 @@
+//! Loading a checkpoint and replaying the log over it, on several threads.
+//!
+//! Files are read in pieces. The index is built in parts, each a range of keys: a change concerns one
+//! key alone, so each part takes its own changes in the log's order, whatever the others do.
+
+use std::{ops::Range, sync::Arc};
+
+use kedge_core::log::{DigestKey, Head, Header, ValueRef};
+use rustc_hash::FxHashMap;
+
+use super::threads::Threads;
+use crate::{
+    Tuning,
+    chain::{Chain, Extent},
+    file::{DataFile, Found, Stretch, TAG_BYTES},
+    frame::{self, Change, Frame},
+    index::{Index, PackedKey, Parts, Place, Slot, pack},
+    log::Replay,
+    state::State,
+};
+
+const MAX_PARTS: u64 = 24;
+/// Bounds the frames that are in memory at once.
+const PIECES_AT_ONCE: usize = 8;
+
+pub(super) struct Recovered {
+    pub state: State,
+    pub chain: Chain,
+    pub replay: Replay,
+    pub is_clean: bool,
+}
+
+/// What a frame does to the index.
+enum Step {
+    Changes(Vec<Change>, Vec<Place>),
+    Values(Vec<(PackedKey, ValueRef)>, Vec<Place>),
+}
+
+/// What a step does to one key.
+enum Edit<'a> {
+    Change(&'a Change, Place),
+    Value(&'a [u8], ValueRef, Place),
+}
+
+struct Recovery<'a> {
+    tuning: &'a Tuning,
+    threads: Threads,
+    piece_bytes: u64,
+    /// Each segment's length, by its id.
+    lengths: FxHashMap<u32, u64>,
+    parts: Parts,
+    steps: Vec<Step>,
+    applied: Header,
+    head: Head,
+    chain: Chain,
+    replay: Replay,
+    is_clean: bool,
+}
+
+pub(super) fn recover(
+    checkpoint: Option<&DataFile>,
+    segments: &[Arc<DataFile>],
+    digest_key: &DigestKey,
+    tuning: &Tuning,
+) -> Recovered {
+    let piece_bytes = tuning.slack_bytes / 8;
+    let mut recovery = Recovery {
+        tuning,
+        // A simulation's pieces are not worth a thread.
+        threads: if piece_bytes >= 1 << 20 {
+            Threads::available()
+        } else {
+            Threads::ONE
+        },
+        piece_bytes,
+        lengths: segments.iter().map(|it| (it.id, it.durable())).collect(),
+        parts: Parts::new(Index::new(digest_key.clone())),
+        steps: Vec::new(),
+        applied: Header::genesis(),
+        head: Header::genesis().head(),
+        chain: Chain::default(),
+        replay: Replay::default(),
+        is_clean: true,
+    };
+    if let Some(checkpoint) = checkpoint {
+        recovery.load(checkpoint, digest_key);
+    }
+    let from = checkpoint.map_or(0, |file| file.order);
+    recovery.replay(segments.iter().filter(|it| it.order >= from));
+    Recovered {
+        state: State {
+            index: recovery.parts.into_whole(),
+            applied: recovery.applied,
+            head: recovery.head,
+            segments: segments.iter().map(|it| (it.id, it.clone())).collect(),
+        },
+        chain: recovery.chain,
+        replay: recovery.replay,
+        is_clean: recovery.is_clean,
+    }
+}
+
+impl Recovery<'_> {
+    fn load(&mut self, file: &DataFile, digest_key: &DigestKey) {
+        let part_bytes = file.durable().div_ceil(MAX_PARTS).max(self.piece_bytes);
+        let load = |range| {
+            let (mut index, mut start) = (Index::new(digest_key.clone()), None);
+            let stretch = file.read_stretch(range, |found| match found.frame {
+                Frame::Start { applied, history } => start = Some((applied, history)),
+                Frame::Leaves(leaves) => {
+                    let exists = |slot| exists(&self.lengths, slot);
+                    leaves.iter().for_each(|leaf| index.load(leaf, exists));
+                }
+                _ => {}
+            });
+            (index, start, stretch)
+        };
+        let mut reached = 0;
+        for (index, start, stretch) in self.threads.map(pieces(file, part_bytes).collect(), load) {
+            self.check(file, &stretch, &mut reached);
+            self.parts.push(index);
+            if let Some((applied, history)) = start {
+                (self.head, self.applied) = (applied.head(), applied);
+                self.chain.history = history;
+            }
+        }
+    }
+
+    fn replay<'f>(&mut self, segments: impl Iterator<Item = &'f Arc<DataFile>>) {
+        let mut all = Vec::new();
+        for file in segments {
+            self.replay.segments += 1;
+            self.replay.bytes += file.durable();
+            all.extend(pieces(file, self.piece_bytes).map(|range| (&**file, range)));
+        }
+        let mut reached = 0;
+        for batch in all.chunks(PIECES_AT_ONCE) {
+            for (file, frames, stretch) in self.threads.map(batch.into(), read_piece) {
+                self.check(file, &stretch, &mut reached);
+                for (found, places) in frames {
+                    self.take(file, found, places);
+                }
+            }
+            self.take_steps();
+        }
+    }
+
+    /// A file is clean if its frames follow each other from its start to its end.
+    fn check(&mut self, file: &DataFile, stretch: &Stretch, reached: &mut u64) {
+        if let Some(frames) = &stretch.frames {
+            self.is_clean &= stretch.is_unbroken && frames.start == *reached;
+            *reached = frames.end;
+        }
+        if stretch.range.end >= file.durable() {
+            self.is_clean &= std::mem::take(reached) == file.durable();
+        }
+    }
+
+    fn take(&mut self, file: &DataFile, found: Found, places: Vec<Place>) {
+        self.replay.weight += found.frame.weight();
+        match found.frame {
+            Frame::Block { ref header, .. } => {
+                // A block that is written again may be torn where the first copy is whole.
+                let is_new = self.chain.get(&header.head().hash).is_none();
+                if is_new || !places.contains(&Place::MISSING) {
+                    let extent = Extent {
+                        place: file.place(found.offset),
+                        len: (found.end - found.offset) as u32,
+                    };
+                    self.chain.add(found.frame, extent, places, None);
+                }
+            }
+            Frame::Applied(header) => {
+                let (to, values) = (header.head(), self.parts.value_bytes());
+                let path = self.chain.take_path(self.head, to, values, self.tuning);
+                (self.steps).extend(
+                    path.into_iter()
+                        .map(|it| Step::Changes(it.changes, it.places)),
+                );
+                (self.applied, self.head) = (header, to);
+            }
+            Frame::Merged(changes) => self.steps.push(Step::Changes(changes, places)),
+            Frame::Values(values) => self.steps.push(Step::Values(values, places)),
+            // Its range may cross parts.
+            Frame::Spliced { start, end, leaves } => {
+                self.take_steps();
+                let exists = |slot| exists(&self.lengths, slot);
+                self.parts.join().splice((&start, &end), &leaves, exists);
+            }
+            Frame::Loose(_) | Frame::Start { .. } | Frame::Leaves(_) => {}
+        }
+    }
+
+    fn take_steps(&mut self) {
+        let steps = std::mem::take(&mut self.steps);
+        let mut edits = Vec::from_iter((0..self.parts.len()).map(|_| Vec::new()));
+        for step in &steps {
+            match step {
+                Step::Changes(changes, places) => {
+                    for (change, place) in frame::with_places(changes, places) {
+                        edits[self.parts.of(&pack(change.key()))].push(Edit::Change(change, place));
+                    }
+                }
+                Step::Values(values, places) => {
+                    for ((key, value), place) in values.iter().zip(places) {
+                        edits[self.parts.of(key)].push(Edit::Value(key, *value, *place));
+                    }
+                }
+            }
+        }
+        let work = self.parts.iter_mut().zip(edits);
+        let work = work.filter(|(_, edits)| !edits.is_empty());
+        self.threads.map(work.collect(), |(index, edits)| {
+            for edit in edits {
+                match edit {
+                    Edit::Change(change, place) => change.apply(index, place),
+                    Edit::Value(key, value, place) => index.place(key, value, place),
+                }
+            }
+        });
+    }
+}
+
+fn pieces(file: &DataFile, bytes: u64) -> impl Iterator<Item = Range<u64>> + use<> {
+    (0..file.durable().div_ceil(bytes)).map(move |piece| piece * bytes..(piece + 1) * bytes)
+}
+
+/// The frames that start in a range, each with the places of its values that are whole.
+fn read_piece(
+    (file, range): (&DataFile, Range<u64>),
+) -> (&DataFile, Vec<(Found, Vec<Place>)>, Stretch) {
+    let mut frames = Vec::new();
+    let stretch = file.read_stretch(range, |found| {
+        if !matches!(found.frame, Frame::Loose(_)) {
+            let mut places = Vec::new();
+            file.read_values(&found, |place, value| {
+                places.push(value.map_or(Place::MISSING, |_| place))
+            });
+            frames.push((found, places));
+        }
+    });
+    (file, frames, stretch)
+}
+
+fn exists(lengths: &FxHashMap<u32, u64>, slot: Slot) -> bool {
+    let end = u64::from(slot.place.offset) + u64::from(slot.value.len) + TAG_BYTES as u64;
+    lengths
+        .get(&slot.place.segment)
+        .is_some_and(|len| end <= *len)
+}
