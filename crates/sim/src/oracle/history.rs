@@ -47,7 +47,8 @@ pub(crate) struct History {
     expired: BTreeMap<(AppId, String), (Bytes, u64, u64)>,
     /// Versions that a read found gone before the log said so, each with the number of operations by then.
     hidden: HashMap<u64, usize>,
-    chain: Vec<Head>,
+    /// Each with the highest version up to it.
+    chain: Vec<(Head, u64)>,
     /// Every name starts deleted, at version 0.
     names: BTreeMap<(AppId, String), Vec<Version>>,
     /// The version that each put made.
@@ -69,7 +70,7 @@ impl Default for History {
             ends: HashMap::new(),
             expired: BTreeMap::new(),
             hidden: HashMap::new(),
-            chain: vec![head],
+            chain: vec![(head, 0)],
             names: BTreeMap::new(),
             puts: BTreeMap::new(),
             owners: HashMap::new(),
@@ -100,14 +101,21 @@ impl History {
         block.head().height > self.head.height
     }
 
-    pub fn contradicts(&self, block: &Block) -> bool {
-        (self.chain.get(block.head().height as usize)).is_some_and(|known| *known != block.head())
+    pub fn last_write(&self) -> u64 {
+        let newest = self.names.values().filter_map(|it| Some(it.last()?.0));
+        newest.max().unwrap_or(0)
     }
 
-    /// Forgets all that came after this block, whose highest version is given.
-    pub fn cut_back(&mut self, head: Head, version: u64) {
-        self.chain.truncate(head.height as usize + 1);
-        (self.head, self.version) = (head, version);
+    pub fn contradicts(&self, block: &Block) -> bool {
+        (self.chain.get(block.head().height as usize))
+            .is_some_and(|(known, _)| *known != block.head())
+    }
+
+    /// Forgets all that came after this height.
+    pub fn cut_back(&mut self, height: u64) {
+        self.chain.truncate(height as usize + 1);
+        (self.head, self.version) = self.chain[self.chain.len() - 1];
+        let version = self.version;
         (self.names.values_mut()).for_each(|versions| versions.retain(|(it, _)| *it <= version));
         self.puts.retain(|_, it| *it <= version);
         self.made.retain(|_, it| *it <= version);
@@ -130,7 +138,7 @@ impl History {
     /// No two nodes ever apply different blocks at a height. Returns whether the block is new.
     pub fn p2_one_chain(&mut self, block: &Block) -> Checked<bool> {
         let head = block.head();
-        if let Some(known) = self.chain.get(head.height as usize) {
+        if let Some((known, _)) = self.chain.get(head.height as usize) {
             require!(
                 P2Saved,
                 *known == head,
@@ -145,7 +153,7 @@ impl History {
             block.header().version
         );
         (self.head, self.version) = (head, block.header().version);
-        self.chain.push(head);
+        self.chain.push((head, self.version));
         for effect in block.effects() {
             let (key, version) = (effect.key(), effect.version());
             let name = (key.app, key.name.to_string());

@@ -27,7 +27,7 @@ const HELD_BACK_MS: u64 = 14 * 60_000;
 pub(crate) struct Times {
     /// The latest that a node has gone by in an answer.
     pub floor_ms: u64,
-    /// Since when time may have gone back: the admins have ordered it, or nothing remembers it.
+    /// Since when time may have gone back, because the admins have ordered it.
     pub excused_at: Option<Duration>,
     are_early_ends_undone: bool,
     /// By more than erasure allows for, which is a documented limit.

@@ -1,6 +1,6 @@
 //! The one way in which acknowledged writes may go: the threshold is told which, and agrees.
 
-use kedge_core::log::{Block, ERA_SHIFT};
+use kedge_core::log::Block;
 use kedge_registry::admin::Loss;
 
 use super::{Checked, require};
@@ -11,6 +11,7 @@ pub(crate) struct Losses {
     /// Set when the hosts have truly destroyed blocks, but none up to this height.
     pub may_lose_above: Option<u64>,
     agreed: Option<Loss>,
+    resumes_from: Option<Loss>,
     pub taken: u64,
 }
 
@@ -28,26 +29,37 @@ impl World {
         Ok(())
     }
 
-    /// Cuts the history back, if this block is the first to leave the chain after an agreed loss.
-    pub(crate) fn take_agreed_loss(&mut self, block: &Block) -> Checked {
-        let (history, losses) = (&mut self.oracle.history, &mut self.oracle.losses);
-        let Some(loss) = losses.agreed.take_if(|_| history.contradicts(block)) else {
-            return Ok(());
-        };
-        let header = block.header();
-        require!(
-            NothingLost,
-            header.parent == loss.keeps.hash
-                && header.version >> ERA_SHIFT > loss.version >> ERA_SHIFT,
-            "the admins agreed to lose {loss}, and the log goes on with {header:?}"
-        );
-        history.cut_back(loss.keeps, loss.version);
-        (losses.may_lose_above, losses.taken) = (None, losses.taken + 1);
-        self.oracle.unacknowledged.clear();
-        self.oracle
-            .applied
-            .retain(|(height, _)| *height <= loss.keeps.height);
+    /// A recovery has ended.
+    pub(crate) fn take_agreed_loss(&mut self) {
+        let losses = &mut self.oracle.losses;
+        if let Some(loss) = losses.agreed.take() {
+            (losses.may_lose_above, losses.taken) = (None, losses.taken + 1);
+            losses.resumes_from = Some(loss);
+            self.cut_back(loss.keeps.height);
+        }
+    }
+
+    /// The block that a recovery kept may be one that was never anchored.
+    pub(crate) fn follow_kept_fork(&mut self, block: &Block) -> Checked {
+        let (height, history) = (block.head().height, &self.oracle.history);
+        let is_fork = |loss: &mut Loss| height <= loss.keeps.height && history.contradicts(block);
+        if let Some(loss) = self.oracle.losses.resumes_from.take_if(is_fork) {
+            let before = self.oracle.history.last_write();
+            self.cut_back(height - 1);
+            let kept = self.oracle.history.last_write();
+            require!(
+                NothingLost,
+                kept == before || kept >= loss.version,
+                "the admins agreed to lose {loss}, and all after version {kept} is lost"
+            );
+        }
         Ok(())
+    }
+
+    fn cut_back(&mut self, height: u64) {
+        self.oracle.history.cut_back(height);
+        self.oracle.unacknowledged.clear();
+        self.oracle.applied.retain(|(it, _)| *it <= height);
     }
 
     /// A list shows only versions, so this reads every value that the probe's app has ever had.

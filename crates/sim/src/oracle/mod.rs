@@ -145,6 +145,13 @@ impl World {
         }
         tracing::info!("epoch {}: {}", view.epoch, self.describe(view));
         self.oracle.views.insert(view.epoch, view.clone());
+        if old.as_ref().is_some_and(|old| old.era < view.era) {
+            self.take_agreed_loss();
+            // A recovery takes a time that was pushed ahead back to the admin's clock.
+            if !self.is_time_honest() {
+                self.oracle.times.excused_at = Some(self.now);
+            }
+        }
         self.p5_one_secret(view)?;
         old.map_or(Ok(()), |old| self.p6_members_hold_the_secret(&old, view))
     }
@@ -198,7 +205,7 @@ impl World {
                 .applied
                 .insert((block.head().height, self.processes[pid].machine));
         }
-        self.take_agreed_loss(block)?;
+        self.follow_kept_fork(block)?;
         if self.oracle.history.is_new(block) {
             self.see_lifetimes(block)?;
         }
