@@ -8,6 +8,7 @@ mod cases;
 mod cold_start;
 mod confirm;
 mod raft;
+mod shrunk;
 
 use stateright::{Model, Property};
 

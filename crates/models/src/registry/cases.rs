@@ -140,6 +140,9 @@ pub fn cases() -> Vec<Case> {
         ),
         needs(Rule::ConfirmPromises, KEPT, healing),
     ]
+    .into_iter()
+    .chain(super::shrunk::cases())
+    .collect()
 }
 
 /// The one-round-trip confirm, during swaps and cold starts.

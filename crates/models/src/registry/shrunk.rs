@@ -1,0 +1,278 @@
+//! Two ways for five replicas to outlive two lost slots and then a restart.
+//!
+//! It begins with slots 3 and 4 demoted. Raft within one group is taken as given, a commit is one
+//! step, and a cold start forms at a moment when all hold their promise. What is checked is the end
+//! of the old group: a cold start must keep its commits, and it must then commit and confirm nothing.
+
+use stateright::{Model, Property};
+
+use crate::{Case, Rules, set::Set};
+
+const SLOTS: u8 = 5;
+const KEPT: &str = "a cold start keeps every commit";
+const ENDED: &str = "the old group can't confirm once a new one has formed";
+const SURVIVED: &str = "with two slots never heard, a restart is survived";
+const COLD_STARTED: &str = "a cold start follows a demotion";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Rule {
+    /// A commit is on the disks of a majority of all slots, however few vote.
+    CommitOnMostSlots,
+    /// A confirm hears a majority of all slots, however few vote.
+    ConfirmOnMostSlots,
+    /// A learner counts as its slot only if it has promised no later group.
+    OnlyUnpledgedLearners,
+    /// Off, a majority of slots may start cold if the key nodes vouch for their log. At its best:
+    /// every commit has reached the nodes, and they then refuse the old group's.
+    NodesDoNotVouch,
+}
+
+#[derive(Clone)]
+struct Shrunk {
+    boots: u8,
+    rules: Rules<Rule>,
+}
+
+#[derive(Clone, Default, PartialEq, Hash)]
+struct State {
+    /// Those that run, sorted.
+    processes: Vec<Process>,
+    /// The slots that have a vote, whether or not its identity still lives.
+    voters: Set,
+    /// Rolled back or cloned.
+    faulty: Set,
+    /// Whether the one command is committed.
+    committed: bool,
+    boots: u8,
+    /// Slots.
+    answered: Set,
+    /// Whether an answer to the cold start had the command.
+    found: bool,
+    formed: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Process {
+    slot: u8,
+    in_group: bool,
+    votes: bool,
+    /// The leader has committed its present identity as a learner.
+    invited: bool,
+    pledged: bool,
+    /// On disk: the promise of a later group, and the command.
+    promised: bool,
+    stored: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Boot {
+        from: u8,
+        rolled_back: bool,
+        cloned: bool,
+    },
+    Invite(u8),
+    Join(u8),
+    GiveVote(u8),
+    Write(Set),
+    Answer(u8),
+    Form,
+}
+
+impl Model for Shrunk {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let process = |slot| Process {
+            slot,
+            in_group: slot < 3,
+            votes: slot < 3,
+            ..Process::default()
+        };
+        vec![State {
+            processes: (0..SLOTS).map(process).collect(),
+            voters: Set::below(3),
+            ..State::default()
+        }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let members = state.those(|it| it.in_group);
+        let may_commit = !state.formed && self.is_quorum(state, members, Rule::CommitOnMostSlots);
+        if !state.committed && !state.formed {
+            let is_quorum = |&set: &Set| self.is_quorum(state, set, Rule::CommitOnMostSlots);
+            let small = members.subsets().filter(|set| set.len() <= 3);
+            actions.extend(small.filter(is_quorum).map(Action::Write));
+        }
+        let slots = state.answered;
+        let vouched = !self.rules.on(Rule::NodesDoNotVouch) && state.found == state.committed;
+        let enough = slots.len() == SLOTS || (vouched && 2 * slots.len() > SLOTS);
+        if enough && !state.formed {
+            actions.push(Action::Form);
+        }
+        for (at, process) in (0..).zip(&state.processes) {
+            // Slots 3 and 4 are alike.
+            if process.slot < 4 && state.boots < self.boots {
+                let may_cheat = 2 * state.faulty.with(process.slot).len() < SLOTS;
+                let boots = [(false, false), (true, false), (false, true), (true, true)];
+                let boots = boots.into_iter().take(if may_cheat { 4 } else { 1 });
+                actions.extend(boots.map(|(rolled_back, cloned)| Action::Boot {
+                    from: at,
+                    rolled_back,
+                    cloned,
+                }));
+            }
+            let is_guest = !process.promised && state.voters.len() < SLOTS;
+            let offers = [
+                (
+                    may_commit && !process.in_group && !process.invited,
+                    Action::Invite(at),
+                ),
+                (
+                    !process.in_group && (process.invited || is_guest),
+                    Action::Join(at),
+                ),
+                (
+                    may_commit && process.in_group && !process.votes,
+                    Action::GiveVote(at),
+                ),
+                (
+                    !state.formed && !slots.has(process.slot) && !process.promised,
+                    Action::Answer(at),
+                ),
+            ];
+            actions.extend(offers.into_iter().filter(|it| it.0).map(|it| it.1));
+        }
+    }
+
+    fn next_state(&self, before: &State, action: Action) -> Option<State> {
+        let mut state = before.clone();
+        match action {
+            Action::Boot {
+                from,
+                rolled_back,
+                cloned,
+            } => state.boot(from, rolled_back, cloned),
+            Action::Invite(at) => state.process(at).invited = true,
+            Action::Join(at) => {
+                let process = state.process(at);
+                (process.in_group, process.invited, process.pledged) = (true, false, false);
+            }
+            Action::GiveVote(at) => {
+                let slot = state.process(at).slot;
+                state
+                    .processes
+                    .iter_mut()
+                    .for_each(|it| it.votes &= it.slot != slot);
+                state.voters = state.voters.with(slot);
+                state.process(at).votes = true;
+                state.process(at).stored |= before.committed;
+            }
+            Action::Write(storers) => {
+                state.committed = true;
+                storers
+                    .iter()
+                    .for_each(|at| state.process(at).stored = true);
+            }
+            Action::Answer(at) => {
+                let process = state.process(at);
+                (process.in_group, process.votes, process.invited) = (false, false, false);
+                (process.pledged, process.promised) = (true, true);
+                state.found |= state.process(at).stored;
+                state.answered = state.answered.with(before.processes[usize::from(at)].slot);
+            }
+            Action::Form => (state.formed, state.answered) = (true, Set::default()),
+        }
+        state.processes.sort_unstable();
+        // An attempt in which a promise is dropped forms nothing, so it need not be followed.
+        let holding = state.slots_of(state.those(|it| it.pledged));
+        (state.formed || holding == state.answered).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(KEPT, |_, state| {
+                !state.formed || state.found == state.committed
+            }),
+            Property::<Self>::always(ENDED, |model, state| {
+                let members = state.those(|it| it.in_group);
+                !state.formed || !model.is_quorum(state, members, Rule::ConfirmOnMostSlots)
+            }),
+            Property::<Self>::sometimes(SURVIVED, |model, state| {
+                let near = state.those(|it| it.in_group && it.slot < 3);
+                near.intersection(state.those(|it| it.votes)).len() == 2
+                    && model.is_quorum(state, near, Rule::CommitOnMostSlots)
+            }),
+            Property::<Self>::sometimes(COLD_STARTED, |_, state| {
+                state.formed && state.voters.len() < SLOTS
+            }),
+        ]
+    }
+}
+
+impl Shrunk {
+    fn is_quorum(&self, state: &State, members: Set, most_slots: Rule) -> bool {
+        let voting = members.intersection(state.those(|it| it.votes));
+        let counts = |at: u8| {
+            voting.has(at)
+                || !state.processes[usize::from(at)].promised
+                || !self.rules.on(Rule::OnlyUnpledgedLearners)
+        };
+        let slots = state.slots_of(members.filter(counts));
+        2 * voting.len() > state.voters.len()
+            && (2 * slots.len() > SLOTS || !self.rules.on(most_slots))
+    }
+}
+
+impl State {
+    fn process(&mut self, at: u8) -> &mut Process {
+        &mut self.processes[usize::from(at)]
+    }
+
+    fn those(&self, test: impl Fn(&Process) -> bool) -> Set {
+        Set::positions(&self.processes, test)
+    }
+
+    fn slots_of(&self, processes: Set) -> Set {
+        processes
+            .iter()
+            .map(|at| self.processes[usize::from(at)].slot)
+            .collect()
+    }
+
+    fn boot(&mut self, from: u8, rolled_back: bool, cloned: bool) {
+        let old = *self.process(from);
+        self.boots += 1;
+        if !cloned {
+            self.processes.remove(from.into());
+        }
+        if rolled_back || cloned {
+            self.faulty = self.faulty.with(old.slot);
+        }
+        self.processes.push(Process {
+            promised: old.promised && !rolled_back,
+            stored: old.stored && !rolled_back,
+            slot: old.slot,
+            ..Process::default()
+        });
+    }
+}
+
+pub fn cases() -> Vec<Case> {
+    let safe = |name, boots| {
+        let rules = Rules::all();
+        Case::safe(name, Shrunk { boots, rules }, &[SURVIVED, COLD_STARTED])
+    };
+    let needs = |rule, invariant, boots| {
+        Case::needs("shrunk", rule, invariant, |rules| Shrunk { boots, rules })
+    };
+    vec![
+        safe("shrunk/one-boot", 1),
+        safe("shrunk/two-boots", 2).large(),
+        needs(Rule::CommitOnMostSlots, KEPT, 2),
+        needs(Rule::ConfirmOnMostSlots, ENDED, 2),
+        needs(Rule::OnlyUnpledgedLearners, ENDED, 2),
+        needs(Rule::NodesDoNotVouch, ENDED, 1),
+    ]
+}
