@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use crate::{
     ConfirmId, Confirmed, Position,
-    membership::{MAX_SLOTS, slot_of},
+    membership::{MAX_SLOTS, slot_of, span_most_slots},
     message::{Committed, Witness},
 };
 
@@ -29,6 +29,7 @@ const MAX_ROUNDS: usize = 1024;
 const MAX_WITNESSES: usize = 4 * MAX_SLOTS;
 
 pub(crate) struct Confirms {
+    slots: u8,
     /// The highest ids that were handed out, covered by a round, and answered.
     asked: u64,
     started: u64,
@@ -58,8 +59,9 @@ struct Round {
 
 impl Confirms {
     /// Rounds count up from a random number, so that no answer to another process fits them.
-    pub fn new(random: u64) -> Self {
+    pub fn new(random: u64, slots: u8) -> Self {
         Self {
+            slots,
             asked: 0,
             started: 0,
             answered: 0,
@@ -116,7 +118,7 @@ impl Confirms {
             .get_mut(&number)
             .filter(|round| round.witnesses.len() < MAX_WITNESSES)?;
         round.witnesses.push(witness);
-        let (committed, quorum) = round.outcome()?;
+        let (committed, quorum) = round.outcome(self.slots)?;
         let (position, summary) = (committed.position, committed.summary.clone());
         self.quorum = quorum;
         let covers = round.covers;
@@ -165,14 +167,16 @@ impl Confirms {
 
 impl Round {
     /// Also gives the slots of the leader and of the earliest witnesses that make its quorum.
-    fn outcome(&self) -> Option<(&Committed, Slots)> {
+    fn outcome(&self, slots: u8) -> Option<(&Committed, Slots)> {
         self.witnesses.iter().find_map(|leader| {
             let committed = leader.committed.as_ref()?;
             let first = |count| self.witnesses[..count].iter().chain([leader]);
             // † Counted by Raft identity in the leader's configuration: a slot's other processes prove nothing.
             let count = (0..=self.witnesses.len()).find(|&count| {
                 let in_term = |id| first(count).any(|it| it.id == id && it.term == leader.term);
-                committed.membership.has_quorum(in_term)
+                let agreeing = first(count).map(|it| it.id).filter(|&id| in_term(id));
+                // † Two voters of a shrunk group may both be clones that a cold start passed by.
+                committed.membership.has_quorum(in_term) && span_most_slots(agreeing, slots)
             })?;
             let answered = |slot| first(count).any(|it| usize::from(slot_of(it.id)) == slot);
             Some((committed, std::array::from_fn(answered)))
@@ -212,7 +216,7 @@ mod tests {
 
     #[test]
     fn only_the_leaders_voters_in_its_term_count() {
-        let mut confirms = Confirms::new(0);
+        let mut confirms = Confirms::new(0, 3);
         let id = confirms.ask();
         let (round, _) = confirms.start_round(Duration::ZERO).unwrap();
         for witness in [leader(1, 5), leader(1, 5), follower(2, 6), follower(4, 5)] {
@@ -224,7 +228,7 @@ mod tests {
 
     #[test]
     fn a_quick_round_asks_the_last_quorum_and_then_everyone() {
-        let (mut confirms, ms) = (Confirms::new(0), Duration::from_millis);
+        let (mut confirms, ms) = (Confirms::new(0, 3), Duration::from_millis);
         confirms.ask();
         let (round, whom) = confirms.start_round(ms(0)).unwrap();
         assert_eq!(whom, EVERYONE);
@@ -242,7 +246,7 @@ mod tests {
     fn a_round_waits_for_the_fate_of_what_the_leader_has_offered() {
         let at = |term, index| Position { term, index };
         for applied in [at(5, 12), at(6, 11)] {
-            let mut confirms = Confirms::new(0);
+            let mut confirms = Confirms::new(0, 3);
             let id = confirms.ask();
             let (round, _) = confirms.start_round(Duration::ZERO).unwrap();
             confirms.await_fate(round, at(5, 12));
@@ -256,7 +260,7 @@ mod tests {
 
     #[test]
     fn a_round_does_not_answer_what_was_asked_after_it_began() {
-        let mut confirms = Confirms::new(0);
+        let mut confirms = Confirms::new(0, 3);
         let early = confirms.ask();
         let (round, _) = confirms.start_round(Duration::ZERO).unwrap();
         let late = confirms.ask();

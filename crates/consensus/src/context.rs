@@ -21,6 +21,7 @@ pub(crate) struct Context<M: StateMachine> {
     pub disk: Disk,
     pub peers: Peers,
     pub retiring: bool,
+    pub may_demote: bool,
     pub has_bad_links: bool,
     /// Each input adds a bounded number, and the caller drains them after each batch.
     pub events: VecDeque<Event<M::Output>>,

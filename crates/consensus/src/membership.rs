@@ -22,7 +22,13 @@ pub(crate) fn slot_of(id: NodeId) -> Slot {
     (id & 7) as Slot
 }
 
-/// A Raft configuration. `voters` has one identity for each slot, as has `outgoing` during a swap.
+/// Whether these identities are from a majority of all slots.
+pub(crate) fn span_most_slots(ids: impl Iterator<Item = NodeId>, slots: u8) -> bool {
+    let spanned = ids.fold(0u8, |spanned, id| spanned | 1 << slot_of(id));
+    2 * spanned.count_ones() > u32::from(slots)
+}
+
+/// A Raft configuration. `voters` has at most one identity for each slot, as has `outgoing` during a change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Membership {
     pub voters: Vec<NodeId>,
@@ -40,7 +46,12 @@ pub(crate) enum Change {
         old: NodeId,
         new: NodeId,
     },
+    /// Leaves any joint configuration.
     EndSwap,
+    /// Enters one in which silent voters lose their vote.
+    BeginDemotion(NodeId, Option<NodeId>),
+    /// Enters one in which a learner gets the vote that its slot lost.
+    BeginPromotion(NodeId),
 }
 
 impl Membership {
@@ -51,10 +62,20 @@ impl Membership {
         majority(&self.voters) && (self.outgoing.is_empty() || majority(&self.outgoing))
     }
 
-    /// The halves of [`Self::has_quorum`].
-    pub fn electorates(self) -> Vec<Vec<NodeId>> {
-        let outgoing = Some(self.outgoing).filter(|half| !half.is_empty());
-        [self.voters].into_iter().chain(outgoing).collect()
+    /// Whether a majority of the voters is less than a majority of the slots.
+    pub fn is_shrunk(&self, slots: u8) -> bool {
+        !self.voters.is_empty() && self.voters.len() / 2 < usize::from(slots / 2)
+    }
+
+    /// Sets such that a majority of each is a quorum, from a majority of the slots.
+    pub fn electorates(self, slots: u8) -> Vec<Vec<NodeId>> {
+        // † Learners have no say here, so a shrunk group's third slot must be its third voter.
+        let mut electorates = match self.is_shrunk(slots) {
+            true => self.voters.iter().map(|&id| vec![id]).collect(),
+            false => vec![self.voters],
+        };
+        electorates.extend(Some(self.outgoing).filter(|half| !half.is_empty()));
+        electorates
     }
 
     pub fn votes(&self, id: NodeId) -> bool {
@@ -81,5 +102,15 @@ mod tests {
         assert!(quorum(&[1, 2]) && quorum(&[1, 3, 4]));
         assert!(!quorum(&[1, 3]) && !quorum(&[1, 4]) && !quorum(&[1, 5]));
         assert!(!Membership::default().has_quorum(|_| true));
+    }
+
+    #[test]
+    fn a_shrunk_groups_electorates_leave_no_voter_out() {
+        let three = Membership {
+            voters: vec![1, 2, 3],
+            ..Membership::default()
+        };
+        assert_eq!(three.clone().electorates(3), [[1, 2, 3]]);
+        assert_eq!(three.electorates(5), [[1], [2], [3]]);
     }
 }

@@ -80,6 +80,14 @@ pub(crate) struct Report {
     pub successors: Vec<NodeId>,
 }
 
+impl Report {
+    /// Whether it could learn in this group: it is in no other, and its disk is from no later one.
+    pub fn is_free_for(&self, group: u64) -> bool {
+        self.group.is_none_or(|number| number == group)
+            && self.stored.map_or(0, Position::group) <= group
+    }
+}
+
 /// A member's answer to a confirm.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Witness {

@@ -62,7 +62,7 @@ impl<M: StateMachine> Replica<M> {
         let mut rng = ChaCha8Rng::from_seed(incarnation);
         Ok(Self {
             id: fresh_id(slot, &mut rng),
-            confirms: Confirms::new(rng.random()),
+            confirms: Confirms::new(rng.random(), slots),
             cx: Context {
                 me: Peer { slot, incarnation },
                 slots,
@@ -73,6 +73,7 @@ impl<M: StateMachine> Replica<M> {
                 disk,
                 peers: Peers::default(),
                 retiring: false,
+                may_demote: false,
                 has_bad_links: false,
                 events: VecDeque::new(),
                 loopback: VecDeque::new(),
@@ -190,6 +191,11 @@ impl<M: StateMachine> Replica<M> {
         {
             group.lost_link_to_leader(self.cx.now());
         }
+    }
+
+    /// Call it once every replica runs a release that knows of demotions.
+    pub fn allow_demotions(&mut self) {
+        self.cx.may_demote = true;
     }
 
     /// While this is set, another voter leads if one is fit to.
@@ -333,7 +339,9 @@ impl<M: StateMachine> Replica<M> {
                 self.handle_raft(from, message);
             }
             Body::Confirm { round } => {
-                if let Some(group) = &self.group {
+                if let Some(group) = &self.group
+                    && group.counts(self.id, self.cx.disk.promised())
+                {
                     let witness = group.witness(&self.cx);
                     let answer = match group.unsettled_offer(&self.cx) {
                         Some(offered) => Body::WitnessAhead {

@@ -31,6 +31,7 @@ pub struct Case {
     pub name: String,
     /// Too slow for the test suite.
     pub large: bool,
+    depth_first: bool,
     expected: Expected,
     explore: Box<dyn Fn(Search) -> Outcome>,
 }
@@ -55,7 +56,7 @@ impl Case {
     pub fn run(&self, threads: usize) -> Result<Outcome, String> {
         let outcome = (self.explore)(Search {
             threads,
-            depth_first: self.large,
+            depth_first: self.depth_first,
         });
         let complaint = match self.expected {
             Expected::Safe { .. } if !outcome.violations.is_empty() => {
@@ -100,6 +101,13 @@ impl Case {
     pub(crate) fn large(self) -> Self {
         Self {
             large: true,
+            ..self.depth_first()
+        }
+    }
+
+    pub(crate) fn depth_first(self) -> Self {
+        Self {
+            depth_first: true,
             ..self
         }
     }
@@ -108,6 +116,7 @@ impl Case {
         Self {
             name,
             large: false,
+            depth_first: false,
             expected,
             explore: Box::new(move |search| model.explore(search)),
         }

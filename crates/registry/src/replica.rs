@@ -8,6 +8,7 @@ use std::{
 use kedge_consensus::{Event, POLL_INTERVAL, ProcessStatus, Replica, Role};
 use kedge_core::{
     crypto::Signed,
+    format::Format,
     genesis::Genesis,
     ids::{IncarnationId, Nonce},
     trust::{RegistryRoot, ReplicaPass, TrustRoot},
@@ -362,6 +363,9 @@ impl Registry {
     }
 
     fn tick(&mut self, now: Duration) {
+        if self.state().view.format >= Format::V2 {
+            self.group.allow_demotions();
+        }
         self.census.expire(now);
         self.census.graph.review(&self.group.machine().view, now);
         self.lead(Leader::tick);

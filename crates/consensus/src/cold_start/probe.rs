@@ -1,7 +1,10 @@
 //! Step 1: decides from the latest reports whether a cold start is needed, and who would take part.
 
 use crate::{
-    Authorisation, Blocked, Peer, Slot, api::MAX_GROUP, membership::NodeId, message::Report,
+    Authorisation, Blocked, Peer, Slot,
+    api::MAX_GROUP,
+    membership::{NodeId, span_most_slots},
+    message::Report,
 };
 
 /// The reports of this process, first, and of every other that answers.
@@ -25,7 +28,14 @@ impl Probe<'_> {
         // A change that only learners know to be committed elects nobody.
         let can_campaign =
             |report: &Report| report.group == newest.group && report.membership.votes(report.id);
-        has_quorum(newest) && members().any(|report| can_campaign(report) && has_quorum(report))
+        let counts = |report: &&Report| {
+            let is_unpledged = |group| report.is_free_for(group) && report.promised <= group;
+            newest.membership.votes(report.id) || newest.group.is_some_and(is_unpledged)
+        };
+        let counted = self.reports().filter(counts).map(|report| report.id);
+        has_quorum(newest)
+            && span_most_slots(counted, self.slots)
+            && members().any(|report| can_campaign(report) && has_quorum(report))
     }
 
     pub fn highest_group(&self) -> Option<u64> {

@@ -52,17 +52,31 @@ pub(super) fn conf_change(change: Change) -> ConfChangeV2 {
             ConfChangeTransition::Explicit,
             vec![(AddNode, new), (RemoveNode, old)],
         ),
+        Change::BeginDemotion(first, second) => {
+            let silent = [first].into_iter().chain(second);
+            (
+                ConfChangeTransition::Explicit,
+                silent.map(|id| (RemoveNode, id)).collect(),
+            )
+        }
+        Change::BeginPromotion(id) => (ConfChangeTransition::Explicit, vec![(AddNode, id)]),
         Change::EndSwap => (ConfChangeTransition::Auto, Vec::new()),
-    };
-    let single = |(change_type, node_id)| ConfChangeSingle {
-        change_type,
-        node_id,
-        ..ConfChangeSingle::default()
     };
     ConfChangeV2 {
         transition,
-        changes: steps.into_iter().map(single).collect(),
+        changes: steps
+            .into_iter()
+            .map(|(kind, id)| single(kind, id))
+            .collect(),
         ..ConfChangeV2::default()
+    }
+}
+
+pub(super) fn single(change_type: ConfChangeType, node_id: u64) -> ConfChangeSingle {
+    ConfChangeSingle {
+        change_type,
+        node_id,
+        ..ConfChangeSingle::default()
     }
 }
 

@@ -70,6 +70,8 @@ impl Group {
             && position.term == self.raft.term
             && position > self.early.offered.max(cx.applied)
             && !self.raft.has_pending_conf()
+            // † Followers count only voters.
+            && !self.membership.is_shrunk(cx.slots)
         {
             self.early.offered = position;
             let (leader, membership) = (self.raft.id, self.membership.clone());

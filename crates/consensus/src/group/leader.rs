@@ -10,7 +10,7 @@ use raft::{
     eraftpb::{Message, MessageType},
 };
 
-use super::{Group, convert, placement::Placement, roster};
+use super::{Group, convert, placement::Placement, roster, slots::Stored};
 use crate::{
     Event, Position, ProposalId, ProposeError, StateMachine,
     context::Context,
@@ -22,6 +22,9 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A leader that hears from no quorum for this long stands down, so that its heartbeats hold no one's loyalty.
 const QUORUM_TIME_OUT: Duration = Duration::from_secs(1);
+
+/// A voter that is silent for this long may be demoted. Getting its vote back takes four commits.
+const LOST_AFTER: Duration = Duration::from_secs(1);
 
 /// Long enough to commit what is in flight and hold a vote. Proposals are refused meanwhile.
 const HAND_OVER_TIME_OUT: Duration = Duration::from_millis(600);
@@ -43,6 +46,7 @@ pub(super) struct Leader {
     elected_at: Duration,
     heartbeat_at: Duration,
     heard_at: BTreeMap<NodeId, Duration>,
+    pub stored: Stored,
     snapshot_sent_at: BTreeMap<NodeId, Duration>,
     /// Commands that the next poll appends together.
     queued: Vec<Payload>,
@@ -67,6 +71,7 @@ impl Leader {
             elected_at: now,
             heartbeat_at: now,
             heard_at: BTreeMap::new(),
+            stored: Stored::new(),
             snapshot_sent_at: BTreeMap::new(),
             queued: Vec::new(),
             is_hurried: false,
@@ -80,6 +85,10 @@ impl Leader {
         if self.heard_at.insert(id, now).is_none() {
             self.heard_at.retain(|&id, _| membership.contains(id));
         }
+    }
+
+    fn silence(&self, id: NodeId, now: Duration) -> Duration {
+        now.saturating_sub(*self.heard_at.get(&id).unwrap_or(&self.elected_at))
     }
 
     pub fn announce_if_first<M: StateMachine>(&mut self, cx: &mut Context<M>, applied: Position) {
@@ -166,12 +175,11 @@ impl Group {
     fn beat<M: StateMachine>(&mut self, cx: &Context<M>, leader: &mut Leader) {
         let (now, me) = (cx.now(), self.raft.id);
         let time_out = QUORUM_TIME_OUT * self.election.patience();
-        let is_heard = |id| {
-            id == me || now < *leader.heard_at.get(&id).unwrap_or(&leader.elected_at) + time_out
-        };
+        let is_heard = |id| id == me || leader.silence(id, now) < time_out;
         if !self.membership.has_quorum(is_heard) {
             return self.stand_down();
         }
+        self.review_guests(cx);
         self.raft.ping();
         self.election.heard_leader(cx, me);
         self.retry_snapshots(now, leader);
@@ -189,7 +197,9 @@ impl Group {
                 ask_at: now,
             });
         } else if !self.raft.has_pending_conf()
-            && let Some(change) = roster::next_change(self, &cx.peers)
+            && let Some(change) = roster::next_change(self, &cx.peers, |id| {
+                cx.may_demote && leader.silence(id, now) >= LOST_AFTER
+            })
         {
             self.append(vec![Payload::Change(change)]);
             self.raft.pending_conf_index = self.raft.raft_log.last_index();

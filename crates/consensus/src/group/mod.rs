@@ -12,6 +12,7 @@ mod leader;
 mod memory;
 mod placement;
 mod roster;
+mod slots;
 mod stand;
 
 use std::{cell::Cell, collections::VecDeque};
@@ -182,15 +183,22 @@ impl Group {
         &mut self,
         cx: &mut Context<M>,
         from: Peer,
-        message: RaftMessage,
+        mut message: RaftMessage,
     ) -> Result<(), BadSnapshot> {
         if !self.is_sound(&message) || !self.heeds(cx, &message) {
             return Ok(());
         }
         let (sender, term) = (message.from, message.term);
         let is_heartbeat = matches!(message.kind, RaftKind::Heartbeat { .. });
+        if let RaftKind::Appended { index } = &mut message.kind
+            && term == self.raft.term
+        {
+            *index = self.note_stored(cx, sender, *index);
+        }
         // The library fails only on proposals, which never come this way.
         let _ = self.raft.step(convert::incoming(message));
+        self.track_leadership(cx);
+        self.release_acks(cx);
         if term == self.raft.term {
             if let Some(leader) = &mut self.leader {
                 leader.heard(sender, cx.now(), &self.membership);
@@ -373,16 +381,9 @@ impl Group {
     /// every such log holds it.
     fn count_durable<M: StateMachine>(&mut self, cx: &mut Context<M>) {
         let (durable, id) = (cx.disk.durable().rank, self.raft.id);
-        if self.raft.state == StateRole::Leader
-            && durable.term == self.raft.term
-            && self
-                .raft
-                .mut_prs()
-                .get_mut(id)
-                .is_some_and(|own| own.maybe_update(durable.index))
-            && self.raft.maybe_commit()
-        {
-            self.raft.bcast_append();
+        if self.raft.state == StateRole::Leader && durable.term == self.raft.term {
+            self.note_stored(cx, id, durable.index);
+            self.release_acks(cx);
         }
         let released =
             std::iter::from_fn(|| self.held_acks.pop_front_if(|(rank, _)| *rank <= durable));
@@ -393,10 +394,17 @@ impl Group {
 
     fn send_messages<M: StateMachine>(&mut self, cx: &mut Context<M>) {
         for message in std::mem::take(&mut self.raft.msgs) {
-            let snapshot = || RaftKind::Snapshot {
-                position: cx.applied,
-                membership: self.membership.clone(),
-                state: cx.machine.snapshot().into(),
+            let snapshot = || {
+                // The library restores no snapshot that leaves its receiver out, as it would a guest.
+                let mut membership = self.membership.clone();
+                if !membership.contains(message.to) {
+                    membership.learners.push(message.to);
+                }
+                RaftKind::Snapshot {
+                    position: cx.applied,
+                    membership,
+                    state: cx.machine.snapshot().into(),
+                }
             };
             let Some(message) = convert::outgoing(&message, snapshot) else {
                 continue;

@@ -29,7 +29,7 @@ impl Group {
         }
         Some(Stand {
             id: self.raft.id,
-            electorates: self.membership.clone().electorates(),
+            electorates: self.membership.clone().electorates(cx.slots),
         })
     }
 }

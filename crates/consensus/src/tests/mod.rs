@@ -5,6 +5,7 @@ mod early;
 mod rules;
 mod seeds;
 mod service;
+mod shrunk;
 mod world;
 
 use std::time::Duration;

@@ -72,7 +72,11 @@ impl Run {
             self.hostile = (0..slots).sample(rng, usize::from(slots / 2));
             // Some storms are too quick for any recovery to finish, and others strike in the midst of one.
             let longest_gap = *[50, 300, 1000, 2500].choose(rng).unwrap();
-            for _ in 0..rng.random_range(1..20) {
+            let faults = rng.random_range(1..20);
+            if slots == 5 && rng.random() {
+                self.lose_two_slots();
+            }
+            for _ in 0..faults {
                 self.fault();
                 let gap = self.world.random_wait(ms(longest_gap));
                 let end = self.world.now + gap;
@@ -81,6 +85,20 @@ impl Run {
                 }
             }
             self.calm();
+        }
+    }
+
+    /// For long enough that they are demoted.
+    fn lose_two_slots(&mut self) {
+        let world = &mut self.world;
+        let lost = (0..5).sample(&mut world.rng, 2);
+        match world.rng.random() {
+            true => world.isolate(&lost),
+            false => lost.into_iter().for_each(|host| world.kill(host)),
+        }
+        let end = world.now + ms(1000) + world.random_wait(ms(2500));
+        while self.world.now < end {
+            self.work();
         }
     }
 

@@ -161,7 +161,8 @@ impl World {
             slot,
             incarnation,
         };
-        let replica = Replica::new(config, Chain::default(), &records).unwrap();
+        let mut replica = Replica::new(config, Chain::default(), &records).unwrap();
+        replica.allow_demotions();
         let peer = Peer { slot, incarnation };
         self.hosts[host].process = Some(Process {
             peer,

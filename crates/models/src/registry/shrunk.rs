@@ -270,9 +270,9 @@ pub fn cases() -> Vec<Case> {
     vec![
         safe("shrunk/one-boot", 1),
         safe("shrunk/two-boots", 2).large(),
-        needs(Rule::CommitOnMostSlots, KEPT, 2),
-        needs(Rule::ConfirmOnMostSlots, ENDED, 2),
-        needs(Rule::OnlyUnpledgedLearners, ENDED, 2),
+        needs(Rule::CommitOnMostSlots, KEPT, 2).depth_first(),
+        needs(Rule::ConfirmOnMostSlots, ENDED, 2).depth_first(),
+        needs(Rule::OnlyUnpledgedLearners, ENDED, 2).depth_first(),
         needs(Rule::NodesDoNotVouch, ENDED, 1),
     ]
 }

@@ -1,0 +1,119 @@
+//! Five slots, of which two are lost and demoted.
+
+use super::{
+    ms,
+    world::{Image, World},
+};
+use crate::{
+    Message, Role,
+    message::{Attempt, Body, RaftKind, Request},
+};
+
+const LOST: [usize; 2] = [0, 1];
+
+/// Slot 2 or 3 leads.
+fn shrunk(seed: u64) -> World {
+    let mut world = World::running(5, seed);
+    LOST.into_iter().for_each(|host| world.kill(host));
+    world.run(ms(3000));
+    world
+}
+
+fn confirm_time(world: &mut World, host: usize) -> std::time::Duration {
+    world.confirm(host);
+    world.until(|world| !world.is_waiting(host))
+}
+
+#[test]
+fn any_survivor_can_restart_with_any_disk_and_the_lost_get_their_votes_back() {
+    for (seed, host, is_wiped) in [(0, 2, false), (1, 3, false), (2, 4, false), (3, 2, true)] {
+        let mut world = shrunk(seed);
+        let (group, other) = (world.replica(2).group(), if host == 4 { 3 } else { 4 });
+        world.kill(host);
+        let disk = world.hosts[host].disk.clone();
+        world.restart_from(host, if is_wiped { Image::new() } else { disk });
+        let waits = [confirm_time(&mut world, other), world.commit()];
+        assert!(waits[0] + waits[1] < ms(2000), "{waits:?}");
+        world.settle();
+        LOST.into_iter().for_each(|host| world.restart(host));
+        world.settle();
+        world.run(ms(500));
+        [2, 3].into_iter().for_each(|host| world.kill(host));
+        world.commit();
+        assert_eq!(world.replica(0).group(), group);
+    }
+}
+
+#[test]
+fn a_survivor_can_restart_again_at_any_moment() {
+    for gap in (100..2000).step_by(100) {
+        let mut world = shrunk(gap);
+        world.restart(4);
+        world.run(ms(gap));
+        world.restart(4);
+        world.settle();
+    }
+}
+
+#[test]
+fn two_voters_alone_neither_commit_nor_confirm() {
+    let mut world = shrunk(0);
+    let (leader, before) = (world.leader().unwrap(), world.history.len());
+    world.kill(4);
+    world.hurries = true;
+    assert!(world.propose(leader, 1, 0));
+    let follower = 5 - leader;
+    world.confirm(follower);
+    world.run(ms(3000));
+    assert!(world.is_waiting(leader) && world.is_waiting(follower));
+    assert_eq!(world.history.len(), before);
+}
+
+/// For all that the two voters know, clones of them have helped that later group to form.
+#[test]
+fn a_learner_that_has_promised_a_later_group_is_no_third_slot() {
+    let mut world = shrunk(0);
+    let leader = world.leader().unwrap();
+    world.restart(0);
+    let attempt = Attempt {
+        group: 1000,
+        nonce: 1,
+    };
+    let request = Body::Request(attempt, Request::Promise { forced: true });
+    let (from, now) = (world.peer(4), world.hosts[0].clock);
+    world.replica(0).receive(now, from, Message(request));
+    // It may learn, but never gets far enough to vote.
+    world.hold(|from, _, body| {
+        matches!(body, Body::Raft(it) if from == 0 && matches!(it.kind, RaftKind::Appended { .. }))
+    });
+    world.until(|world| world.role(0) == Role::Learner);
+    world.kill(4);
+    world.release();
+    let before = world.history.len();
+    assert!(world.propose(leader, 1, 0));
+    world.confirm(5 - leader);
+    world.run(ms(3000));
+    assert!(world.is_waiting(5 - leader));
+    assert_eq!(world.history.len(), before);
+
+    // Nor does that pass for a quorum, which would hold back the cold start for ever.
+    for host in [1, 4] {
+        world.restart(host);
+        let (from, now) = (world.peer(0), world.hosts[host].clock);
+        let request = Body::Request(attempt, Request::Promise { forced: true });
+        world.replica(host).receive(now, from, Message(request));
+    }
+    world.settle();
+    assert!(world.replica(leader).group() > Some(attempt.group));
+}
+
+#[test]
+fn voters_that_were_only_cut_off_get_their_votes_back() {
+    let mut world = World::running(5, 0);
+    world.isolate(&LOST);
+    world.run(ms(3000));
+    world.weather.cuts.clear();
+    world.run(ms(3000));
+    [2, 3].into_iter().for_each(|host| world.kill(host));
+    world.commit();
+}
