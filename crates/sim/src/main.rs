@@ -49,6 +49,8 @@ enum Command {
         #[arg(long, default_value_t = 0)]
         seed: u64,
     },
+    /// Measure how long nodes take to catch up
+    CatchUp(scale::Absence),
     /// Measure many nodes joining at once
     Join {
         #[arg(value_parser = clap::value_parser!(u16).range(3..))]
@@ -80,6 +82,7 @@ fn main() -> ExitCode {
             writes_a_second,
             seed,
         } => show(scale::steady(nodes.into(), writes_a_second, seed)),
+        Command::CatchUp(absence) => show(scale::catch_up(absence)),
         Command::Join {
             members,
             joiners,
