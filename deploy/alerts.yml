@@ -41,6 +41,33 @@ groups:
         annotations:
           summary: Over 1% of requests fail. If they are overloaded, add key nodes.
 
+      - alert: KedgeRequestsLate
+        expr: min by (op) (avg_over_time(kedge_cluster_on_time[1m])) < 0.99
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Over 1% of {{ $labels.op }}s are late. `kedge status` names the slow part, and the app behind it."
+
+      - alert: KedgeSlowPart
+        expr: max by (part, app_id) (kedge_cluster_slow) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Requests keep being late: {{ $labels.part }} {{ $labels.app_id }}. `kedge app list --json` shows the apps' ids."
+
+      - alert: KedgeClientsTurnedAway
+        expr: max(kedge_cluster_handshakes_shed) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Clients can't connect. Run `kedge status`.
+
+      - alert: KedgeDestructionAnnounced
+        expr: max(kedge_cluster_doomed_apps) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: An app is to be destroyed. `kedge status` names it, and any admin can call that off.
+
       - alert: KedgeWritesSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(kedge_write_seconds_bucket[5m]))) > 1
         for: 10m

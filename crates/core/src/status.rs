@@ -6,6 +6,7 @@ use crate::{
     audit::AuditHead,
     error::{Code, Error},
     format::since_2,
+    ids::AppName,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -78,7 +79,7 @@ impl Refusal {
             }
             Self::RegistryRolledBack => "run `kedge recover`",
             Self::Disk(_) => "free space on the disk, or replace it",
-            Self::Revoked => "stop it; a new platform credential is needed to join again",
+            Self::Revoked => "stop it, or if that was a mistake, restore it and restart it",
             Self::Replaced => "stop it, and check who booted this platform twice",
             Self::Removed => "stop it, or restart it to join again",
         }
@@ -145,4 +146,33 @@ pub struct Report {
     pub audit: Option<AuditHead>,
     #[serde(with = "since_2")]
     pub disk: Option<DiskSpace>,
+    /// `None` while no client asks.
+    #[serde(with = "since_2")]
+    pub served: Option<Box<Served>>,
+    #[serde(with = "since_2")]
+    pub waits: Waits,
+}
+
+/// What a node's clients have seen in the last few seconds.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Served {
+    /// Derives, reads and writes.
+    pub asked: [u64; 3],
+    /// Those that failed through no fault of their caller's, or took over 250 ms, 2 s and 2 s.
+    pub late: [u64; 3],
+    /// Those turned away as too many, by a rate, a share or a full queue.
+    pub refused: [u64; 3],
+    /// Connections that were dropped unserved.
+    pub handshakes_shed: u64,
+    /// With its share of the client threads' time, in percent.
+    pub busiest: Option<(AppName, u8)>,
+    /// With how many of its requests were turned away.
+    pub most_refused: Option<(AppName, u64)>,
+}
+
+/// What the parts of a request usually take at a node, in milliseconds.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waits {
+    pub sync_ms: u64,
+    pub confirm_ms: u64,
 }

@@ -26,7 +26,7 @@ use kedge_core::{
     query::{Found, Query},
     revise::COPIES_FOLDER,
     session::MAX_LIFETIME_LAG_MS,
-    status::Refusal,
+    status::{Refusal, Served},
     view::View,
     write::{Action, Write},
 };
@@ -53,6 +53,7 @@ pub struct Gate {
     pub(crate) audit_keys: ArcSwap<Vec<AuditKey>>,
     past_blocks: Mutex<Option<PastBlocks>>,
     pub(crate) audit_head: ArcSwapOption<AuditHead>,
+    pub(crate) served: ArcSwapOption<Served>,
 }
 
 /// What is left of [`ANSWER_BUDGET`], and how often it has been refilled.
@@ -149,6 +150,7 @@ impl Gate {
             intake: Intake::default(),
             audit_keys: ArcSwap::default(),
             past_blocks: Mutex::default(),
+            served: ArcSwapOption::empty(),
             audit_head: ArcSwapOption::empty(),
         }
     }
@@ -159,6 +161,12 @@ impl Gate {
     }
 
     /// Cluster time.
+    /// Goes with the node's reports, to `kedge status`.
+    pub fn set_served(&self, served: Served) {
+        let is_idle = served == Served::default();
+        self.served.store((!is_idle).then(|| Arc::new(served)));
+    }
+
     pub fn time_ms(&self) -> u64 {
         self.time_ms.load(SeqCst)
     }

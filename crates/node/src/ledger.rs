@@ -53,6 +53,8 @@ pub(crate) struct Ledger {
     is_readable: bool,
     /// What the running sync will allow this node to say.
     syncing: Option<Ack>,
+    synced_from: Duration,
+    pub usual_sync: Duration,
     acked: Option<Ack>,
     failure: Option<(DiskError, Duration)>,
     next_maintenance: Duration,
@@ -90,6 +92,8 @@ impl Ledger {
             on_chain: false,
             is_readable: false,
             syncing: None,
+            synced_from: Duration::ZERO,
+            usual_sync: Duration::ZERO,
             acked: None,
             failure: None,
             next_maintenance: Duration::ZERO,
@@ -362,6 +366,7 @@ impl Ledger {
     /// † Returns what is durable only after the sync that covers it.
     pub fn on_synced(&mut self, done: SyncDone, now: Duration) -> Option<Ack> {
         let claim = self.syncing.take();
+        self.usual_sync = (3 * self.usual_sync + now.saturating_sub(self.synced_from)) / 4;
         self.failure = self
             .store
             .synced(done)
@@ -411,7 +416,7 @@ impl Ledger {
             whole: self.store.is_whole(),
         };
         if let Some(job) = self.store.sync() {
-            self.syncing = Some(claim);
+            (self.syncing, self.synced_from) = (Some(claim), cx.now);
             cx.start(Work::Sync(job));
         }
         let is_synced = self.store.is_synced();

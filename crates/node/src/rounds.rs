@@ -71,6 +71,10 @@ impl Rounds {
         self.wanted = true;
     }
 
+    pub fn usual(&self) -> Duration {
+        self.usual
+    }
+
     pub fn next(&self) -> u64 {
         self.next
     }

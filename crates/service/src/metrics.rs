@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::error::Code;
+use kedge_core::{error::Code, status::Served};
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet},
@@ -123,6 +123,28 @@ impl Default for Timings {
     }
 }
 
+/// Since the node started.
+pub(crate) fn totals(lanes: &[Arc<Meters>]) -> Served {
+    let kinds = [
+        [Op::Derive, Op::Batch],
+        [Op::Get, Op::List],
+        [Op::Put, Op::Delete],
+    ];
+    let mut totals = Served::default();
+    for meters in lanes {
+        for (kind, ops) in kinds.into_iter().enumerate() {
+            for op in ops.map(|op| op as usize) {
+                let results = meters.requests[op].each_ref().map(|it| it.load(Relaxed));
+                totals.asked[kind] += results.iter().sum::<u64>();
+                totals.refused[kind] += results[Code::Overloaded as usize + 1];
+                totals.late[kind] += meters.late[op].load(Relaxed);
+            }
+        }
+        totals.handshakes_shed += meters.handshakes_shed.load(Relaxed);
+    }
+    totals
+}
+
 pub fn register(registry: &mut Registry, service: Arc<Service>) {
     let Timings { confirm, write } = &service.timings;
     registry.register(
@@ -155,7 +177,9 @@ impl Node {
         for (op, op_name) in OPS.into_iter().enumerate() {
             for (result, result_name) in RESULTS.into_iter().enumerate() {
                 let count = self.sum(|counts| &counts.requests[op][result]);
-                if count > 0 || result == 0 {
+                // A series that began above zero would show no increase, and so raise no alert.
+                let is_alerted = (op_name, result_name) == ("put", "quota_exceeded");
+                if count > 0 || result == 0 || is_alerted {
                     let labels = [("op", op_name), ("result", result_name)];
                     requests
                         .encode_family(&labels)?

@@ -28,6 +28,7 @@ use crate::{
     gather::Gather,
     history::History,
     metrics::{self, Meters, Timings},
+    recent::{Recent, Review},
     rounds::{self, Mailbox},
     shares::Pool,
 };
@@ -62,6 +63,7 @@ pub struct Service {
     pub(crate) meters: Box<[Arc<Meters>]>,
     pub(crate) mailboxes: Box<[Mailbox]>,
     accounts: Mutex<HashMap<Option<AppName>, Arc<Account>>>,
+    recent: Mutex<Recent>,
     draining: AtomicBool,
 }
 
@@ -79,6 +81,7 @@ impl Service {
             meters: (0..lanes).map(|_| Arc::default()).collect(),
             mailboxes: (0..lanes).map(|_| Mailbox::default()).collect(),
             accounts: Mutex::default(),
+            recent: Mutex::default(),
             draining: AtomicBool::new(false),
             gate: setup.gate,
             to_node: setup.to_node,
@@ -139,13 +142,19 @@ impl Service {
     /// Once a second.
     pub(crate) fn review(&self) {
         let (budget, now) = (self.gate.budget(), Instant::now());
+        let mut apps = Vec::new();
         self.accounts.lock().retain(|app, account| {
             self.set_rates(app, account);
             let is_kept = Arc::strong_count(account) > 1 || !account.is_settled(budget, now);
-            account.refused.swap(0, Relaxed);
-            account.busy_us.swap(0, Relaxed);
+            let refused = account.refused.swap(0, Relaxed);
+            let busy_us = account.busy_us.swap(0, Relaxed);
+            let active = app.as_ref().filter(|_| busy_us + refused > 0);
+            apps.extend(active.map(|app| (app.clone(), busy_us, refused)));
             is_kept
         });
+        let (at, totals) = (now, metrics::totals(&self.meters));
+        let review = Review { at, totals, apps };
+        (self.gate).set_served(self.recent.lock().add(review, self.meters.len()));
     }
 
     fn set_rates(&self, app: &Option<AppName>, account: &Account) {

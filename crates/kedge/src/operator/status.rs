@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use clap::Args;
 use kedge_core::{format::Format, ids::Hash, policy::ReleaseState};
-use kedge_server::overview::{Overview, Region, Release, findings::Health};
+use kedge_server::overview::{Overview, Region, Release, clients::KINDS, findings::Health};
 
 use super::{Operator, Registry};
 use crate::{
@@ -32,7 +32,7 @@ impl Status {
         let (registry, start) = (Registry::connect(operator)?, Instant::now());
         let (status, overview) = loop {
             let seen = registry.any_status().map(|status| {
-                let overview = Overview::with(&status, super::time::finding(&status));
+                let overview = Overview::for_admin(&status, super::time::finding(&status));
                 (status, overview)
             });
             // A server that has just been stopped still looks well in its last report.
@@ -97,6 +97,16 @@ fn summary(overview: &Overview) -> String {
         .sequencer
         .map_or("none".into(), |id| format!("{id:.8}"));
     let secret = overview.secret_hash;
+    let shares = KINDS.iter().enumerate().filter_map(|(kind, name)| {
+        let asked = overview.clients.asked[kind];
+        let on_time = asked.saturating_sub(overview.clients.late[kind]);
+        (asked > 0).then(|| format!("{on_time} of {asked} {name}s"))
+    });
+    let clients = match Vec::from_iter(shares).join(", ") {
+        _ if overview.format == Format::V1 => "not reported at format 1".into(),
+        shares if shares.is_empty() => "no requests in the last few seconds".into(),
+        shares => format!("{shares} were on time in the last few seconds"),
+    };
     let raise = match overview.format < Format::NEWEST {
         true => "; once every server is upgraded for good, run `kedge format raise`",
         false => "",
@@ -104,6 +114,7 @@ fn summary(overview: &Overview) -> String {
     format!(
         "Key nodes: {serving} of {} serve; {} of {} members store data; {spare} can fail\n\
          Log:       height {}, epoch {}, sequencer {sequencer}, secret's hash {}\n\
+         Clients:   {clients}\n\
          Format:    {}{raise}\n",
         nodes.len(),
         margin.members_storing,

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use kedge_core::{
     format::Format,
-    status::{Refusal, Report},
+    status::{Refusal, Report, Served, Waits},
 };
 
 use self::company::Company;
@@ -107,7 +107,15 @@ impl Node {
     }
 
     pub(super) fn report(&self) -> Report {
+        let is_told = self.cx.view.format >= Format::V2;
+        let served = self.cx.gate.served.load_full().filter(|_| is_told);
+        let waits = self.ledger.as_ref().filter(|_| is_told).map(|it| Waits {
+            sync_ms: it.usual_sync.as_millis() as u64,
+            confirm_ms: self.rounds.usual().as_millis() as u64,
+        });
         Report {
+            served: served.map(|it| Box::new(Served::clone(&it))),
+            waits: waits.unwrap_or_default(),
             refusal: self.published.refusal.clone(),
             height: self.offered_height(),
             copied: self

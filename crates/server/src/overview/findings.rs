@@ -2,7 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kedge_core::{ids::NodeId, policy::ReleaseState, status::Refusal};
+use kedge_core::{
+    ids::NodeId,
+    policy::{Fate, ReleaseState},
+    status::Refusal,
+};
 use kedge_registry::admin::{Removal, ReplicaStatus, Status};
 use serde::Serialize;
 
@@ -48,6 +52,7 @@ pub fn all(status: &Status, nodes: &[Node]) -> Vec<Finding> {
         findings.extend(super::disks::findings(status));
         findings.extend(of_releases(status, nodes));
         findings.extend(of_revoked_replicas(status));
+        findings.extend(of_client_cas(status));
     }
     findings.sort_by_key(|finding| finding.health);
     findings
@@ -303,8 +308,32 @@ fn of_revoked_replicas(status: &Status) -> Option<Finding> {
     let revoked = status.replicas.iter().filter(is_revoked);
     let slots: Vec<_> = revoked.map(|replica| replica.slot).collect();
     let problem = format!("registry slots {slots:?} run a revoked release");
-    let remedy = "restart each in turn with an allowed release";
+    let remedy = "restart each in turn with an allowed release, or run `kedge release restore`";
     (!slots.is_empty()).then(|| finding(Health::AtRisk, problem, remedy))
+}
+
+pub(super) fn of_client_cas(status: &Status) -> Option<Finding> {
+    let problem = "no client CA is trusted, so no client can connect";
+    let remedy = "run `kedge ca add`, or `kedge ca restore`";
+    (status.view.policy.client_cas.is_empty()).then(|| finding(Health::Down, problem, remedy))
+}
+
+/// For an admin's eyes, since it names apps.
+pub fn of_destructions(status: &Status) -> impl Iterator<Item = Finding> {
+    (status.view.policy.apps.iter()).filter_map(|(name, app)| {
+        let Fate::Doomed { from_ms, .. } = app.fate else {
+            return None;
+        };
+        let minutes = from_ms
+            .saturating_sub(status.stamp.time_ms)
+            .div_ceil(60_000);
+        let wait = format!("{} h {} min", minutes / 60, minutes % 60);
+        Some(finding(
+            Health::Safe,
+            format!("app {name} is to be destroyed; the wait ends in {wait}"),
+            format!("`kedge app destroy {name}` with --confirm after that, or with --cancel"),
+        ))
+    })
 }
 
 pub(super) fn some_of(ids: &[NodeId]) -> String {

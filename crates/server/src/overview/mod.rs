@@ -1,7 +1,8 @@
 //! The cluster as an operator sees it: in `kedge status`, and on each replica's metrics port.
 //!
-//! That port asks for no credential, so this holds nothing about apps or their secrets.
+//! That port asks for no credential, so it shows no app's name, and nothing of their secrets.
 
+pub mod clients;
 mod disks;
 pub mod findings;
 pub mod nodes;
@@ -18,6 +19,7 @@ use kedge_registry::admin::{AuthorityStatus, Margin, Removal, ReplicaStatus, Sta
 use serde::Serialize;
 
 use self::{
+    clients::Clients,
     findings::{Finding, Health},
     nodes::Node,
 };
@@ -39,6 +41,7 @@ pub struct Overview {
     /// The slot of the replica that leads.
     pub leader: Option<u8>,
     pub margin: Margin,
+    pub clients: Clients,
     pub removal: Option<Removal>,
     pub regions: BTreeMap<String, Region>,
     pub releases: BTreeMap<Hash, Release>,
@@ -64,14 +67,21 @@ pub struct Release {
 
 impl Overview {
     pub fn of(status: &Status) -> Self {
-        Self::with(status, None)
+        Self::with(status, Clients::of(status), Vec::new())
     }
 
-    /// `seen` is what the caller has found by itself.
-    pub fn with(status: &Status, seen: Option<Finding>) -> Self {
+    /// Also names apps. `seen` is what the admin's command has found by itself.
+    pub fn for_admin(status: &Status, seen: Option<Finding>) -> Self {
+        let clients = Clients::of(status);
+        let more = clients.findings_on_apps().chain(seen);
+        let more = more.chain(findings::of_destructions(status)).collect();
+        Self::with(status, clients, more)
+    }
+
+    fn with(status: &Status, clients: Clients, more: Vec<Finding>) -> Self {
         let nodes = nodes::all(status);
         let mut findings = findings::all(status, &nodes);
-        findings.extend(seen);
+        findings.extend(clients.findings().chain(more));
         findings.sort_by_key(|finding| finding.health);
         let health = findings.first().map_or(Health::Safe, |worst| worst.health);
         let (regions, releases) = tally(status, &nodes);
@@ -98,6 +108,7 @@ impl Overview {
             sequencer: status.sequencer,
             leader: status.leader,
             margin: status.margin.clone(),
+            clients,
             removal: status.removal.clone(),
             regions,
             releases,

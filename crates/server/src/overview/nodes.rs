@@ -42,8 +42,12 @@ pub fn all(status: &Status) -> Vec<Node> {
         let report = heard.and_then(|it| it.report.as_ref());
         let process = slot.incarnation.as_ref();
         let problem = match (process, report) {
+            (None, _) if status.view.is_banned(slot) => Some((
+                "it is revoked, and its slot still counts".into(),
+                "add a node to take its place, or run `kedge node remove` or `kedge node restore`",
+            )),
             (None, _) => Some((
-                "its release is revoked".into(),
+                "it or its release was revoked".into(),
                 "restart it with an allowed release",
             )),
             (_, None) => Some((

@@ -11,7 +11,11 @@ use prometheus_client::{
     metrics::{MetricType, gauge::ConstGauge},
 };
 
-use super::{Overview, findings};
+use super::{
+    Overview,
+    clients::{Clients, KINDS},
+    findings,
+};
 
 /// As often as the map asks.
 pub const REFRESH: Duration = Duration::from_secs(1);
@@ -83,6 +87,19 @@ impl Collector for Newest {
                 voters as i64,
             ),
             (
+                "cluster_handshakes_shed",
+                "Connections turned away in the last few seconds",
+                overview.clients.handshakes_shed as i64,
+            ),
+            (
+                "cluster_doomed_apps",
+                "Apps whose destruction is announced",
+                self.0
+                    .load()
+                    .as_deref()
+                    .map_or(0, |it| findings::of_destructions(it).count()) as i64,
+            ),
+            (
                 "cluster_height",
                 "The height of the anchored head",
                 overview.height as i64,
@@ -91,8 +108,23 @@ impl Collector for Newest {
             let metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value).encode(metric)?;
         }
-        Ok(())
+        encode_clients(&overview.clients, &mut encoder)
     }
+}
+
+fn encode_clients(clients: &Clients, encoder: &mut DescriptorEncoder) -> fmt::Result {
+    let help = "The share of the last few seconds' requests that were answered on time";
+    let mut shares = encoder.encode_descriptor("cluster_on_time", help, None, MetricType::Gauge)?;
+    for (kind, op) in KINDS.into_iter().enumerate() {
+        let share = clients.on_time_share(kind).unwrap_or(1.0);
+        ConstGauge::new(share).encode(shares.encode_family(&[("op", op)])?)?;
+    }
+    let help = "1 for the slow part while requests are late, with the id of any app that loads it";
+    let mut slow = encoder.encode_descriptor("cluster_slow", help, None, MetricType::Gauge)?;
+    let app = clients.heaviest.as_ref().map(|app| app.id().to_string());
+    let part = clients.slow_part.map_or("", Into::into);
+    let labels = [("part", part), ("app_id", app.as_deref().unwrap_or(""))];
+    ConstGauge::new(i64::from(clients.slow_part.is_some())).encode(slow.encode_family(&labels)?)
 }
 
 impl fmt::Debug for Newest {

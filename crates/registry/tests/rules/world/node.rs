@@ -242,6 +242,8 @@ impl Node {
         } else {
             let height = self.boot.stamp.map(|it| it.head.height);
             let report = Report {
+                served: None,
+                waits: Default::default(),
                 disk: None,
                 height: height.filter(|_| progress.is_none()),
                 refusal: progress,

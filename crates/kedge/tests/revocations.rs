@@ -1,0 +1,108 @@
+//! Revoking, restoring and destroying on a running cluster.
+
+mod common;
+
+use std::fs;
+
+use common::{Cluster, Ran, wait_until};
+
+fn admin(cluster: &Cluster, line: &str) -> Ran {
+    cluster.admin(&line.split(' ').collect::<Vec<_>>())
+}
+
+#[test]
+fn a_revoked_app_loses_nothing_until_its_destruction_is_confirmed() {
+    let cluster = Cluster::start();
+    admin(&cluster, "app create old").ok();
+    admin(&cluster, "app issue old --write --out old.toml").ok();
+    let old = cluster.curl_with(&cluster.path("old.pem"), 0);
+    old.put("name", "value").ok();
+    cluster.curl("demo", 0).put("name", "bystander").ok();
+    let key = old.derive("path").ok();
+
+    let announce = || {
+        admin(&cluster, "app revoke old").ok();
+        let announced = admin(&cluster, "app destroy old --wait 5s").ok();
+        assert!(announced.contains("every secret of app old"), "{announced}");
+        assert_eq!(old.get("name").status, 403);
+        wait_until("the wait's end", || {
+            admin(&cluster, "status").text().contains("in 0 h 0 min")
+        });
+    };
+    admin(&cluster, "app destroy old").fails(1, "revoke it first");
+    announce();
+    admin(&cluster, "app restore old").ok();
+    assert_eq!(
+        (old.get("name").ok(), old.derive("path").ok()),
+        ("value".into(), key)
+    );
+    admin(&cluster, "app destroy old --confirm").fails(1, "announce it first");
+
+    announce();
+    admin(&cluster, "app destroy old --confirm").ok();
+    admin(&cluster, "app restore old").fails(1, "was destroyed");
+    assert_eq!(cluster.curl("demo", 1).get("name").ok(), "bystander");
+}
+
+#[test]
+fn a_file_of_100_000_instances_is_one_order() {
+    let cluster = Cluster::start();
+    admin(
+        &cluster,
+        "app issue demo --instance i-77777 --out stolen.toml",
+    )
+    .ok();
+    let stolen = cluster.curl_with(&cluster.path("stolen.pem"), 1);
+    let list = String::from_iter((0..100_000).map(|it| format!("i-{it}\r\n")));
+    fs::write(cluster.path("list.txt"), format!("\u{feff}{list}")).unwrap();
+    stolen.derive("path").ok();
+
+    admin(&cluster, "app revoke demo --from-file list.txt").ok();
+    assert_eq!(stolen.derive("path").status, 403);
+    cluster.curl("demo", 1).put("name", "value").ok();
+    let apps = admin(&cluster, "--json app list").json();
+    assert_eq!(apps["apps"]["demo"]["revoked_clients"], 100_000);
+
+    admin(&cluster, "app restore demo --instance i-77777").ok();
+    stolen.derive("path").ok();
+    let log = admin(&cluster, "admin log --all").ok();
+    assert!(log.contains("the list of 100000 with the hash"), "{log}");
+}
+
+#[test]
+fn status_shows_what_clients_see_and_names_an_app_that_is_held_to_its_rate() {
+    let cluster = Cluster::start();
+    admin(&cluster, "app rates demo --reads 1").ok();
+    let demo = cluster.curl("demo", 0);
+    wait_until("status to name the app", || {
+        (0..3).for_each(|_| drop(demo.get("name")));
+        let status = admin(&cluster, "status").text();
+        status.contains("app demo is held to its share") && status.contains("reads were on time")
+    });
+    admin(&cluster, "app rates demo --reset").ok();
+    wait_until("the default rate", || {
+        (0..5).all(|_| demo.get("name").status == 404)
+    });
+}
+
+#[test]
+fn a_cluster_whose_every_node_was_revoked_comes_back_whole() {
+    let mut cluster = Cluster::start();
+    cluster.curl("demo", 0).put("name", "value").ok();
+    let nodes = cluster.manifest.nodes.clone();
+    for node in &nodes {
+        cluster.kill(node);
+        admin(&cluster, &format!("node revoke {}", node.id)).ok();
+    }
+    assert!(
+        admin(&cluster, "status")
+            .text()
+            .contains("kedge node restore")
+    );
+    for node in &nodes {
+        admin(&cluster, &format!("node restore {:.8}", node.id)).ok();
+        cluster.restart(node);
+    }
+    cluster.await_safe();
+    assert_eq!(cluster.curl("demo", 2).get("name").ok(), "value");
+}
