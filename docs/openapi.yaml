@@ -59,6 +59,48 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {$ref: "#/components/responses/TooMany"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/read:
+    post:
+      operationId: readSecrets
+      summary: Read many secrets as of one moment
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: At most 1,000 names and prefixes together
+              additionalProperties: false
+              properties:
+                names: {type: array, items: {type: string}}
+                prefixes: {type: array, items: {type: string}}
+                after: {type: [string, "null"], description: The last page's `next`}
+      responses:
+        "200":
+          description: One page, in name order, of at most 1,000 secrets and 1 MiB of values
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [secrets, missing, next, version]
+                properties:
+                  secrets:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, version, value]
+                      properties:
+                        name: {type: string}
+                        version: {type: integer}
+                        value: {type: string, contentEncoding: base64}
+                  missing: {type: array, items: {type: string}, description: Names asked for that no secret has}
+                  next: {type: [string, "null"]}
+                  version: {type: integer, description: Where a watch can start}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/TooMany"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /v1/secrets:
     get:
       operationId: listSecrets

@@ -22,6 +22,42 @@ def test_every_route_gives_the_same_keys(client, direct):
     assert client.derive("db/main", "tenant-é1199", 55) == keys[-1]
 
 
+def test_a_read_of_many_gives_each_secret_once_across_pages(client, direct, folder):
+    large = {f"{folder}/large/{n:02}": bytes([n]) * 65536 for n in range(40)}
+    values = {f"{folder}/a é": b"", **large, f"{folder}/z": b"\xff"}
+    expected = {
+        name: kedge.Secret(value, direct.put(name, value))
+        for name, value in values.items()
+    }
+    direct.put(f"{folder}/large", "beside the prefix")
+    missing = [f"{folder}/{name}" for name in ("b", "large/20x", "zz")]
+    names = [f"{folder}/{name}" for name in ("z", "a é", "z", "large/07")] + missing
+    read = client.read(names, prefix=f"{folder}/large/")
+    assert [*read.secrets.items()] == [*expected.items()]
+    assert read.missing == missing
+    assert read.version > expected[f"{folder}/z"].version
+    with pytest.raises(kedge.Invalid, match="at most 1,000"):
+        client.read(map(str, range(1001)))
+
+
+def test_a_read_of_many_is_of_one_moment(direct, folder):
+    """`first` is always written before `second`, so it never holds less."""
+    first, second = f"{folder}/a", f"{folder}/b"
+
+    def count():
+        for number in range(100):
+            direct.put(first, str(number))
+            direct.put(second, str(number))
+
+    with ThreadPoolExecutor(1) as thread:
+        counting = thread.submit(count)
+        while not counting.done():
+            read = direct.read(prefix=folder).secrets
+            a, b = (int(read[it].text) if it in read else -1 for it in (first, second))
+            assert a - b in (0, 1)
+        counting.result()
+
+
 @pytest.mark.parametrize("name", ["a b+c", "100%25?#&=", "ключ/鍵/é", " padded "])
 @pytest.mark.parametrize("value", [b"", b"line\r\n", bytes(range(256)) * 256], ids=len)
 def test_names_and_values_come_back_exactly(client, direct, folder, name, value):

@@ -51,6 +51,7 @@ async fn follow(
             let requests: Vec<_> = batch.iter().map(DeriveJson::request).collect();
             render::keys(&batch, client.derive_batch(&requests).await?.end_to_end())
         }
+        Route::Read => api::render_read(&client.read_page(api::parse_read(&body)?).await?),
         Route::Put(put) => render::stored(backend.write(put.with_value(body)).await?.version),
         Route::Delete(delete) => render::deleted(backend.write(delete).await?.version),
         Route::Get {

@@ -58,7 +58,7 @@ pub fn parse_batch(body: &[u8]) -> Result<Vec<DeriveJson<'_>>, Error> {
     Ok(batch.requests)
 }
 
-fn parse<'a, T: Deserialize<'a>>(body: &'a [u8], example: &str) -> Result<T, Error> {
+pub(super) fn parse<'a, T: Deserialize<'a>>(body: &'a [u8], example: &str) -> Result<T, Error> {
     let parsed = serde_json::from_slice::<Object<T>>(without_bom(body));
     parsed.map(|object| object.0).map_err(|error| {
         // The parser quotes its input, which may be megabytes long.

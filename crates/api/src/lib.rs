@@ -12,6 +12,7 @@ pub mod http1;
 pub mod listen;
 pub mod monitor;
 pub mod places;
+mod reads;
 pub mod render;
 mod route;
 mod target;
@@ -21,6 +22,7 @@ pub use conditions::{Preconditions, Verdict};
 pub use derives::{DeriveJson, parse_batch, parse_derive};
 use kedge_core::error::{Code, Error};
 pub use kedge_core::limits::DEADLINE;
+pub use reads::{parse_read, render_read};
 pub use route::{MAX_DERIVE_BODY_BYTES, PendingWrite, Rejection, Route};
 pub use target::{decode_path, decode_query};
 

@@ -18,12 +18,15 @@ use super::{
 pub const MAX_DERIVE_BODY_BYTES: usize = 16 << 10;
 /// Holds the largest batch with all of its non-ASCII text escaped.
 const MAX_BATCH_BODY_BYTES: usize = 8 << 20;
+/// Holds 1,000 of the longest names, likewise.
+const MAX_READ_BODY_BYTES: usize = 2 << 20;
 
 /// A request whose head is valid. `HEAD` is routed as `GET`.
 #[derive(Clone, PartialEq, Eq)]
 pub enum Route {
     Derive,
     Batch,
+    Read,
     Put(PendingWrite),
     Delete(Write),
     Get {
@@ -74,7 +77,10 @@ impl Route {
         let route = match (path, path.strip_prefix("/v1/secrets/")) {
             ("/v1/derive", _) if posts => bare(Self::Derive),
             ("/v1/derive/batch", _) if posts => bare(Self::Batch),
-            ("/v1/derive" | "/v1/derive/batch", _) => return Err(Rejection::Method("POST")),
+            ("/v1/read", _) if posts => bare(Self::Read),
+            ("/v1/derive" | "/v1/derive/batch" | "/v1/read", _) => {
+                return Err(Rejection::Method("POST"));
+            }
             ("/v1/secrets", _) if reads => list(query),
             ("/v1/watch", _) if reads => watch(query, &head.headers),
             ("/v1/status", _) if reads => bare(Self::Status),
@@ -89,7 +95,7 @@ impl Route {
             },
             (_, None) => Err(Error::new(
                 Code::NotFound,
-                "no such route; try /v1/derive, /v1/derive/batch, /v1/secrets, /v1/watch or /v1/status",
+                "no such route; try /v1/derive, /v1/derive/batch, /v1/secrets, /v1/read, /v1/watch or /v1/status",
             )),
         };
         Ok(route?)
@@ -100,6 +106,7 @@ impl Route {
         match self {
             Self::Derive => Some(MAX_DERIVE_BODY_BYTES),
             Self::Batch => Some(MAX_BATCH_BODY_BYTES),
+            Self::Read => Some(MAX_READ_BODY_BYTES),
             Self::Put(_) => Some(limits::MAX_VALUE_BYTES),
             _ => None,
         }

@@ -9,7 +9,7 @@ use kedge_core::{
     frames::{Page, Which},
     limits,
     log::Settings,
-    query::{Found, History, Query, Values},
+    query::{Found, History, Query, Secrets, Selection, Values},
     write::{Action, Condition, Write},
 };
 use tokio::sync::{mpsc, oneshot};
@@ -133,6 +133,27 @@ impl Client {
         let name = name.into();
         match self.call(Operation::Get { name, which }).await? {
             Answer::Secret(secret) => Ok(secret),
+            _ => unreachable!("the driver matches answers to operations"),
+        }
+    }
+
+    /// Many secrets at once. Up to 1,000 of them and 1 MiB of values take one round trip, and are
+    /// all as of one moment. Further pages are read at later moments.
+    pub async fn read(&self, mut selection: Selection) -> Result<Secrets, Error> {
+        let mut all = self.read_page(selection.clone()).await?;
+        while let Some(after) = all.next.take() {
+            selection.after = Some(after);
+            let page = self.read_page(selection.clone()).await?;
+            all.secrets.extend(page.secrets);
+            all.missing.extend(page.missing);
+            all.next = page.next;
+        }
+        Ok(all)
+    }
+
+    pub async fn read_page(&self, selection: Selection) -> Result<Secrets, Error> {
+        match self.query(Query::Secrets(selection)).await? {
+            Found::Secrets(page) => Ok(page),
             _ => unreachable!("the driver matches answers to operations"),
         }
     }

@@ -31,6 +31,7 @@ pub use kedge_core::{
     derive::DeriveRequest,
     error::Code,
     frames::{Change, Listed, Which},
+    query::{Named, Secrets, Selection},
     write::{Action, Condition, Write},
 };
 pub use kedge_files as files;

@@ -3,7 +3,12 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{error::Error, frames::Page, limits, log::Settings};
+use crate::{
+    error::{Code, Error},
+    frames::Page,
+    limits,
+    log::Settings,
+};
 
 /// An answer's values stop before they pass this size.
 pub const MAX_ANSWER_BYTES: usize = 1 << 20;
@@ -19,6 +24,17 @@ pub enum Query {
     },
     /// Answered by [`Found::Settings`]: those of the app.
     Settings,
+    /// Answered by [`Found::Secrets`].
+    Secrets(Selection),
+}
+
+/// The secrets with any of these names or prefixes, in name order from `after` on.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Selection {
+    pub names: Vec<String>,
+    pub prefixes: Vec<String>,
+    pub after: Option<String>,
 }
 
 /// Which revisions come with their values. A deleted one never does.
@@ -37,6 +53,26 @@ pub enum Found {
     Names(Page),
     /// `None` at format 1, which takes no [`Revise`](crate::revise::Revise).
     Settings(Option<Settings>),
+    Secrets(Secrets),
+}
+
+/// One page of a [`Selection`]: at most [`limits::MAX_PAGE`] secrets and [`MAX_ANSWER_BYTES`] of values.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Secrets {
+    pub secrets: Vec<Named>,
+    /// The names asked for, up to `next`, that no secret has.
+    pub missing: Vec<String>,
+    /// The next page's `after`.
+    pub next: Option<String>,
+    /// Where a watch can start.
+    pub version: u64,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Named {
+    pub name: String,
+    pub version: u64,
+    pub value: Bytes,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +108,10 @@ impl Found {
                 history.labels.len() + history.revisions.iter().map(weight).sum::<usize>()
             }
             Self::Names(page) => page.secrets.iter().map(|it| 256 + it.name.len()).sum(),
+            Self::Secrets(page) => {
+                let weight = |it: &Named| 1024 + it.name.len() + it.value.len();
+                page.secrets.iter().map(weight).sum()
+            }
             Self::History(None) | Self::Settings(_) => 0,
         }
     }
@@ -83,6 +123,7 @@ impl Found {
             (Self::History(_), Query::History { .. })
                 | (Self::Names(_), Query::Names { .. })
                 | (Self::Settings(_), Query::Settings)
+                | (Self::Secrets(_), Query::Secrets(_))
         )
     }
 }
@@ -96,6 +137,35 @@ impl Query {
                 limits::check_name_part(after.as_deref().unwrap_or_default())
             }
             Self::Settings => Ok(()),
+            Self::Secrets(selection) => selection.check(),
         }
+    }
+}
+
+impl Selection {
+    pub fn names(names: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self {
+            names: names.into_iter().map(Into::into).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn prefix(prefix: impl Into<String>) -> Self {
+        Self {
+            prefixes: vec![prefix.into()],
+            ..Self::default()
+        }
+    }
+
+    pub fn check(&self) -> Result<(), Error> {
+        if self.names.len() + self.prefixes.len() > limits::MAX_BATCH {
+            let why = "one read takes at most 1,000 names and prefixes; split it";
+            return Err(Error::new(Code::TooLarge, why));
+        }
+        self.names
+            .iter()
+            .try_for_each(|it| limits::check_name(it))?;
+        let mut parts = self.prefixes.iter().chain(&self.after);
+        parts.try_for_each(|it| limits::check_name_part(it))
     }
 }

@@ -10,6 +10,7 @@ use kedge_api::{
 use kedge_core::{
     audit::Verb,
     error::{Code, Error},
+    query::{Found, Query},
 };
 use kedge_service::{Call, Client, Held, Op, Watch, Writer};
 use tokio::{sync::mpsc, time::timeout};
@@ -128,6 +129,7 @@ impl<'a> Exchange<'a> {
         match route {
             Route::Derive => self.derive(raw).await,
             Route::Batch => self.batch(body.finish(call.deadline()).await?).await,
+            Route::Read => self.read(body.finish(call.deadline()).await?).await,
             Route::Get {
                 name,
                 which,
@@ -168,6 +170,26 @@ impl<'a> Exchange<'a> {
                 Ok(render::event_stream(stream))
             }
             Route::Status => Ok(render::json(&client.status()?)),
+        }
+    }
+
+    async fn read(&self, body: Bytes) -> Result<Response, Error> {
+        let (client, call) = (self.client, self.call);
+        let is_short = body.len() <= PARSED_AT_ONCE_BYTES;
+        let parse = move || kedge_api::parse_read(&body);
+        let selection = match is_short {
+            true => parse()?,
+            false => client.parse_aside(call, parse).await?,
+        };
+        let found = client.query(&Query::Secrets(selection), call).await?;
+        let is_short = found.weight() <= PARSED_AT_ONCE_BYTES;
+        let Found::Secrets(page) = found else {
+            unreachable!("a query's answer is of its kind")
+        };
+        let render = move || Ok(kedge_api::render_read(&page));
+        match is_short {
+            true => render(),
+            false => client.parse_aside(call, render).await,
         }
     }
 
@@ -237,7 +259,7 @@ fn op_of(route: &Route) -> Op {
         Route::Batch => Op::Batch,
         Route::Put(_) => Op::Put,
         Route::Delete(_) => Op::Delete,
-        Route::Get { .. } => Op::Get,
+        Route::Get { .. } | Route::Read => Op::Get,
         Route::List { .. } => Op::List,
         Route::Watch { .. } => Op::Watch,
         Route::Status => Op::Status,

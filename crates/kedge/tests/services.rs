@@ -112,6 +112,25 @@ fn a_cluster_that_is_down_is_unavailable_and_names_the_cause() {
 }
 
 #[test]
+fn read_prints_all_that_is_asked_for_or_nothing_and_no_deleted_copy_to_a_reader() {
+    let cluster = Cluster::start();
+    let names = ["app/a", "app/b", "other", ".vault-deleted/gone/1"];
+    let [a, b, ..] = names.map(|name| demo(&cluster, &["put", name], "\n").ok());
+    let read = demo(&cluster, &["read", "app/b", "--prefix", "app/"], "").ok();
+    let (a, b) = (a.trim(), b.trim());
+    assert_eq!(read.trim(), format!("app/a\t{a}\tCg==\napp/b\t{b}\tCg=="));
+    demo(&cluster, &["read", "app/a", "app/c"], "").fails(3, "app/c");
+
+    let reader = cluster.path("reader.toml");
+    let issue = ["app", "issue", "demo", "--out", reader.to_str().unwrap()];
+    cluster.admin(&issue).ok();
+    let all = kedge(&reader).args(["read", "--prefix", ""]).run().ok();
+    assert_eq!(all.lines().count(), 3, "{all}");
+    let named = kedge(&reader).args(["read", names[3]]).run();
+    named.fails(3, "no secret has");
+}
+
+#[test]
 fn exec_sets_every_variable_or_runs_nothing() {
     let cluster = Cluster::start();
     let source = json!({

@@ -85,6 +85,13 @@ impl Account {
         self.spending.lock().spend(rate, count, now)
     }
 
+    /// For work that is already done.
+    pub fn owe(&self, rate: Rate, count: usize) {
+        let spending = &mut *self.spending.lock();
+        let cost = spending.cost(rate, count);
+        spending.paid_at[rate as usize] += cost;
+    }
+
     pub fn spend_keys(&self, count: usize, budget: Budget, now: Instant) -> Result<(), Error> {
         let (spending, left) = (&mut *self.spending.lock(), budget.left - count as i64);
         let (refills, spent) = spending.keys;

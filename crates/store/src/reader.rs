@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// A page ends early after passing over this many deleted secrets, since blocks wait for it.
-const MAX_HIDDEN: usize = 16_384;
+pub(crate) const MAX_HIDDEN: usize = 16_384;
 
 /// Sees each block's effects all at once. It answers from the applied state or not at all.
 #[derive(Clone)]

@@ -1,6 +1,6 @@
 """Keys and secrets from a Kedge cluster, through `kedge agent` or straight from its nodes."""
 
-from ._client import Change, Client, Derivation, Listing, Secret
+from ._client import Change, Client, Derivation, Listing, Secret, Secrets
 from ._errors import (
     Conflict,
     Forbidden,
@@ -26,6 +26,7 @@ __all__ = [
     "OutcomeUnknown",
     "QuotaExceeded",
     "Secret",
+    "Secrets",
     "TooOld",
     "Unavailable",
 ]

@@ -46,6 +46,15 @@ class Listing:
 
 
 @dataclass(frozen=True)
+class Secrets:
+    """In name order. A watch after `version` misses no later change."""
+
+    secrets: dict[str, Secret]
+    missing: list[str]
+    version: int
+
+
+@dataclass(frozen=True)
 class Change:
     name: str
     version: int
@@ -145,6 +154,25 @@ class Client:
             "GET", _secret(name) + _query(version=version)
         )
         return Secret(value, int(response.headers["ETag"].strip('"')))
+
+    def read(self, names: Iterable[str] = (), *, prefix: str | None = None) -> Secrets:
+        """The secrets with these names or this prefix.
+
+        Up to 1,000 of them and 1 MiB of values take one round trip, and are all as of one moment.
+        """
+        if isinstance(names, str):
+            raise Invalid("give a list of names, or use `get` for one")
+        request = {"names": [*names], "prefixes": [] if prefix is None else [prefix]}
+        page = self._json("POST", "/v1/read", request)
+        read = Secrets({}, [], page["version"])
+        while True:
+            for secret in page["secrets"]:
+                value = base64.b64decode(secret["value"])
+                read.secrets[secret["name"]] = Secret(value, secret["version"])
+            read.missing.extend(page["missing"])
+            if page["next"] is None:
+                return read
+            page = self._json("POST", "/v1/read", {**request, "after": page["next"]})
 
     def put(
         self,

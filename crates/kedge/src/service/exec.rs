@@ -11,15 +11,17 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::{ArgGroup, Args};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use kedge_client::{Client, Code, Error};
-use kedge_core::limits;
+use futures_util::future::try_join_all;
+use kedge_client::{Client, Code, Error, Selection};
+use kedge_core::{limits, revise::COPIES_FOLDER};
 use serde_json::value::RawValue;
 
 use super::invalid;
 use crate::exit;
 
-const FETCHES_AT_ONCE: usize = 256;
+/// By name.
+type Values = BTreeMap<String, Vec<u8>>;
+
 #[derive(Args)]
 #[command(group = ArgGroup::new("variables").required(true).multiple(true))]
 pub struct Exec {
@@ -27,8 +29,8 @@ pub struct Exec {
     #[arg(long, value_name = "VAR=NAME", group = "variables", value_parser = parse_assignment)]
     secret: Vec<(String, String)>,
     /// Set VAR to one field of a JSON secret, such as one from Vault
-    #[arg(long, value_name = "VAR=NAME#FIELD", group = "variables", value_parser = parse_assignment)]
-    field: Vec<(String, String)>,
+    #[arg(long, value_name = "VAR=NAME#FIELD", group = "variables", value_parser = parse_field)]
+    field: Vec<(String, String, String)>,
     /// Set VAR to the 32-byte key of PATH, in base64
     #[arg(long, value_name = "VAR=PATH", group = "variables", value_parser = parse_assignment)]
     derive: Vec<(String, String)>,
@@ -46,23 +48,10 @@ pub struct Exec {
     command: Vec<OsString>,
 }
 
-enum Source {
-    Secret(String),
-    Field(String, String),
-    Derive(String),
-}
-
 impl Exec {
     pub async fn run(self, client: &Client, json: bool) -> Result<ExitCode> {
-        let sources = self.sources(client).await?;
-        let fetches = stream::iter(&sources).map(|(variable, source)| async move {
-            let value = source.fetch(client).await;
-            anyhow::Ok((
-                variable,
-                value.with_context(|| format!("cannot set {variable}"))?,
-            ))
-        });
-        let variables: Vec<_> = fetches.buffered(FETCHES_AT_ONCE).try_collect().await?;
+        let (secrets, keys) = tokio::try_join!(self.read(client), self.derive(client))?;
+        let variables = self.variables(&secrets, keys)?;
         let program = &self.command[0];
         let mut command = process::Command::new(program);
         let error = command.args(&self.command[1..]).envs(variables).exec();
@@ -75,50 +64,84 @@ impl Exec {
         }))
     }
 
-    async fn sources(&self, client: &Client) -> Result<BTreeMap<String, Source>> {
-        let mut all = Vec::new();
-        for (variable, name) in self.secret.iter().cloned() {
-            all.push((variable, Source::Secret(name)));
+    /// One request, so that secrets which belong together are of one moment.
+    async fn read(&self, client: &Client) -> Result<Values> {
+        let names = self.secret.iter().map(|(_, name)| name);
+        let selection = Selection {
+            prefixes: self.folders().collect(),
+            ..Selection::names(names.chain(self.field.iter().map(|(_, name, _)| name)))
+        };
+        if selection == Selection::default() {
+            return Ok(Values::new());
         }
-        for (variable, path) in self.derive.iter().cloned() {
-            all.push((variable, Source::Derive(path)));
+        let secrets = client.read(selection).await?.secrets.into_iter();
+        Ok(secrets.map(|it| (it.name, it.value.into())).collect())
+    }
+
+    async fn derive(&self, client: &Client) -> Result<Vec<(String, Vec<u8>)>> {
+        let keys = self.derive.iter().map(async |(variable, path)| {
+            let key = client.derive(path, "", limits::DEFAULT_KEY_LENGTH).await;
+            let key = key.with_context(|| format!("cannot set {variable}"))?;
+            Ok((variable.clone(), BASE64_STANDARD.encode(&*key).into()))
+        });
+        try_join_all(keys).await
+    }
+
+    /// So that `app` does not take in `app-staging/`.
+    fn folders(&self) -> impl Iterator<Item = String> {
+        (self.prefix.iter()).map(|prefix| match prefix.is_empty() || prefix.ends_with('/') {
+            true => prefix.clone(),
+            false => format!("{prefix}/"),
+        })
+    }
+
+    fn variables(
+        &self,
+        secrets: &Values,
+        mut all: Vec<(String, Vec<u8>)>,
+    ) -> Result<BTreeMap<String, OsString>> {
+        let cannot_set = |variable: &str| format!("cannot set {variable}");
+        let secret = |variable: &str, name: &str| {
+            let missing = || Error::new(Code::NotFound, "no secret has this name");
+            (secrets.get(name).ok_or_else(missing)).with_context(|| cannot_set(variable))
+        };
+        for (variable, name) in &self.secret {
+            all.push((variable.clone(), secret(variable, name)?.clone()));
         }
-        for (variable, target) in &self.field {
-            let split = target.rsplit_once('#');
-            let (name, field) = split.ok_or_else(|| invalid("--field takes VAR=NAME#FIELD"))?;
-            all.push((variable.clone(), Source::Field(name.into(), field.into())));
+        for (variable, name, field) in &self.field {
+            let value = field_of(secret(variable, name)?, field);
+            let value = value.with_context(|| cannot_set(variable))?;
+            all.push((variable.clone(), value.into()));
         }
-        for prefix in &self.prefix {
-            // So that `app` does not take in `app-staging/`.
-            let folder = match prefix.is_empty() || prefix.ends_with('/') {
-                true => prefix.clone(),
-                false => format!("{prefix}/"),
-            };
-            let mut secrets = client.list(&folder).await?.secrets;
-            secrets.retain(|secret| !secret.name.starts_with(kedge_agent::DELETED_FOLDER));
-            if secrets.is_empty() {
+        for folder in self.folders() {
+            let kept = secrets
+                .iter()
+                .filter(|(name, _)| !name.starts_with(COPIES_FOLDER));
+            let under = kept.filter_map(|(name, value)| Some((name.strip_prefix(&folder)?, value)));
+            if under.clone().next().is_none() {
                 let why = format!("no secret is under {folder:?}; see `kedge list`");
                 return Err(Error::new(Code::NotFound, why).into());
             }
-            for secret in secrets {
-                let rest = secret.name.strip_prefix(&folder).unwrap_or_default();
-                let variable = self.variable_for(rest);
-                all.extend(variable.map(|variable| (variable, Source::Secret(secret.name))));
-            }
+            all.extend(under.filter_map(|(rest, it)| Some((self.variable_for(rest)?, it.clone()))));
         }
-        let mut sources = BTreeMap::new();
-        for (variable, source) in all {
-            if sources.insert(variable.clone(), source).is_some() {
+        let mut variables = BTreeMap::new();
+        for (variable, value) in all {
+            if value.contains(&0) {
+                let why =
+                    "the value has a NUL byte, which no variable can hold; store it in base64";
+                return Err(invalid(why).context(cannot_set(&variable)));
+            }
+            if (variables.insert(variable.clone(), OsString::from_vec(value))).is_some() {
                 return Err(invalid(format!(
                     "two secrets would set {variable}; choose one, or rename one"
                 )));
             }
         }
-        if let Some(missing) = self.only.iter().find(|it| !sources.contains_key(*it)) {
+        if let Some(missing) = self.only.iter().find(|it| !variables.contains_key(*it)) {
             let why = format!("no secret under the prefix would set {missing}; see `kedge list`");
             return Err(Error::new(Code::NotFound, why).into());
         }
-        Ok(sources)
+        Ok(variables)
     }
 
     /// Variables choose what code runs and where traffic goes, and no list of those is complete. So
@@ -129,25 +152,6 @@ impl Exec {
             true => Some(format!("{}{name}", self.namespace)),
             false => self.only.contains(&name).then_some(name),
         }
-    }
-}
-
-impl Source {
-    async fn fetch(&self, client: &Client) -> Result<OsString> {
-        let value = match self {
-            Self::Secret(name) => client.get(name).await?.value.into(),
-            Self::Field(name, field) => field_of(&client.get(name).await?.value, field)?.into(),
-            Self::Derive(path) => {
-                let key = client.derive(path, "", limits::DEFAULT_KEY_LENGTH).await?;
-                BASE64_STANDARD.encode(&*key).into_bytes()
-            }
-        };
-        if value.contains(&0) {
-            return Err(invalid(
-                "the value has a NUL byte, which no variable can hold; store it in base64",
-            ));
-        }
-        Ok(OsString::from_vec(value))
     }
 }
 
@@ -171,4 +175,10 @@ fn parse_assignment(text: &str) -> Result<(String, String), &'static str> {
     let (variable, source) =
         (text.split_once('=')).ok_or("write the variable's name, then =, then its source")?;
     Ok((parse_variable(variable)?, source.into()))
+}
+
+fn parse_field(text: &str) -> Result<(String, String, String), &'static str> {
+    let (variable, target) = parse_assignment(text)?;
+    let (name, field) = (target.rsplit_once('#')).ok_or("--field takes VAR=NAME#FIELD")?;
+    Ok((variable, name.into(), field.into()))
 }

@@ -21,6 +21,8 @@ pub enum Command {
     Put(secrets::Put),
     /// Print a secret, byte for byte
     Get(secrets::Get),
+    /// Print many secrets, read in one round trip: each name, version and value in base64
+    Read(secrets::ReadMany),
     /// Delete a secret, and its previous value
     Delete(secrets::Delete),
     /// Print the names of secrets
@@ -42,6 +44,7 @@ impl Command {
                 Self::Derive(derive) => derive.run(&client, json).await?,
                 Self::Put(put) => put.run(&client, json).await?,
                 Self::Get(get) => get.run(&client, json).await?,
+                Self::Read(read) => read.run(&client, json).await?,
                 Self::Delete(delete) => delete.run(&client, json).await?,
                 Self::List(list) => list.run(&client, json).await?,
                 Self::Watch(watch) => watch.run(&client, json).await?,

@@ -1,11 +1,11 @@
-//! `derive`, `put`, `get`, `delete`, `list` and `watch`.
+//! `derive`, `put`, `get`, `read`, `delete`, `list` and `watch`.
 
 use std::io::{ErrorKind, IsTerminal, Read, Write as _, stdin, stdout};
 
 use anyhow::{Context, Result};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
-use kedge_client::{Action, Client, Condition, Which, Write};
+use kedge_client::{Action, Client, Code, Condition, Error, Named, Selection, Which, Write};
 use kedge_core::limits;
 use serde_json::json;
 
@@ -55,6 +55,16 @@ pub struct Get {
     /// A version number, or `previous` for the value before the last overwrite
     #[arg(long = "version", value_name = "VERSION", value_parser = parse_which)]
     which: Option<Which>,
+}
+
+#[derive(Args)]
+pub struct ReadMany {
+    /// Each must exist
+    #[arg(value_name = "NAME", required_unless_present = "prefix")]
+    names: Vec<String>,
+    /// Also every secret whose name starts with this
+    #[arg(long)]
+    prefix: Vec<String>,
 }
 
 #[derive(Args)]
@@ -139,6 +149,31 @@ impl Get {
         }
         let value = BASE64_STANDARD.encode(&secret.value);
         print_line(json!({"name": self.name, "version": secret.version, "value": value}))
+    }
+}
+
+impl ReadMany {
+    pub async fn run(self, client: &Client, json: bool) -> Result<()> {
+        let selection = Selection {
+            prefixes: self.prefix,
+            ..Selection::names(self.names)
+        };
+        let read = client.read(selection).await?;
+        if let Some(name) = read.missing.first() {
+            let why = format!("no secret has the name {name:?}; see `kedge list`");
+            return Err(Error::new(Code::NotFound, why).into());
+        }
+        let (secrets, base64) = (read.secrets.iter(), |it: &Named| {
+            BASE64_STANDARD.encode(&it.value)
+        });
+        if json {
+            let described =
+                |it: &Named| json!({"name": it.name, "version": it.version, "value": base64(it)});
+            let secrets: Vec<_> = secrets.map(described).collect();
+            return print_line(json!({"secrets": secrets, "version": read.version}));
+        }
+        let lines = secrets.map(|it| format!("{}\t{}\t{}\n", it.name, it.version, base64(it)));
+        report::print(lines.collect::<String>().as_bytes())
     }
 }
 

@@ -111,6 +111,7 @@ fn each_documented_operation_takes_each_of_its_query_parameters() {
             let body = match operation["operationId"].as_str().unwrap() {
                 "derive" => r#"{"path": "a", "context": "b", "length": 16, "generation": 0}"#,
                 "deriveBatch" => r#"{"requests": [{"path": "a"}]}"#,
+                "readSecrets" => r#"{"names": ["it", "no"], "prefixes": ["i"], "after": "a"}"#,
                 _ => "",
             };
             if path == "/v1/watch" {
@@ -128,5 +129,5 @@ fn each_documented_operation_takes_each_of_its_query_parameters() {
             operations += 1;
         }
     }
-    assert_eq!(operations, 8);
+    assert_eq!(operations, 9);
 }

@@ -10,6 +10,7 @@ use kedge_core::{
     limits,
     policy::Caller,
     query::{Found, Query},
+    revise::is_hidden,
 };
 use kedge_node::Permit;
 
@@ -70,7 +71,17 @@ impl Client {
         let ticket = self.confirm_read(1, call).await?;
         turns::pause().await;
         let ask = |query: &Query, permit: &Permit, caller: &Caller| permit.query(caller, query);
-        let found = self.read(&ticket, query, ask, Found::weight, call).await;
+        let mut found = self.read(&ticket, query, ask, Found::weight, call).await;
+        if let (Query::Secrets(asked), Ok(Found::Secrets(page))) = (query, &mut found) {
+            // Only now is their number known. An app that it puts over its rate waits for its next read.
+            let rest = (page.secrets.len() + page.missing.len()).saturating_sub(1);
+            self.app.account.owe(Rate::Reads, rest);
+            let hidden = (page.secrets).extract_if(.., |it| is_hidden(&it.name, &self.caller));
+            let named = hidden
+                .map(|it| it.name)
+                .filter(|it| asked.names.contains(it));
+            page.missing.extend(named);
+        }
         match (query, &found) {
             (Query::History { name, .. }, Ok(Found::History(Some(history)))) => {
                 let given = history.revisions.iter().filter(|it| it.value.is_some());
@@ -82,6 +93,23 @@ impl Client {
             (Query::History { name, .. }, other) => {
                 let error = other.as_ref().err();
                 self.record_get(name, Err(error.map_or(Code::NotFound, |it| it.code)));
+            }
+            (Query::Secrets(selection), Ok(Found::Secrets(page))) => {
+                (selection.prefixes.iter()).for_each(|prefix| self.record(Event::List { prefix }));
+                (page.secrets.iter()).for_each(|it| self.record_get(&it.name, Ok(it.version)));
+                (page.missing.iter()).for_each(|name| self.record_get(name, Err(Code::NotFound)));
+            }
+            (
+                Query::Secrets(_),
+                Err(Error {
+                    code: Code::Forbidden,
+                    message,
+                }),
+            ) => {
+                self.record(Event::Denied {
+                    request: "read",
+                    why: message,
+                });
             }
             (Query::Names { prefix, .. }, Ok(_)) => self.record(Event::List { prefix }),
             _ => {}
