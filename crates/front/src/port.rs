@@ -3,7 +3,11 @@
 use std::{io, num::NonZeroUsize, path::PathBuf, sync::Arc, thread, time::Duration};
 
 use kedge_api::listen;
-use kedge_core::{limits::DEADLINE, log::Block, trust::TrustRoot};
+use kedge_core::{
+    limits::DEADLINE,
+    log::{Block, Header},
+    trust::TrustRoot,
+};
 use kedge_node::{Gate, Reply, Request};
 use kedge_service::{Lane, MAX_LANES, Order, Service, turns};
 use prometheus_client::registry::Registry;
@@ -104,6 +108,10 @@ impl Front {
 
     pub fn applied(&self, block: &Block) {
         self.service.applied(block);
+    }
+
+    pub fn skipped(&self, header: &Header) {
+        self.service.skipped(header);
     }
 
     /// Why clients should go elsewhere, if they should.

@@ -8,7 +8,7 @@ use kedge_core::{
     crypto::{SecretKey, UnsealKey},
     error::Error,
     ids::{Hash, IncarnationId, NodeId, Nonce},
-    log::Block,
+    log::{Block, Header},
     policy::Caller,
     session::{ToNode, ToRegistry},
     status::Refusal,
@@ -89,8 +89,10 @@ pub enum Output {
     /// Close the links to this process, and drop what is queued for it.
     Disconnect(IncarnationId),
     Reply(Reply),
-    /// An anchored block that readers now see. After a state copy, it does not follow the last one.
+    /// An anchored block that readers now see.
     Applied(Block),
+    /// The state is now that after this block, from the disk or by a copy, and not by applying it.
+    Skipped(Header),
     /// Let the messages so far leave before polling again, since long work follows.
     Flush,
     Stopped,

@@ -6,6 +6,7 @@ use kedge_core::{
     crypto::SecretKey,
     format::Format,
     ids::{Hash, IncarnationId, NodeId, Nonce},
+    log::ERA_SHIFT,
     session::{
         Confirm, Confirmed, FOLLOW_FOR, Fenced, Links, Reach, Registration, Stamp, ToNode,
         ToRegistry,
@@ -173,7 +174,16 @@ impl Registry {
 
     fn links(&mut self, from: IncarnationId, links: Links) {
         let seat = self.census.seated[&from].seat;
-        if let Some(seats) = self.census.graph.majority().filter(|it| it.contains(seat)) {
+        // † A recovery may have resumed from a block that only one disk has.
+        let state = self.state();
+        let is_era_stored =
+            (state.stored_version).is_some_and(|it| it >> ERA_SHIFT == state.view.era.into());
+        if let Some(seats) = self
+            .census
+            .graph
+            .majority()
+            .filter(|it| is_era_stored && it.contains(seat))
+        {
             let (id, seats) = (links.id, seats.clone());
             self.tell(from, ToNode::Reach(Reach { id, seats }));
         }

@@ -9,7 +9,7 @@ use kedge_core::{
     error::{Code, Error},
     frames::Change,
     ids::{AppId, Hash},
-    log::{Block, ERA_SHIFT, Effect},
+    log::{Block, ERA_SHIFT, Effect, Header},
 };
 use parking_lot::RwLock;
 use tokio::sync::watch;
@@ -72,6 +72,17 @@ impl History {
             recent.push(effect.key().app, change);
         }
         recent.trim();
+    }
+
+    /// The changes up to this block are unknown.
+    pub fn skip_to(&self, header: &Header) {
+        let mut recent = self.0.write();
+        (recent.head, recent.floor, recent.through) =
+            (Some(header.head().hash), header.version, header.version);
+        recent
+            .apps
+            .values()
+            .for_each(|app| _ = app.changed.send(()));
     }
 
     pub fn subscribe(&self, app: AppId) -> watch::Receiver<()> {

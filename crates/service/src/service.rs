@@ -12,7 +12,11 @@ use std::{
 };
 
 use kedge_audit::{Room, Trail};
-use kedge_core::{ids::AppName, log::Block, status::Refusal};
+use kedge_core::{
+    ids::AppName,
+    log::{Block, Header},
+    status::Refusal,
+};
 use kedge_node::{Gate, Reply, Request};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -92,6 +96,10 @@ impl Service {
 
     pub fn reply(&self, reply: Reply) {
         self.mailboxes[rounds::lane_of(&reply)].deliver(reply);
+    }
+
+    pub fn skipped(&self, header: &Header) {
+        self.history.skip_to(header);
     }
 
     pub fn applied(&self, block: &Block) {

@@ -13,7 +13,7 @@ use strum::VariantArray;
 
 use crate::{
     clients::{Kind, Load, Served},
-    disasters::{copy_disks, restart_from},
+    disasters::{copy_disks, order_recovery, restart_from},
     oracle::{Checked, require},
     progress::{PATIENCE, PROBE_CLIENT},
     world::{
@@ -257,6 +257,26 @@ fn a_connected_majority_of_9_nodes_goes_on() -> Checked {
 #[test]
 fn a_connected_majority_of_60_nodes_goes_on() -> Checked {
     a_connected_majority_goes_on(60, 0..9)
+}
+
+#[test]
+fn after_a_recovery_nobody_serves_until_a_majority_has_stored_a_block() -> Checked {
+    let mut world = settled(5, 0)?;
+    world
+        .nodes()
+        .skip(1)
+        .for_each(|it| world.machines[it].disk.set_full(true));
+    order_recovery(&mut world, false);
+    while world.oracle.view().is_some_and(|view| view.era == 0) {
+        world.run_for(STEP)?;
+        assert!(world.now < 2 * PATIENCE);
+    }
+    world.run_for(5 * SECOND)?;
+    assert!(!world.nodes().any(|it| world.derives(it)));
+    world
+        .nodes()
+        .for_each(|it| world.machines[it].disk.set_full(false));
+    world.demand_progress(PATIENCE)
 }
 
 /// The others answer, but can store nothing. Full disks keep them from catching up.

@@ -61,6 +61,8 @@ pub struct Node {
     opening: Opening,
     ledger: Option<Ledger>,
     disks: Disks,
+    /// The last head that the outputs have told of.
+    shown: Option<Head>,
     receipts: Receipts,
     fetcher: Fetcher,
     source: Source,
@@ -100,6 +102,7 @@ impl Node {
             secret: None,
             opening: Opening::NotYet,
             ledger: None,
+            shown: None,
             disks: Disks::default(),
             receipts: Receipts::default(),
             fetcher: Fetcher::default(),
@@ -365,7 +368,18 @@ impl Node {
     }
 
     fn apply(&mut self) {
+        // † A node may serve before any block follows, and a watch must not take that for no change.
+        if let Some(ledger) = self
+            .ledger
+            .as_ref()
+            .filter(|it| self.shown != Some(it.applied()))
+        {
+            self.shown = Some(ledger.applied());
+            let header = ledger.store.applied().clone();
+            self.cx.outputs.push_back(Output::Skipped(header));
+        }
         for block in self.ledger.as_mut().map(Ledger::apply).unwrap_or_default() {
+            self.shown = Some(block.head());
             self.cx.outputs.push_back(Output::Applied(block.clone()));
             self.forwards.on_applied(&block, &mut self.cx);
             self.role.step_down_if(|term| term != block.header().term);

@@ -21,8 +21,8 @@ const PERIOD: Duration = Duration::from_millis(300);
 const CALM_PERIOD: Duration = Duration::from_secs(20);
 /// The registry joins links that are up to this old.
 const REACH_LAG: Duration = Duration::from_secs(2);
-/// A peer's proof is at most this old when it is made.
-const PEER_LAG: Duration = Duration::from_secs(1);
+/// A peer tells of no anchor older than this.
+const ANCHOR_LAG: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(super) struct Reaching {
@@ -134,7 +134,8 @@ impl Node {
         if self.is_company() {
             let pong = Message::Pong {
                 id,
-                anchors: self.published.company.anchors,
+                anchors: (self.published.company)
+                    .anchors_since(self.cx.now.saturating_sub(ANCHOR_LAG)),
                 detours: self.relay.fostering.offer(from, wants_news, &mut self.cx),
             };
             self.cx.send_to(&from, pong);
@@ -150,7 +151,7 @@ impl Node {
     ) {
         let asked_at = Duration::from_micros(id);
         if let Some(at) = self.relay.contacts.on_answer(&from, asked_at, anchors) {
-            self.published.company.prove(at.saturating_sub(PEER_LAG));
+            self.published.company.prove(at.saturating_sub(ANCHOR_LAG));
         }
         if self.role.sequencer().is_none()
             && self.relay.fostering.on_offer(from, detours, self.cx.now)

@@ -122,6 +122,7 @@ impl Outlets {
             Output::Certificate(der) => self.front.certificate(der),
             Output::Disconnect(peer) => self.network.close(peer),
             Output::Reply(reply) => self.front.reply(reply),
+            Output::Skipped(header) => self.front.skipped(&header),
             Output::Applied(block) => self.front.applied(&block),
             Output::Flush | Output::Stopped => {}
         }

@@ -210,6 +210,7 @@ impl World {
                 self.processes[pid].history().apply(&block);
                 self.see_applied(pid, &block)?;
             }
+            Output::Skipped(header) => self.processes[pid].history().skip_to(&header),
             Output::Flush => {}
             Output::Stopped => self.end(pid, Ending::Kill),
             // A host can hold back what is already queued, so closing a link may not matter.

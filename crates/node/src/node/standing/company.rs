@@ -26,8 +26,8 @@ pub(crate) struct Company {
     proven_at: Option<Duration>,
     /// Rises with each proof, even while the clock stands still.
     pub proofs: u64,
-    /// Those of them that this node has made itself, of an anchor.
-    pub anchors: u64,
+    /// Those of them that this node has made itself, of an anchor, and the time of the last.
+    anchors: (u64, Duration),
 }
 
 impl Company {
@@ -55,7 +55,7 @@ impl Company {
             && fed_term >= term
         {
             (self.anchor, self.fed) = (None, None);
-            self.anchors += 1;
+            self.anchors = (self.anchors.0 + 1, stored_at.min(fed_at));
             self.prove(stored_at.min(fed_at));
         }
     }
@@ -63,6 +63,12 @@ impl Company {
     pub fn prove(&mut self, at: Duration) {
         self.proven_at = self.proven_at.max(Some(at));
         self.proofs += 1;
+    }
+
+    /// How many anchors this node has seen, or 0 if the last is from before `since`.
+    pub fn anchors_since(&self, since: Duration) -> u64 {
+        let (count, at) = self.anchors;
+        if at >= since { count } else { 0 }
     }
 
     pub fn is_proven(&self, cx: &mut Context) -> bool {
