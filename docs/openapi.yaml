@@ -108,7 +108,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/Prefix"}
         - {name: after, in: query, description: The last page's `next`, schema: {type: string}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 20000, default: 1000}}
       responses:
         "200":
           description: One page

@@ -165,11 +165,11 @@ fn delete(name: &str, head: &Parts) -> Result<Route, Error> {
 
 fn list(query: Option<&str>) -> Result<Route, Error> {
     let [prefix, after, limit] = decode_query(query, ["prefix", "after", "limit"])?.map(given);
-    let most = limits::MAX_PAGE as u32;
+    let (usual, most) = (limits::MAX_PAGE as u32, limits::MAX_LONG_PAGE as u32);
     let prefix = prefix.unwrap_or_default();
     limits::check_name_part(&prefix)?;
     limits::check_name_part(after.as_deref().unwrap_or_default())?;
-    let limit = limit.map_or(Ok(most), |limit| count("limit", &limit, most))?;
+    let limit = limit.map_or(Ok(usual), |limit| count("limit", &limit, most))?;
     Ok(Route::List {
         prefix,
         after,

@@ -194,7 +194,7 @@ impl Client {
     pub async fn list(&self, prefix: &str) -> Result<Listing, Error> {
         let mut all = self.list_page(prefix, None, limits::MAX_PAGE).await?;
         while let Some(after) = all.next.take() {
-            let page = self.list_page(prefix, Some(&after), limits::MAX_PAGE);
+            let page = self.list_page(prefix, Some(&after), limits::MAX_LONG_PAGE);
             let Listing { secrets, next, .. } = page.await?;
             all.secrets.extend(secrets);
             all.next = next;
@@ -210,9 +210,7 @@ impl Client {
     ) -> Result<Listing, Error> {
         limits::check_name_part(prefix)?;
         after.map(limits::check_name_part).transpose()?;
-        if !(1..=limits::MAX_PAGE).contains(&limit) {
-            return Err(Error::new(Code::Invalid, "a page's limit is 1 to 1,000"));
-        }
+        limits::check_page_limit(limit)?;
         let list = Operation::List {
             prefix: prefix.into(),
             after: after.map(Into::into),

@@ -11,7 +11,17 @@ pub const MAX_CONTEXT_BYTES: usize = 1024;
 pub const KEY_LENGTHS: std::ops::RangeInclusive<usize> = 16..=1024;
 pub const DEFAULT_KEY_LENGTH: usize = 32;
 pub const MAX_BATCH: usize = 1000;
+/// The names that are read at one moment, and a page's usual size.
 pub const MAX_PAGE: usize = 1000;
+/// Each page costs a round trip between regions, so a long listing asks for more.
+pub const MAX_LONG_PAGE: usize = 20 * MAX_PAGE;
+
+pub fn check_page_limit(limit: usize) -> Result<(), Error> {
+    match (1..=MAX_LONG_PAGE).contains(&limit) {
+        true => Ok(()),
+        false => Err(Error::new(Code::Invalid, "a page's limit is 1 to 20,000")),
+    }
+}
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
 /// How long a request may wait, in all. It leaves room to send the error within the published 5 s.
 pub const DEADLINE: Duration = Duration::from_millis(4500);

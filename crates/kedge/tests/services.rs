@@ -493,3 +493,22 @@ fn import_shows_no_proxy_a_vault_token() {
         vault.accept().is_ok()
     });
 }
+
+#[test]
+fn a_long_listing_has_every_name_once_however_long_the_names_are() {
+    let cluster = Cluster::start();
+    for (folder, width) in [("short", 5), ("long", 490)] {
+        let names: Vec<_> = (0..4500)
+            .map(|it| format!("{folder}/{it:0width$}"))
+            .collect();
+        let source: serde_json::Map<_, _> =
+            names.iter().map(|it| (it.clone(), json!("x"))).collect();
+        demo(&cluster, &["import", "-"], &json!(source).to_string()).ok();
+        assert!(
+            demo(&cluster, &["list", folder], "")
+                .ok()
+                .lines()
+                .eq(&names)
+        );
+    }
+}

@@ -18,6 +18,7 @@ from ._tls import FilePath, tls_context
 from ._transport import SOCKET_TIMEOUT, Dialer, Transport, UnixConnection
 
 _MAX_BATCH = 1000
+_LONG_PAGE = 20_000
 
 
 @dataclass(frozen=True)
@@ -213,7 +214,7 @@ class Client:
             page = self._json(
                 "GET",
                 "/v1/secrets"
-                + _query(prefix=prefix, after=page["next"], limit=_MAX_BATCH),
+                + _query(prefix=prefix, after=page["next"], limit=_LONG_PAGE),
             )
 
     def watch(

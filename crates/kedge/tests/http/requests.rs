@@ -55,7 +55,7 @@ fn each_bad_request_gets_its_error_and_changes_nothing() {
         ("DELETE", "/v1/secrets/kept?version=1"),
         ("GET", "/v1/secrets/kept?version=-1"),
         ("GET", "/v1/secrets?limit=0"),
-        ("GET", "/v1/secrets?limit=1001"),
+        ("GET", "/v1/secrets?limit=20001"),
         ("GET", "/v1/watch?after=now"),
         ("GET", "/v1/watch?after=9007199254740991"),
     ];

@@ -25,6 +25,9 @@ use crate::{
 
 /// So many names in a page count as one read.
 const NAMES_A_READ: usize = 100;
+/// A page ends with the part that passes this, so it is about as large as 1,000 of the longest names.
+const LONG_PAGE_BYTES: usize = 512 << 10;
+const ENTRY_BYTES: usize = 10;
 
 impl Client {
     pub async fn get(&self, name: &str, which: Which, call: Call) -> Result<(u64, Bytes), Error> {
@@ -49,21 +52,44 @@ impl Client {
         limits::check_name_part(prefix)?;
         limits::check_name_part(after.unwrap_or_default())?;
         let limit = limit as usize;
-        if !(1..=limits::MAX_PAGE).contains(&limit) {
-            return Err(Error::new(Code::Invalid, "a page holds 1 to 1,000 names"));
+        limits::check_page_limit(limit)?;
+        let reads = |names: usize| names.min(limits::MAX_PAGE).div_ceil(NAMES_A_READ);
+        let ticket = self.confirm_read(reads(limit), call).await?;
+        let (mut secrets, mut bytes, mut version) = (Vec::new(), 0, None);
+        let mut next = after.map(String::from);
+        loop {
+            turns::pause().await;
+            let (permit, room) = (ticket.permit().await?, limit - secrets.len());
+            let part = room.min(limits::MAX_PAGE);
+            let part = permit.list(&self.caller, prefix, next.as_deref(), part)?;
+            let version = *version.get_or_insert(part.version);
+            let parts_bytes = part
+                .secrets
+                .iter()
+                .map(|(name, _)| name.len() + ENTRY_BYTES);
+            bytes += parts_bytes.sum::<usize>();
+            let listed = |(name, version)| Listed { name, version };
+            secrets.extend(part.secrets.into_iter().map(listed));
+            next = part.next;
+            let is_full = secrets.len() == limit || bytes > LONG_PAGE_BYTES;
+            // A part that is not full has passed as many hidden names as one turn allows.
+            let is_short = limit - secrets.len() + limits::MAX_PAGE > room;
+            let charge = || {
+                (self.app.account).spend(
+                    Rate::Reads,
+                    reads(limit - secrets.len()),
+                    Step::current().began,
+                )
+            };
+            if next.is_none() || is_full || is_short || charge().is_err() {
+                self.record(Event::List { prefix });
+                return Ok(Page {
+                    secrets,
+                    next,
+                    version,
+                });
+            }
         }
-        let ticket = self
-            .confirm_read(limit.div_ceil(NAMES_A_READ), call)
-            .await?;
-        turns::pause().await;
-        let page = (ticket.permit().await?).list(&self.caller, prefix, after, limit)?;
-        self.record(Event::List { prefix });
-        let listed = |(name, version)| Listed { name, version };
-        Ok(Page {
-            secrets: page.secrets.into_iter().map(listed).collect(),
-            next: page.next,
-            version: page.version,
-        })
     }
 
     pub async fn query(&self, query: &Query, call: Call) -> Result<Found, Error> {
