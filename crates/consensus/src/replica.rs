@@ -184,6 +184,14 @@ impl<M: StateMachine> Replica<M> {
         self.cx.retiring = true;
     }
 
+    /// A process can now be sent to. Only a hint, which saves waiting for the next ping.
+    pub fn linked(&mut self, now: Duration, peer: Peer) {
+        self.cx.clock.read(now);
+        if peer.slot != self.cx.me.slot {
+            self.cx.send(peer, self.ping());
+        }
+    }
+
     /// The last link to a process has broken. Only a hint.
     pub fn unlinked(&mut self, peer: Peer) {
         if let Some(group) = &mut self.group
@@ -280,10 +288,7 @@ impl<M: StateMachine> Replica<M> {
         if now >= self.ping_at {
             self.ping_at = now + PING_INTERVAL;
             self.cx.peers.forget_silent(now);
-            self.cx.broadcast(&Body::Ping {
-                sent: now,
-                frozen: self.cx.clock.is_frozen(),
-            });
+            self.cx.broadcast(&self.ping());
         }
         if now >= self.probe_at {
             self.probe_at = now + PROBE_INTERVAL;
@@ -446,7 +451,7 @@ impl<M: StateMachine> Replica<M> {
                 if let Some(group) = &mut self.group {
                     self.id = voter;
                     if coordinator == self.cx.me {
-                        group.campaign_soon();
+                        group.lead_first_term();
                     }
                 }
             }
@@ -459,6 +464,13 @@ impl<M: StateMachine> Replica<M> {
             group.leave(&mut self.cx);
         }
         self.id = fresh_id(self.cx.me.slot, &mut self.cx.rng);
+    }
+
+    fn ping(&self) -> Body {
+        Body::Ping {
+            sent: self.cx.now(),
+            frozen: self.cx.clock.is_frozen(),
+        }
     }
 
     fn report(&self) -> Report {

@@ -183,7 +183,16 @@ impl Registry {
             (Body::Hello(hello), _) => {
                 let policy = &self.group.machine().view.policy;
                 match self.fellows.greet(from, *hello, &self.trust, policy) {
-                    Ok(true) => self.greet(from),
+                    Ok(true) => {
+                        self.greet(from);
+                        if let Some(&Fellow { slot, .. }) = self.fellows.get(&from) {
+                            let peer = kedge_consensus::Peer {
+                                slot,
+                                incarnation: from.0,
+                            };
+                            self.group.linked(clock.since_boot, peer);
+                        }
+                    }
                     Ok(false) => {}
                     Err(why) => tracing::warn!(process = ?from, "ignoring a replica: {why}"),
                 }

@@ -12,10 +12,9 @@ use kedge_core::{
     wire,
 };
 use kedge_net::{Badge, BootKey, Connection, Endpoint, LinkError, Role};
-use rand::seq::SliceRandom;
 
 use crate::{
-    ask::{STAGGER, ask_each},
+    ask::ask_each,
     authority::{MESSAGE_BYTES, Ruling},
     files::{self, Stored},
 };
@@ -56,24 +55,25 @@ impl Boot {
         )
     }
 
-    /// Asks the authorities, in a random order, until one attests this boot.
+    /// Asks all the authorities at once, since a far one takes three long round trips, until one attests this boot.
     pub(crate) async fn attest(
         &self,
         endpoint: &Endpoint,
         authorities: &[String],
         nonce: impl Fn() -> Nonce,
     ) -> Attestation {
-        let mut authorities = authorities.to_vec();
-        authorities.shuffle(&mut rand::rng());
         let (mut pause, mut logged) = (FIRST_RETRY, String::new());
         loop {
             let question = self.question(endpoint, nonce());
             let ask = |address: String| (address.clone(), question.clone().ask(address));
-            let why =
-                match ask_each(authorities.clone().into_iter().map(ask), STAGGER, |_| true).await {
-                    Ok(attestation) => return attestation,
-                    Err(failures) => failures.to_string(),
-                };
+            let why = match ask_each(authorities.iter().cloned().map(ask), Duration::ZERO, |_| {
+                true
+            })
+            .await
+            {
+                Ok(attestation) => return attestation,
+                Err(failures) => failures.to_string(),
+            };
             // The first tries pass in silence, because a cluster's processes start in any order.
             if pause == MAX_RETRY && why != logged {
                 tracing::warn!("no authority has attested this process, which keeps asking: {why}");

@@ -21,7 +21,7 @@ use crate::{
     surroundings::{random, uptime},
 };
 
-/// The pause after a renewal has failed at every node.
+/// From the start of a renewal that fails at every node to the next. One that timed out has waited enough.
 const RETRY: Duration = Duration::from_millis(500);
 
 pub(super) struct Leaseholder {
@@ -32,6 +32,7 @@ pub(super) struct Leaseholder {
     good: bool,
     /// `None` while a renewal is under way.
     renew_at: Option<Instant>,
+    began: Instant,
     /// That renewal's nonces. Each attempt has its own, so a late success is still a long lease.
     asked: Vec<(LinkId, Challenge)>,
     /// Why the last attempt failed.
@@ -68,6 +69,7 @@ impl Leaseholder {
             vouched: None,
             good: false,
             renew_at: Some(now),
+            began: now,
             asked: Vec::new(),
             trouble: None,
         }
@@ -118,7 +120,11 @@ impl Leaseholder {
 
     /// Whether a renewal should start now.
     pub fn begin_renewal(&mut self, now: Instant) -> bool {
-        self.renew_at.take_if(|at| *at <= now).is_some()
+        let is_due = self.renew_at.take_if(|at| *at <= now).is_some();
+        if is_due {
+            self.began = now;
+        }
+        is_due
     }
 
     pub fn retry_now(&mut self, now: Instant) {
@@ -127,7 +133,7 @@ impl Leaseholder {
 
     pub fn renewal_failed(&mut self, now: Instant) {
         self.asked.clear();
-        self.renew_at = Some(now + jittered(RETRY));
+        self.renew_at = Some(now.max(self.began + jittered(RETRY)));
     }
 
     pub fn request(&mut self, link: &mut Link) -> Request<'static> {

@@ -1,4 +1,4 @@
-//! When to campaign, and when to ignore those who do. Nothing here affects safety.
+//! When to campaign, and when to ignore those who do. Only the first term affects safety.
 
 use std::time::Duration;
 
@@ -103,8 +103,14 @@ impl Election {
 }
 
 impl Group {
-    pub fn campaign_soon(&mut self) {
-        self.election.campaign_at = Duration::ZERO;
+    /// For the coordinator of the cold start that formed this group, whose log is the chosen one.
+    ///
+    /// † Every campaign is for a later term than the group's first, so nobody else leads in that.
+    pub fn lead_first_term(&mut self) {
+        self.raft.term -= 1;
+        self.raft.become_candidate();
+        self.raft.become_leader();
+        self.raft.bcast_append();
     }
 
     /// A dead process's links close at once. If only this link broke, the others' loyalty keeps the leader.

@@ -17,7 +17,8 @@ fn a_group_starts_unattended_and_survives_a_power_cut() {
             .live()
             .into_iter()
             .for_each(|host| world.restart(host));
-        assert!(world.commit() < ms(1500));
+        let took = world.commit();
+        assert!(took < ms(800), "{took:?}");
         world.settle();
         assert_eq!(world.replica(0).machine().length, 3);
     }
