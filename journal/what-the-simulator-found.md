@@ -89,3 +89,38 @@ been rolled back, the second could have acknowledged those and lost its mark of 
 would turn a rare false alarm into a rarer silent loss. So the simulated admin now does what the message says, after 10 s, and every
 invariant still applies. I considered trusting a leader that has run since before the old term, as a rollback needs a restart. But the lost
 history may have used the same term numbers, so I left it.
+
+## Admins, time, watches and the library
+
+The faults that lost data in 0.1.0 were all outside the simulator: it had one admin who never erred, no lifetimes, no watches, and a
+client of its own. It now has those, and the rule that nothing is lost unless the threshold was told what, and agreed.
+
+For the library I weighed taking the I/O out of its driver, as the servers' protocols have it. That would have rewritten the path of every
+request. Instead its clock, its random numbers and its dial go through one small module that a thread can replace, and Tokio's paused clock
+does the rest. Runs still replay exactly.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| An expired secret was erased, with no receipt in its block. | A put erased the expired record first, and then could not be decided, since the time was too old to count a lifetime from. | A put replaces the record in its own effect. Only a delete erases. |
+| A watch's heartbeat named a version below what its client had seen, in 4 seeds of 4,000. | A copy or a recovery brings the state to the head without a block, so the history that answers watches stayed behind. That had lasted 200 ms, but nodes now also serve while no block can be made. | A watch is refused until the history has reached the confirmed head. |
+| An idempotency key was forgotten early. | Every clock was 41 days behind at genesis, and the next restart caught up. | None: a [limit](../docs/time.md#limits). A key could last by its writer's clock without bound, but then one client a day ahead would use up its app's keys. |
+| Cluster time fell in a recovery. | It had been pushed ahead, and a recovery goes no further than the admin's clock. | None. The check excuses it. |
+
+While writing the check that time never falls, I saw that a recovery from empty disks would start at time 0, and the first sequencer
+would then revive every expired secret. A recovery now keeps the time.
+
+Each rule below was removed in turn, and seeds 0 to 299 were run.
+
+| Without | Seeds that fail | As |
+|---|---:|---|
+| Expiry only hiding; erasure needing a writer's clock; revival | 202; 184; 15 | Nothing lost |
+| One admin only cutting off; the destruction's wait by the admins' clock; erasing only destroyed apps | 17; 8; 13 | Nothing lost |
+| A loss being named first | 21 | P2 |
+| A node, or a replica, remembering the genesis | 6; 1 | P5 |
+| The later word winning in a recovery | 11 | Progress |
+| Ignoring steps of the wall clock; a lifetime's slack | 27; 41 | Time, nearly all |
+| A watch telling deletes; a watch noticing a gap | 253; 155 | P2 |
+| The library keeping one id; the library admitting doubt | 91; 22 | P2 |
+
+No seed noticed the loss of three rules about time, which only scripted tests hold in place: a held-back correction, time through a
+recovery, and a write naming the end of the secret that it found.

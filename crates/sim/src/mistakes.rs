@@ -166,6 +166,9 @@ fn destroy(world: &mut World) -> Checked {
     }
     world.order_alone(Action::Destroy(app(0), Destruction::CallOff));
     world.await_orders()?;
+    if world.one_in(2) {
+        announce(world, 0)?;
+    }
     world.run_for(6 * SECOND)?;
     world.order_in_vain(confirmation(world, 0, order));
     world.await_orders()?;

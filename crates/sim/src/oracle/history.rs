@@ -8,6 +8,7 @@ use kedge_core::{
     ids::AppId,
     limits::MAX_PAGE,
     log::{Block, Effect, Head, Header},
+    session::MAX_LIFETIME_LAG_MS,
     write::{Action, Outcome, Write},
 };
 use kedge_store::Page;
@@ -41,6 +42,7 @@ pub(crate) struct History {
     pub version: u64,
     /// The latest cluster time that any node was told.
     pub latest_ms: u64,
+    may_fall: bool,
     /// By the version whose lifetime it is.
     ends: HashMap<u64, u64>,
     /// Secrets that may come back: the value, its end, and the version at which it expired.
@@ -67,6 +69,7 @@ impl Default for History {
             head,
             version: 0,
             latest_ms: 0,
+            may_fall: false,
             ends: HashMap::new(),
             expired: BTreeMap::new(),
             hidden: HashMap::new(),
@@ -132,6 +135,7 @@ impl History {
 
     /// Cluster time has gone back, so what reads have hidden may show again.
     pub fn unhide(&mut self) {
+        self.may_fall = true;
         self.hidden.clear();
     }
 
@@ -255,6 +259,13 @@ impl History {
                 let version = found.as_ref().map(|(version, _)| *version);
                 self.p2_deleted_stays_deleted(app, name, floor, version)?;
                 self.p2_hidden_stays_hidden(number, version)?;
+                let end_ms = version.and_then(|version| self.ends.get(&version));
+                require!(
+                    Time,
+                    end_ms.is_none_or(|it| it + MAX_LIFETIME_LAG_MS >= operation.time_floor_ms)
+                        || self.may_fall,
+                    "operation {number} found {name}, which ended at {end_ms:?}"
+                );
                 let logged = self.first_fit(app, name, floor, |version, value| {
                     found.as_ref().map(|it| (it.0, &it.1)) == value.map(|value| (version, value))
                 });
