@@ -289,6 +289,8 @@ pub struct Permit {
     pub(crate) gate: Arc<Gate>,
     pub(crate) read: bool,
     pub(crate) is_cached_only: bool,
+    /// The era and the height that were confirmed.
+    pub head: (u32, u64),
     /// Cluster time at the confirmed head.
     pub(crate) time_ms: u64,
     /// The confirmed epoch: the floor for a write.

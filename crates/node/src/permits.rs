@@ -110,6 +110,7 @@ impl Permits {
                 gate: cx.gate.clone(),
                 read: waiter.read,
                 epoch: cx.view.epoch,
+                head: (stamp.era, stamp.head.height),
                 time_ms: stamp.time_ms,
                 lease,
             };

@@ -10,6 +10,7 @@ use kedge_core::{
     frames::Change,
     ids::{AppId, Hash},
     log::{Block, ERA_SHIFT, Effect, Header},
+    status::Refusal,
 };
 use parking_lot::RwLock;
 use tokio::sync::watch;
@@ -27,6 +28,7 @@ pub struct History(RwLock<Recent>);
 struct Recent {
     /// `None` until the first block.
     head: Option<Hash>,
+    height: u64,
     floor: u64,
     through: u64,
     bytes: usize,
@@ -60,6 +62,7 @@ impl History {
             recent.floor = first.map_or(header.version, |first| first.saturating_sub(1));
         }
         (recent.head, recent.through) = (Some(block.head().hash), header.version);
+        recent.height = header.height;
         for effect in block.effects() {
             let Some(exists) = effect.leaves_secret() else {
                 continue;
@@ -125,9 +128,14 @@ impl History {
         Ok(found)
     }
 
-    /// Whether a block has been applied, without which nothing is known of the past.
-    pub fn has_begun(&self) -> bool {
-        self.0.read().head.is_some()
+    /// Call it once the confirmed head is applied.
+    pub fn check_current(&self, (era, height): (u32, u64)) -> Result<(), Refusal> {
+        let recent = self.0.read();
+        let reached = ((recent.through >> ERA_SHIFT) as u32, recent.height);
+        // † A boot, a copy or a recovery can bring the state to the head with no block to tell of it.
+        (reached >= (era, height))
+            .then_some(())
+            .ok_or(Refusal::CatchingUp)
     }
 }
 
@@ -216,6 +224,19 @@ mod tests {
         history.apply(&block_after(skipped.header(), &[(BUSY, "a/4")]));
         assert_eq!(versions(&history, BUSY, "a/", 3), Err(Code::TooOld));
         assert_eq!(versions(&history, BUSY, "a/", 4), Ok((vec![5], 5)));
+    }
+
+    #[test]
+    fn a_history_that_the_state_has_left_behind_answers_no_watch() {
+        let history = History::default();
+        history.apply(&block_after(&Header::genesis(), &[(BUSY, "a")]));
+        assert_eq!(history.check_current((0, 1)), Ok(()));
+        for copied_or_recovered in [(0, 2), (1, 0)] {
+            assert_eq!(
+                history.check_current(copied_or_recovered),
+                Err(Refusal::CatchingUp)
+            );
+        }
     }
 
     #[test]

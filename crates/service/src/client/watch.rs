@@ -47,11 +47,8 @@ impl Watch {
         let held = client.hold(WATCH_BYTES)?;
         let service = &client.lane.service;
         let round = client.confirm_read(1, call).await?;
-        let now = round
-            .permit()
-            .await?
-            .list(&client.caller, &prefix, None, 1)?
-            .version;
+        let permit = round.permit().await?;
+        let now = permit.list(&client.caller, &prefix, None, 1)?.version;
         let (app, after) = (
             service.gate.authorize(&client.caller)?,
             after.unwrap_or(now),
@@ -60,9 +57,7 @@ impl Watch {
             let why = format!("a watch cannot start in the future; the newest version is {now}");
             return Err(Error::new(Code::Invalid, why));
         }
-        if after < now && !service.history.has_begun() {
-            return Err(Refusal::CatchingUp.into());
-        }
+        service.history.check_current(permit.head)?;
         service.history.since(app, &prefix, after)?;
         client.record(Event::Watch { prefix: &prefix });
         Ok(Self {
@@ -91,7 +86,8 @@ impl Watch {
             if Instant::now() >= self.confirm_at {
                 self.confirm_at = Instant::now() + HEARTBEAT;
                 // † A heartbeat says that nothing was missed, which only a new confirm can show.
-                client.lane.rounds.confirm(Need::Head).permit().await?;
+                let head = client.lane.rounds.confirm(Need::Head).permit().await?.head;
+                service.history.check_current(head)?;
                 self.owes_heartbeat = true;
             }
             turns::pause().await;

@@ -7,7 +7,6 @@ use kedge_core::{
     error::{Code, Error},
     lease::nonce_leaf,
     limits::{DEFAULT_KEY_LENGTH, MAX_PAGE},
-    status::Refusal,
 };
 use kedge_node::{Keys, Permit, Reply, Request, TakenWrite};
 use kedge_store::Which;
@@ -81,10 +80,8 @@ impl World {
             Kind::List(prefix) => (permit.list(caller, prefix, None, MAX_PAGE)).map(Served::Page),
             Kind::Watch(prefix, after) => {
                 let history = self.processes[pid].history();
-                permit.list(caller, prefix, None, 1).and_then(|page| {
-                    if *after < page.version && !history.has_begun() {
-                        return Err(Refusal::CatchingUp.into());
-                    }
+                permit.list(caller, prefix, None, 1).and_then(|_| {
+                    history.check_current(permit.head)?;
                     let told = history.since(caller.app.id(), prefix, *after)?;
                     Ok(Served::Changes(told.into()))
                 })
