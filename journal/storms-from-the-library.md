@@ -79,3 +79,12 @@ A frozen region showed the same storm from the other side. Its clients were well
 home, since every node there was a new candidate. At the thaw they all ended at once: with 1,200 clients on one thread, the load itself
 fell 190 ms behind, and 1,080 derives were late. Now a client whose dials hang makes one at a time, up to 16 s apart. It may so stay abroad
 that much longer, where it is slower but on time.
+
+## What 60 machines showed
+
+| Seen | Cause, by reading the code against the records | Change |
+|---|---|---|
+| With a region cut off, 423 derives and some writes got no answer, though other regions served | A request may have four attempts open, and a client with four links at home spent them all there | After two open attempts in a region, or one for what waits on the registry, the next goes abroad |
+| 11 s into that cut, 14,400 derives were late | Every client dialled a stand-in within the same 2 s | The stand-in is spread over 8 s |
+| With 34 of 60 nodes rolled back, clients sat in the farthest region for all 40 s | A node that refuses was never given up, since it answers | A stand-in or refuge that refuses is passed over |
+| After a full restart, derives were late for 5.4 s after the nodes served | Nodes refuse while they open their stores, and each client dialled five, and then swapped them | With a lapsed lease: three links, and swaps that back off |

@@ -101,3 +101,29 @@ async fn callers_that_retry_an_overloaded_write_at_once_are_kept_from_the_nodes(
     client.put("name", "value").await.unwrap();
     until("none is held back", async || flood(1).await.is_empty()).await;
 }
+
+#[tokio::test]
+async fn a_client_whose_own_nodes_refuse_settles_on_another_at_home() {
+    let cluster = Cluster::start(&["a", "a", "a", "a", "b"]).await;
+    cluster.nodes[4].set(Mood::Far(Duration::from_millis(30)));
+    let client = cluster.client();
+    client.ready().await.unwrap();
+    let server = async || client.derive("path", "context", 16).await.unwrap().node;
+    let mut refusing = Vec::new();
+    while refusing.len() < 3 {
+        until("it is at home", async || {
+            server().await != cluster.nodes[4].entry.node
+        })
+        .await;
+        let node = server().await;
+        if node != cluster.nodes[4].entry.node {
+            cluster.node(node).set(Mood::Refusing(Code::Unavailable));
+            refusing.push(node);
+        }
+    }
+    until("it has found the last one", async || {
+        server().await != cluster.nodes[4].entry.node
+    })
+    .await;
+    assert!(!refusing.contains(&server().await));
+}

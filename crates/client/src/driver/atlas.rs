@@ -157,8 +157,18 @@ impl Atlas {
     }
 
     pub fn shun(&mut self, node: IncarnationId, now: Instant) {
+        self.shun_at_least(0, node, now);
+    }
+
+    /// For long enough that the search for a node that serves moves on.
+    pub fn pass_over(&mut self, node: IncarnationId, now: Instant) {
+        self.shun_at_least(3, node, now);
+    }
+
+    fn shun_at_least(&mut self, doublings: u32, node: IncarnationId, now: Instant) {
         let known = self.shunned.iter().position(|known| known.node == node);
         let times = known.map_or(0, |index| self.shunned.swap_remove(index).times + 1);
+        let times = times.max(doublings);
         if self.roster.0.iter().any(|entry| entry.incarnation == node) {
             let until = now + jittered(SHUN * (1 << times.min(4)));
             self.shunned.push(Shunned { node, until, times });

@@ -80,7 +80,8 @@ impl Call {
 
     /// Makes one more attempt if it can, and sets when the next is due.
     pub fn advance(&mut self, id: u64, now: Instant, pool: &mut Pool, lease: &mut Leaseholder) {
-        let (pace, open) = (self.operation.pace(), self.open().count());
+        let waiting: SmallVec<[LinkId; MAX_OPEN_ATTEMPTS]> = self.open().collect();
+        let (pace, open) = (self.operation.pace(), waiting.len());
         let untried = |link| self.attempts.iter().all(|attempt| attempt.link != link);
         self.starved = true;
         let due = if now >= self.deadline || (pace != Pace::Lease && !lease.is_good()) {
@@ -95,7 +96,7 @@ impl Call {
             && let Some(until) = pool.budget.spent_until(self.made > 1, now)
         {
             until
-        } else if let Some((link, patience)) = pool.choose(pace, now, untried) {
+        } else if let Some((link, patience)) = pool.choose(pace, now, untried, &waiting) {
             let epoch = lease.epoch();
             let request = self.operation.request(link, lease);
             link.ask(id, epoch, request, pace, now);

@@ -39,6 +39,10 @@ use crate::{Config, Credential, Error, Trust, surroundings::random};
 
 /// Bounds what a fleet costs the nodes in an outage, when every client looks for more.
 const MAX_LINKS: usize = 5;
+/// The same for a client whose lease has lapsed, which has no sign that any node serves.
+const MAX_LAPSED_LINKS: usize = 3;
+/// Before one link is given up for another. It doubles each time, until some node serves.
+const SWAP_PAUSE: Duration = Duration::from_millis(50);
 /// A node that leaves a ping unanswered for this long is taken for dead.
 const SILENCE: Duration = Duration::from_secs(3);
 /// How long a slow or refusing node rests between pings.
@@ -76,8 +80,11 @@ pub(super) struct Pool {
     last_id: LinkId,
     /// Connections that have failed since a node last answered a ping, in steps of the back-off.
     failures: u32,
-    /// Dials to the home region that have hung, since one last got through.
-    hung_at_home: u32,
+    /// Dials to the home region that have hung or found a node that refuses, since one there last served.
+    fruitless_at_home: u32,
+    /// Links given up for others, since a node last served.
+    swaps: u32,
+    swap_at: Instant,
     /// Dials that have not been polled yet.
     unpolled: bool,
     reach_at: Instant,
@@ -116,7 +123,9 @@ impl Pool {
             seeds: Seeds::new(config.seeds),
             last_id: 0,
             failures: 0,
-            hung_at_home: 0,
+            fruitless_at_home: 0,
+            swaps: 0,
+            swap_at: now,
             unpolled: false,
             reach_at: now,
             upkeep_at: now + UPKEEP_BUSY,
@@ -132,10 +141,27 @@ impl Pool {
         pace: Pace,
         now: Instant,
         untried: impl Fn(LinkId) -> bool,
+        waiting: &[LinkId],
     ) -> Option<(&mut Link, Duration)> {
         let usable = || (self.links.iter().enumerate()).filter(|(_, link)| link.can_take(pace));
         let usable = || usable().filter(|(_, link)| untried(link.id));
-        let (index, best) = usable().min_by_key(|(_, link)| link.preference(pace, now))?;
+        // A region fails as one, so its third link is a poor bet. For what waits on the registry
+        // anyway, the trip abroad is short beside a second wait at home.
+        let enough = if pace == Pace::Instant { 2 } else { 1 };
+        let is_crowded = |link: &Link| {
+            let region = |link: &Link| link.member.map(|member| member.region);
+            let alike =
+                |other: &&Link| waiting.contains(&other.id) && region(other) == region(link);
+            waiting.len() >= enough && self.links.iter().filter(alike).count() >= enough
+        };
+        let rank = |link: &Link| {
+            let is_poor_bet = link.health >= Health::Refusing || is_crowded(link);
+            (
+                is_poor_bet && !waiting.is_empty(),
+                link.preference(pace, now),
+            )
+        };
+        let (index, best) = usable().min_by_key(|(_, link)| rank(link))?;
         // Judged by its peers too: one slow node is hedged early, but a busy cluster is not.
         let peers = usable().filter(|(_, link)| link.health <= best.health);
         let usual = peers.filter_map(|(_, link)| link.usual_wait(pace)).min();
@@ -222,12 +248,18 @@ impl Pool {
             false => DIAL_PATIENCE,
         };
         self.reach_at = now + patience;
-        if self.links.len() + self.dials.len() >= MAX_LINKS {
-            self.give_up_on_one(now);
+        let has_lapsed = !leased && !self.atlas.is_blank();
+        let most = if has_lapsed {
+            MAX_LAPSED_LINKS
+        } else {
+            MAX_LINKS
+        };
+        if self.links.len() + self.dials.len() >= most && !self.give_up_on_one(has_lapsed, now) {
             return self.reach_at;
         }
         // The whole roster may have been replaced since a lease last held.
-        if !leased && (self.atlas.is_blank() || random(|rng| rng.random())) && self.dial_seed() {
+        let is_adrift = has_lapsed && (self.links.is_empty() || self.swaps > 0);
+        if (self.atlas.is_blank() || is_adrift && random(|rng| rng.random())) && self.dial_seed() {
             return self.reach_at;
         }
         match self.least_tried_region(now) {
@@ -292,7 +324,10 @@ impl Pool {
         if link.health == Health::Sound {
             self.budget.restore();
             self.atlas.forgive(link.connection.incarnation);
-            self.failures = 0;
+            (self.failures, self.swaps) = (0, 0);
+            if link.is_home() {
+                self.fruitless_at_home = 0;
+            }
         }
         self.note_distance(index);
     }
@@ -326,10 +361,7 @@ impl Pool {
                 .target
                 .is_some_and(|(_, region)| Some(region) == self.atlas.home())
             {
-                self.hung_at_home = match found {
-                    Some(_) => 0,
-                    None => self.hung_at_home + u32::from(now - dial.began > SILENCE),
-                };
+                self.fruitless_at_home += u32::from(found.is_none() && now - dial.began > SILENCE);
             }
             match result {
                 Ok(connection) => self.add_link(dial, connection, epoch, now),
@@ -395,19 +427,33 @@ impl Pool {
     }
 
     /// Makes room to try another node, slowly enough that an outage brings no storm of handshakes.
-    fn give_up_on_one(&mut self, now: Instant) {
+    fn give_up_on_one(&mut self, has_lapsed: bool, now: Instant) -> bool {
         // While new nodes are as silent as the old, the old links are the quickest way back.
-        if !self.dials.is_empty() {
-            return;
+        if !self.dials.is_empty() || now < self.swap_at {
+            return false;
         }
-        let worst = self
+        let least_age = if has_lapsed {
+            PROBATION
+        } else {
+            Duration::ZERO
+        };
+        let has_failed = |link: &&mut Link| match link.health {
+            Health::Refusing | Health::Leaving => now - link.opened >= least_age,
+            _ => now - link.opened > SILENCE,
+        };
+        let failed = self
             .links
             .iter_mut()
-            .max_by_key(|link| (link.health, link.id));
-        if let Some(link) = worst.filter(|link| now - link.opened > SILENCE) {
-            self.atlas.shun(link.connection.incarnation, now);
-            link.retire();
-        }
+            .filter(|link| link.broken.is_none())
+            .filter(has_failed);
+        let Some(link) = failed.max_by_key(|link| (link.health, link.id)) else {
+            return false;
+        };
+        self.atlas.pass_over(link.connection.incarnation, now);
+        link.retire();
+        self.swaps = self.swaps.max(if has_lapsed { 4 } else { 0 }) + 1;
+        self.swap_at = now + jittered(SWAP_PAUSE * (1 << self.swaps.min(6)));
+        true
     }
 
     fn has(&self, node: IncarnationId) -> bool {

@@ -27,6 +27,7 @@ const WARM_LINKS: usize = 2;
 
 impl Pool {
     pub fn upkeep(&mut self, now: Instant, epoch: u64, is_awaited: impl Fn(LinkId) -> bool) {
+        self.pass_over_refusers(now);
         let wanted = self.wanted(now);
         self.warm_up(&wanted, now);
         self.survey(now);
@@ -91,9 +92,12 @@ impl Pool {
     fn warm_up(&mut self, wanted: &[IncarnationId], now: Instant) {
         let missing = wanted.iter().find(|&&node| !self.has(node));
         // Dials that hang in a frozen region all end in the moment when it thaws.
-        let may_hang = self.hung_at_home > 0 && !self.dials.is_empty();
+        let may_hang = self.fruitless_at_home > 0 && !self.dials.is_empty();
         let room = self.links.len() + self.dials.len() < MAX_LINKS + 2 * WARM_LINKS && !may_hang;
-        let spread = WARM_UP_SPREAD * (1 << self.hung_at_home.min(3));
+        // A whole region's clients may be looking for a stand-in, and are served abroad meanwhile.
+        let is_stand_in = wanted.len() > WARM_LINKS && missing == wanted.last();
+        let doublings = self.fruitless_at_home + 2 * u32::from(is_stand_in);
+        let spread = WARM_UP_SPREAD * (1 << doublings.min(3));
         let Some(&node) = missing.filter(|_| room) else {
             self.warm_up_at.take_if(|_| !wanted.is_empty());
             return;
@@ -103,6 +107,26 @@ impl Pool {
         if is_urgent || *self.warm_up_at.get_or_insert_with(later) <= now {
             self.warm_up_at = None;
             self.dial_node(node);
+        }
+    }
+
+    /// While some node serves, a stand-in or a refuge that refuses is swapped for the next in line. The
+    /// best two stay, since they are the way home.
+    fn pass_over_refusers(&mut self, now: Instant) {
+        if self.links.iter().all(|link| link.health != Health::Sound) {
+            return;
+        }
+        let wanted = self.wanted(now);
+        let best = &wanted[..wanted.len().min(WARM_LINKS)];
+        for link in self.links.iter_mut().filter(|link| link.broken.is_none()) {
+            let node = link.connection.incarnation;
+            let keeps_refusing =
+                link.health == Health::Refusing && now - link.since > 2 * PROBATION;
+            if keeps_refusing && !best.contains(&node) && !link.outdated {
+                self.fruitless_at_home += u32::from(link.is_home());
+                self.atlas.pass_over(node, now);
+                link.retire();
+            }
         }
     }
 
