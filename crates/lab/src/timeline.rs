@@ -9,6 +9,8 @@ use crate::record::Micros;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Timeline {
+    /// When the first phase began, on the checking machine's clock.
+    pub start: Option<Micros>,
     /// The names of the regions that records number.
     pub regions: Vec<String>,
     pub events: Vec<Event>,

@@ -29,7 +29,7 @@ pub struct FaultSummary {
     pub write_pause_s: Option<f64>,
     /// Of the requests in its whole seconds.
     pub on_time_share: Option<f64>,
-    /// For derives, reads and writes: the p99 in those seconds, and before the first fault.
+    /// For derives, reads and writes: the p99 in those seconds, and just before the first fault.
     pub p99_ms: Vec<(&'static str, f64, f64)>,
     /// Only the kinds of request that were ever late.
     pub late: Vec<Lateness>,
@@ -54,6 +54,8 @@ const IN_FLIGHT: Micros = SECOND / 4;
 /// How long the promises let a library client derive without a majority.
 const LEASE: Micros = 8 * SECOND;
 const CALM: Micros = 2 * SECOND;
+/// Only the end of the time before the first fault is quiet: the start of a load is a shock of its own.
+const QUIET: Micros = 5 * SECOND;
 const CSV_ROWS: usize = 100_000;
 
 impl Late {
@@ -96,7 +98,9 @@ pub fn by_fault(timeline: &Timeline, waits: &Waits) -> Vec<FaultSummary> {
                     .total(|second, it| it == class && wanted(second))
                     .quantile_of_all_ms(0.99)
             };
-            let quiet = p99(&|second| second + SECOND / 2 < timeline.faults[0].from)?;
+            let quiet = p99(&|second| {
+                (1..QUIET).contains(&timeline.faults[0].from.saturating_sub(second + SECOND / 2))
+            })?;
             Some((class.name(), p99(&is_during)?, quiet))
         };
         FaultSummary {
@@ -137,7 +141,7 @@ fn lateness(class: Class, late: &[&Late], fault: &Struck, timeline: &Timeline) -
 
 /// An even sample, if there are too many.
 pub fn csv(timeline: &Timeline, waits: &Waits) -> String {
-    let start = waits.first_second().unwrap_or(0);
+    let start = timeline.start.or(waits.first_second()).unwrap_or(0);
     let mut csv =
         String::from("due_s,class,region,wait_ms,send_lag_ms,answered,starting,avoidable\n");
     let step = waits.late.len().div_ceil(CSV_ROWS).max(1);
@@ -145,7 +149,7 @@ pub fn csv(timeline: &Timeline, waits: &Waits) -> String {
         _ = writeln!(
             csv,
             "{:.3},{},{},{},{},{},{},{}",
-            seconds(late.due - start),
+            seconds(late.due.saturating_sub(start)),
             late.class.name(),
             late.region,
             late.wait / 1000,

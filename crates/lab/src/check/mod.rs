@@ -152,7 +152,7 @@ impl Checker {
 
         let violation_count = judgement.violations.len();
         judgement.violations.truncate(VIOLATIONS_SHOWN);
-        let start = waits.first_second().unwrap_or(0);
+        let start = timeline.start.or(waits.first_second()).unwrap_or(0);
         Report {
             violations: judgement.violations,
             violation_count,
@@ -189,7 +189,7 @@ impl Checker {
                 .map(|e| (seconds(e.at.saturating_sub(start)), e.what.clone()))
                 .collect(),
             servers: timeline.servers.clone(),
-            waits_csv: waits.csv(),
+            waits_csv: waits.csv(start),
             late_csv: late::csv(timeline, &waits),
         }
     }

@@ -218,8 +218,7 @@ impl Waits {
             .map(|(second, _)| second * SECOND)
     }
 
-    pub fn csv(&self) -> String {
-        let first = self.first_second().unwrap_or(0) / SECOND;
+    pub fn csv(&self, start: Micros) -> String {
         let mut csv = String::from(
             "second,class,requests,answered,on_time,p50_ms,p99_ms,max_ms,send_lag_ms,late_starting\n",
         );
@@ -233,7 +232,7 @@ impl Waits {
             _ = writeln!(
                 csv,
                 "{},{},{counts},{p50},{p99},{max},{},{}",
-                second - first,
+                *second as i64 - (start / SECOND) as i64,
                 class.name(),
                 tally.worst_lag as f64 / 1000.0,
                 tally.late_starting

@@ -165,6 +165,7 @@ impl<'a> Injector<'a> {
             }
         }
         Ok(Timeline {
+            start: Some(self.start),
             events: self.events,
             regions: self.cluster.spec.regions.clone(),
             majority_down: self.outages.majority_down,

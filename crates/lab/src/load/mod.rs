@@ -81,8 +81,9 @@ impl Load {
             .max(workload.peak_per_s() / REQUESTS_A_PROCESS)
             .max(workload.secrets as f64 / SECRETS_A_PROCESS);
         // Every machine computes the same count, so their shards fit together.
-        let processes =
-            ((needed / f64::from(share.count)).ceil() as u32).min(workload.clients / share.count);
+        let enough = (needed / f64::from(share.count)).ceil() as u32;
+        let processes = workload.load_processes.map_or(enough, Into::into);
+        let processes = processes.min(workload.clients / share.count);
         let (group, program, began) = (
             Group::new()?,
             find_program("kedge-lab")?,

@@ -6,6 +6,7 @@ mod like;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -37,6 +38,8 @@ pub struct Workload {
     /// The share of clients that use plain HTTP instead of the library.
     #[serde(default)]
     pub plain_share: f64,
+    /// On each load machine. By default, just enough for the steady load.
+    pub load_processes: Option<NonZeroU32>,
     /// Clients know only of this many key nodes, the first. By default they get seeds from among all.
     pub seed_nodes: Option<usize>,
     #[serde(default)]
@@ -102,6 +105,9 @@ pub struct Overrides {
     /// Client identities.
     #[arg(long, value_name = "N")]
     pub clients: Option<u32>,
+    /// Processes on each load machine, to keep up when all clients connect again at once.
+    #[arg(long, value_name = "N")]
+    pub load_processes: Option<NonZeroU32>,
     /// Stretch or shrink the phases, and the listed faults' times, to this length.
     #[arg(long, value_name = "S")]
     pub seconds: Option<f64>,
@@ -197,6 +203,7 @@ impl Workload {
         }
         self.secrets = overrides.secrets.unwrap_or(self.secrets);
         self.clients = overrides.clients.unwrap_or(self.clients);
+        self.load_processes = overrides.load_processes.or(self.load_processes);
         self.seed = overrides.seed.unwrap_or(self.seed);
         self.validate()?;
         Ok(self)
