@@ -14,12 +14,14 @@ use futures_util::{FutureExt as _, StreamExt as _, stream::FuturesUnordered};
 use h2::{Reason, RecvStream, SendStream, server::SendResponse};
 use http_body_util::BodyExt as _;
 use hyper::{
-    Request, StatusCode,
+    StatusCode,
     body::{Body as _, Frame, SizeHint},
     header::{CONTENT_LENGTH, DATE, HeaderValue},
+    http::request::Parts,
 };
-use kedge_api::{Body, Response, http1, listen};
-use kedge_service::{Client, Held, Order};
+use kedge_api::{Body, DeriveJson, MAX_DERIVE_BODY_BYTES, Response, http1, listen, render};
+use kedge_core::error::Error;
+use kedge_service::{Call, Client, Held, Op, Order};
 use tokio::{sync::mpsc, time::timeout};
 
 use crate::{http::Exchange, socket::STALL_TIMEOUT, tls::Stream};
@@ -28,6 +30,8 @@ pub const ALPN: &[u8] = b"h2";
 const MAX_STREAMS: u32 = 256;
 /// Input that a connection may have sent and nobody has yet read: four of the largest values.
 const WINDOW_BYTES: u32 = 256 << 10;
+/// What a stream takes while it waits, besides its body.
+const STREAM_BYTES: usize = 1 << 10;
 /// How long the rest of a body is discarded after an early answer.
 const DISCARD_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -35,6 +39,16 @@ const DISCARD_PATIENCE: Duration = Duration::from_secs(5);
 struct Received {
     stream: RecvStream,
     declared: Option<u64>,
+    /// Read, and not yet given out.
+    first: Option<Result<Bytes, h2::Error>>,
+}
+
+/// The derives that came whole in one read.
+#[derive(Default)]
+struct Arrived {
+    /// With the length of each one's body.
+    senders: Vec<(SendResponse<Unsent>, usize)>,
+    bodies: Vec<u8>,
 }
 
 /// Part of an answer, which counts in its app's memory until it has been sent.
@@ -54,53 +68,101 @@ pub async fn serve(stream: Box<Stream>, client: Arc<Client>) {
         return;
     };
     let mut leave = pin!(client.ordered(Order::Leave).fuse());
-    let mut streams = FuturesUnordered::new();
+    let (mut streams, mut derives) = (FuturesUnordered::new(), FuturesUnordered::new());
     poll_fn(|cx| {
         if leave.poll_unpin(cx).is_ready() {
             connection.graceful_shutdown();
         }
-        while let Poll::Ready(Some(())) = streams.poll_next_unpin(cx) {}
-        let waiting = streams.len();
+        advance(&mut derives, cx);
+        advance(&mut streams, cx);
+        let (waiting, mut arrived) = (streams.len(), Arrived::default());
         while let Poll::Ready(accepted) = connection.poll_accept(cx) {
             let Some(Ok((request, sender))) = accepted else {
                 return Poll::Ready(());
             };
-            streams.push(respond(&client, request, sender));
+            let (head, stream) = request.into_parts();
+            let (exchange, mut body) = (
+                Exchange::new(&client, Some(&head)),
+                Received::new(&head, stream),
+            );
+            match exchange.is_derive().then(|| body.take_whole(cx)).flatten() {
+                Some(body) => {
+                    arrived.senders.push((sender, body.len()));
+                    arrived.bodies.extend_from_slice(&body);
+                }
+                None => streams.push(respond(&client, exchange, body, sender)),
+            }
+        }
+        if !arrived.senders.is_empty() {
+            derives.push(derive_all(&client, arrived, Call::new(0)));
+            advance(&mut derives, cx);
         }
         if streams.len() > waiting {
-            while let Poll::Ready(Some(())) = streams.poll_next_unpin(cx) {}
+            advance(&mut streams, cx);
         }
         Poll::Pending
     })
     .await;
 }
 
-fn respond(
-    client: &Arc<Client>,
-    request: Request<RecvStream>,
-    mut sender: SendResponse<Unsent>,
-) -> impl Future<Output = ()> {
-    let (head, stream) = request.into_parts();
-    let declared = (head.headers.get(CONTENT_LENGTH)).and_then(|it| it.to_str().ok()?.parse().ok());
-    let (exchange, mut body) = (
-        Exchange::new(client, Some(&head)),
-        Received { stream, declared },
-    );
-    async move {
-        // One derive costs less than looking for its caller would.
-        let is_dear = !exchange.is_derive();
-        let response = tokio::select! {
-            biased;
-            _ = poll_fn(|cx| sender.poll_reset(cx)), if is_dear => return,
-            response = exchange.respond(&mut body) => response,
-        };
-        if let Ok(Some((stream, chunks))) = send(client, &mut sender, response) {
-            Box::pin(send_chunks(stream, chunks)).await;
-        } else if !body.is_end_stream() {
-            // Leaving now would reset the stream, and curl then drops the answer.
-            let discard = async { while let Some(Ok(_)) = body.frame().await {} };
-            let _ = Box::pin(timeout(DISCARD_PATIENCE, discard)).await;
+fn advance(futures: &mut FuturesUnordered<impl Future<Output = ()>>, cx: &mut Context<'_>) {
+    while let Poll::Ready(Some(())) = futures.poll_next_unpin(cx) {}
+}
+
+/// They wait as one, and share one check of the caller.
+async fn derive_all(client: &Client, Arrived { senders, bodies }: Arrived, call: Call) {
+    let answer = |sender: &mut _, answer: Result<Response, Error>| {
+        client.answered(Op::Derive, call, answer.as_ref().err());
+        let _ = send(
+            client,
+            sender,
+            answer.unwrap_or_else(|it| render::error(&it)),
+        );
+    };
+    let (count, mut rest) = (senders.len(), &bodies[..]);
+    let held = client.hold(count * STREAM_BYTES + 2 * bodies.len());
+    let (mut asked, mut waiting) = (Vec::with_capacity(count), Vec::with_capacity(count));
+    for (mut sender, length) in senders {
+        let body = rest.split_off(..length).unwrap_or_default();
+        let admitted = held.as_ref().map_err(Error::clone);
+        match admitted.and_then(|_| kedge_api::parse_derive(body)) {
+            Ok(request) => {
+                asked.push(request);
+                waiting.push(sender);
+            }
+            Err(error) => answer(&mut sender, Err(error)),
         }
+    }
+    if asked.is_empty() {
+        return;
+    }
+    let requests: Vec<_> = asked.iter().map(DeriveJson::request).collect();
+    let mut waiting = waiting.into_iter().zip(&asked);
+    let each = |key: Result<&[u8], Error>| {
+        if let Some((mut sender, request)) = waiting.next() {
+            answer(&mut sender, key.map(|key| render::key(request, key)));
+        }
+    };
+    client.derive_each(&requests, call, each).await;
+}
+
+async fn respond(
+    client: &Client,
+    exchange: Exchange<'_>,
+    mut body: Received,
+    mut sender: SendResponse<Unsent>,
+) {
+    let response = tokio::select! {
+        biased;
+        _ = poll_fn(|cx| sender.poll_reset(cx)) => return,
+        response = exchange.respond(&mut body) => response,
+    };
+    if let Ok(Some((stream, chunks))) = send(client, &mut sender, response) {
+        Box::pin(send_chunks(stream, chunks)).await;
+    } else if !body.is_end_stream() {
+        // Leaving now would reset the stream, and curl then drops the answer.
+        let discard = async { while let Some(Ok(_)) = body.frame().await {} };
+        let _ = Box::pin(timeout(DISCARD_PATIENCE, discard)).await;
     }
 }
 
@@ -161,6 +223,41 @@ async fn send_chunks(
     }
 }
 
+impl Received {
+    fn new(head: &Parts, stream: RecvStream) -> Self {
+        let declared = head.headers.get(CONTENT_LENGTH);
+        Self {
+            stream,
+            declared: declared.and_then(|it| it.to_str().ok()?.parse().ok()),
+            first: None,
+        }
+    }
+
+    /// A derive's body, if it has all come in one frame.
+    fn take_whole(&mut self, cx: &mut Context<'_>) -> Option<Bytes> {
+        let Poll::Ready(first) = self.poll_data(cx) else {
+            return None;
+        };
+        match first? {
+            Ok(body) if self.stream.is_end_stream() && body.len() <= MAX_DERIVE_BODY_BYTES => {
+                Some(body)
+            }
+            first => {
+                self.first = Some(first);
+                None
+            }
+        }
+    }
+
+    fn poll_data(&mut self, cx: &mut Context<'_>) -> Poll<Option<Result<Bytes, h2::Error>>> {
+        let data = ready!(self.stream.poll_data(cx));
+        if let Some(Ok(data)) = &data {
+            let _ = self.stream.flow_control().release_capacity(data.len());
+        }
+        Poll::Ready(data)
+    }
+}
+
 impl hyper::body::Body for Received {
     type Data = Bytes;
     type Error = h2::Error;
@@ -169,16 +266,18 @@ impl hyper::body::Body for Received {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
-        let data = ready!(self.stream.poll_data(cx));
+        let data = match self.first.take() {
+            None => ready!(self.poll_data(cx)),
+            first => first,
+        };
         if let Some(Ok(data)) = &data {
-            let _ = self.stream.flow_control().release_capacity(data.len());
             self.declared = (self.declared).map(|left| left.saturating_sub(data.len() as u64));
         }
         Poll::Ready(data.map(|data| data.map(Frame::data)))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.stream.is_end_stream()
+        self.first.is_none() && self.stream.is_end_stream()
     }
 
     fn size_hint(&self) -> SizeHint {

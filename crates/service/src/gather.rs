@@ -18,7 +18,7 @@ pub const OVERLAP: Duration = Duration::from_millis(2);
 /// A part with fewer requests waits for no others, and none wait for its successor.
 const BUSY: usize = 8;
 /// A round with this many costs each of them too little to be worth more waiting.
-const FULL: usize = 128;
+const FULL: usize = 512;
 const NEEDS: [Need; 2] = [Need::View, Need::Head];
 
 pub struct Gather(Box<[Aligned]>);
@@ -43,7 +43,7 @@ pub struct Open {
     pub nonces: Vec<Hash>,
     /// Whether an app has joined that should not wait for the rest of the lane's work.
     pub is_urgent: bool,
-    requests: usize,
+    pub requests: usize,
     since: Instant,
 }
 
@@ -78,7 +78,7 @@ impl Gather {
     pub fn leave(&self, lane: usize, now: Instant) -> Result<Vec<Request>, Instant> {
         let mut own = self.part(lane);
         own.expected_by = None;
-        let patience = own.waits_until(now);
+        let patience = own.waits_until(now, false);
         drop(own);
         if let Some(patience) = patience {
             let (mut requests, mut expected_by) = (0, None);
@@ -121,13 +121,11 @@ impl Part {
         self.open.iter().flatten().map(|open| open.requests).sum()
     }
 
-    /// When its requests should leave, if it has any. They are held while the round before is out,
-    /// and while the lane has other work.
-    pub fn due_at(&self, has_backlog: bool) -> Option<Instant> {
+    /// When its requests should leave, if it has any. They are held while the round before is out.
+    pub fn due_at(&self) -> Option<Instant> {
         let due_at = |need: Need| {
             let open = self.open[need as usize].as_ref()?;
-            let is_held =
-                (has_backlog && !open.is_urgent) || self.sent.iter().any(|sent| sent.need == need);
+            let is_held = self.sent.iter().any(|sent| sent.need == need);
             Some(match is_held {
                 true => self.sent_at[need as usize] + OVERLAP,
                 false => open.since,
@@ -136,11 +134,12 @@ impl Part {
         NEEDS.into_iter().filter_map(due_at).min()
     }
 
-    /// Until when it may wait for more requests, if it may.
-    pub fn waits_until(&self, now: Instant) -> Option<Instant> {
+    /// Until when it may wait for more requests, if it may. A lane that has work loses nothing by it.
+    pub fn waits_until(&self, now: Instant, has_work: bool) -> Option<Instant> {
         let until = self.open.iter().flatten().map(|it| it.since).min()? + OVERLAP;
         let is_urgent = self.open.iter().flatten().any(|it| it.is_urgent);
-        ((BUSY..FULL).contains(&self.requests()) && now < until && !is_urgent).then_some(until)
+        let fewest = if has_work { 1 } else { BUSY };
+        ((fewest..FULL).contains(&self.requests()) && now < until && !is_urgent).then_some(until)
     }
 
     pub fn oldest_sent(&self) -> Option<&Sent> {

@@ -35,8 +35,8 @@ use crate::{
 
 /// A token's low byte names its lane.
 pub const MAX_LANES: usize = 256;
-/// With this many requests waiting for their turn, the lane has work for longer than a round is held.
-const BACKLOG: usize = 96;
+/// Of the lane's slices. They take longer than [`OVERLAP`], so this only matters on a frozen clock.
+const MAX_GATHERING_PASSES: usize = 64;
 /// The node answers sooner, unless its thread is stuck.
 const PATIENCE: Duration = Duration::from_millis(3300);
 /// For a turn after the round. Longer than a line of small requests can get within the app's memory.
@@ -143,7 +143,12 @@ impl Rounds {
     }
 
     pub fn confirm(&self, need: Need) -> Ticket {
-        self.join(need, |_| ()).0
+        self.confirm_for(need, 1)
+    }
+
+    pub fn confirm_for(&self, need: Need, requests: usize) -> Ticket {
+        self.join(need, |round| round.requests += requests.saturating_sub(1))
+            .0
     }
 
     pub fn begin_lease(&self, nonce: Nonce) -> Leasing {
@@ -264,7 +269,10 @@ impl Courier {
             }
             // Lets every connection with input join first, for as long as more keep coming.
             let mut joined = 0;
-            while self.is_gathering(&mut joined) {
+            for _ in 0..MAX_GATHERING_PASSES {
+                if !self.is_gathering(&mut joined) {
+                    break;
+                }
                 task::yield_now().await;
                 self.handle_all(&mut inbox);
             }
@@ -299,8 +307,9 @@ impl Courier {
     fn is_gathering(&self, joined: &mut usize) -> bool {
         let (part, now) = (self.part(), Instant::now());
         let before = std::mem::replace(joined, part.requests());
-        let is_growing = || *joined > before && part.waits_until(now).is_some();
-        self.due_at(&part).is_some_and(|due| due <= now) && (before == 0 || is_growing())
+        let has_work = self.service.meters[self.lane].turns.waiting() > 0;
+        let may_grow = (has_work || *joined > before) && part.waits_until(now, has_work).is_some();
+        part.due_at().is_some_and(|due| due <= now) && (before == 0 || may_grow)
     }
 
     /// Sends a round if one is due, and fails those that are overdue. Returns when to come back.
@@ -310,7 +319,7 @@ impl Courier {
         while let Some((token, _)) = expiry().filter(|(_, at)| *at <= now) {
             self.confirmed(token, Err(Refusal::NoRegistry));
         }
-        let due = self.due_at(&self.part());
+        let due = self.part().due_at();
         match due {
             Some(due) if due > now => return Some(due),
             Some(_) => match self.service.gather.leave(self.lane, now) {
@@ -320,10 +329,6 @@ impl Courier {
             None => {}
         }
         expiry().map(|(_, at)| at)
-    }
-
-    fn due_at(&self, part: &Part) -> Option<Instant> {
-        part.due_at(self.service.meters[self.lane].turns.waiting() >= BACKLOG)
     }
 
     fn part(&self) -> MutexGuard<'_, Part> {

@@ -20,6 +20,7 @@ use crate::{
 const MAX_GRANT: usize = 64;
 /// About 40 µs of a batch, after which it may pause.
 const STRETCH_BYTES: usize = 4 << 10;
+const ANSWERS_BETWEEN_PAUSES: usize = 32;
 
 /// Leave to derive a few more keys, for requests that arrived together.
 pub struct Grant<'a> {
@@ -89,20 +90,47 @@ impl Client {
         call: Call,
     ) -> Result<Vec<u8>, Error> {
         check_batch(requests)?;
-        let ticket = self.lane.rounds.confirm(Need::View);
-        let permit = ticket.permit_by(call.deadline()).await?;
-        call.check_lease(permit.epoch)?;
-        self.admit_keys(requests.len())?;
-        let keys = permit.keys(&self.caller, requests.len())?;
+        let keys = self.confirmed(requests.len(), 1, call).await?;
         let mut out = Vec::with_capacity(Self::key_bytes(requests));
         self.derive_all(keys, requests, &mut out).await?;
         Ok(out)
+    }
+
+    /// For separate requests that arrived together. They share a confirm, but each has its own answer.
+    pub async fn derive_each(
+        &self,
+        requests: &[DeriveRequest<'_>],
+        call: Call,
+        mut answer: impl FnMut(Result<&[u8], Error>),
+    ) {
+        let (keys, mut key) = (
+            self.confirmed(requests.len(), requests.len(), call).await,
+            Vec::new(),
+        );
+        for (place, request) in requests.iter().enumerate() {
+            if place % ANSWERS_BETWEEN_PAUSES == ANSWERS_BETWEEN_PAUSES - 1 {
+                turns::pause().await;
+            }
+            key.clear();
+            let keys = keys.as_ref().map_err(Error::clone);
+            let derived = keys.and_then(|keys| keys.derive(request, &mut key));
+            self.derived.fetch_add(derived.is_ok().into(), Relaxed);
+            answer(derived.map(|()| &key[..]));
+        }
     }
 
     /// The most that the answer to these can hold.
     pub fn key_bytes(requests: &[DeriveRequest<'_>]) -> usize {
         let length = |request: &DeriveRequest<'_>| request.length.min(*limits::KEY_LENGTHS.end());
         requests.iter().map(length).sum()
+    }
+
+    async fn confirmed(&self, keys: usize, requests: usize, call: Call) -> Result<Keys<'_>, Error> {
+        let ticket = self.lane.rounds.confirm_for(Need::View, requests);
+        let permit = ticket.permit_by(call.deadline()).await?;
+        call.check_lease(permit.epoch)?;
+        self.admit_keys(keys)?;
+        permit.keys(&self.caller, keys)
     }
 
     async fn derive_all(
