@@ -159,7 +159,6 @@ impl Player<'_> {
         load.iter_mut().try_for_each(Load::wait)?;
         seat.meet()?;
         let mut timeline = injector.finish()?;
-        timeline.windows = workload.windows(start);
         seat.meet()?;
         load.iter_mut()
             .for_each(|load| run::read_back(load, &mut timeline));
@@ -169,6 +168,7 @@ impl Player<'_> {
         timeline
             .times_mut()
             .for_each(|time| *time = offsets.to_common(*time));
+        (timeline.start, timeline.windows) = (Some(common_start), workload.windows(common_start));
         fs::write(results.join(TIMELINE), serde_json::to_vec(&timeline)?)?;
         fs::write(results.join(clock::FILE), serde_json::to_vec(&offsets)?)?;
         for id in cluster.here(&cluster.servers()) {
