@@ -4,18 +4,20 @@ use std::{fmt, sync::Arc};
 
 use kedge_core::{
     crypto::SecretKey,
-    ids::IncarnationId,
     log::{Block, DigestKey},
 };
 use kedge_store::{
-    CopyReply, CopyRequest, Disk, DiskError, Maintained, MaintenanceJob, ReadError, Reader, Store,
-    SyncDone, SyncJob, Tuning, read_sealed,
+    Disk, DiskError, Maintained, MaintenanceJob, Store, SyncDone, SyncJob, Tuning, read_sealed,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
 
-use crate::{aside::Tidying, kept_file};
+use crate::{
+    aside::Tidying,
+    catch_up::{Outcome, Task},
+    kept_file,
+};
 
 pub struct Job(pub(crate) Work);
 
@@ -43,12 +45,7 @@ pub(crate) enum Work {
     Sync(SyncJob),
     Maintain(MaintenanceJob),
     Tidy(Tidying),
-    Piece {
-        reader: Reader,
-        request: CopyRequest,
-        asker: IncarnationId,
-        id: u64,
-    },
+    CatchUp(Task),
 }
 
 pub(crate) enum Finished {
@@ -60,11 +57,7 @@ pub(crate) enum Finished {
     Synced(SyncDone),
     Maintained(Maintained),
     Tidied,
-    Piece {
-        asker: IncarnationId,
-        id: u64,
-        result: Result<CopyReply, ReadError>,
-    },
+    CatchUp(Outcome),
 }
 
 pub(crate) struct Opened {
@@ -132,16 +125,7 @@ impl Job {
                 tidying.run();
                 Finished::Tidied
             }
-            Work::Piece {
-                reader,
-                request,
-                asker,
-                id,
-            } => Finished::Piece {
-                asker,
-                id,
-                result: reader.serve_copy(&request),
-            },
+            Work::CatchUp(task) => Finished::CatchUp(task.run()),
         })
     }
 }

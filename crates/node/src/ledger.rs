@@ -186,6 +186,11 @@ impl Ledger {
         self.lacks_anchored() || self.pending.last_key_value().is_some_and(stranded)
     }
 
+    /// The highest height above the applied one that is known to be anchored.
+    pub fn highest_anchored(&self) -> Option<u64> {
+        self.anchored.keys().next_back().copied()
+    }
+
     pub fn lacks_anchored(&self) -> bool {
         !self.anchored.is_empty()
     }
@@ -249,7 +254,9 @@ impl Ledger {
         }
         self.anchored.insert(head.height, head.hash);
         if self.anchored.len() > MAX_KNOWN_HEADS {
-            self.anchored.pop_first();
+            // The lowest are what a node that is far behind reaches next.
+            let above = self.anchored.keys().nth(MAX_KNOWN_HEADS / 2).copied();
+            above.map(|height| self.anchored.remove(&height));
         }
     }
 

@@ -8,13 +8,13 @@
 //! |---|---|
 //! | A derive or a read | `gate`, `permits`, `rounds` |
 //! | A write | `intake`, `forwards`, `sequencer`, `relay`, `ledger` |
-//! | A join | `enrolment`, `secret`, `fetcher`, `source`, `node/standing` |
+//! | A join | `enrolment`, `secret`, `catch_up`, `node/standing` |
 
 mod api;
 mod aside;
+mod catch_up;
 mod context;
 mod enrolment;
-mod fetcher;
 mod forwards;
 mod gate;
 mod intake;
@@ -32,7 +32,6 @@ mod replicas;
 mod rounds;
 mod secret;
 mod sequencer;
-mod source;
 
 pub use api::*;
 pub use enrolment::disk_key;

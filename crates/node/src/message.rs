@@ -32,7 +32,7 @@ impl Envelope {
         matches!(
             self.message,
             Message::Answer {
-                answer: Answer::Piece(_),
+                answer: Answer::Piece(_) | Answer::Run(_),
                 ..
             }
         )
@@ -44,7 +44,11 @@ impl Envelope {
             self.message,
             Message::Forward { .. } | Message::FosteredForward { .. } | Message::Spread(_)
         );
-        let capacity = if is_large { self.weight() } else { 128 };
+        let capacity = if is_large || self.is_bulk() {
+            self.weight()
+        } else {
+            128
+        };
         wire::encode_onto(self, Vec::with_capacity(capacity))
     }
 
@@ -55,17 +59,22 @@ impl Envelope {
                 writes.iter().map(Forwarded::weight).sum()
             }
             Message::Spread(spread) => spread.block.as_ref().map_or(0, |block| block.bytes().len()),
-            Message::Answer {
-                answer: Answer::Blocks { .. } | Answer::Piece(_),
-                ..
-            } => ANSWER_BYTES,
+            Message::Answer { answer, .. } => match answer {
+                Answer::Blocks { blocks, .. } | Answer::Run(blocks) => {
+                    blocks.iter().map(|block| 256 + block.bytes().len()).sum()
+                }
+                Answer::Piece(reply) => reply.weight(),
+                _ => 0,
+            },
             _ => 0,
         }
     }
 }
 
-/// About how much data one confirm at the source pays for.
+/// About the most that an answer has: blocks after a tip, a run of blocks, and a piece of the state.
 pub(crate) const ANSWER_BYTES: usize = 4 << 20;
+pub(crate) const RUN_BYTES: usize = 1 << 20;
+pub(crate) const PIECE_BYTES: usize = 3 << 20;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Message {
@@ -201,6 +210,22 @@ pub enum Ask {
         height: u64,
         request: CopyRequest,
     },
+    /// The applied blocks of these heights.
+    Run {
+        first: u64,
+        last: u64,
+    },
+}
+
+impl Ask {
+    /// What a bulk question takes of the asker's window. The others take nothing.
+    pub(crate) fn budget(&self) -> usize {
+        match self {
+            Self::Secret { .. } | Self::Blocks { .. } => 0,
+            Self::Piece { .. } => PIECE_BYTES,
+            Self::Run { .. } => RUN_BYTES,
+        }
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -219,4 +244,6 @@ pub enum Answer {
         retry_ms: u16,
     },
     Lacking,
+    /// From the first height that was asked for. All are anchored.
+    Run(Vec<Block>),
 }

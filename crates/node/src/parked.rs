@@ -4,7 +4,8 @@ use kedge_core::{ids::IncarnationId, wire};
 
 use crate::Envelope;
 
-const MAX_BYTES: usize = 64 << 20;
+/// A window of catch-up's answers, and the blocks that come meanwhile.
+const MAX_BYTES: usize = 160 << 20;
 /// For senders outside the view: any process can claim a newer one, but only joiners' small
 /// questions are expected.
 const MAX_STRANGER_BYTES: usize = 1 << 20;

@@ -5,6 +5,7 @@ use kedge_core::{ids::IncarnationId, status::Refusal};
 use super::Node;
 use crate::{
     Envelope,
+    catch_up::Holdings,
     ledger::Ledger,
     message::{AckGroup, Answer, Forwarded, Message, Spread},
     parked::Letter,
@@ -78,8 +79,8 @@ impl Node {
                 detours,
             } => self.on_pong(from, id, anchors, detours),
             Message::Ask { id, ask } => {
-                self.source
-                    .on_ask(from, id, ask, &mut self.rounds, &mut self.cx)
+                let (ledger, rounds) = (self.ledger.as_ref(), &mut self.rounds);
+                (self.catch_up).on_ask((from, id), ask, ledger, rounds, &mut self.cx)
             }
             Message::Answer { id, answer } => self.on_answer(from, id, answer),
         }
@@ -127,14 +128,9 @@ impl Node {
         let Some(secret) = &mut self.secret else {
             return;
         };
-        let Some(asked) = self.fetcher.take_question(id, from) else {
-            return;
-        };
         let (unseal_key, ledger) = (&self.setup.unseal_key, self.ledger.as_mut());
-        let jumped =
-            self.fetcher
-                .on_answer(asked, answer, secret, unseal_key, ledger, &mut self.cx);
-        if jumped {
+        let holdings = Holdings { secret, ledger };
+        if (self.catch_up).on_answer((from, id), answer, holdings, unseal_key, &mut self.cx) {
             let applied = self.ledger.as_ref().map(Ledger::applied);
             self.receipts = Receipts::starting_at(applied.map_or(0, |head| head.height));
             self.forwards.on_skipped_blocks();
@@ -159,7 +155,7 @@ impl Node {
             let height = block.head().height;
             ledger.add(block);
             if let Some(parent) = parent.filter(|_| height > ledger.tip().height) {
-                self.fetcher.on_gap(parent, height - ledger.tip().height);
+                self.catch_up.on_gap(parent, height - ledger.tip().height);
             }
         }
         self.on_anchored(spread.term, spread.anchored);

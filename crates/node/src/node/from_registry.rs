@@ -158,7 +158,7 @@ impl Node {
             || (stamp.sequencer == Some(cx.me) && self.role.sequencer().is_none());
         let is_due = match is_urgent && applied >= stamp.stored {
             true => cx.every(&mut self.succession.next_fetch, CARRIED_RETRY),
-            false => self.fetcher.turns_to_registry(cx),
+            false => self.catch_up.turns_to_registry(cx),
         };
         if is_due {
             let ask = match cx.view.format >= Format::V2 {
@@ -190,7 +190,7 @@ impl Node {
             self.forwards.abandon(&mut self.cx);
             self.permits.refuse_all(&Refusal::CatchingUp, &mut self.cx);
             if let Some(ledger) = &mut self.ledger {
-                self.fetcher.reset(ledger);
+                self.catch_up.reset(ledger);
                 ledger.on_era();
             }
         }

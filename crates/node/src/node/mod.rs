@@ -22,9 +22,9 @@ use self::{
 };
 use crate::{
     Clock, Event, Gate, Output, Reply, Request, Setup,
+    catch_up::{CatchUp, Holdings},
     context::Context,
     enrolment::Enrolment,
-    fetcher::Fetcher,
     forwards::{Forwards, NewWrite},
     job::{Finished, Work},
     knowledge::{self, Knowledge},
@@ -37,7 +37,6 @@ use crate::{
     rounds::Rounds,
     secret::Secret,
     sequencer::Inbox,
-    source::Source,
 };
 
 /// No timer is further off than this.
@@ -64,8 +63,7 @@ pub struct Node {
     /// The last head that the outputs have told of.
     shown: Option<Head>,
     receipts: Receipts,
-    fetcher: Fetcher,
-    source: Source,
+    catch_up: CatchUp,
     parked: Parked,
     relay: Relay,
     reaching: Reaching,
@@ -105,8 +103,7 @@ impl Node {
             shown: None,
             disks: Disks::default(),
             receipts: Receipts::default(),
-            fetcher: Fetcher::default(),
-            source: Source::default(),
+            catch_up: CatchUp::default(),
             parked: Parked::default(),
             relay: Relay::default(),
             reaching: Reaching::default(),
@@ -183,14 +180,13 @@ impl Node {
         self.knowledge.advance(&mut self.cx);
         self.open_disk();
         self.apply();
-        if let Some(secret) = &self.secret {
-            self.fetcher
-                .advance(secret, self.ledger.as_mut(), &mut self.cx);
-            self.source.advance(
+        if let Some(secret) = &mut self.secret {
+            let ledger = self.ledger.as_mut();
+            let news = (self.knowledge.stamp.head.height, self.relay.prompt());
+            (self.catch_up).advance(
+                Holdings { secret, ledger },
+                news,
                 &self.rounds,
-                self.knowledge.stamp.head.height,
-                secret,
-                self.ledger.as_ref(),
                 &mut self.cx,
             );
         }
@@ -325,8 +321,8 @@ impl Node {
                 }
             }
             (Finished::Maintained(done), Some(ledger)) => ledger.on_maintained(done),
-            (Finished::Piece { asker, id, result }, _) => {
-                self.source.on_piece(asker, id, result, &mut self.cx)
+            (Finished::CatchUp(outcome), ledger) => {
+                (self.catch_up).on_done(outcome, ledger.as_mut(), &mut self.cx)
             }
             (Finished::Synced(_) | Finished::Maintained(_), None) | (Finished::Tidied, _) => {}
         }

@@ -207,7 +207,7 @@ impl Node {
         let is_caught_up =
             ledger.height().is_some() && ledger.height() >= self.knowledge.first_height;
         require(
-            !self.fetcher.is_data_missing(self.cx.now),
+            !self.catch_up.is_data_missing(self.cx.now),
             Refusal::DataMissing,
         )?;
         require(ledger.check_readable(), Refusal::Copying)?;

@@ -1,0 +1,82 @@
+//! Asking for the secret, and for the blocks after this node's tip.
+
+use std::time::Duration;
+
+use kedge_core::{
+    ids::{IncarnationId, Nonce},
+    log::Head,
+};
+
+use super::peers::{HEDGE, Peers};
+use crate::{context::Context, ledger::Ledger, message::Ask, secret::Secret};
+
+/// A block that the tree is still bringing is not fetched.
+const GRACE: Duration = Duration::from_millis(40);
+/// In blocks: what a link loses while it is dialled again.
+pub const SHORT_GAP: u64 = 128;
+
+#[derive(Default)]
+pub(super) struct Fetcher {
+    /// The tip at which a gap was first seen, and when.
+    stuck: Option<(Head, Duration)>,
+    /// Who showed this gap, or last sent blocks for it. Those nearer may all lack them, and its link is warm.
+    supplier: Option<IncarnationId>,
+    next_ask: Duration,
+    next_registry_ask: Duration,
+}
+
+impl Fetcher {
+    pub fn turns_to_registry(&mut self, peers: &Peers, cx: &mut Context) -> bool {
+        let is_overdue = self.stuck.is_some_and(|(_, since)| cx.due(since + HEDGE));
+        (peers.failures > 0 || is_overdue) && cx.every(&mut self.next_registry_ask, HEDGE)
+    }
+
+    pub fn on_gap(&mut self, parent: IncarnationId, missed: u64) {
+        // A long way back is a peer's job, since the parent may be the sequencer.
+        if self.stuck.is_none() && missed <= SHORT_GAP {
+            self.supplier = Some(parent);
+        }
+    }
+
+    pub fn on_blocks(&mut self, from: IncarnationId, tip: Head) {
+        (self.supplier, self.stuck) = (Some(from), Some((tip, Duration::ZERO)));
+    }
+
+    pub fn ask_by(&mut self, time: Duration) {
+        self.next_ask = self.next_ask.min(time);
+    }
+
+    pub fn fetch_secret(&mut self, secret: &Secret, peers: &mut Peers, cx: &mut Context) {
+        if secret.is_wanted()
+            && cx.every(&mut self.next_ask, HEDGE)
+            && let Some(peer) = peers.pick(false, cx)
+        {
+            let nonce = Nonce::random(&mut cx.rng);
+            peers.ask(peer, Ask::Secret { nonce }, cx);
+        }
+    }
+
+    pub fn fetch_blocks(&mut self, ledger: &Ledger, peers: &mut Peers, cx: &mut Context) {
+        let (applied, tip) = (ledger.applied(), ledger.tip());
+        // An unchecked disk may be ahead of the registry, and a copy would give that up.
+        if !ledger.has_gap() || !ledger.is_checked {
+            (self.stuck, self.supplier, self.next_ask) = (None, None, Duration::ZERO);
+            return;
+        }
+        let stuck = self.stuck.filter(|(at, _)| *at == tip);
+        let (_, since) = *self.stuck.insert(stuck.unwrap_or((tip, cx.now)));
+        // Each unanswered question doubles the wait, since answers are large and the cause may be load.
+        let is_the_same = |ask: &Ask| matches!(ask, Ask::Blocks { tip: then, .. } if *then == tip);
+        let open = peers.asked().filter(|it| is_the_same(&it.ask)).count();
+        if (ledger.height().is_none() || cx.due(since + GRACE))
+            && cx.every(&mut self.next_ask, HEDGE * (1 << open.min(3)))
+        {
+            let supplier = self.supplier.take();
+            let supplier = supplier.and_then(|peer| Some((cx.seat_of(&peer)?, peer)));
+            let is_far = ledger.highest_anchored() > Some(tip.height + ledger.store.run_blocks());
+            if let Some(peer) = supplier.or_else(|| peers.pick(is_far, cx)) {
+                peers.ask(peer, Ask::Blocks { applied, tip }, cx);
+            }
+        }
+    }
+}

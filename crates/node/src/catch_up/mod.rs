@@ -1,0 +1,242 @@
+//! Catch-up: getting what this node lacks from its peers, and giving them what they lack.
+//!
+//! | A node lacks | It asks for | In |
+//! |---|---|---|
+//! | The secret | A sealed copy | `fetcher` |
+//! | A few blocks | The blocks after its tip | `fetcher` |
+//! | Many blocks that peers still have | Runs of heights, from many peers at once | `replay` |
+//! | More than that, or all, or damaged values | Pieces of the state, which the store chooses | `pieces` |
+//!
+//! `peers` picks whom to ask, and holds the one budget of bytes. `source` and `blocks` answer.
+//! Whatever reads the disk, or goes through a large answer, is a [`Task`] for another thread.
+
+mod blocks;
+mod fetcher;
+mod peers;
+mod pieces;
+mod replay;
+mod source;
+
+use std::time::Duration;
+
+use blocks::Reading;
+use fetcher::Fetcher;
+use kedge_core::{crypto::UnsealKey, ids::IncarnationId, seats::Seats};
+use kedge_store::{CopyRequest, Reader, UnpackJob, Unpacked};
+use peers::{Asked, Peers};
+use pieces::Pieces;
+use replay::Replay;
+use source::Source;
+
+use crate::{
+    context::Context,
+    ledger::Ledger,
+    message::{Answer, Ask},
+    rounds::Rounds,
+    secret::Secret,
+};
+
+#[derive(Default)]
+pub(crate) struct CatchUp {
+    peers: Peers,
+    fetcher: Fetcher,
+    replay: Option<Replay>,
+    pieces: Pieces,
+    source: Source,
+}
+
+/// What a node has, to fill up and to answer from.
+pub(crate) struct Holdings<'a> {
+    pub secret: &'a mut Secret,
+    pub ledger: Option<&'a mut Ledger>,
+}
+
+pub(crate) enum Task {
+    Answer(Question, Lookup),
+    Unpack(Box<UnpackJob>),
+}
+
+pub(crate) enum Outcome {
+    Answer(Question, Answer),
+    Unpacked(Box<Unpacked>),
+}
+
+pub(crate) struct Question {
+    asker: IncarnationId,
+    id: u64,
+    is_bulk: bool,
+}
+
+pub(crate) enum Lookup {
+    Blocks(Box<Reading>),
+    Run(kedge_store::Run),
+    Piece(Reader, CopyRequest),
+}
+
+impl Task {
+    pub fn run(self) -> Outcome {
+        let (question, lookup) = match self {
+            Self::Unpack(job) => return Outcome::Unpacked(Box::new(job.run())),
+            Self::Answer(question, lookup) => (question, lookup),
+        };
+        let answer = match lookup {
+            Lookup::Blocks(reading) => reading.answer(),
+            Lookup::Run(run) => Some(Vec::from_iter(run.read()))
+                .filter(|blocks| !blocks.is_empty())
+                .map(Answer::Run),
+            Lookup::Piece(reader, request) => reader.serve_copy(&request).ok().map(Answer::Piece),
+        };
+        Outcome::Answer(question, answer.unwrap_or(Answer::Lacking))
+    }
+}
+
+impl CatchUp {
+    pub fn is_data_missing(&self, now: Duration) -> bool {
+        self.peers.is_data_missing(now)
+    }
+
+    /// Whether peers have failed for long enough that the registry should be asked, now.
+    pub fn turns_to_registry(&mut self, cx: &mut Context) -> bool {
+        self.fetcher.turns_to_registry(&self.peers, cx)
+    }
+
+    /// The parent has sent a block that does not chain, so a message was probably lost on the way.
+    pub fn on_gap(&mut self, parent: IncarnationId, missed: u64) {
+        self.fetcher.on_gap(parent, missed);
+    }
+
+    /// Forgets every question, since the answers could belong to another state.
+    pub fn reset(&mut self, ledger: &mut Ledger) {
+        for asked in self.peers.take_all() {
+            if let Ask::Piece { request, .. } = asked.ask {
+                ledger.store.copy_failed(request);
+            }
+        }
+        self.pieces.reset(ledger);
+        self.replay = None;
+    }
+
+    pub fn on_ask(
+        &mut self,
+        from: (IncarnationId, u64),
+        ask: Ask,
+        ledger: Option<&Ledger>,
+        rounds: &mut Rounds,
+        cx: &mut Context,
+    ) {
+        self.source.on_ask(from, ask, ledger, rounds, cx);
+    }
+
+    /// Returns whether the ledger jumped over blocks.
+    pub fn on_answer(
+        &mut self,
+        (from, id): (IncarnationId, u64),
+        answer: Answer,
+        Holdings { secret, ledger }: Holdings,
+        unseal_key: &UnsealKey,
+        cx: &mut Context,
+    ) -> bool {
+        let Some(Asked { ask, .. }) = self.peers.take(id, from, cx.now) else {
+            return false;
+        };
+        let mut jumped = false;
+        match (ask, answer, ledger) {
+            (Ask::Secret { nonce }, Answer::Secret(sealed), _)
+                if secret.receive(&sealed, &from, nonce, unseal_key, cx) => {}
+            // A peer that is further behind answers with what this node has. Asking it again would never end.
+            (Ask::Blocks { tip, .. }, Answer::Blocks { blocks, anchored }, Some(ledger))
+                if tip != ledger.tip() || ledger.is_news(&blocks, anchored) =>
+            {
+                cx.count(|counters| &counters.blocks_fetched, blocks.len() as u64);
+                if self.replay.is_none() {
+                    self.replay = Replay::after(&blocks, anchored, ledger, cx);
+                }
+                blocks.into_iter().for_each(|block| ledger.add(block));
+                ledger.learn(anchored);
+                self.fetcher.on_blocks(from, ledger.tip());
+            }
+            (Ask::Blocks { applied, .. }, Answer::CopyFrom(header), Some(ledger)) => {
+                jumped = applied == ledger.applied();
+                if jumped {
+                    tracing::info!(
+                        from = applied.height,
+                        to = header.height,
+                        "copying the state"
+                    );
+                    self.reset(ledger);
+                    ledger.begin_copy(&header);
+                }
+            }
+            (Ask::Run { first, .. }, Answer::Run(blocks), _) => {
+                cx.count(|counters| &counters.blocks_fetched, blocks.len() as u64);
+                if let Some(replay) = &mut self.replay {
+                    replay.on_run(first, blocks);
+                }
+            }
+            (Ask::Piece { request, .. }, Answer::Piece(reply), Some(ledger)) => {
+                cx.count(|counters| &counters.pieces_fetched, 1);
+                // A source that is itself copying must not pass for one that works.
+                let is_empty = reply.is_empty();
+                self.pieces.on_piece(request, reply, ledger);
+                if is_empty {
+                    self.peers.on_lack(from, cx.now);
+                    return false;
+                }
+            }
+            (ask, answer, ledger) => {
+                let pause = match answer {
+                    Answer::Busy { retry_ms } => self.peers.on_busy(from, retry_ms, cx.now),
+                    _ => self.peers.on_lack(from, cx.now),
+                };
+                self.give_up(ask, cx.now + pause, ledger);
+                return false;
+            }
+        }
+        self.peers.on_success();
+        self.fetcher.ask_by(Duration::ZERO);
+        jumped
+    }
+
+    pub fn on_done(&mut self, outcome: Outcome, ledger: Option<&mut Ledger>, cx: &mut Context) {
+        match (outcome, ledger) {
+            (Outcome::Answer(question, answer), _) => self.source.on_read(question, answer, cx),
+            (Outcome::Unpacked(unpacked), Some(ledger)) => {
+                self.pieces.on_unpacked(*unpacked, ledger, cx.now)
+            }
+            (Outcome::Unpacked(_), None) => {}
+        }
+    }
+
+    /// `head` is the height of the newest confirmed head, and `prompt` who lately stored blocks in time.
+    pub fn advance(
+        &mut self,
+        Holdings { secret, mut ledger }: Holdings,
+        (head, prompt): (u64, &Seats),
+        rounds: &Rounds,
+        cx: &mut Context,
+    ) {
+        (self.source).advance(rounds, head, secret, ledger.as_deref(), cx);
+        for asked in self.peers.advance(prompt, cx) {
+            self.give_up(asked.ask, cx.now, ledger.as_deref_mut());
+        }
+        let Some(ledger) = ledger else {
+            return self.fetcher.fetch_secret(secret, &mut self.peers, cx);
+        };
+        (self.replay).take_if(|replay| !replay.advance(ledger, &mut self.peers, cx));
+        if self.replay.as_ref().is_none_or(|it| it.is_stalled(cx)) {
+            self.fetcher.fetch_blocks(ledger, &mut self.peers, cx);
+        }
+        self.pieces.advance(ledger, &mut self.peers, cx);
+        if !ledger.lacks_anchored() && ledger.store.is_whole() {
+            self.peers.on_sated(ledger.has_gap());
+        }
+    }
+
+    fn give_up(&mut self, ask: Ask, retry_at: Duration, ledger: Option<&mut Ledger>) {
+        match (ask, ledger) {
+            (Ask::Piece { request, .. }, Some(ledger)) => ledger.store.copy_failed(request),
+            (Ask::Run { .. }, _) => {}
+            _ => self.fetcher.ask_by(retry_at),
+        }
+    }
+}

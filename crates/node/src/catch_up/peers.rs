@@ -1,0 +1,245 @@
+//! The questions that are out, whom to ask next, and how many bytes may be on their way.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kedge_core::{
+    ids::IncarnationId,
+    seats::{Seat, Seats},
+    view::{Slot, SlotState},
+};
+use rand::seq::IndexedRandom;
+
+use crate::{
+    context::Context,
+    message::{Ask, Message},
+};
+
+/// After this long, another peer is asked for the secret or a few blocks too. The first answer still counts.
+pub const HEDGE: Duration = Duration::from_millis(350);
+pub const PATIENCE: Duration = Duration::from_secs(5);
+const PAUSE: Duration = Duration::from_millis(10);
+pub const MAX_PAUSE: Duration = Duration::from_millis(300);
+/// Refusals in a row after which other regions and joiners are asked too.
+const NEAR_TRIES: u32 = 2;
+const MISSING_AFTER: Duration = Duration::from_secs(3);
+/// How long a peer that lacks something gets no bulk question.
+const LACKS_FOR: Duration = Duration::from_secs(1);
+
+/// Each answer waits for its source's confirm, so a busy link needs this much on its way. The window
+/// grows while answers take less than `TIMELY`, and shrinks on a link so slow that they might time out.
+const FIRST_WINDOW: usize = 24 << 20;
+const WINDOWS: (usize, usize) = (6 << 20, 96 << 20);
+const TIMELY: Duration = Duration::from_millis(1500);
+/// Within what a link queues before it drops messages.
+const PEER_WINDOW: usize = 24 << 20;
+
+pub(super) struct Peers {
+    next_id: u64,
+    asked: BTreeMap<u64, Asked>,
+    window: usize,
+    prompt: Seats,
+    /// Those who left a question unanswered, and until when they are passed over.
+    silent: BTreeMap<IncarnationId, Duration>,
+    /// Likewise for bulk questions, those who were busy, slow or lacked something.
+    resting: BTreeMap<IncarnationId, Duration>,
+    pub failures: u32,
+    /// Since when peers have only said that they lack the data, and when to try those again.
+    lacking: Option<(Duration, Duration)>,
+}
+
+pub(super) struct Asked {
+    pub peer: IncarnationId,
+    pub ask: Ask,
+    pub at: Duration,
+}
+
+impl Default for Peers {
+    fn default() -> Self {
+        Self {
+            next_id: 0,
+            asked: BTreeMap::new(),
+            window: FIRST_WINDOW,
+            prompt: Seats::default(),
+            silent: BTreeMap::new(),
+            resting: BTreeMap::new(),
+            failures: 0,
+            lacking: None,
+        }
+    }
+}
+
+impl Peers {
+    pub fn asked(&self) -> impl Iterator<Item = &Asked> {
+        self.asked.values()
+    }
+
+    /// Whether one more question may go out, beside `held` bytes that have come and are not yet taken in.
+    pub fn has_room(&self, held: usize) -> bool {
+        held + self.asked().map(|it| it.ask.budget()).sum::<usize>() < self.window
+    }
+
+    pub fn is_data_missing(&self, now: Duration) -> bool {
+        (self.lacking).is_some_and(|(since, _)| now >= since + MISSING_AFTER)
+    }
+
+    pub fn ask(&mut self, (seat, peer): (Seat, IncarnationId), ask: Ask, cx: &mut Context) {
+        self.next_id += 1;
+        let (id, at) = (self.next_id, cx.now);
+        cx.send(
+            seat,
+            Message::Ask {
+                id,
+                ask: ask.clone(),
+            },
+        );
+        self.asked.insert(id, Asked { peer, ask, at });
+    }
+
+    /// The open question with this id, if it was put to this peer.
+    pub fn take(&mut self, id: u64, from: IncarnationId, now: Duration) -> Option<Asked> {
+        if self.asked.get(&id).is_none_or(|asked| asked.peer != from) {
+            return None;
+        }
+        let asked = self.asked.remove(&id)?;
+        let window = match now < asked.at + TIMELY {
+            true => self.window + asked.ask.budget(),
+            false => self.window.saturating_sub(asked.ask.budget() / 2),
+        };
+        self.window = window.clamp(WINDOWS.0, WINDOWS.1);
+        Some(asked)
+    }
+
+    pub fn take_all(&mut self) -> impl Iterator<Item = Asked> + use<> {
+        std::mem::take(&mut self.asked).into_values()
+    }
+
+    /// Returns the questions that will get no answer.
+    pub fn advance(&mut self, prompt: &Seats, cx: &mut Context) -> Vec<Asked> {
+        if self.prompt != *prompt {
+            self.prompt = prompt.clone();
+        }
+        let is_lost = |asked: &Asked, cx: &mut Context| {
+            cx.seat_of(&asked.peer).is_none() || cx.due(asked.at + PATIENCE)
+        };
+        let lost = self.asked.extract_if(.., |_, asked| is_lost(asked, cx));
+        let lost: Vec<_> = lost.map(|(_, asked)| asked).collect();
+        for asked in &lost {
+            self.silent.insert(asked.peer, cx.now + 4 * PATIENCE);
+            self.window = (self.window.saturating_sub(asked.ask.budget())).max(WINDOWS.0);
+        }
+        self.silent.retain(|_, until| cx.now < *until);
+        self.resting.retain(|_, until| cx.now < *until);
+        lost
+    }
+
+    pub fn on_success(&mut self) {
+        (self.failures, self.lacking) = (0, None);
+    }
+
+    /// This node has all that is known to be anchored.
+    pub fn on_sated(&mut self, has_gap: bool) {
+        (self.lacking, self.window) = (None, FIRST_WINDOW);
+        if !has_gap {
+            self.failures = 0;
+        }
+    }
+
+    /// Returns how long to pause.
+    pub fn on_lack(&mut self, peer: IncarnationId, now: Duration) -> Duration {
+        self.rest(peer, now + LACKS_FOR);
+        self.failures = self.failures.saturating_add(1);
+        let pause = MAX_PAUSE.min(PAUSE * self.failures);
+        self.lacking.get_or_insert((now, now)).1 = now + pause;
+        pause
+    }
+
+    /// Returns how long to pause.
+    pub fn on_busy(&mut self, peer: IncarnationId, retry_ms: u16, now: Duration) -> Duration {
+        let pause = MAX_PAUSE.min(Duration::from_millis(retry_ms.into()));
+        self.rest(peer, now + pause);
+        self.lacking.iter_mut().for_each(|it| it.1 = now + pause);
+        pause
+    }
+
+    pub fn rest(&mut self, peer: IncarnationId, until: Duration) {
+        self.resting.insert(peer, until);
+    }
+
+    /// For a small question: a random likely holder in this region, and anyone at all once those have failed.
+    pub fn pick(&mut self, is_far_behind: bool, cx: &mut Context) -> Option<(Seat, IncarnationId)> {
+        let overdue = |asked: &&Asked| cx.now >= asked.at + HEDGE && asked.ask.budget() == 0;
+        let slow: Vec<_> = self.asked().filter(overdue).map(|it| it.peer).collect();
+        let tries = self.failures + slow.len() as u32;
+        let is_anchored = cx.view.secret.is_anchored();
+        let picked = choose(cx, |seat, slot, id, is_far| {
+            let holds = slot.state == SlotState::Member || (slot.holds_claim && !is_anchored);
+            let is_silent = self.silent.contains_key(id) || slow.contains(id);
+            // In a short cut, those who are prompt are the ones that this node can't reach.
+            let is_doubtful =
+                is_far_behind && (self.resting.contains_key(id) || !self.prompt.contains(seat));
+            // Every third try goes anywhere, so that a lone good disk is found at last.
+            Some(match (tries < NEAR_TRIES, tries % 3 == 1) {
+                (true, _) => (!holds, is_silent, is_doubtful, is_far),
+                (false, false) => (!holds, is_silent, is_doubtful, false),
+                (false, true) => (false, false, false, false),
+            })
+        });
+        if picked.is_none() {
+            self.lacking.get_or_insert((cx.now, cx.now));
+        }
+        picked
+    }
+
+    /// For a bulk question: the least busy of the best kind of peer. A member that stores new blocks
+    /// in time comes first, and then one in this region. `None` while all of that kind are busy enough.
+    pub fn pick_for_bulk(&mut self, cx: &mut Context) -> Option<(Seat, IncarnationId)> {
+        let mut loads = BTreeMap::<_, usize>::new();
+        for asked in self.asked() {
+            *loads.entry(asked.peer).or_default() += asked.ask.budget();
+        }
+        let load = |id: &IncarnationId| loads.get(id).copied().unwrap_or(0);
+        let is_fit = |slot: &Slot, id: &IncarnationId| {
+            let is_passed_over = self.resting.contains_key(id) || self.silent.contains_key(id);
+            slot.state == SlotState::Member && !is_passed_over
+        };
+        let best = choose(cx, |seat, slot, id, is_far| {
+            is_fit(slot, id).then(|| (!self.prompt.contains(seat), is_far, load(id)))
+        });
+        if let Some((_, id)) = &best {
+            return best.filter(|_| load(id) < PEER_WINDOW);
+        }
+        // Every member has failed, so one question at a time goes to anyone, with pauses.
+        let retry_at = self.lacking.map_or(Duration::ZERO, |(_, at)| at);
+        let is_idle = loads.values().all(|&load| load == 0);
+        cx.due(cx.now + PAUSE);
+        (is_idle && cx.due(retry_at)).then(|| self.pick(false, cx))?
+    }
+
+    /// Whether every member has lately said that it lacks something.
+    pub fn are_exhausted(&self, cx: &Context) -> bool {
+        let mut others = (cx.view.incarnations()).filter(|(.., process)| process.id != cx.me);
+        self.failures > 0
+            && others.all(|(_, slot, process)| {
+                slot.state != SlotState::Member
+                    || self.resting.contains_key(&process.id)
+                    || self.silent.contains_key(&process.id)
+            })
+    }
+}
+
+/// A random one of the other processes with the lowest rank. The flag says that it is in another region.
+fn choose<R: Ord + Copy>(
+    cx: &mut Context,
+    rank: impl Fn(Seat, &Slot, &IncarnationId, bool) -> Option<R>,
+) -> Option<(Seat, IncarnationId)> {
+    let others = (cx.view.incarnations()).filter(|(.., process)| process.id != cx.me);
+    let mut ranked: Vec<_> = others
+        .filter_map(|(seat, slot, process)| {
+            let rank = rank(seat, slot, &process.id, slot.region != cx.region)?;
+            Some((rank, seat, process.id))
+        })
+        .collect();
+    let best = ranked.iter().map(|(rank, ..)| *rank).min()?;
+    ranked.retain(|(rank, ..)| *rank == best);
+    ranked.choose(&mut cx.rng).map(|&(_, seat, id)| (seat, id))
+}

@@ -1,0 +1,79 @@
+//! Asking for the pieces of the state that the store wants, and taking them in.
+
+use std::time::Duration;
+
+use kedge_core::format::Format;
+use kedge_store::{CopyReply, CopyRequest, Unpacked};
+
+use super::{
+    Task,
+    peers::{MAX_PAUSE, Peers},
+};
+use crate::{
+    context::Context,
+    job::Work,
+    ledger::Ledger,
+    message::{Ask, PIECE_BYTES},
+};
+
+/// Each fills a segment of its own.
+const MAX_UNPACKING: usize = 6;
+
+#[derive(Default)]
+pub(super) struct Pieces {
+    /// Newer than the applied state, so they wait for its blocks.
+    early: Vec<(CopyRequest, CopyReply)>,
+    unpacking: usize,
+    /// Waits for a peer with room.
+    unsent: Option<CopyRequest>,
+    /// After the disk has failed.
+    resume_at: Duration,
+}
+
+impl Pieces {
+    pub fn reset(&mut self, ledger: &mut Ledger) {
+        let early = self.early.drain(..).map(|(request, _)| request);
+        (early.chain(self.unsent.take())).for_each(|request| ledger.store.copy_failed(request));
+    }
+
+    pub fn on_piece(&mut self, request: CopyRequest, reply: CopyReply, ledger: &mut Ledger) {
+        ledger.learn(reply.head());
+        self.early.push((request, reply));
+    }
+
+    pub fn on_unpacked(&mut self, unpacked: Unpacked, ledger: &mut Ledger, now: Duration) {
+        self.unpacking -= 1;
+        if !ledger.store.merge_unpacked(unpacked) {
+            self.resume_at = now + MAX_PAUSE;
+        }
+    }
+
+    pub fn advance(&mut self, ledger: &mut Ledger, peers: &mut Peers, cx: &mut Context) {
+        let Some(height) = ledger.height() else {
+            return;
+        };
+        let store = &mut ledger.store;
+        if cx.view.format >= Format::V2 {
+            store.allow_spans();
+        }
+        while self.unpacking < MAX_UNPACKING
+            && let Some(at) = (self.early.iter()).position(|(_, it)| it.head().height <= height)
+        {
+            let (request, reply) = self.early.remove(at);
+            let job = Box::new(store.unpack(request, reply));
+            cx.start(Work::CatchUp(Task::Unpack(job)));
+            self.unpacking += 1;
+        }
+        while !store.is_whole()
+            && peers.has_room((self.early.len() + self.unpacking) * PIECE_BYTES)
+            && cx.due(self.resume_at)
+            && let Some(request) = self.unsent.take().or_else(|| store.next_copy_request())
+        {
+            let Some(peer) = peers.pick_for_bulk(cx) else {
+                self.unsent = Some(request);
+                return;
+            };
+            peers.ask(peer, Ask::Piece { height, request }, cx);
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Answering peers that lack the secret, blocks or state.
+//!
+//! † Each answer waits for a confirm that started after its question, and goes only to a process in
+//! the view of that confirm. So a revoked node gets nothing, whatever this host does to time.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kedge_core::ids::IncarnationId;
+
+use super::{Lookup, Question, Task, blocks::Reading, fetcher::SHORT_GAP};
+use crate::{
+    context::Context,
+    job::Work,
+    ledger::Ledger,
+    message::{Answer, Ask, Message, RUN_BYTES},
+    rounds::Rounds,
+    secret::Secret,
+};
+
+/// Small questions that wait for a confirm, and bulk ones that wait for that or their turn. More get [`Answer::Busy`].
+const MAX_SMALL: usize = 48;
+const MAX_BULK: usize = 256;
+/// Bulk answers that are being read. This bounds what a crowd takes of the cores that serve clients.
+const MAX_READING: usize = 2;
+const BUSY: Answer = Answer::Busy { retry_ms: 50 };
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Source {
+    small: VecDeque<Waiting>,
+    bulk: VecDeque<Waiting>,
+    reading: usize,
+}
+
+struct Waiting {
+    question: Question,
+    ask: Ask,
+    round: u64,
+    deadline: Duration,
+}
+
+impl Source {
+    pub fn on_ask(
+        &mut self,
+        (asker, id): (IncarnationId, u64),
+        ask: Ask,
+        ledger: Option<&Ledger>,
+        rounds: &mut Rounds,
+        cx: &mut Context,
+    ) {
+        let is_bulk = ask.budget() > 0;
+        let question = Question { asker, id, is_bulk };
+        let (queue, limit) = match is_bulk {
+            true => (&mut self.bulk, MAX_BULK),
+            false => (&mut self.small, MAX_SMALL),
+        };
+        // A refusal gives nothing away, so it need not wait for a confirm.
+        if surely_lacks(&ask, ledger) {
+            return question.answer(Answer::Lacking, cx);
+        }
+        if queue.len() >= limit {
+            return question.answer(BUSY, cx);
+        }
+        queue.push_back(Waiting {
+            question,
+            ask,
+            round: rounds.want(),
+            deadline: cx.now + PATIENCE,
+        });
+    }
+
+    pub fn on_read(&mut self, question: Question, answer: Answer, cx: &mut Context) {
+        self.reading -= usize::from(question.is_bulk);
+        question.answer(answer, cx);
+    }
+
+    /// `head` is the height of the newest confirmed head.
+    pub fn advance(
+        &mut self,
+        rounds: &Rounds,
+        head: u64,
+        secret: &Secret,
+        ledger: Option<&Ledger>,
+        cx: &mut Context,
+    ) {
+        let ledger = ledger.filter(|ledger| ledger.height().is_some());
+        while let Some(Waiting {
+            question,
+            ask,
+            round,
+            deadline,
+        }) = self.next(rounds, cx)
+        {
+            let view = cx.view.clone();
+            let seat = cx.seat_of(&question.asker);
+            let Some(process) = seat.and_then(|seat| view.incarnation(seat)) else {
+                continue;
+            };
+            let lookup = match (ask, ledger) {
+                _ if !rounds.is_answered(round) => Err(Some(BUSY)),
+                _ if question.is_bulk && cx.now >= deadline => Err(Some(BUSY)),
+                (Ask::Secret { nonce }, _) => {
+                    Err(secret.seal_for(process, nonce, cx).map(Answer::Secret))
+                }
+                (Ask::Blocks { applied, tip }, Some(ledger)) => {
+                    let reading = Reading::new(ledger, head, [applied, tip], view.format);
+                    match reading.needs_disk() {
+                        true => Ok(Lookup::Blocks(Box::new(reading))),
+                        false => Err(reading.answer()),
+                    }
+                }
+                (Ask::Run { first, last }, Some(ledger)) => {
+                    Ok(Lookup::Run(ledger.store.run(first, last, RUN_BYTES)))
+                }
+                (Ask::Piece { height, request }, Some(ledger))
+                    if ledger.height() >= Some(height) =>
+                {
+                    Ok(Lookup::Piece(ledger.store.reader(), request))
+                }
+                _ => Err(None),
+            };
+            match lookup {
+                Ok(lookup) => {
+                    self.reading += usize::from(question.is_bulk);
+                    cx.start(Work::CatchUp(Task::Answer(question, lookup)));
+                }
+                Err(answer) => question.answer(answer.unwrap_or(Answer::Lacking), cx),
+            }
+        }
+    }
+
+    /// A question whose turn has come, or whose time is up.
+    fn next(&mut self, rounds: &Rounds, cx: &mut Context) -> Option<Waiting> {
+        let may_read = self.reading < MAX_READING;
+        let mut is_due = |it: &mut Waiting, may_go: bool| {
+            (may_go && rounds.is_answered(it.round)) || cx.due(it.deadline)
+        };
+        let small = self.small.pop_front_if(|it| is_due(it, true));
+        small.or_else(|| self.bulk.pop_front_if(|it| is_due(it, may_read)))
+    }
+}
+
+impl Question {
+    fn answer(self, answer: Answer, cx: &mut Context) {
+        cx.send_to(
+            &self.asker,
+            Message::Answer {
+                id: self.id,
+                answer,
+            },
+        );
+    }
+}
+
+/// Whether no confirm would change the answer, because this node is far behind itself.
+fn surely_lacks(ask: &Ask, ledger: Option<&Ledger>) -> bool {
+    let Some(ledger) = ledger else {
+        return !matches!(ask, Ask::Secret { .. });
+    };
+    let own = ledger.applied().height;
+    match ask {
+        Ask::Secret { .. } => false,
+        Ask::Blocks { tip, .. } => {
+            ledger.tip().height <= tip.height && ledger.highest_anchored() > Some(own + SHORT_GAP)
+        }
+        Ask::Run { first, .. } => *first > own + SHORT_GAP,
+        Ask::Piece { height, .. } => *height > own + SHORT_GAP,
+    }
+}
