@@ -11,19 +11,27 @@ mod native;
 mod token;
 mod vault;
 
-use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+use std::{
+    io,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use hyper::{Method, Request, body::Incoming, service::service_fn};
-use hyper_util::rt::TokioIo;
+use hyper::{Method, http::request::Parts};
 use kedge_api::{
-    Response, listen,
+    Connection, Response,
+    http1::Headers,
+    listen,
     places::{Place, Places},
     render,
 };
 use kedge_client::Client;
-pub use kedge_core::revise::COPIES_FOLDER as DELETED_FOLDER;
 use rustix::process::{Resource, getrlimit};
-use tokio::sync::watch;
+use tokio::{io::BufReader, sync::watch};
 
 use crate::{backend::Backend, listener::Stream, token::Token};
 pub use crate::{backend::Caching, listener::Listener};
@@ -35,6 +43,11 @@ const MAX_CONNECTIONS: u64 = 4096;
 const OWN_FILES: u64 = 64;
 /// By then every request in flight has its answer.
 const DRAIN: Duration = Duration::from_secs(5);
+
+const READ_BYTES: usize = 4 << 10;
+
+/// A local program's connection, which is also the body of its request.
+type Caller = Connection<BufReader<Stream>>;
 
 /// Serves until `stop` ends, and then answers the requests in flight.
 pub async fn serve(listener: Listener, client: Client, caching: Caching, stop: impl Future) {
@@ -70,42 +83,72 @@ struct Agent {
 }
 
 impl Agent {
-    async fn converse(&self, mut stream: Stream, place: Place) {
-        {
-            let service = service_fn(|request| async {
-                Ok::<_, Infallible>(self.answer(request, &place).await)
-            });
-            let http = listen::http1(Some(listen::IDLE_TIMEOUT));
-            let mut connection = pin!(http.serve_connection(TokioIo::new(&mut stream), service));
-            let mut stopped = self.stopped.clone();
-            tokio::select! {
-                biased;
-                _ = connection.as_mut() => {}
-                _ = stopped.changed() => {
-                    connection.as_mut().graceful_shutdown();
-                    let _ = connection.await;
-                    return;
-                }
-            }
+    async fn converse(&self, stream: Stream, place: Place) {
+        let mut connection = Connection::new(BufReader::with_capacity(READ_BYTES, stream));
+        let steps = AtomicU64::new(0);
+        tokio::select! {
+            biased;
+            ended = self.run(&mut connection, &place, &steps) => if ended.is_err() { return },
+            () = idle(&steps) => {}
         }
-        listen::linger(stream).await;
+        connection.close().await;
     }
 
-    async fn answer(&self, request: Request<Incoming>, place: &Place) -> Response {
-        let (head, body) = request.into_parts();
+    /// `steps` counts the starts and the ends of requests.
+    async fn run(&self, caller: &mut Caller, place: &Place, steps: &AtomicU64) -> io::Result<()> {
+        let mut stopped = self.stopped.clone();
+        let mut stop = pin!(async { drop(stopped.wait_for(|it| *it).await) });
+        let headers = match self.token {
+            Some(_) => Headers::OfAll,
+            None => Headers::NotOfDerives,
+        };
+        while let Some(mut head) = caller.next_head(headers, stop.as_mut()).await? {
+            steps.fetch_add(1, Relaxed);
+            let parts = head.parts.take();
+            let is_head = parts.as_ref().is_some_and(|it| it.method == Method::HEAD);
+            let response = match parts {
+                Some(parts) => Box::pin(self.answer(&parts, caller, place)).await,
+                None => {
+                    place.keep();
+                    let answer = native::derive(&self.backend, caller).await;
+                    answer.unwrap_or_else(|error| render::error(&error))
+                }
+            };
+            head.keeps_alive &= !*self.stopped.borrow();
+            if !caller.answer(&head, response, is_head).await? {
+                break;
+            }
+            steps.fetch_add(1, Relaxed);
+        }
+        Ok(())
+    }
+
+    async fn answer(&self, head: &Parts, body: &mut Caller, place: &Place) -> Response {
         let admitted = (self.token.as_ref()).map_or(Ok(()), |token| token.admit(&head.headers));
         if admitted.is_ok() {
             place.keep();
         }
-        let response = match (admitted, vault::is_meant(&head)) {
-            (Ok(()), false) => native::answer(&self.backend, &head, body, &self.stopped).await,
+        let response = match (admitted, vault::is_meant(head)) {
+            (Ok(()), false) => native::answer(&self.backend, head, body, &self.stopped).await,
             (Err(error), false) => render::error(&error),
-            (Err(error), true) if !vault::is_public(&head) => vault::Failure::from(error).into(),
-            (_, true) => vault::answer(&self.backend, &head, body).await,
+            (Err(error), true) if !vault::is_public(head) => vault::Failure::from(error).into(),
+            (_, true) => Box::pin(vault::answer(&self.backend, head, body)).await,
         };
         match head.method {
             Method::HEAD => render::without_body(response),
             _ => response,
         }
+    }
+}
+
+/// Ends once a connection has had no request for the idle time. A timer for each request would cost more.
+async fn idle(steps: &AtomicU64) {
+    const LOOKS: u32 = 15;
+    let (mut seen, mut quiet) = (0, 0);
+    while quiet < LOOKS {
+        tokio::time::sleep(listen::IDLE_TIMEOUT / LOOKS).await;
+        let now = steps.load(Relaxed);
+        let is_quiet = std::mem::replace(&mut seen, now) == now && now.is_multiple_of(2);
+        quiet = if is_quiet { quiet + 1 } else { 0 };
     }
 }

@@ -1,7 +1,7 @@
 //! Kedge's own HTTP interface, parsed and rendered by the same code as on a key node.
 
 use bytes::Bytes;
-use hyper::{body::Incoming, http::request::Parts};
+use hyper::http::request::Parts;
 use kedge_api::{self as api, BodyReader, DeriveJson, Response, Route, render};
 use kedge_client::Watch;
 use kedge_core::{error::Error, frames::Page};
@@ -10,30 +10,40 @@ use tokio::{
     time::Instant,
 };
 
-use crate::backend::Backend;
+use crate::{Caller, backend::Backend};
 
 pub(crate) async fn answer(
     backend: &Backend,
     head: &Parts,
-    body: Incoming,
+    body: &mut Caller,
     stopped: &watch::Receiver<bool>,
 ) -> Response {
     match Route::parse(head) {
-        Ok(route) => (follow(route, backend, body, stopped).await)
+        Ok(Route::Derive) => (derive(backend, body).await).unwrap_or_else(|it| render::error(&it)),
+        Ok(route) => (Box::pin(follow(route, backend, body, stopped)).await)
             .unwrap_or_else(|error| render::error(&error)),
         Err(rejection) => render::rejection(&rejection),
     }
 }
 
-pub(crate) async fn read_body(body: Incoming, limit: usize) -> Result<Bytes, Error> {
+pub(crate) async fn read_body(body: &mut Caller, limit: usize) -> Result<Bytes, Error> {
     let reader = BodyReader::new(body, limit)?;
     reader.finish(Instant::now() + api::DEADLINE).await
+}
+
+pub(crate) async fn derive(backend: &Backend, body: &mut Caller) -> Result<Response, Error> {
+    let body = read_body(body, api::MAX_DERIVE_BODY_BYTES).await?;
+    let derive = api::parse_derive(&body)?;
+    Ok(render::key(
+        &derive,
+        &backend.derive(&derive.request()).await?,
+    ))
 }
 
 async fn follow(
     route: Route,
     backend: &Backend,
-    body: Incoming,
+    body: &mut Caller,
     stopped: &watch::Receiver<bool>,
 ) -> Result<Response, Error> {
     let body = match route.body_limit() {
@@ -42,10 +52,7 @@ async fn follow(
     };
     let client = &backend.client;
     Ok(match route {
-        Route::Derive => {
-            let derive = api::parse_derive(&body)?;
-            render::key(&derive, &backend.derive(&derive.request()).await?)
-        }
+        Route::Derive => unreachable!("a derive has a path of its own"),
         Route::Batch => {
             let batch = api::parse_batch(&body)?;
             let requests: Vec<_> = batch.iter().map(DeriveJson::request).collect();

@@ -29,6 +29,13 @@ pub struct Head {
     pub expects_continue: bool,
 }
 
+/// Which requests come with their [`Head::parts`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Headers {
+    NotOfDerives,
+    OfAll,
+}
+
 /// What is still to come of a body.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Framing {
@@ -44,7 +51,7 @@ pub struct Malformed;
 
 impl Head {
     /// Takes a whole head off `input`, if it is there. After an error the connection must end.
-    pub fn take(input: &mut BytesMut) -> Result<Option<Self>, StatusCode> {
+    pub fn take(input: &mut BytesMut, wanted: Headers) -> Result<Option<Self>, StatusCode> {
         let mut headers = [const { MaybeUninit::uninit() }; MAX_HEADERS];
         let (mut request, bytes) = (
             httparse::Request::new(&mut []),
@@ -58,12 +65,12 @@ impl Head {
             }
             Err(_) => return Err(StatusCode::BAD_REQUEST),
         };
-        let head = Self::of(&request).ok_or(StatusCode::BAD_REQUEST)?;
+        let head = Self::of(&request, wanted).ok_or(StatusCode::BAD_REQUEST)?;
         input.advance(length);
         Ok(Some(head))
     }
 
-    fn of(request: &httparse::Request<'_, '_>) -> Option<Self> {
+    fn of(request: &httparse::Request<'_, '_>, wanted: Headers) -> Option<Self> {
         let is_1_0 = request.version? == 0;
         let (mut length, mut is_chunked, mut expects_continue) = (None, None, false);
         let (mut closes, mut keeps) = (false, false);
@@ -89,7 +96,7 @@ impl Head {
             _ => return None,
         };
         let parts = match (request.method?, request.path?) {
-            ("POST", "/v1/derive") => None,
+            ("POST", "/v1/derive") if wanted == Headers::NotOfDerives => None,
             (method, target) => {
                 let mut parts = Request::builder().method(method).uri(target);
                 for header in &*request.headers {
@@ -236,7 +243,8 @@ mod tests {
     use super::*;
 
     fn head(text: &str) -> Result<Head, u16> {
-        let head = Head::take(&mut text.into()).map_err(|status| status.as_u16())?;
+        let head =
+            Head::take(&mut text.into(), Headers::OfAll).map_err(|status| status.as_u16())?;
         Ok(head.expect("the head is whole"))
     }
 

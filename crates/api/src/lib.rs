@@ -7,6 +7,7 @@
 
 mod body;
 mod conditions;
+mod connection;
 mod derives;
 pub mod http1;
 pub mod listen;
@@ -19,6 +20,7 @@ mod target;
 
 pub use body::{Body, BodyReader, Response, check_coding};
 pub use conditions::{Preconditions, Verdict};
+pub use connection::Connection;
 pub use derives::{DeriveJson, parse_batch, parse_derive};
 use kedge_core::error::{Code, Error};
 pub use kedge_core::limits::DEADLINE;

@@ -13,12 +13,12 @@ pub(crate) use answer::Failure;
 use answer::{Answer, invalid, unsupported};
 pub(crate) use copies::Copies;
 use fields::Fields;
-use hyper::{body::Incoming, http::request::Parts};
+use hyper::http::request::Parts;
 use kedge_api::{Response, check_coding, decode_path, decode_query};
 use kedge_core::{limits, revise::Revise};
 pub(crate) use system::is_public;
 
-use crate::{backend::Backend, native::read_body};
+use crate::{Caller, backend::Backend, native::read_body};
 
 /// Holds the largest value with generous white space around it.
 const MAX_BODY_BYTES: usize = 4 * limits::MAX_VALUE_BYTES;
@@ -35,13 +35,13 @@ pub(crate) fn is_meant(head: &Parts) -> bool {
     }
 }
 
-pub(crate) async fn answer(backend: &Backend, head: &Parts, body: Incoming) -> Response {
+pub(crate) async fn answer(backend: &Backend, head: &Parts, body: &mut Caller) -> Response {
     route(backend, head, body)
         .await
         .unwrap_or_else(Response::from)
 }
 
-async fn route(backend: &Backend, head: &Parts, body: Incoming) -> Answer {
+async fn route(backend: &Backend, head: &Parts, body: &mut Caller) -> Answer {
     // Ignoring either would hand out something other than what was asked for.
     let header = |name| head.headers.get(name).filter(|value| !value.is_empty());
     if header("x-vault-wrap-ttl").is_some() {
