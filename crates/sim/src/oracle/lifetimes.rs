@@ -32,14 +32,16 @@ pub(crate) struct Times {
     are_early_ends_undone: bool,
     /// By more than erasure allows for, which is a documented limit.
     was_held_back: bool,
+    /// Half of the key nodes' clocks were behind while the time had an outage to catch up on.
+    was_vetoed: bool,
     /// Replicas whose hosts have told a lie that they could not see through.
     misled: BTreeSet<MachineId>,
 }
 
 impl World {
-    /// Whether too few replicas were ever misled to move cluster time.
+    /// Whether too few hosts ever lied to move cluster time.
     pub(crate) fn is_time_honest(&self) -> bool {
-        2 * self.oracle.times.misled.len() < self.layout.replicas
+        2 * self.oracle.times.misled.len() < self.layout.replicas && !self.oracle.times.was_vetoed
     }
 
     /// A replica reads its clocks. It must see through a wrong wall clock, unless it has been away.
@@ -57,6 +59,14 @@ impl World {
         history.latest_ms = history.latest_ms.max(time_ms);
         self.oracle.times.was_held_back |=
             time_ms > 0 && time_ms + HELD_BACK_MS < true_wall_ms(self.now);
+        let is_behind = |time_ms: u64| time_ms + PLAUSIBLE_MS < true_wall_ms(self.now);
+        if time_ms > 0 && is_behind(time_ms) {
+            let clocks = self.machines[self.nodes()]
+                .iter()
+                .map(|it| it.clock.unix_ms(self.now));
+            let behind = clocks.filter(|&it| is_behind(it)).count();
+            self.oracle.times.was_vetoed |= 2 * behind >= self.nodes().len();
+        }
         let lead_ms = time_ms.saturating_sub(true_wall_ms(self.now));
         require!(
             Time,
