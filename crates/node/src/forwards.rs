@@ -29,6 +29,8 @@ use crate::{
 
 const PATIENCE: Duration = Duration::from_secs(4);
 const RESEND: Duration = Duration::from_millis(700);
+/// How long after a term's start the link to a far sequencer may still be shaking hands.
+const COLD_FOR: Duration = Duration::from_millis(450);
 /// After this long without a result, another way to the sequencer is sought.
 const IGNORED_AFTER: Duration = Duration::from_millis(450);
 /// A forward that waits this long in one term is reported to the registry.
@@ -56,12 +58,16 @@ pub(crate) struct Forwards {
     decided: VecDeque<Decided>,
     /// Where the waiting forwards went.
     term: u64,
+    term_at: Duration,
+    has_dialled: bool,
     /// The peer that they went through.
     carrier: Option<IncarnationId>,
     rerouted_at: Duration,
     next_sweep: Duration,
     stalled: bool,
     decided_at: Duration,
+    /// Whether the last forward to be decided had waited long since it was last sent.
+    was_slow: bool,
     congested_until: Duration,
     /// When each block of the last [`CONGESTED_WAIT`] was applied, and its size.
     cleared: VecDeque<(Duration, usize)>,
@@ -113,11 +119,14 @@ impl Forwards {
             overdue: VecDeque::new(),
             decided: VecDeque::new(),
             term: 0,
+            term_at: Duration::ZERO,
+            has_dialled: false,
             carrier: None,
             rerouted_at: Duration::ZERO,
             next_sweep: Duration::ZERO,
             stalled: false,
             decided_at: Duration::ZERO,
+            was_slow: false,
             congested_until: Duration::ZERO,
             cleared: VecDeque::new(),
             next_suspicion: Duration::ZERO,
@@ -235,6 +244,8 @@ impl Forwards {
                 }
             }
             (self.stalled, self.decided_at) = (false, cx.now);
+            let sent_at = waiting.sent.and_then(|(_, again)| Some(again? - RESEND));
+            self.was_slow = sent_at.is_none_or(|at| cx.now >= at + CONGESTED_AFTER);
             waiting.is_decided = true;
             let (term, height) = (block.header().term, block.head().height);
             self.decided.push_back(Decided {
@@ -272,6 +283,7 @@ impl Forwards {
     ) {
         if stamp.term != self.term {
             (self.term, self.stalled) = (stamp.term, false);
+            (self.term_at, self.has_dialled) = (cx.now, false);
             self.waiting.retain(|_, waiting| waiting.client.is_some());
             self.waiting
                 .values_mut()
@@ -289,7 +301,8 @@ impl Forwards {
                 self.rerouted_at = cx.now;
             }
         }
-        self.reroute(relay.carrier(cx.now), rounds, cx.now);
+        let carrier = relay.carrier(cx.now).filter(|_| relay.term() == stamp.term);
+        self.reroute(carrier, rounds, cx.now);
         // † A host decides when a timer fires, so only a confirm says that the sequencer is not revoked by now.
         while let Some((_, ticket)) = self.overdue.pop_front_if(|(round, ticket)| {
             rounds.is_answered(*round) || !self.waiting.contains_key(ticket)
@@ -300,10 +313,29 @@ impl Forwards {
         let Some(sequencer) = stamp.sequencer.filter(|it| cx.seat_of(it).is_some()) else {
             return;
         };
+        // A new link across an ocean takes two round trips, and the new tree comes by links that are open.
+        let is_far = cx
+            .seat_of(&sequencer)
+            .is_some_and(|it| cx.view.slots[&it].region != cx.region);
+        let is_cold = is_far && cx.now < self.term_at + COLD_FOR && cx.view.format >= Format::V2;
+        if is_cold && !self.unsent.is_empty() {
+            if !std::mem::replace(&mut self.has_dialled, true) {
+                let ping = Message::Ping {
+                    id: 0,
+                    wants_news: None,
+                };
+                cx.send_to(&sequencer, ping);
+            }
+            if relay.term() < stamp.term && !cx.due(self.term_at + COLD_FOR / 3) {
+                return;
+            }
+        }
         let way = Uplink {
             term: stamp.term,
             sequencer,
-            carrier: self.carrier,
+            carrier: self.carrier.or(relay
+                .way_up()
+                .filter(|_| is_cold && relay.term() == stamp.term)),
             hops: 0,
         };
         let (mut writes, mut bytes) = (Vec::new(), 0);
@@ -375,7 +407,8 @@ impl Forwards {
         let is_moving = cx.now < self.decided_at + STALL;
         let limit = if is_moving { QUEUED_STALL } else { STALL };
         // A copy of a forward that only queues would lengthen the queue.
-        let slack = if is_moving { RESEND } else { Duration::ZERO };
+        let is_queue = is_moving && self.was_slow;
+        let slack = if is_queue { RESEND } else { Duration::ZERO };
         for (&ticket, waiting) in self
             .waiting
             .iter_mut()

@@ -260,6 +260,29 @@ fn a_connected_majority_of_60_nodes_goes_on() -> Checked {
 }
 
 #[test]
+fn writes_outlast_the_loss_of_the_leaders_region() -> Checked {
+    for seed in 0..6 {
+        let mut world = settled(15, seed)?;
+        let all: Vec<_> = world.nodes().collect();
+        let lead_in = SECOND / 2 + world.up_to(SECOND / 2);
+        world.keep_asking(&all, lead_in, true)?;
+        let home = world.home();
+        let (inside, outside): (Vec<_>, Vec<_>) =
+            (0..world.machines.len()).partition(|&it| world.machines[it].region == home);
+        world.sever(&inside, &outside);
+        let waits = world.keep_asking(&world.sides(home).1, 3 * SECOND, true)?;
+        let after = world.keep_asking(&world.sides(home).1, SECOND, true)?;
+        println!("seed {seed}: {waits:?}, then {after:?}");
+        require!(
+            Progress,
+            waits.write < WRITE_PAUSE && after.write < SECOND / 3,
+            "{waits:?}, then {after:?}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
 fn after_a_recovery_nobody_serves_until_a_majority_has_stored_a_block() -> Checked {
     let mut world = settled(5, 0)?;
     world

@@ -12,7 +12,7 @@ use super::Group;
 use crate::{
     Position, StateMachine,
     context::Context,
-    membership::{MAX_SLOTS, NodeId, slot_of},
+    membership::{MAX_SLOTS, NodeId, slot_of, span_most_slots},
     message::{Body, Offer},
 };
 
@@ -23,6 +23,7 @@ pub(super) struct Early {
     pub offered: Position,
     /// As follower: the newest offer, its own newest ack, and the last that it has told the others of.
     offer: Option<Offer>,
+    slots: u8,
     acked: Position,
     told: Position,
     /// Others' newest acks, each with the term of the leader to whom it went.
@@ -44,7 +45,7 @@ impl Group {
             .is_none_or(|old| old.position < offer.position)
         {
             self.early.acks.retain(|&id, _| offer.membership.votes(id));
-            self.early.offer = Some(offer);
+            (self.early.offer, self.early.slots) = (Some(offer), cx.slots);
             self.settle(cx);
         }
     }
@@ -70,8 +71,6 @@ impl Group {
             && position.term == self.raft.term
             && position > self.early.offered.max(cx.applied)
             && !self.raft.has_pending_conf()
-            // † Followers count only voters.
-            && !self.membership.is_shrunk(cx.slots)
         {
             self.early.offered = position;
             let (leader, membership) = (self.raft.id, self.membership.clone());
@@ -132,9 +131,19 @@ impl Group {
             .voters
             .iter()
             .chain(&offer.membership.outgoing);
+        let is_committed = |index: u64| {
+            let has_it = |id: NodeId| acked(id) >= index;
+            // † A majority of a shrunk group's voters is not enough.
+            offer.membership.has_quorum(has_it)
+                && span_most_slots(
+                    voters.clone().copied().filter(|&id| has_it(id)),
+                    early.slots,
+                )
+        };
         let stored = voters
+            .clone()
             .map(|&id| acked(id))
-            .filter(|&index| offer.membership.has_quorum(|id| acked(id) >= index));
+            .filter(|&index| is_committed(index));
         // † A confirm waits for no more than was offered.
         let index = stored.max().unwrap_or(0).min(offered).min(log.last_index());
         // The library commits only if this log's own entry there is from the offer's term.

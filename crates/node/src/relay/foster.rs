@@ -16,6 +16,8 @@ use crate::{
 
 /// An idle sequencer's pause between blocks, and most of another.
 pub(crate) const QUIET: Duration = Duration::from_millis(350);
+/// Just over that pause.
+const SURE_FOR: Duration = Duration::from_millis(230);
 /// Of fosters in a row. It also ends any loop that stale answers have made.
 pub(crate) const MAX_DETOURS: u8 = 6;
 /// As many as a relay has children.
@@ -152,7 +154,8 @@ impl Fostering {
     ) -> Option<u8> {
         let (now, before) = (cx.now, self.wards.remove(&to).map(|(_, height)| height));
         let detours = match &self.foster {
-            _ if !self.needs_foster(now) => 0,
+            // A peer behind the same cut may be just about to notice it.
+            _ if now < self.prompt_at + SURE_FOR => 0,
             Some(foster) if foster.id != to => foster.detours + 1,
             _ => return None,
         };

@@ -27,6 +27,8 @@ const MAX_DOUBLINGS: u32 = 4;
 const MAX_SLOW_FOR: Duration = Duration::from_secs(6);
 /// For the links of a sequencer that was merely stalled with everyone else to be reported too.
 const APART_FOR: Duration = Duration::from_millis(100);
+/// Longer than the links of nodes that are no longer stuck are remembered.
+const OUTLIVED_FOR: Duration = Duration::from_millis(1500);
 /// For the sequencer to find a new leader.
 const NEW_LEADER_GRACE: Duration = Duration::from_millis(300);
 /// A working sequencer moves to the leader's region once both have been in place this long.
@@ -100,6 +102,7 @@ impl Terms {
         let reason = match current {
             None => Reason::Vacant,
             Some(_) if self.resigned == Some(self.term) => Reason::Resigned,
+            Some(current) if self.is_cut_off(cx, current, leading_since) => Reason::CutOff,
             Some(_) if cx.since(leading_since) < NEW_LEADER_GRACE => return None,
             Some(current) => self.complaint(cx, current, leading_since)?,
         };
@@ -136,7 +139,7 @@ impl Terms {
         leading_since: Duration,
     ) -> Option<Reason> {
         let (state, census) = (cx.state(), cx.census);
-        let quiet = cx.since(self.excused_at.max(census.anchored_at.unwrap_or_default()));
+        let quiet = self.quiet(cx);
         let silence = current.silence(cx.now);
         if quiet >= UNLINKED_FOR && !census.can_anchor(&state.view, cx.now) {
             // No sequencer could do better. A live one gets its time again when the majority is back.
@@ -178,9 +181,7 @@ impl Terms {
         } else {
             quiet.min(silence)
         };
-        if self.is_cut_off(cx, current) {
-            Some(Reason::CutOff)
-        } else if unheard >= silent_for && 2 * heard.count() > members {
+        if unheard >= silent_for && 2 * heard.count() > members {
             Some(Reason::Silent)
         } else if quiet >= slow_for {
             Some(Reason::Slow)
@@ -193,19 +194,25 @@ impl Terms {
         }
     }
 
-    /// Whether a majority reach each other but not the sequencer, although it runs and has tried too.
-    fn is_cut_off(&mut self, cx: &Context, current: &Seated) -> bool {
+    /// Whether a majority reach each other, and not the sequencer.
+    fn is_cut_off(&mut self, cx: &Context, current: &Seated, leading_since: Duration) -> bool {
         let graph = &cx.census.graph;
-        let is_apart = graph
-            .majority()
-            .is_some_and(|seats| !seats.contains(current.seat));
+        let is_apart = (graph.majority()).is_some_and(|seats| !seats.contains(current.seat));
         self.apart_since = is_apart.then(|| self.apart_since.unwrap_or(cx.now));
-        let wait = match graph.is_stuck(current.seat) {
-            true => APART_FOR,
-            false => SILENT_FOR,
+        let Some(since) = self.apart_since else {
+            return false;
         };
-        let wait = wait * (1 << self.failures.saturating_sub(1));
-        self.apart_since.is_some_and(|at| cx.since(at) >= wait)
+        let patience = 1 << self.failures.saturating_sub(1);
+        // It has tried too, and reached nobody of them.
+        let is_stuck = graph.is_stuck(current.seat) && self.quiet(cx) >= UNLINKED_FOR;
+        // A new leader need not give it time to call: the nodes have missed it too.
+        let is_gone = self.began_at <= leading_since && current.silence(cx.now) >= SILENT_FOR;
+        let wait = if is_stuck { APART_FOR } else { OUTLIVED_FOR };
+        is_gone || cx.since(since) >= wait * patience
+    }
+
+    fn quiet(&self, cx: &Context) -> Duration {
+        cx.since((self.excused_at).max(cx.census.anchored_at.unwrap_or_default()))
     }
 
     fn choose<'a>(&self, cx: &'a Context) -> Option<(IncarnationId, &'a Seated)> {
