@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     BadSnapshot, Event, Incarnation, Message, Peer, Position, Slot, StateMachine, clock::Clock,
-    disk::Disk, message::Body, peers::Peers,
+    disk::Disk, log::Log, message::Body, peers::Peers,
 };
 
 pub(crate) struct Context<M: StateMachine> {
@@ -21,7 +21,7 @@ pub(crate) struct Context<M: StateMachine> {
     pub disk: Disk,
     pub peers: Peers,
     pub retiring: bool,
-    pub may_demote: bool,
+    pub is_format_2: bool,
     pub has_bad_links: bool,
     /// Each input adds a bounded number, and the caller drains them after each batch.
     pub events: VecDeque<Event<M::Output>>,
@@ -51,6 +51,12 @@ impl<M: StateMachine> Context<M> {
         self.applied = position;
         self.events.push_back(Event::Restored { position });
         Ok(())
+    }
+
+    /// As much of a log as one needs whose own ends at `theirs`.
+    pub fn shortened(&self, log: &Log, theirs: Option<Position>) -> Log {
+        let theirs = theirs.filter(|_| self.is_format_2);
+        theirs.map_or_else(|| log.clone(), |theirs| log.for_holder_of(theirs))
     }
 
     pub fn send(&mut self, to: Peer, body: Body) {

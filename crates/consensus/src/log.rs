@@ -50,6 +50,45 @@ impl Log {
         position == self.base || self.positioned().any(|(at, _)| at == position)
     }
 
+    /// Whether any log that has this position is the same up to there. Not so the first position,
+    /// which `init`'s log and one begun from empty disks both have.
+    pub fn shares(&self, position: Position) -> bool {
+        position.index > 1 && self.contains(position)
+    }
+
+    /// What to send to one whose log ends at `theirs`: a *tail*, which has no snapshot, if that will do.
+    pub fn for_holder_of(&self, theirs: Position) -> Self {
+        let base = theirs.min(self.rank());
+        match base.index.checked_sub(self.base.index) {
+            Some(known) if self.shares(base) => Self {
+                base,
+                snapshot: Bytes::new(),
+                entries: self.entries[known as usize..].to_vec(),
+                committed: self.committed,
+            },
+            _ => self.clone(),
+        }
+    }
+
+    /// The whole log that this stands for. `None` for a tail that does not fit `own`.
+    pub fn completed_by(self, own: Option<&Self>) -> Option<Self> {
+        if !self.snapshot.is_empty() {
+            return Some(self);
+        }
+        // † Two logs are the same up to an entry only if both have it under the same term.
+        let own = own.filter(|own| own.contains(self.base))?;
+        let known = own
+            .entries
+            .iter()
+            .take((self.base.index - own.base.index) as usize);
+        Some(Self {
+            base: own.base,
+            snapshot: own.snapshot.clone(),
+            entries: known.cloned().chain(self.entries).collect(),
+            committed: self.committed.max(own.base.index),
+        })
+    }
+
     /// Brings `machine` to the last state that is known to be committed.
     pub fn replay(&self, machine: &mut impl StateMachine) -> Result<Position, BadSnapshot> {
         machine.restore(&self.snapshot)?;
@@ -84,5 +123,37 @@ impl Entry {
     /// Roughly the bytes that it takes when stored.
     pub fn size(&self) -> usize {
         16 + self.command.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn log(terms: &[u64]) -> Log {
+        let entry = |&term| Entry {
+            term,
+            command: None,
+        };
+        Log {
+            entries: terms.iter().map(entry).collect(),
+            ..Log::first(vec![7])
+        }
+    }
+
+    #[test]
+    fn a_tail_completes_only_the_log_that_it_continues() {
+        let (whole, behind, forked) = (log(&[2, 2, 4]), log(&[2, 2]), log(&[2, 3]));
+        let tail = whole.for_holder_of(behind.rank());
+        assert!(tail.snapshot.is_empty() && tail.entries.len() == 1);
+        assert_eq!(
+            tail.clone().completed_by(Some(&behind)),
+            Some(whole.clone())
+        );
+        assert_eq!(tail.clone().completed_by(Some(&forked)), None);
+        assert_eq!(tail.completed_by(None), None);
+        assert_eq!(whole.for_holder_of(forked.rank()), whole);
+        assert_eq!(whole.for_holder_of(whole.base), whole);
+        assert_eq!(behind.for_holder_of(whole.rank()).rank(), behind.rank());
     }
 }

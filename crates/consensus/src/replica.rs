@@ -73,7 +73,7 @@ impl<M: StateMachine> Replica<M> {
                 disk,
                 peers: Peers::default(),
                 retiring: false,
-                may_demote: false,
+                is_format_2: false,
                 has_bad_links: false,
                 events: VecDeque::new(),
                 loopback: VecDeque::new(),
@@ -201,9 +201,9 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    /// Call it once every replica runs a release that knows of demotions.
-    pub fn allow_demotions(&mut self) {
-        self.cx.may_demote = true;
+    /// Call it once every replica reads format 2, which has demotions, and tails in place of whole logs.
+    pub fn use_format_2(&mut self) {
+        self.cx.is_format_2 = true;
     }
 
     /// While this is set, another voter leads if one is fit to.
@@ -447,7 +447,8 @@ impl<M: StateMachine> Replica<M> {
             Request::Form { voters, log } => {
                 let voter = promise.voter;
                 self.promise = None;
-                self.group = Group::found(&mut self.cx, attempt.group, voter, voters, &log);
+                self.group = (log.completed_by(self.cx.disk.log()))
+                    .and_then(|log| Group::found(&mut self.cx, attempt.group, voter, voters, &log));
                 if let Some(group) = &mut self.group {
                     self.id = voter;
                     if coordinator == self.cx.me {

@@ -186,6 +186,7 @@ impl Registry {
                     Ok(true) => {
                         self.greet(from);
                         if let Some(&Fellow { slot, .. }) = self.fellows.get(&from) {
+                            tracing::info!(slot, process = ?from, "met a replica");
                             let peer = kedge_consensus::Peer {
                                 slot,
                                 incarnation: from.0,
@@ -373,7 +374,7 @@ impl Registry {
 
     fn tick(&mut self, now: Duration) {
         if self.state().view.format >= Format::V2 {
-            self.group.allow_demotions();
+            self.group.use_format_2();
         }
         self.census.expire(now);
         self.census.graph.review(&self.group.machine().view, now);

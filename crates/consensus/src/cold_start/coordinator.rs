@@ -6,7 +6,7 @@ use rand::RngExt;
 
 use super::probe::{Probe, enough_logs};
 use crate::{
-    Authorisation, Blocked, Peer, StateMachine,
+    Authorisation, Blocked, Peer, Position, StateMachine,
     context::Context,
     log::Log,
     membership::{NodeId, fresh_id},
@@ -63,6 +63,8 @@ struct Participant {
     peer: Peer,
     /// Whether it has done the present step.
     done: bool,
+    /// Of the log that it promised with.
+    rank: Option<Position>,
 }
 
 impl Coordinator {
@@ -142,7 +144,11 @@ impl Coordinator {
                 step: Step::Promise,
                 participants: participants
                     .into_iter()
-                    .map(|peer| Participant { peer, done: false })
+                    .map(|peer| Participant {
+                        peer,
+                        done: false,
+                        rank: None,
+                    })
                     .collect(),
                 voters: (0..cx.slots)
                     .map(|slot| fresh_id(slot, &mut cx.rng))
@@ -190,8 +196,15 @@ impl Coordinator {
             (Step::Promise, Reply::Promised { voter, log }) => {
                 running.voters[usize::from(from.slot)] = voter;
                 running.logs += usize::from(log.is_some());
-                if log.as_ref().map(Log::rank) > running.best.as_ref().map(Log::rank) {
-                    running.best = log;
+                participant.rank = log.as_ref().map(Log::rank);
+                // This process's own log is among the answers, so no lower one can be the best.
+                if participant.rank > running.best.as_ref().map(Log::rank)
+                    && participant.rank >= cx.disk.rank()
+                {
+                    running.best = log.and_then(|log| log.completed_by(cx.disk.log()));
+                    if running.best.is_none() {
+                        return self.stop(cx);
+                    }
                 }
             }
             (Step::StillThere, Reply::StillThere) => {}
@@ -267,7 +280,7 @@ impl Running {
                 },
                 (Step::Form, Some(log)) => Request::Form {
                     voters: self.voters.clone(),
-                    log: log.clone(),
+                    log: cx.shortened(log, each.rank),
                 },
                 _ => Request::StillThere,
             };

@@ -49,9 +49,10 @@ impl Promise {
             .asked_by
             .take_if(|_| cx.disk.durable().promised >= self.attempt.group)
         {
+            let theirs = cx.peers.get(coordinator).and_then(|report| report.stored);
             let reply = Reply::Promised {
                 voter: self.voter,
-                log: cx.disk.log().cloned(),
+                log: cx.disk.log().map(|log| cx.shortened(log, theirs)),
             };
             cx.send(coordinator, Body::Reply(self.attempt, reply));
         }

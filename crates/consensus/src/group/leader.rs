@@ -198,7 +198,7 @@ impl Group {
             });
         } else if !self.raft.has_pending_conf()
             && let Some(change) = roster::next_change(self, &cx.peers, |id| {
-                cx.may_demote && leader.silence(id, now) >= LOST_AFTER
+                cx.is_format_2 && leader.silence(id, now) >= LOST_AFTER
             })
         {
             self.append(vec![Payload::Change(change)]);

@@ -63,7 +63,7 @@ impl Group {
         voters: Vec<NodeId>,
         log: &Log,
     ) -> Option<Self> {
-        if !log.contains(cx.applied) {
+        if !log.shares(cx.applied) {
             cx.restore(log.base, &log.snapshot).ok()?;
         }
         let membership = Membership {

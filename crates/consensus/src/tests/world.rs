@@ -162,7 +162,7 @@ impl World {
             incarnation,
         };
         let mut replica = Replica::new(config, Chain::default(), &records).unwrap();
-        replica.allow_demotions();
+        replica.use_format_2();
         let peer = Peer { slot, incarnation };
         self.hosts[host].process = Some(Process {
             peer,
