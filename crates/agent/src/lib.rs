@@ -7,7 +7,6 @@
 mod backend;
 mod cache;
 mod listener;
-mod naps;
 mod native;
 mod token;
 mod vault;
@@ -35,7 +34,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::{io::BufReader, sync::watch};
 
 use crate::{backend::Backend, listener::Stream, token::Token};
-pub use crate::{backend::Caching, listener::Listener, naps::nap_if_busy};
+pub use crate::{backend::Caching, listener::Listener};
 
 /// Each can hold a request's body in memory. Beyond it the oldest that has not shown the token goes,
 /// and if all have, more wait in the kernel's backlog.
@@ -105,7 +104,7 @@ impl Agent {
         };
         while let Some(mut head) = caller.next_head(headers, stop.as_mut()).await? {
             steps.fetch_add(1, Relaxed);
-            let (parts, counted) = (head.parts.take(), naps::Request::begin());
+            let parts = head.parts.take();
             let is_head = parts.as_ref().is_some_and(|it| it.method == Method::HEAD);
             let response = match parts {
                 Some(parts) => Box::pin(self.answer(&parts, caller, place)).await,
@@ -115,7 +114,6 @@ impl Agent {
                     answer.unwrap_or_else(|error| render::error(&error))
                 }
             };
-            drop(counted);
             head.keeps_alive &= !*self.stopped.borrow();
             if !caller.answer(&head, response, is_head).await? {
                 break;

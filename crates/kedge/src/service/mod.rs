@@ -67,7 +67,6 @@ fn with_client<T>(profile: &Profile, work: impl AsyncFnOnce(Client) -> Result<T>
     // One thread starts soonest, and spares each request a hop.
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
-        .on_thread_park(kedge_agent::nap_if_busy)
         .build()?;
     let result = runtime.block_on(async { work(Client::from_profile(profile)?).await });
     // A name lookup that is still under way must not hold up the exit.
