@@ -1,6 +1,6 @@
 //! Hashes and the identifiers made from them.
 
-use std::{fmt, str::FromStr, sync::Arc};
+use std::{borrow::Borrow, fmt, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
@@ -144,6 +144,12 @@ impl AppName {
     /// The registry refuses a name whose id is taken.
     pub fn id(&self) -> AppId {
         AppId(Hash::of("kedge app id", self).truncated())
+    }
+}
+
+impl Borrow<str> for AppName {
+    fn borrow(&self) -> &str {
+        &self.0
     }
 }
 

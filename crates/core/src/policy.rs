@@ -1,6 +1,7 @@
 //! The admins' rules: who administers, which code runs, and which clients may ask.
 
 mod clients;
+mod roles;
 mod shared;
 mod standing;
 
@@ -11,6 +12,7 @@ use std::{
 };
 
 pub use clients::{ClientId, Expiry, RevokedClients, Scope};
+pub use roles::{Access, Grant, Place, Right, Role, RoleName};
 use serde::{Deserialize, Serialize};
 pub use shared::{Shared, digest};
 pub use standing::{Moment, Standing, Subject};
@@ -64,7 +66,7 @@ pub struct ClientCa {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum UriScheme {
-    /// `kedge://APP/INSTANCE/read` or `kedge://APP/INSTANCE/write`.
+    /// `kedge://APP/INSTANCE/ACCESS`: see [`Access`].
     Native,
     /// The first mapping that matches decides, and the whole URI is the instance's name.
     Mapped(Vec<UriMapping>),
@@ -77,6 +79,8 @@ pub struct UriMapping {
     /// The app, if the pattern has no `{app}`.
     pub app: Option<AppName>,
     pub may_write: bool,
+    #[serde(with = "since_2")]
+    pub role: Option<RoleName>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +94,12 @@ pub struct App {
     pub fate: Fate,
     #[serde(with = "since_2")]
     pub rates: Rates,
+    #[serde(with = "since_2")]
+    pub roles: BTreeMap<RoleName, Role>,
+    /// The prefixes that each other app may read. An entry stays when it is empty, so that the
+    /// other's names under `@OWNER/` are refused, and never quietly become its own.
+    #[serde(with = "since_2")]
+    pub shares: BTreeMap<AppName, BTreeSet<String>>,
 }
 
 /// Whether a revoked app's keys and secrets are to go for good.
@@ -141,6 +151,7 @@ impl fmt::Display for UriMapping {
         self.app
             .iter()
             .try_for_each(|app| write!(f, ",app={app}"))?;
+        (self.role.iter()).try_for_each(|role| write!(f, ",role={role}"))?;
         f.write_str(if self.may_write { ",write" } else { "" })
     }
 }
@@ -171,6 +182,9 @@ pub struct Caller {
     pub app: AppName,
     pub instance: String,
     pub may_write: bool,
+    /// With one, it has that role's rights and no others.
+    #[serde(with = "since_2")]
+    pub role: Option<RoleName>,
     /// Its key in [`Policy::client_cas`].
     pub ca: Hash,
     /// In cluster time.
@@ -205,6 +219,10 @@ pub enum PolicyChange {
     Lapse(Expiry),
     Fate(AppName, Fate),
     Rates(AppName, Rates),
+    /// Sets the role, or deletes it.
+    Role(AppName, RoleName, Option<Role>),
+    /// The owner, and the app that it shares with.
+    Share(AppName, AppName, BTreeSet<String>),
 }
 
 impl Policy {
@@ -231,7 +249,7 @@ impl Policy {
         policy
     }
 
-    /// Returns the caller's app if it may read and derive at cluster time `time_ms`.
+    /// Returns the caller's app if it may ask at all at cluster time `time_ms`. [`Self::allow`] says what for.
     pub fn authorize(&self, caller: &Caller, time_ms: u64) -> Result<&App, Error> {
         let forbid = |why: &str| Err(Error::new(Code::Forbidden, why));
         let Some(app) = self.apps.get(&caller.app) else {
@@ -262,13 +280,14 @@ impl Policy {
         Ok(app)
     }
 
-    pub fn authorize_write(&self, caller: &Caller, time_ms: u64) -> Result<&App, Error> {
+    pub fn authorize_write(
+        &self,
+        caller: &Caller,
+        name: &str,
+        time_ms: u64,
+    ) -> Result<&App, Error> {
         let app = self.authorize(caller, time_ms)?;
-        if !caller.may_write {
-            let why = "this certificate may only read and derive; ask for one issued with --write";
-            return Err(Error::new(Code::Forbidden, why));
-        }
-        Ok(app)
+        self.allow(app, caller, Right::Write, name).map(|_| app)
     }
 
     /// What the revoked clients add to a whole view.
@@ -337,6 +356,14 @@ impl Policy {
                 app.fate = fate;
                 app.revoked |= fate != Fate::Kept;
             }
+            PolicyChange::Role(app, name, role) => {
+                let roles = &mut self.app_mut(app).roles;
+                roles.remove(&name);
+                roles.extend(role.map(|role| (name, role)));
+            }
+            PolicyChange::Share(owner, with, prefixes) => {
+                self.app_mut(owner).shares.insert(with, prefixes);
+            }
             PolicyChange::Rates(name, rates) => self.app_mut(name).rates = rates,
         }
     }
@@ -349,6 +376,8 @@ impl Policy {
             revoked_instances: BTreeSet::new(),
             fate: Fate::Kept,
             rates: Rates::default(),
+            roles: BTreeMap::new(),
+            shares: BTreeMap::new(),
         })
     }
 }

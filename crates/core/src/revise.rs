@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     error::{Code, Error},
     limits,
-    policy::Caller,
 };
 
 /// How many revisions a secret keeps by default: one that was only ever put, and one that has been revised.
@@ -17,11 +16,6 @@ pub const MAX_KEPT: u32 = 1000;
 
 /// Where the agent of release 0.1.0 keeps what it deletes.
 pub const COPIES_FOLDER: &str = ".vault-deleted/";
-
-/// Only those who could undelete such a copy may read it.
-pub fn is_hidden(name: &str, caller: &Caller) -> bool {
-    name.starts_with(COPIES_FOLDER) && !caller.may_write
-}
 
 pub fn copy_name(name: &str, version: u64) -> String {
     format!("{COPIES_FOLDER}{name}/{version}")

@@ -57,6 +57,7 @@ fn caller(name: &str, instance: &str) -> Caller {
         app: app(name),
         instance: instance.into(),
         may_write: false,
+        role: None,
         ca: Hash::of_bytes(&[]),
         expires_ms: u64::MAX,
         secret: None,

@@ -143,6 +143,7 @@ fn a_caller_is_refused_once_it_has_expired_or_it_its_app_or_its_ca_is_revoked() 
         app: "pay".parse().unwrap(),
         instance: "web".into(),
         may_write: false,
+        role: None,
         ca: Hash::of_bytes(&root().client_ca),
         expires_ms: 5,
         secret: None,
@@ -151,7 +152,7 @@ fn a_caller_is_refused_once_it_has_expired_or_it_its_app_or_its_ca_is_revoked() 
     policy.apply(PolicyChange::App(caller.app.clone(), Quota::default()));
     assert!(policy.authorize(&caller, 5).is_ok());
     assert!(policy.authorize(&caller, 6).is_err());
-    assert!(policy.authorize_write(&caller, 5).is_err());
+    assert!(policy.authorize_write(&caller, "name", 5).is_err());
     for revocation in [
         PolicyChange::RevokeApp(caller.app.clone()),
         PolicyChange::RevokeInstance(caller.app.clone(), caller.instance.clone()),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kedge_core::{
     genesis::split_uri,
     ids::AppName,
-    policy::{Caller, Policy, UriMapping, UriScheme},
+    policy::{Access, Caller, Policy, UriMapping, UriScheme},
 };
 use rustls::{
     CertificateError,
@@ -73,12 +73,13 @@ pub fn identify(
         let (uri, secret) = uri.and_then(split_uri).unzip();
         match uri.and_then(|uri| name(&ca.uris, uri)) {
             Some(_) if expires_ms < time_ms => failure = CertificateError::Expired,
-            Some((app, instance, may_write)) => {
+            Some((app, instance, access)) => {
                 let instance = instance.into();
                 return Ok(Caller {
                     app,
                     instance,
-                    may_write,
+                    may_write: access == Access::Write,
+                    role: access.role(),
                     ca: hash,
                     expires_ms,
                     secret: secret.flatten(),
@@ -96,26 +97,23 @@ pub fn is_remapped(policy: &Policy, caller: &Caller) -> bool {
     let Some(uris @ UriScheme::Mapped(_)) = uris else {
         return false;
     };
-    name(uris, &caller.instance)
-        .is_none_or(|(app, _, may_write)| app != caller.app || may_write != caller.may_write)
+    let had = Access::of(caller.may_write, caller.role.as_ref());
+    name(uris, &caller.instance).is_none_or(|(app, _, access)| app != caller.app || access != had)
 }
 
-/// The app, the instance, and whether it may write.
-pub fn name<'a>(scheme: &UriScheme, uri: &'a str) -> Option<(AppName, &'a str, bool)> {
-    match scheme {
-        UriScheme::Native => {
-            let (app, rest) = uri.strip_prefix("kedge://")?.split_once('/')?;
-            let (instance, access) = rest.split_once('/')?;
-            let valid = !instance.is_empty() && matches!(access, "read" | "write");
-            valid.then_some((app.parse().ok()?, instance, access == "write"))
-        }
-        UriScheme::Mapped(mappings) => {
-            let mapping = mappings.iter().find(|mapping| matches(mapping, uri))?;
-            let named = segments(mapping, uri).find(|(pattern, _)| *pattern == "{app}");
-            let app = named.map_or(mapping.app.clone(), |(_, app)| app.parse().ok())?;
-            Some((app, uri, mapping.may_write))
-        }
-    }
+/// The app, the instance, and what it may do.
+pub fn name<'a>(scheme: &UriScheme, uri: &'a str) -> Option<(AppName, &'a str, Access)> {
+    let native = Access::split_uri(uri);
+    let UriScheme::Mapped(mappings) = scheme else {
+        return native;
+    };
+    let mapping = mappings.iter().find(|mapping| matches(mapping, uri))?;
+    let named = segments(mapping, uri).find(|(pattern, _)| *pattern == "{app}");
+    let app = named.map_or(mapping.app.clone(), |(_, app)| app.parse().ok())?;
+    // No mapping frees a certificate from the role that it names.
+    let role = native.and_then(|(.., access)| access.role());
+    let role = role.as_ref().or(mapping.role.as_ref());
+    Some((app, uri, Access::of(mapping.may_write, role)))
 }
 
 fn matches(mapping: &UriMapping, uri: &str) -> bool {
@@ -238,10 +236,14 @@ mod tests {
     #[test]
     fn a_native_uri_has_exactly_three_parts() {
         let named = name(&UriScheme::Native, "kedge://pay/web-1/write");
-        assert_eq!(named, Some(("pay".parse().unwrap(), "web-1", true)));
+        assert_eq!(
+            named,
+            Some(("pay".parse().unwrap(), "web-1", Access::Write))
+        );
         for uri in [
             "kedge://pay/web-1",
             "kedge://pay//read",
+            "kedge://pay/a/role=",
             "kedge://pay/a/b/write",
             "kedge://Pay/a/read",
             "spiffe://pay/a/read",
@@ -256,6 +258,7 @@ mod tests {
             pattern: pattern.into(),
             app: app.map(|app| app.parse().unwrap()),
             may_write,
+            role: None,
         };
         let scheme = UriScheme::Mapped(vec![
             mapping("spiffe://corp/ns/ops/sa/rotator", Some("pay"), true),
@@ -270,7 +273,8 @@ mod tests {
             ("spiffe://corp.example/ns/ops/sa/a", None),
         ];
         for (uri, expected) in cases {
-            let expected = expected.map(|(app, may_write)| (app.parse().unwrap(), uri, may_write));
+            let expected = expected
+                .map(|(app, may_write)| (app.parse().unwrap(), uri, Access::of(may_write, None)));
             assert_eq!(name(&scheme, uri), expected);
         }
     }

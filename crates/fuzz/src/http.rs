@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kedge_api::{self as api, Route, render};
-use kedge_core::policy::{UriMapping, UriScheme};
+use kedge_core::policy::{Access, UriMapping, UriScheme};
 use kedge_front::identity;
 
 use crate::texts;
@@ -62,17 +62,17 @@ pub fn client_uri(input: &[u8]) {
     let Some((pattern, uri)) = str::from_utf8(input).ok().and_then(|it| it.split_once(' ')) else {
         return;
     };
-    if let Some((app, instance, may_write)) = identity::name(&UriScheme::Native, uri) {
-        let access = if may_write { "write" } else { "read" };
+    if let Some((app, instance, access)) = identity::name(&UriScheme::Native, uri) {
         assert_eq!(uri, format!("kedge://{app}/{instance}/{access}"));
     }
     let scheme = UriScheme::Mapped(vec![UriMapping {
         pattern: pattern.into(),
         app: None,
         may_write: false,
+        role: None,
     }]);
-    if let Some((app, instance, may_write)) = identity::name(&scheme, uri) {
-        assert!(instance == uri && !may_write);
+    if let Some((app, instance, access)) = identity::name(&scheme, uri) {
+        assert!(instance == uri && access != Access::Write);
         assert!(uri.split('/').any(|segment| segment == app.as_str()));
     }
 }

@@ -20,7 +20,7 @@ const NOT_FOUND: u8 = 3;
 const CONFLICT: u8 = 4;
 pub const UNAVAILABLE: u8 = 5;
 const OUTCOME_UNKNOWN: u8 = 6;
-const FORBIDDEN: u8 = 7;
+pub const FORBIDDEN: u8 = 7;
 pub const AWAITS_SIGNATURES: u8 = 8;
 
 pub fn report(error: &anyhow::Error, as_json: bool) -> ExitCode {

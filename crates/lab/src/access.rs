@@ -68,6 +68,7 @@ impl Access {
             app: app.parse()?,
             instance: format!("i{number}"),
             may_write: true,
+            role: None,
             lifetime: LIFETIME,
             secret: None,
         })?;

@@ -3,6 +3,8 @@
 //! The node publishes a view here before it applies any block with that view's floor, so a caller
 //! who is authorized *after* a read is authorized by a view no older than the data.
 
+mod reads;
+
 use std::{
     fmt,
     sync::{
@@ -12,7 +14,6 @@ use std::{
 };
 
 use arc_swap::{ArcSwap, ArcSwapOption, Guard};
-use bytes::Bytes;
 use kedge_core::{
     audit::{AuditHead, AuditKey},
     derive::{DeriveRequest, Deriver},
@@ -20,17 +21,13 @@ use kedge_core::{
     format::Format,
     ids::{AppId, AppName, NodeId},
     lease::{Lease, Roster},
-    limits,
-    log::{DigestKey, Key},
-    policy::Caller,
-    query::{Found, Query},
-    revise::COPIES_FOLDER,
-    session::MAX_LIFETIME_LAG_MS,
+    log::DigestKey,
+    policy::{Caller, Place, Right, Role},
     status::{Refusal, Served},
     view::View,
     write::{Action, Write},
 };
-use kedge_store::{Page, PastBlocks, ReadError, Reader, Which};
+use kedge_store::{PastBlocks, Reader};
 
 use crate::intake::{Intake, TakenWrite};
 
@@ -199,10 +196,23 @@ impl Gate {
         Ok((is_current && unix_ms < self.lapses_ms.load(SeqCst)).then_some(keys))
     }
 
-    /// Whether the node serves, and the caller may read and derive, as far as the node knows.
+    /// Whether the node serves, and the caller may ask at all, as far as the node knows.
     pub fn authorize(&self, caller: &Caller) -> Result<AppId, Error> {
         let standing = self.standing();
         Ok(standing.reading()?.1.authorize(caller, self.time_ms())?.id)
+    }
+
+    /// Like [`Self::authorize`], for one right over one name or prefix.
+    pub fn allow<'a>(
+        &self,
+        caller: &Caller,
+        right: Right,
+        name: &'a str,
+    ) -> Result<Place<'a>, Error> {
+        let standing = self.standing();
+        let view = standing.reading()?.1;
+        let app = view.authorize(caller, self.time_ms())?;
+        view.policy.allow(app, caller, right, name)
     }
 
     /// Makes a write ready for [`crate::Request::Write`], which also judges its caller.
@@ -237,7 +247,8 @@ impl Gate {
 
     fn keys<'a>(&self, caller: &'a Caller, count: usize) -> Result<Keys<'a>, Error> {
         let standing = self.standing();
-        standing.deriving()?.1.authorize(caller, self.time_ms())?;
+        let app = standing.deriving()?.1.authorize(caller, self.time_ms())?;
+        let role = app.role_of(caller)?.cloned();
         if self.budget.fetch_sub(count as i64, SeqCst) < count as i64 {
             let why = "this node has answered all that it may without news from the registry; try another node";
             return Err(Error::new(Code::Unavailable, why));
@@ -245,6 +256,7 @@ impl Gate {
         Ok(Keys {
             standing,
             app: &caller.app,
+            role,
         })
     }
 
@@ -270,11 +282,15 @@ impl Gate {
 pub struct Keys<'a> {
     standing: Guard<Arc<Standing>>,
     app: &'a AppName,
+    role: Option<Role>,
 }
 
 impl Keys<'_> {
     /// Appends the key to `out`.
     pub fn derive(&self, request: &DeriveRequest<'_>, out: &mut Vec<u8>) -> Result<(), Error> {
+        if let Some(role) = &self.role {
+            role.allow(Right::Derive, request.path)?;
+        }
         self.standing
             .deriving()?
             .0
@@ -311,79 +327,6 @@ impl Permit {
     pub fn keys<'a>(&self, caller: &'a Caller, count: usize) -> Result<Keys<'a>, Error> {
         self.gate.keys(caller, count)
     }
-
-    /// Returns the version and the value.
-    pub fn get(&self, caller: &Caller, name: &str, which: Which) -> Result<(u64, Bytes), Error> {
-        limits::check_name(name)?;
-        check_not_deleted(caller, name)?;
-        let found = self.read(caller, |reader, app| {
-            reader.get(&Key::secret(app, name), which)
-        })?;
-        found.ok_or_else(|| match which {
-            Which::Current => Error::new(Code::NotFound, "no secret has this name"),
-            _ => Error::new(
-                Code::NotFound,
-                "this version does not exist, or is no longer kept",
-            ),
-        })
-    }
-
-    pub fn list(
-        &self,
-        caller: &Caller,
-        prefix: &str,
-        after: Option<&str>,
-        limit: usize,
-    ) -> Result<Page, Error> {
-        self.read(caller, |reader, app| reader.list(app, prefix, after, limit))
-    }
-
-    pub fn query(&self, caller: &Caller, query: &Query) -> Result<Found, Error> {
-        if let Query::History { name, .. } = query {
-            check_not_deleted(caller, name)?;
-        }
-        let found = self.read(caller, |reader, app| reader.query(app, query))?;
-        Ok(match (found, &self.gate.standing().view) {
-            (Found::Settings(_), Some(view)) if view.format < Format::V2 => Found::Settings(None),
-            (found, _) => found,
-        })
-    }
-
-    fn read<T>(
-        &self,
-        caller: &Caller,
-        read: impl FnOnce(&Reader, AppId) -> Result<T, ReadError>,
-    ) -> Result<T, Error> {
-        assert!(self.read, "a read needs a permit that waited for the head");
-        let before = self.gate.standing();
-        let (right, view) = before.reading()?;
-        // No block that is anchored after this head treats those secrets as there.
-        let ended_before_ms = self.time_ms.saturating_sub(MAX_LIFETIME_LAG_MS);
-        let mut reader = right.reader.hiding_before(ended_before_ms);
-        if self.is_cached_only {
-            reader = reader.cached_only();
-        }
-        let result = read(&reader, view.authorize(caller, self.gate.time_ms())?.id);
-        if !Arc::ptr_eq(&before, &self.gate.standing()) {
-            self.gate.authorize(caller)?;
-        }
-        result.map_err(|error| match error {
-            ReadError::NotCached => Error::new(Code::Overloaded, error.to_string()),
-            _ => Error::new(
-                Code::Unavailable,
-                format!("this node is repairing its data ({error}); try another node"),
-            ),
-        })
-    }
-}
-
-/// An agent of release 0.1.0 keeps deleted values as secrets. Only those who could undelete them may read them.
-fn check_not_deleted(caller: &Caller, name: &str) -> Result<(), Error> {
-    if name.starts_with(COPIES_FOLDER) && !caller.may_write {
-        let why = "this is a deleted value, which only a certificate that may write can read";
-        return Err(Error::new(Code::Forbidden, why));
-    }
-    Ok(())
 }
 
 impl fmt::Debug for Permit {

@@ -199,6 +199,7 @@ mod tests {
             app: app.parse().unwrap(),
             instance: instance.into(),
             may_write: true,
+            role: None,
             ca: Default::default(),
             expires_ms: 0,
             secret: None,

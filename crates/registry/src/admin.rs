@@ -6,14 +6,14 @@ mod loss;
 
 mod revocations;
 
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use kedge_core::{
     audit::{AuditHead, AuditKey},
     crypto::{Signature, SigningKey, Statement},
     format::{Format, since_2},
     ids::{AppName, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
-    policy::{ClientCa, Quota, Rates},
+    policy::{Caller, ClientCa, Quota, Rates, Role, RoleName},
     session::Stamp,
     status::{Refusal, Report},
     trust::{Endorsed, Succession},
@@ -80,6 +80,8 @@ pub enum Call {
     /// An order again, from an admin whose own clock says that it is taking too long. If it waits
     /// for the sequencer to take it up, this ends the term.
     Insist(Box<Endorsed<Order>>),
+    /// Answered by [`Answer::Barred`].
+    Admits(Box<Caller>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -103,6 +105,8 @@ pub enum Answer {
     Audit(Vec<Trail>),
     /// A recovery that may accept a loss has found this one, and waits for an order that names it.
     WouldLose(Loss),
+    /// Why the policy turns the client away, if it does.
+    Barred(Option<String>),
 }
 
 /// What it takes to read one key node's audit trail, and to see that none of it is missing.
@@ -172,6 +176,10 @@ pub enum Action {
     Restore(Revocation),
     Destroy(AppName, Destruction),
     SetRates(AppName, Rates),
+    /// Or without one, deletes it.
+    SetRole(AppName, RoleName, Option<Role>),
+    /// The owner, the other app, and all the prefixes that it may read from now on.
+    Share(AppName, AppName, BTreeSet<String>),
 }
 
 impl Action {
@@ -187,7 +195,7 @@ impl Action {
     pub(crate) fn cuts_clients(&self) -> bool {
         match self {
             Self::Revoke(revocation) => revocation.cuts_clients(),
-            _ => matches!(self, Self::AddClientCa(_)),
+            _ => matches!(self, Self::AddClientCa(_) | Self::SetRole(..)),
         }
     }
 
@@ -197,6 +205,8 @@ impl Action {
             Self::Revoke(Revocation::Instances(..))
             | Self::Restore(_)
             | Self::Destroy(..)
+            | Self::SetRole(..)
+            | Self::Share(..)
             | Self::SetRates(..) => Format::V2,
             Self::CreateApps(_)
             | Self::SetQuota(..)
@@ -426,6 +436,16 @@ impl fmt::Display for Action {
             Self::RaiseFormat(format) => write!(f, "raise the format to {format}"),
             Self::Revoke(revocation) => write!(f, "revoke {revocation}"),
             Self::Restore(revocation) => write!(f, "restore {revocation}"),
+            Self::SetRole(app, name, Some(role)) => {
+                write!(f, "let role {name} of app {app} {role}")
+            }
+            Self::SetRole(app, name, None) => write!(f, "delete role {name} of app {app}"),
+            Self::Share(owner, with, prefixes) if prefixes.is_empty() => {
+                write!(f, "let app {with} read nothing of app {owner}")
+            }
+            Self::Share(owner, with, prefixes) => {
+                write!(f, "let app {with} read {prefixes:?} of app {owner}")
+            }
             Self::Destroy(app, step) => step.describe(app, f),
             Self::SetRates(app, rates) => write!(f, "limit app {app} at each node to {rates}"),
             Self::Recover(recover) => {

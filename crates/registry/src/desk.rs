@@ -8,6 +8,7 @@ use kedge_consensus::Authorisation;
 use kedge_core::{
     audit::AuditKey,
     ids::{Hash, IncarnationId, NodeId, Nonce},
+    policy::Caller,
     trust::Endorsed,
     wire,
 };
@@ -63,6 +64,7 @@ enum Wish {
     /// Through this number.
     Actions(u64),
     Audit(Vec<NodeId>),
+    Admits(Box<Caller>),
     Order(Box<Pending>),
 }
 
@@ -139,6 +141,7 @@ impl Registry {
             Call::Status => return Ok(Wish::Status),
             Call::Actions => return Ok(Wish::Actions(u64::MAX)),
             Call::ActionsThrough(last) => return Ok(Wish::Actions(last)),
+            Call::Admits(caller) => return Ok(Wish::Admits(caller)),
             Call::Audit(nodes) if nodes.len() <= MAX_SLOTS => return Ok(Wish::Audit(nodes)),
             Call::Audit(_) => return Err("name at most 5,000 nodes at a time".into()),
             Call::Order(endorsed) | Call::Insist(endorsed) => endorsed,
@@ -241,6 +244,10 @@ impl Registry {
                 Some(Answer::Status(Box::new(status)))
             }
             Wish::Actions(last) if is_confirmed && !is_late => self.records_through(*last),
+            Wish::Admits(caller) if is_confirmed => {
+                let barred = self.state().view.policy.authorize(caller, 0).err();
+                Some(Answer::Barred(barred.map(|error| error.message)))
+            }
             // Keys go only to one who is an admin in the confirmed state.
             Wish::Audit(_) if is_confirmed && !self.is_admin(call.from, &call.session) => {
                 Some(Answer::Refused(NO_ADMIN.into()))

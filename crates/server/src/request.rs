@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kedge_core::genesis::split_uri;
+use kedge_core::policy::Access;
 use x509_parser::{
     certification_request::X509CertificationRequest, error::X509Error, extensions::GeneralName,
     parse_x509_certificate, prelude::FromDer, public_key::PublicKey, x509::SubjectPublicKeyInfo,
@@ -66,16 +67,21 @@ impl Certified {
         };
         let (path, secret) = parts.and_then(split_uri).unwrap_or_default();
         let parts: Vec<_> = path.split('/').collect();
-        let [app, instance, access @ ("read" | "write")] = parts[..] else {
+        let [app, instance, access] = parts[..] else {
             bail!("its certificate is not from `kedge app issue`");
         };
+        let access = access
+            .parse()
+            .ok()
+            .context("its certificate is not from `kedge app issue`")?;
         let validity = certificate.validity();
         let seconds = validity.not_after.timestamp() - validity.not_before.timestamp();
         Ok(Self {
             grant: ClientGrant {
                 app: app.parse()?,
                 instance: instance.into(),
-                may_write: access == "write",
+                may_write: access == Access::Write,
+                role: Access::role(&access),
                 lifetime: Duration::from_secs(seconds.try_into()?).saturating_sub(BACKDATE),
                 secret,
             },

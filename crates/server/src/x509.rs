@@ -9,6 +9,7 @@ use kedge_core::{
     crypto::SecretKey,
     genesis::bind_uri,
     ids::{AppName, Hash},
+    policy::{Access, RoleName},
     trust::RegistryRoot,
 };
 use rcgen::{
@@ -36,6 +37,8 @@ pub struct ClientGrant {
     pub app: AppName,
     pub instance: String,
     pub may_write: bool,
+    /// In place of `may_write`.
+    pub role: Option<RoleName>,
     pub lifetime: Duration,
     /// The hash of the only master secret from which it gets keys. Release 0.1.0 refuses any that has one.
     pub secret: Option<Hash>,
@@ -122,7 +125,7 @@ impl ClientGrant {
     fn params(&self) -> Result<CertificateParams> {
         let Self { app, instance, .. } = self;
         check_instance_name(instance)?;
-        let access = if self.may_write { "write" } else { "read" };
+        let access = Access::of(self.may_write, self.role.as_ref());
         let uri = bind_uri(format!("kedge://{app}/{instance}/{access}"), self.secret);
         let mut params = leaf(app.as_str(), ExtendedKeyUsagePurpose::ClientAuth);
         params.subject_alt_names = vec![SanType::URI(uri.try_into()?)];

@@ -52,6 +52,7 @@ fn a_client_gets_a_p256_key_and_a_certificate_that_expires() {
         app: "demo".parse().unwrap(),
         instance: "web-1".into(),
         may_write: false,
+        role: None,
         lifetime,
     };
     let credential = ca.issue_client(&grant).unwrap();

@@ -120,7 +120,11 @@ async fn list(backend: &Backend, prefix: &str) -> Result<Vec<(String, u64)>, Err
         let version = version.parse().ok()?;
         (copy_name(name, version) == copy).then(|| (name.into(), version))
     };
-    let listed = backend.client.list(&prefix).await?.secrets;
+    let listed = match backend.client.list(&prefix).await {
+        // A role seldom reaches this folder.
+        Err(error) if error.code == Code::Forbidden => return Ok(Vec::new()),
+        page => page?.secrets,
+    };
     let mut copies: Vec<_> = listed.iter().filter_map(|it| parse(&it.name)).collect();
     copies.sort_unstable();
     Ok(copies)

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
-use super::{Moment, Shared};
-use crate::ids::{AppId, AppName, Hash};
+use super::{Access, Moment, Shared};
+use crate::ids::{AppId, Hash};
 
 /// A change copies and hashes one leaf and the list of leaves. At a million, each is tens of kilobytes.
 const MAX_LEAF_ENTRIES: usize = 1024;
@@ -55,15 +55,11 @@ impl Scope {
     /// The one name under which a client is revoked. † It does not depend on the CA's mappings, so
     /// no new mapping can bring the client back under another.
     pub fn of(app: AppId, instance: &str) -> (Self, &str) {
-        let Some((scheme, rest)) = instance.split_once("://") else {
+        if !instance.contains("://") {
             return (Self::App(app), instance);
-        };
-        let native = || {
-            let (app, rest) = rest.split_once('/').filter(|_| scheme == "kedge")?;
-            let (name, access) = rest.split_once('/')?;
-            let app = Self::App(app.parse::<AppName>().ok()?.id());
-            matches!(access, "read" | "write").then_some((app, name))
-        };
+        }
+        let native =
+            || Access::split_uri(instance).map(|(app, name, _)| (Self::App(app.id()), name));
         native().unwrap_or((Self::Uris, instance))
     }
 }

@@ -122,6 +122,7 @@ impl Layout {
     pub fn issue_certificates(&self, operator: &Operator) -> Result<()> {
         for name in APPS.into_iter().filter(|name| !self.app(name).exists()) {
             let issue = issue::Issue {
+                role: None,
                 app: name.parse()?,
                 instance: Some("dev".into()),
                 write: true,

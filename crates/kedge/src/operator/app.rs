@@ -18,6 +18,7 @@ use super::{
     issue::Issue,
     proposal,
     revocation::{Destroy, Revoke, Target},
+    roles::{Can, SetRole, Share},
 };
 use crate::report::{Report, table};
 
@@ -45,6 +46,12 @@ pub enum Command {
         #[command(flatten)]
         rates: NewRates,
     },
+    /// Set what a role may do with which names, or show an app's roles and shares
+    Role(SetRole),
+    /// Let another app read some of an app's secrets
+    Share(Share),
+    /// Say whether a client may do something, and why
+    Can(Can),
     /// Change what an app may store
     Quota {
         #[arg(value_name = "NAME")]
@@ -89,6 +96,9 @@ impl Command {
             Self::Revoke(revoke) => revoke.run(operator),
             Self::Restore(target) => target.restore(operator),
             Self::Destroy(destroy) => destroy.run(operator),
+            Self::Role(role) => role.run(operator),
+            Self::Share(share) => share.run(operator),
+            Self::Can(can) => can.run(operator),
             Self::Rates { app, rates } => change(operator, &app, |_, now| {
                 Ok(Action::SetRates(app.clone(), rates.over(now.rates)))
             }),
@@ -111,11 +121,15 @@ pub(super) fn change(
     action: impl FnOnce(&View, &App) -> Result<Action>,
 ) -> Result<Report> {
     let status = Registry::connect(operator)?.status(operator)?;
-    let app = status.view.policy.apps.get(name).ok_or_else(|| {
+    let action = action(&status.view, find(&status.view, name)?)?;
+    proposal::order_at(operator, action, &status)
+}
+
+pub(super) fn find<'a>(view: &'a View, name: &AppName) -> Result<&'a App, Error> {
+    view.policy.apps.get(name).ok_or_else(|| {
         let why = format!("there is no app {name}; `kedge app list` shows them");
         Error::new(Code::NotFound, why)
-    })?;
-    proposal::order_at(operator, action(&status.view, app)?, &status)
+    })
 }
 
 fn list(status: &Status) -> Report {

@@ -26,7 +26,7 @@ pub enum Command {
         #[arg(
             long = "map",
             required = true,
-            value_name = "PATTERN[,app=NAME][,write]"
+            value_name = "PATTERN[,app=NAME][,write|,role=NAME]"
         )]
         #[arg(value_parser = parse_mapping)]
         mappings: Vec<UriMapping>,
@@ -118,17 +118,25 @@ fn parse_mapping(text: &str) -> Result<UriMapping> {
         pattern: parts.next().unwrap_or_default().into(),
         app: None,
         may_write: false,
+        role: None,
     };
     for part in parts {
         match part.strip_prefix("app=") {
             Some(app) => mapping.app = Some(app.parse()?),
             None if part == "write" => mapping.may_write = true,
-            None => bail!("{part:?} is neither `app=NAME` nor `write`"),
+            None => match part.strip_prefix("role=") {
+                Some(role) => mapping.role = Some(role.parse()?),
+                None => bail!("{part:?} is none of `app=NAME`, `role=NAME` and `write`"),
+            },
         }
     }
     ensure!(
         mapping.pattern.contains("://") && mapping.pattern.bytes().all(|it| it.is_ascii_graphic()),
         "the pattern is not a URI, which has `://` and only printable ASCII with no spaces"
+    );
+    ensure!(
+        !mapping.may_write || mapping.role.is_none(),
+        "give `write` or a role, not both"
     );
     let segments = || mapping.pattern.split('/');
     ensure!(
@@ -173,7 +181,11 @@ mod tests {
 
     #[test]
     fn a_mapping_is_shown_as_it_was_given() {
-        for text in ["spiffe://a/ns/*/sa/{app}", "spiffe://a/api,app=pay,write"] {
+        for text in [
+            "spiffe://a/ns/*/sa/{app}",
+            "spiffe://a/api,app=pay,write",
+            "spiffe://a/{app},role=reader",
+        ] {
             assert_eq!(parse_mapping(text).unwrap().to_string(), text);
         }
     }

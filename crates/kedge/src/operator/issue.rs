@@ -12,6 +12,7 @@ use kedge_core::beacon::SEED_PREFIX;
 use kedge_core::{
     format::Format,
     ids::{AppName, Nonce},
+    policy::RoleName,
 };
 use kedge_server::{
     files::{self, ClientCaKey, Stored},
@@ -40,6 +41,9 @@ pub struct Issue {
     /// With --renew, take away the right to write
     #[arg(long, conflicts_with = "write")]
     pub read_only: bool,
+    /// Give it only the rights of this role, which `kedge app role` sets
+    #[arg(long, conflicts_with_all = ["write", "read_only"])]
+    pub role: Option<RoleName>,
     /// Such as 12h or 30d [default: 90d]
     #[arg(long, value_parser = humantime::parse_duration)]
     pub lifetime: Option<Duration>,
@@ -123,10 +127,10 @@ impl Issue {
         };
 
         let mut json = json!({"app": app, "instance": instance, "pem": pem.to_string_lossy()});
-        let access = if grant.may_write {
-            "write"
-        } else {
-            "only read and derive"
+        let access = match &grant.role {
+            Some(role) => format!("do what role {role} may"),
+            None if grant.may_write => "write".into(),
+            None => "only read and derive".into(),
         };
         let mut text = format!("Issued instance {instance} of app {app}, which may {access}.");
         if let Some(key) = key {
@@ -177,7 +181,13 @@ impl Issue {
             lifetime.is_none_or(|it| it.as_secs() > 0),
             "a certificate's --lifetime is at least 1s"
         );
+        let role = self.role.clone().or(old.and_then(|old| old.role.clone()));
+        ensure!(
+            role.is_none() || !(self.write || self.read_only),
+            "that certificate has a role; give another --role, or issue a new one"
+        );
         Ok(ClientGrant {
+            role,
             app: self.app.clone(),
             instance: kept_instance.map_or(instance, |old| old.instance.clone()),
             may_write: self.write || (!self.read_only && old.is_some_and(|old| old.may_write)),

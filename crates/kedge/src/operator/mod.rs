@@ -17,6 +17,7 @@ mod registry;
 pub mod release;
 mod replica;
 mod revocation;
+mod roles;
 mod status;
 mod time;
 

@@ -10,6 +10,7 @@ use anyhow::{Result, bail};
 use kedge_core::{
     error::{Code, Error},
     ids::{NodeId, Nonce},
+    policy::Caller,
     trust::Endorsed,
 };
 use kedge_registry::admin::{
@@ -82,6 +83,14 @@ impl Registry {
     pub fn actions(&self, last: Option<u64>) -> Result<Vec<ActionRecord>> {
         match self.call(None, last.map_or(Call::Actions, Call::ActionsThrough))? {
             Answer::Actions(records) => Ok(records),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Why the policy turns this client away, if it does.
+    pub fn bar_to(&self, caller: &Caller) -> Result<Option<String>> {
+        match self.call(None, Call::Admits(Box::new(caller.clone())))? {
+            Answer::Barred(why) => Ok(why),
             other => Err(unexpected(other)),
         }
     }

@@ -275,10 +275,11 @@ impl Node {
             // The sequencer will judge the caller, by a view that knows its app.
             self.rounds.want();
         } else {
-            self.cx
-                .view
-                .policy
-                .authorize_write(&new.caller, self.knowledge.stamp.time_ms)?;
+            self.cx.view.policy.authorize_write(
+                &new.caller,
+                &new.write.write.write.name,
+                self.knowledge.stamp.time_ms,
+            )?;
         }
         self.forwards
             .add(new, self.knowledge.stamp.head.height, &mut self.cx);

@@ -107,7 +107,7 @@ impl Draft {
         if let Some(job) = &forwarded.job {
             let app = facts
                 .policy
-                .authorize_write(&job.caller, facts.time_ms)
+                .authorize_write(&job.caller, &job.hashed.write.name, facts.time_ms)
                 .ok();
             let app_id = app.map_or_else(|| job.caller.app.id(), |app| app.id);
             receipt.write = write_key(app_id, job.id.nonce);

@@ -73,6 +73,7 @@ pub fn caller() -> Caller {
         app: "pay".parse().unwrap(),
         instance: "web".into(),
         may_write: true,
+        role: None,
         ca: Hash::of_bytes(&root().client_ca),
         expires_ms: u64::MAX,
         secret: None,

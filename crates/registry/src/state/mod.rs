@@ -14,6 +14,7 @@ mod orders;
 mod records;
 mod recovery;
 mod revocations;
+mod roles;
 mod slots;
 mod time;
 

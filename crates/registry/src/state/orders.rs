@@ -223,6 +223,8 @@ impl State {
             Action::Revoke(revocation) => self.revoke(revocation)?,
             Action::Restore(revocation) => self.restore_standing(revocation)?,
             Action::Destroy(name, step) => self.destroy(name, step, hash)?,
+            Action::SetRole(app, name, role) => self.set_role(app, name, role)?,
+            Action::Share(owner, with, prefixes) => self.share(owner, with, prefixes)?,
             Action::SetRates(name, rates) => {
                 app_is_revoked(&policy, &name)?;
                 self.set(PolicyChange::Rates(name, rates));

@@ -37,6 +37,7 @@ fn admits(world: &World, instance: &str) -> bool {
         app: pay(),
         instance: instance.into(),
         may_write: true,
+        role: None,
         ca: Hash::of_bytes(&world.keys.trust.client_ca),
         expires_ms: u64::MAX,
     };

@@ -20,6 +20,8 @@ const MAX_LATE_SHARE: f64 = 0.001;
 const MIN_LATE: u64 = 2;
 /// A write waits for up to three syncs in a row, and a derive for one confirm.
 const SLOW_SYNC_MS: u64 = 200;
+/// Three of these leave a write almost no time, so it is a finding even if none was late just now.
+const STALLING_SYNC_MS: u64 = 500;
 const SLOW_CONFIRM_MS: u64 = 200;
 const HEAVY_PERCENT: u8 = 40;
 
@@ -40,6 +42,8 @@ pub struct Clients {
     /// Where the slow part is.
     #[serde(skip)]
     nodes: Vec<NodeId>,
+    #[serde(skip)]
+    stalling: Vec<NodeId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, strum::IntoStaticStr)]
@@ -78,7 +82,14 @@ impl Clients {
             let remedy = "look for clients that dial again and again, check the nodes' limit on open files, or add key nodes";
             finding(Health::Degraded, problem, remedy)
         });
-        self.lateness().into_iter().chain(shed)
+        let disks = (!self.stalling.is_empty()).then(|| {
+            let problem = format!(
+                "{} takes over half a second to sync",
+                some_of(&self.stalling)
+            );
+            finding(Health::Degraded, problem, "mend or replace the disks")
+        });
+        self.lateness().or(disks).into_iter().chain(shed)
     }
 
     /// For an admin's eyes.
@@ -122,6 +133,8 @@ impl Clients {
                 *total = total.saturating_add(*count);
             }
         }
+        let stalling = seen.iter().filter(|it| it.2.sync_ms >= STALLING_SYNC_MS);
+        sum.stalling = stalling.map(|it| it.0).collect();
         sum.most_refused = refused.into_iter().max_by_key(|(_, count)| *count);
         if (0..KINDS.len()).any(|kind| sum.is_late(kind)) {
             sum.blame(seen);
@@ -214,7 +227,7 @@ mod tests {
     #[test]
     fn late_requests_are_a_finding_that_names_the_slow_part() {
         for (clients, part) in [
-            (judge([5, 1, 1], 90, 900, 900), None),
+            (judge([5, 1, 1], 90, 400, 900), None),
             (judge([0, 0, 10], 1, 900, 80), Some(Part::Disks)),
             (judge([0, 0, 10], 1, 5, 80), Some(Part::Anchors)),
             (judge([500, 0, 0], 1, 900, 400), Some(Part::Confirms)),
@@ -224,6 +237,7 @@ mod tests {
             assert_eq!(clients.slow_part, part);
             assert_eq!(clients.findings().count(), usize::from(part.is_some()));
         }
+        assert_eq!(judge([0; 3], 1, 900, 80).findings().count(), 1);
         let problem = judge([0, 0, 10], 1, 900, 80).lateness().unwrap().problem;
         assert_eq!(
             problem,

@@ -10,7 +10,6 @@ use kedge_core::{
     limits,
     policy::Caller,
     query::{Found, Query},
-    revise::is_hidden,
 };
 use kedge_node::Permit;
 
@@ -97,16 +96,11 @@ impl Client {
         let ticket = self.confirm_read(1, call).await?;
         turns::pause().await;
         let ask = |query: &Query, permit: &Permit, caller: &Caller| permit.query(caller, query);
-        let mut found = self.read(&ticket, query, ask, Found::weight, call).await;
-        if let (Query::Secrets(asked), Ok(Found::Secrets(page))) = (query, &mut found) {
+        let found = self.read(&ticket, query, ask, Found::weight, call).await;
+        if let Ok(Found::Secrets(page)) = &found {
             // Only now is their number known. An app that it puts over its rate waits for its next read.
             let rest = (page.secrets.len() + page.missing.len()).saturating_sub(1);
             self.app.account.owe(Rate::Reads, rest);
-            let hidden = (page.secrets).extract_if(.., |it| is_hidden(&it.name, &self.caller));
-            let named = hidden
-                .map(|it| it.name)
-                .filter(|it| asked.names.contains(it));
-            page.missing.extend(named);
         }
         match (query, &found) {
             (Query::History { name, .. }, Ok(Found::History(Some(history)))) => {

@@ -8,6 +8,7 @@ use kedge_core::{
     frames::{Change, WATCH_HEARTBEAT},
     ids::AppId,
     limits,
+    policy::{Place, Right},
     status::Refusal,
 };
 use tokio::{
@@ -27,6 +28,8 @@ pub struct Watch {
     client: Arc<Client>,
     app: AppId,
     prefix: String,
+    /// Of the prefix's [`Place::mount`].
+    mount_bytes: usize,
     after: u64,
     changed: watch::Receiver<()>,
     confirm_at: Instant,
@@ -48,20 +51,23 @@ impl Watch {
         let service = &client.lane.service;
         let round = client.confirm_read(1, call).await?;
         let permit = round.permit().await?;
-        let now = permit.list(&client.caller, &prefix, None, 1)?.version;
-        let (app, after) = (
-            service.gate.authorize(&client.caller)?,
-            after.unwrap_or(now),
-        );
+        let now = permit.version_for_watch(&client.caller, &prefix)?;
+        let Place { app, mount, name } =
+            service.gate.allow(&client.caller, Right::Watch, &prefix)?;
+        let (mount_bytes, after) = (mount.len(), after.unwrap_or(now));
         if after > now {
             let why = format!("a watch cannot start in the future; the newest version is {now}");
             return Err(Error::new(Code::Invalid, why));
         }
         service.history.check_current(permit.head)?;
-        service.history.since(app, &prefix, after)?;
+        service.history.since(app, name, after)?;
         client.record(Event::Watch { prefix: &prefix });
         Ok(Self {
-            changed: client.app.changes(service, app),
+            changed: match mount_bytes {
+                0 => client.app.changes(service, app),
+                _ => service.history.subscribe(app),
+            },
+            mount_bytes,
             client,
             app,
             prefix,
@@ -92,10 +98,18 @@ impl Watch {
             }
             turns::pause().await;
             changed.mark_unchanged();
-            let found = service.history.since(self.app, &self.prefix, self.after);
+            let (mount, prefix) = self.prefix.split_at(self.mount_bytes);
+            let found = service.history.since(self.app, prefix, self.after);
             // † After the history was read, so by a view no older than the floor of these changes.
-            service.gate.authorize(&client.caller)?;
-            let found = found?;
+            let place = service
+                .gate
+                .allow(&client.caller, Right::Watch, &self.prefix)?;
+            if place.app != self.app {
+                let why = "these names are now another app's; list them, and watch again";
+                return Err(Error::new(Code::TooOld, why));
+            }
+            let mut found = found?;
+            (found.changes.iter_mut()).for_each(|it| it.name.insert_str(0, mount));
             self.after = found.through;
             if !found.changes.is_empty() || (self.owes_heartbeat && !found.more) {
                 self.owes_heartbeat &= found.more;

@@ -4,7 +4,7 @@ use kedge_audit::Event;
 use kedge_core::{
     audit::Verb,
     error::Error,
-    status::Refusal,
+    policy::Right,
     write::{Outcome, Write, WriteId},
 };
 
@@ -44,20 +44,13 @@ impl Client {
         };
         call.check_lease(floor)?;
         let refused = |error: &Error| self.record(Event::of_write(verb, name, Err(error.code)));
-        self.authorize_write().inspect_err(refused)?;
+        (self.gate().allow(&self.caller, Right::Write, name)).inspect_err(refused)?;
         (self.app.account).spend(Rate::Writes, 1, Step::current().began)?;
         Ok(Writing {
             client: self,
             call,
             floor,
         })
-    }
-
-    fn authorize_write(&self) -> Result<(), Error> {
-        let (gate, standing) = (self.gate(), self.gate().standing());
-        gate.authorize(&self.caller)?;
-        let view = standing.view.as_ref().ok_or(Refusal::Registering)?;
-        (view.policy.authorize_write(&self.caller, gate.time_ms())).map(drop)
     }
 }
 

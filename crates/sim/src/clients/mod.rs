@@ -133,6 +133,7 @@ impl Clients {
                 app: app(usize::from(index >= CLIENTS - 2)),
                 instance: format!("instance-{index}"),
                 may_write: true,
+                role: None,
                 ca: Hash::of_bytes(&keys.trust.client_ca),
                 expires_ms: u64::MAX,
             }),

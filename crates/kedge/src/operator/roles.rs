@@ -1,0 +1,218 @@
+//! `kedge app role`, `share` and `can`: who may do what with which names.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use clap::{ArgGroup, Args};
+use kedge_core::{
+    error::{Code, Error},
+    format::Format,
+    ids::AppName,
+    policy::{App, Caller, Grant, Policy, Right, Role, RoleName},
+};
+use kedge_registry::admin::Action;
+use serde_json::json;
+
+use super::{
+    Operator, Registry,
+    app::{change, find},
+};
+use crate::{
+    exit,
+    report::{Report, one_line},
+};
+
+#[derive(Args)]
+#[command(group(ArgGroup::new("grants").multiple(true).requires("role")))]
+pub struct SetRole {
+    #[arg(value_name = "NAME")]
+    app: AppName,
+    /// Without it, show the app's roles and shares
+    #[arg(requires = "grants")]
+    role: Option<RoleName>,
+    /// Read the secrets whose names start so. Repeat any of these for several; '' is every name
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_prefix)]
+    read: Vec<String>,
+    /// Write and read them
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_prefix)]
+    write: Vec<String>,
+    /// List and read them
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_prefix)]
+    list: Vec<String>,
+    /// Watch and read them
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_prefix)]
+    watch: Vec<String>,
+    /// Derive the keys whose paths start so
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_prefix)]
+    derive: Vec<String>,
+    /// Delete the role, which cuts off its clients
+    #[arg(long, group = "grants", conflicts_with_all = ["read", "write", "list", "watch", "derive"])]
+    delete: bool,
+}
+
+#[derive(Args)]
+pub struct Share {
+    /// The app that owns the secrets
+    #[arg(value_name = "NAME")]
+    app: AppName,
+    /// All that the other app may read, list and watch, as @NAME/PREFIX...
+    #[arg(required_unless_present = "stop", value_name = "PREFIX", value_parser = parse_prefix)]
+    prefixes: Vec<String>,
+    #[arg(long, value_name = "APP")]
+    with: AppName,
+    /// Share nothing with it any more
+    #[arg(long, conflicts_with = "prefixes")]
+    stop: bool,
+}
+
+#[derive(Args)]
+pub struct Can {
+    #[arg(value_name = "APP")]
+    app: AppName,
+    /// read, write, list, watch or derive
+    right: Right,
+    /// A secret's name, a listing's or a watch's prefix, or a key's path
+    name: String,
+    /// For a certificate with this role
+    #[arg(long)]
+    role: Option<RoleName>,
+    /// For one issued with --write
+    #[arg(long, conflicts_with = "role")]
+    write: bool,
+    /// Also see whether this instance is revoked
+    #[arg(long)]
+    instance: Option<String>,
+}
+
+impl SetRole {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        let Some(name) = self.role else {
+            let status = Registry::connect(operator)?.status(operator)?;
+            return Ok(show(
+                &self.app,
+                find(&status.view, &self.app)?,
+                &status.view.policy,
+            ));
+        };
+        let given = [
+            (Right::Read, self.read),
+            (Right::Write, self.write),
+            (Right::List, self.list),
+            (Right::Watch, self.watch),
+            (Right::Derive, self.derive),
+        ];
+        let grants = given.into_iter().flat_map(|(right, prefixes)| {
+            (prefixes.into_iter()).map(move |prefix| Grant { right, prefix })
+        });
+        let role = (!self.delete).then(|| Role(grants.collect()));
+        change(operator, &self.app, |_, _| {
+            Ok(Action::SetRole(self.app.clone(), name, role))
+        })
+    }
+}
+
+impl Share {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        let prefixes = BTreeSet::from_iter(self.prefixes);
+        change(operator, &self.app, |view, _| {
+            find(view, &self.with)?;
+            Ok(Action::Share(self.app.clone(), self.with, prefixes))
+        })
+    }
+}
+
+impl Can {
+    /// Asks the very rule that the key nodes use.
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        let registry = Registry::connect(operator)?;
+        let view = registry.status(operator)?.view;
+        let (app, policy) = (find(&view, &self.app)?, &view.policy);
+        let caller = Caller {
+            app: self.app.clone(),
+            instance: self.instance.clone().unwrap_or_default(),
+            may_write: self.write,
+            role: self.role.clone(),
+            ca: *policy
+                .client_cas
+                .keys()
+                .next()
+                .context("no CA is trusted")?,
+            expires_ms: u64::MAX,
+            secret: None,
+        };
+        let admitted = match view.format {
+            Format::V1 => policy.authorize(&caller, 0).map(drop),
+            // Only the registry has the whole list of revoked instances.
+            _ => (registry.bar_to(&caller)?)
+                .map_or(Ok(()), |why| Err(Error::new(Code::Forbidden, why))),
+        };
+        let place = admitted.and_then(|()| policy.allow(app, &caller, self.right, &self.name));
+        let why = match &place {
+            Ok(place) => self.reason(app, place.mount),
+            Err(error) => error.message.clone(),
+        };
+        let text = format!(
+            "{}: {}",
+            if place.is_ok() { "Yes" } else { "No" },
+            one_line(&why)
+        );
+        let mut report = Report::new(text, json!({"allowed": place.is_ok(), "why": why}));
+        report.exit = if place.is_ok() { 0 } else { exit::FORBIDDEN };
+        Ok(report)
+    }
+
+    fn reason(&self, app: &App, mount: &str) -> String {
+        let grant = |name| {
+            Some((
+                name,
+                app.roles.get(name)?.grant_for(self.right, &self.name)?,
+            ))
+        };
+        let own = match self.role.as_ref().and_then(grant) {
+            Some((name, grant)) => format!("role {name} may {grant}"),
+            None => format!(
+                "a certificate without a role may {} all that its app may",
+                self.right
+            ),
+        };
+        match mount.trim_matches(['@', '/']) {
+            "" => own,
+            owner => format!("app {owner} shares it, and {own}"),
+        }
+    }
+}
+
+/// What looks like a pattern would match nothing, or not what was meant.
+fn parse_prefix(text: &str) -> Result<String> {
+    ensure!(
+        !text.contains('*'),
+        "a prefix is no pattern: leave out the *, and give '' for every name"
+    );
+    ensure!(
+        !text.contains(char::is_control) && text.trim() == text,
+        "a prefix has no control characters, and no spaces at its ends; this is {text:?}"
+    );
+    Ok(text.into())
+}
+
+fn show(name: &AppName, app: &App, policy: &Policy) -> Report {
+    let roles = (app.roles.iter()).map(|(name, role)| format!("Role {name} may {role}\n"));
+    let given = app.shares.iter().filter(|(_, it)| !it.is_empty());
+    let given = given.map(|(with, prefixes)| format!("It shares {prefixes:?} with app {with}\n"));
+    let taken = policy.apps.iter().flat_map(|(owner, app)| {
+        let prefixes = app.shares.get(name).into_iter().flatten();
+        prefixes.map(move |prefix| format!("@{owner}/{prefix}"))
+    });
+    let taken: Vec<_> = taken.collect();
+    let lines = taken
+        .iter()
+        .map(|prefix| format!("It may read {prefix:?}\n"));
+    let mut text = String::from_iter(roles.chain(given).chain(lines));
+    if text.is_empty() {
+        text = format!("App {name} has no roles, and shares nothing.");
+    }
+    Report::new(
+        text,
+        json!({"roles": app.roles, "shares": app.shares, "shared_with_it": taken}),
+    )
+}
