@@ -23,6 +23,9 @@ use crate::{
     Clock, Counters, Envelope, Gate, Job, Output, Reply, Setup, job::Work, message::Message,
 };
 
+/// A far stripe's cold link.
+const REORDERING: Duration = Duration::from_millis(500);
+
 pub(crate) struct Context {
     pub now: Duration,
     pub unix_ms: u64,
@@ -36,6 +39,8 @@ pub(crate) struct Context {
     /// This process's own, while it is in the view.
     pub seat: Option<Seat>,
     seats: HashMap<IncarnationId, Seat>,
+    /// When a block last came by a stripe. Those overtake each other.
+    pub striped_at: Option<Duration>,
     pub outputs: VecDeque<Output>,
     pub wake: Duration,
 }
@@ -56,6 +61,7 @@ impl Context {
             }),
             seat: None,
             seats: HashMap::new(),
+            striped_at: None,
             outputs: VecDeque::new(),
             wake: Duration::ZERO,
         }
@@ -102,6 +108,14 @@ impl Context {
 
     pub fn seat_of(&self, process: &IncarnationId) -> Option<Seat> {
         self.seats.get(process).copied()
+    }
+
+    /// How much longer than usual a gap in the blocks may take to close by itself.
+    pub fn reordering(&self) -> Duration {
+        let is_striped = self
+            .striped_at
+            .is_some_and(|at| self.now < at + 2 * REORDERING);
+        REORDERING * u32::from(is_striped)
     }
 
     pub fn is_member(&self) -> bool {

@@ -185,6 +185,9 @@ pub struct Route {
     /// How many fosters have passed the news on since it left the tree.
     #[serde(with = "since_2")]
     pub detours: u8,
+    /// Under a heavy load, blocks take turns at several more trees, which carry nothing else. 0 is the usual one.
+    #[serde(with = "since_2")]
+    pub stripe: u8,
 }
 
 /// The seats that have stored one block, in the two grades of [`kedge_core::view::Storers`].

@@ -75,3 +75,33 @@ fn each_region_of_60_nodes_writes_and_reads_in_one_round_trip() -> Checked {
 fn ten_thousand_writes_a_second_take_one_round_trip_too() -> Checked {
     takes_one_round_trip(9, 10_000)
 }
+
+/// Each machine sends 125 MB a second at most, so four copies of each block would allow about 25,000 writes.
+#[test]
+fn a_heavy_load_is_shared_among_the_relays() -> Checked {
+    let mut world = settled(15, 0)?;
+    world.set_load(Some(Load::Puts(Duration::from_secs(1) / 32_000)));
+    world.run_for(Duration::from_millis(1200))?;
+    let sent =
+        |world: &World| Vec::from_iter(world.in_service().map(|it| world.processes[it].sent.bytes));
+    let (before, version, questions) = (
+        sent(&world),
+        world.oracle.history.floor,
+        world.oracle.questions,
+    );
+    world.run_for(Duration::from_millis(600))?;
+    let writes = world.oracle.history.floor - version;
+    let most = sent(&world)
+        .iter()
+        .zip(before)
+        .map(|(it, old)| it - old)
+        .max()
+        .unwrap_or(0);
+    println!(
+        "{writes} writes, for each of which the busiest node sent {} bytes",
+        most / writes
+    );
+    assert!(writes > 18_000 && most / writes < 3300);
+    assert_eq!(world.oracle.questions, questions, "blocks were fetched");
+    Ok(())
+}

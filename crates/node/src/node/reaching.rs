@@ -109,10 +109,18 @@ impl Node {
     }
 
     fn tell_of_links(&mut self, since: Duration) {
+        let mut answered = self.relay.contacts.answered(since, &self.cx);
+        // A swamped sequencer's pings wait behind its blocks, and that must not pass for a cut.
+        answered.extend(
+            self.role
+                .sequencer()
+                .into_iter()
+                .flat_map(|it| it.heard_since(since)),
+        );
         let links = Links {
             id: self.cx.now.as_micros() as u64,
             epoch: self.cx.view.epoch,
-            answered: self.relay.contacts.answered(since, &self.cx),
+            answered,
         };
         let replica = self.replicas.best(self.cx.now);
         self.cx.tell_registry(replica, ToRegistry::Links(links));

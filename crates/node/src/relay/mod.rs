@@ -117,6 +117,23 @@ impl Relay {
             .is_some_and(|seat| spread.route.prompt.contains(seat));
         self.fostering
             .on_tree_news(is_prompt || parent.is_none(), cx.now);
+        if spread.route.stripe > 0 {
+            let root = parent
+                .is_none()
+                .then(|| tree::stripe_root(&spread.route, &cx.region, &cx.view));
+            let split = || tree::split(&spread.route, &self.far_contacts(cx), &cx.region, &cx.view);
+            for (child, below) in root.flatten().map_or_else(split, |root| vec![root]) {
+                cx.send(
+                    child,
+                    news(Route {
+                        below,
+                        ..spread.route.clone()
+                    }),
+                );
+            }
+            cx.striped_at = Some(cx.now);
+            return;
+        }
         if std::mem::replace(&mut self.parent, parent) != parent || self.hub.is_none() {
             let seat = parent.and_then(|it| cx.seat_of(&it));
             let is_far = seat.is_some_and(|it| cx.view.slots[&it].region != cx.region);
@@ -143,6 +160,13 @@ impl Relay {
                 }),
             );
         }
+    }
+
+    fn far_contacts(&self, cx: &Context) -> Seats {
+        let warm = self.contacts.warm(cx);
+        warm.iter()
+            .filter(|seat| cx.view.slots[seat].region != cx.region)
+            .collect()
     }
 
     /// The children in other regions that count acks for themselves.

@@ -32,11 +32,15 @@ pub(crate) fn split(route: &Route, warm: &Seats, region: &str, view: &View) -> V
             .push(seat);
         }
     }
-    for (prompt, _) in regions.values_mut() {
+    for (prompt, late) in regions.values_mut() {
+        // A region that lags as a whole would only lag more if each of its nodes got a copy from afar.
+        if prompt.is_empty() {
+            prompt.extend(late.extract_if(.., |seat| route.heard.contains(*seat)));
+        }
         prompt.sort_by_key(|&seat| {
             (
-                route.shuffle > 0 || !warm.contains(seat),
-                rank(seat, route.shuffle),
+                (route.shuffle > 0 && route.stripe == 0) || !warm.contains(seat),
+                rank(seat, route.shuffle ^ u32::from(route.stripe) << 24),
             )
         });
     }
@@ -68,6 +72,23 @@ pub(crate) fn split(route: &Route, warm: &Seats, region: &str, view: &View) -> V
     children.extend(branches);
     children.extend(late[..direct].iter().map(|&seat| (seat, Seats::default())));
     children
+}
+
+/// The one child to which the sequencer hands a stripe's blocks, if a prompt one is near.
+pub(crate) fn stripe_root(route: &Route, region: &str, view: &View) -> Option<(Seat, Seats)> {
+    let is_near = |seat: &Seat| view.slots.get(seat).is_some_and(|it| it.region == region);
+    let mut near: Vec<_> = route
+        .below
+        .iter()
+        .filter(|&seat| route.prompt.contains(seat))
+        .filter(is_near)
+        .collect();
+    near.sort_by_key(|&seat| rank(seat, 0));
+    let root = near[usize::from(route.stripe).checked_rem(near.len())?];
+    Some((
+        root,
+        route.below.iter().filter(|&seat| seat != root).collect(),
+    ))
 }
 
 /// An order that does not depend on who else is prompt, since a new relay in a far region starts with a cold link.
@@ -170,6 +191,47 @@ mod tests {
             reached.sort_unstable();
             assert_eq!(reached, (1..nodes).collect::<Vec<_>>());
         }
+    }
+
+    #[test]
+    fn stripes_share_the_sending_and_cross_each_ocean_on_links_of_their_own() {
+        let (view, mut all) = (view(60), Vec::new());
+        for stripe in 1..=6 {
+            let route = Route {
+                below: (1..60).collect(),
+                prompt: (0..60).collect(),
+                stripe,
+                ..Route::default()
+            };
+            let (root, below) = stripe_root(&route, "0", &view).unwrap();
+            let edges = edges(root, &Route { below, ..route }, &view);
+            assert_eq!(edges.len(), 58);
+            all.extend(edges);
+        }
+        let sends = |seat| all.iter().filter(|&&(parent, _)| parent == seat).count();
+        assert!((0..60).map(sends).max() <= Some(6 * FANOUT * 3 / 4));
+        all.retain(|(parent, child)| parent % 3 != child % 3);
+        all.sort_unstable();
+        all.dedup();
+        assert_eq!(all.len(), 12);
+    }
+
+    #[test]
+    fn a_region_that_lags_as_a_whole_is_still_entered_once() {
+        let route = Route {
+            below: (1..60).collect(),
+            prompt: (0..60).filter(|seat| seat % 3 != 2).collect(),
+            heard: (0..60).collect(),
+            ..Route::default()
+        };
+        let edges = edges(0, &route, &view(60));
+        assert_eq!(
+            edges
+                .iter()
+                .filter(|(parent, child)| parent % 3 != child % 3)
+                .count(),
+            2
+        );
     }
 
     #[test]

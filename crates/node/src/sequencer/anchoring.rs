@@ -171,6 +171,6 @@ impl Anchoring {
     }
 }
 
-fn is_far(tally: &Tally, cx: &Context) -> bool {
+pub(super) fn is_far(tally: &Tally, cx: &Context) -> bool {
     tally.quorum_wait() >= FAR && cx.view.slots.values().any(|slot| slot.region != cx.region)
 }

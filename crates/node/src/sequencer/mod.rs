@@ -11,7 +11,7 @@ mod window;
 
 use std::{collections::VecDeque, time::Duration};
 
-use anchoring::Anchoring;
+use anchoring::{Anchoring, is_far};
 use draft::Draft;
 pub(crate) use draft::{Facts, write_key};
 pub(crate) use inbox::Inbox;
@@ -29,7 +29,7 @@ use window::Window;
 
 use crate::{
     context::Context,
-    message::{Message, Spread},
+    message::{Message, Route, Spread},
     receipts::Receipts,
     relay::{Ack, Relay, Way},
     replicas::Replicas,
@@ -44,6 +44,8 @@ const BUSY_SPACING: Duration = Duration::from_millis(2);
 /// A client's revocation is done only once a block made under it is anchored.
 const NEWS_PERIOD: Duration = Duration::from_millis(10);
 const IDLE_PERIOD: Duration = Duration::from_millis(200);
+/// Each has its own relays, and its own connection across each ocean.
+const STRIPES: u64 = 6;
 
 pub(crate) struct Sequencer {
     pub term: u64,
@@ -102,6 +104,10 @@ impl Sequencer {
         self.tally.on_ack(seat, ack, way);
     }
 
+    pub fn heard_since(&self, since: Duration) -> impl Iterator<Item = Seat> {
+        self.tally.heard_since(since)
+    }
+
     pub fn on_view(&mut self, old_epoch: u64, cx: &Context) {
         self.tally.on_view(old_epoch, cx);
     }
@@ -156,7 +162,26 @@ impl Sequencer {
         if block.is_some() {
             self.stirred_at = cx.now;
         }
-        self.spread(block)
+        let is_striped = self.is_striped(cx) && block.as_ref().is_some_and(|it| !it.is_empty());
+        let Some(block) = block.take_if(|_| is_striped) else {
+            return self.spread(block);
+        };
+        let stripe = 1 + (block.head().height % STRIPES) as u8;
+        // The usual tree still brings the verdicts, which keeps up the way for acks.
+        Some(Spread {
+            term: self.term,
+            block: Some(block),
+            anchored: self.anchored,
+            stored: self.anchoring.stored,
+            route: Route {
+                stripe,
+                ..self.tally.route.clone()
+            },
+        })
+    }
+
+    fn is_striped(&self, cx: &Context) -> bool {
+        self.window.is_heavy && cx.view.format >= Format::V2 && is_far(&self.tally, cx)
     }
 
     fn spread(&mut self, block: Option<Block>) -> Option<Spread> {
@@ -272,8 +297,10 @@ impl Sequencer {
     pub fn tell_registry(&mut self, stamp: &Stamp, replicas: &Replicas, cx: &mut Context) {
         self.anchoring
             .anchor(&self.flight, &mut self.tally, stamp, replicas, cx);
-        self.anchoring
-            .carry(&self.flight, &self.tally, stamp.leader, cx);
+        if !self.is_striped(cx) {
+            self.anchoring
+                .carry(&self.flight, &self.tally, stamp.leader, cx);
+        }
         if self.has_news() {
             cx.wake = cx.now;
         }

@@ -248,6 +248,14 @@ impl Tally {
         (!acks.is_empty()).then(|| AckGroup::of(&acks))
     }
 
+    /// The seats whose acks have come since then.
+    pub fn heard_since(&self, since: Duration) -> impl Iterator<Item = Seat> {
+        let heard = self.heard_at.iter().flatten();
+        heard
+            .filter(move |(_, at)| **at >= since)
+            .map(|(&seat, _)| seat)
+    }
+
     /// Whether the block at this height should have been stored by now.
     pub fn is_overdue(&self, height: u64, now: Duration) -> bool {
         self.sent_at(height)

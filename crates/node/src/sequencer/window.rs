@@ -17,8 +17,16 @@ const WARM_UP: Duration = Duration::from_secs(2);
 const MAX_BLOCK_BYTES: usize = 1 << 20;
 /// Above two of the longest round trips, and below the registry's patience.
 const TARGET_WAIT: Duration = Duration::from_millis(450);
+/// Bytes a second from which a load is heavy, and below which it no longer is. One connection across an ocean
+/// carries not much more, and the registry should not.
+const HEAVY_FROM: f64 = 20e6;
+const LIGHT_FROM: f64 = 16e6;
+const RATE_PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) struct Window {
+    pub is_heavy: bool,
+    /// Since when bytes have been counted for that, and how many.
+    counted: (Duration, usize),
     size: usize,
     used: usize,
     sent_at: VecDeque<Duration>,
@@ -30,6 +38,8 @@ pub(super) struct Window {
 impl Window {
     pub fn new(now: Duration) -> Self {
         Self {
+            is_heavy: false,
+            counted: (now, 0),
             size: FIRST_BYTES,
             used: 0,
             sent_at: VecDeque::new(),
@@ -49,6 +59,15 @@ impl Window {
     pub fn on_sent(&mut self, bytes: usize, now: Duration) {
         self.used += bytes;
         self.sent_at.push_back(now);
+        let (since, sent) = (self.counted.0, self.counted.1 + bytes);
+        self.counted = (since, sent);
+        if now >= since + RATE_PERIOD {
+            let rate = sent as f64 / (now - since).as_secs_f64();
+            // A full window holds the rate down just when it would rise.
+            self.is_heavy =
+                rate >= HEAVY_FROM || (self.is_heavy && (rate >= LIGHT_FROM || self.is_full()));
+            self.counted = (now, 0);
+        }
     }
 
     pub fn on_landed(&mut self, bytes: usize, now: Duration) {
