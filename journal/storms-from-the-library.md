@@ -88,3 +88,4 @@ that much longer, where it is slower but on time.
 | 11 s into that cut, 14,400 derives were late | Every client dialled a stand-in within the same 2 s | The stand-in is spread over 8 s |
 | With 34 of 60 nodes rolled back, clients sat in the farthest region for all 40 s | A node that refuses was never given up, since it answers | A stand-in or refuge that refuses is passed over |
 | After a full restart, derives were late for 5.4 s after the nodes served | Nodes refuse while they open their stores, and each client dialled five, and then swapped them | With a lapsed lease: three links, and swaps that back off |
+| After a stall of 3 s, nodes served in 0.2 s but derives stayed late for 2 s | The two dials that each client had begun in the stall all ended at once | The first old request that is answered calls off the dials that hung |

@@ -150,6 +150,7 @@ impl Call {
             .first()
             .filter(|first| first.open && first.link == winner);
         let is_first = first.is_some() && self.attempts.len() == usize::from(self.made);
+        pool.stop_searching(self.started, now);
         pool.budget.earn(if is_first {
             0
         } else {

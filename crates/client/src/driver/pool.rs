@@ -211,6 +211,14 @@ impl Pool {
         again_at
     }
 
+    /// A request that has waited since `since` is answered. Dials that have hung since then met the
+    /// same stall, and would all end now, when nodes and clients have a backlog to clear.
+    pub fn stop_searching(&mut self, since: Instant, now: Instant) {
+        if !self.atlas.is_blank() {
+            (self.dials).retain(|dial| dial.began < since || now - dial.began < DIAL_PATIENCE);
+        }
+    }
+
     pub fn poll_beacon(&mut self, cx: &mut Context<'_>) -> Option<News> {
         self.beacon.as_mut()?.poll(cx)
     }

@@ -22,9 +22,6 @@ const WATCH_BACKLOG: usize = 256;
 impl Driver {
     /// Returns whether there may be more to read at once.
     pub(super) fn receive(&mut self, cx: &mut Context<'_>) -> bool {
-        if self.pool.poll_dials(cx, self.lease.epoch()) {
-            self.wake_starved(Instant::now());
-        }
         let mut more = false;
         for index in 0..self.pool.links.len() {
             let connection = &mut self.pool.links[index].connection;
@@ -38,6 +35,11 @@ impl Driver {
                 let link = &mut self.pool.links[index];
                 link.broken = Some(explain(&link.address, &error));
             }
+        }
+        // After the replies, which may show a dial to be needless.
+        if self.pool.poll_dials(cx, self.lease.epoch()) {
+            self.wake_starved(Instant::now());
+            more = true;
         }
         while let Some((link, error)) = self.pool.take_broken() {
             self.link_lost(link, &error, Instant::now());
