@@ -13,6 +13,7 @@
 //! | `read`, `copy` | Reads at random; copies the store, and catches up after missed writes |
 
 use std::{
+    collections::BTreeSet,
     error::Error,
     path::Path,
     sync::{
@@ -31,18 +32,21 @@ use kedge_core::{
     log::{Block, DigestKey, Effect, Key, Record, Revision, ValueRef},
     wire,
 };
-use kedge_store::{CopyReply, CopyRequest, FsDisk, Maintained, Reader, Store, SyncDone, Which};
+use kedge_store::{
+    CopyReply, CopyRequest, FsDisk, Maintained, Reader, Store, SyncDone, Unpacked, Which,
+};
 use nix::time::{ClockId, clock_gettime};
 use rand::RngExt;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const MAX_ASKED: usize = 8;
 const BLOCK_WRITES: usize = 256;
 const TICK: Duration = Duration::from_millis(100);
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let usage = "usage: measure fill|some|open|read|copy FOLDER SECRETS VALUE_BYTES";
+    let usage = "usage: measure fill|some|open|read|copy|compare|replay FOLDER SECRETS VALUE_BYTES";
     let [stage, folder, secrets, value_bytes] =
         <[String; 4]>::try_from(std::env::args().skip(1).collect::<Vec<_>>()).map_err(|_| usage)?;
     let (folder, secrets) = (Path::new(&folder), secrets.parse()?);
@@ -53,7 +57,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         "some" => write(&mut node, secrets, secrets / 50),
         "open" => {}
         "read" => read(&node, secrets),
-        "copy" => copy(&mut node, Node::open(&folder.join("copy"))?, secrets),
+        way @ ("copy" | "compare" | "replay") => {
+            copy(&mut node, Node::open(&folder.join("copy"))?, secrets, way)
+        }
         _ => return Err(usage.into()),
     }
     let status = std::fs::read_to_string("/proc/self/status")?;
@@ -118,14 +124,27 @@ fn read(node: &Node, secrets: u32) {
 }
 
 /// Copies everything, then catches up after missing more and more writes.
-fn copy(source: &mut Node, mut node: Node, secrets: u32) {
-    for missed in [0, 1, 100, 10_000] {
-        (0..missed).for_each(|_| source.put(&[rand::rng().random_range(0..secrets)]));
-        let (start, reader, mut sent) = (Instant::now(), source.store.reader(), 0);
-        node.store.begin_copy(source.store.applied());
+fn copy(source: &mut Node, mut node: Node, secrets: u32, way: &str) {
+    if way != "compare" {
+        node.store.allow_spans();
+    }
+    for missed in [0, 1, 100, 10_000, 130_000] {
+        let keys = Vec::from_iter((0..missed).map(|_| rand::rng().random_range(0..secrets)));
+        for keys in keys.chunks(6) {
+            source.put(&Vec::from_iter(BTreeSet::from_iter(keys.iter().copied())));
+        }
+        let (start, mut sent) = (Instant::now(), 0);
+        if way == "replay" && missed > 0 {
+            sent += replay(source, &mut node);
+        } else {
+            node.store.begin_copy(source.store.applied());
+        }
         while !(node.store.is_whole() && node.store.is_synced()) {
-            while let Some(request) = node.timed("request", Store::next_copy_request) {
-                let reader = reader.clone();
+            while node.asked < MAX_ASKED
+                && let Some(request) = node.timed("request", Store::next_copy_request)
+            {
+                let reader = source.store.reader();
+                node.asked += 1;
                 node.spawn(move || {
                     let reply = reader.serve_copy(&request).expect("the source is whole");
                     let bytes = wire::encode(&request).len() + wire::encode(&reply).len();
@@ -146,6 +165,24 @@ fn copy(source: &mut Node, mut node: Node, secrets: u32) {
         node.report();
     }
     source.settle();
+}
+
+/// Returns the bytes sent.
+fn replay(source: &Node, node: &mut Node) -> usize {
+    let mut sent = 0;
+    while node.store.applied() != source.store.applied() {
+        let run = (source.store).run(node.store.applied().height + 1, u64::MAX, 1 << 20);
+        assert!(
+            !run.is_empty(),
+            "a replay needs more secrets, for a longer history"
+        );
+        for block in run.read() {
+            sent += block.bytes().len();
+            node.timed("apply", |store| store.apply(&block));
+        }
+        node.poll(Duration::ZERO);
+    }
+    sent
 }
 
 /// Returns the number of reads, and the longest that one took.
@@ -185,6 +222,8 @@ fn digest_key() -> DigestKey {
 struct Node {
     store: Store,
     done: (Sender<Done>, Receiver<Done>),
+    /// Copy requests that are not yet merged.
+    asked: usize,
     next_tick: Instant,
     value_bytes: u32,
     /// These two are CPU time, since a shared machine can stall any call.
@@ -197,6 +236,7 @@ enum Done {
     Sync(SyncDone),
     Maintenance(Maintained),
     Reply(CopyRequest, CopyReply, usize),
+    Unpacked(Unpacked),
 }
 
 impl Node {
@@ -218,6 +258,7 @@ impl Node {
         Ok(Self {
             store,
             done: channel(),
+            asked: 0,
             next_tick: start,
             value_bytes: 0,
             longest_wait: Default::default(),
@@ -295,8 +336,13 @@ impl Node {
                     self.next_tick = Instant::now();
                 }
                 Done::Reply(request, reply, bytes) => {
-                    self.timed("merge", |store| store.merge(request, reply));
+                    let job = self.timed("unpack", |store| store.unpack(request, reply));
+                    self.spawn(|| Done::Unpacked(job.run()));
                     sent += bytes;
+                }
+                Done::Unpacked(unpacked) => {
+                    self.timed("merge", |store| store.merge_unpacked(unpacked));
+                    self.asked -= 1;
                 }
             }
         }
