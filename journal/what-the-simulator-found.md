@@ -103,7 +103,7 @@ does the rest. Runs still replay exactly.
 |---|---|---|
 | An expired secret was erased, with no receipt in its block. | A put erased the expired record first, and then could not be decided, since the time was too old to count a lifetime from. | A put replaces the record in its own effect. Only a delete erases. |
 | A watch's heartbeat named a version below what its client had seen, in 4 seeds of 4,000. | A copy or a recovery brings the state to the head without a block, so the history that answers watches stayed behind. That had lasted 200 ms, but nodes now also serve while no block can be made. | A watch is refused until the history has reached the confirmed head. |
-| An idempotency key was forgotten early. | Every clock was 41 days behind at genesis, and the next restart caught up. | None: a [limit](../docs/time.md#limits). A key could last by its writer's clock without bound, but then one client a day ahead would use up its app's keys. |
+| An idempotency key was forgotten early. | Every clock was 41 days behind at genesis, and the next restart caught up. | I first called it a limit: a key lasted by its writer's clock, but by at most an hour more, since one client a day ahead would use up its app's keys. Then another seed applied a retry twice. A key's age now goes by two readings of its app's clocks, so keys stay for 15 to 30 minutes, and longer after a change of sequencer. |
 | A lifetime ended 3 s early, with the replicas' clocks in order. | Everything restarted, and most members' clocks were then behind, so they vetoed catching up. | None: the price of that veto, which keeps replicas that boot with wrong clocks from moving the time. |
 | Cluster time fell in a recovery. | It had been pushed ahead, and a recovery goes no further than the admin's clock. | None. The check excuses it. |
 

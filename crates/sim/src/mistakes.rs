@@ -220,6 +220,8 @@ fn restore_from_init(world: &mut World) -> Checked {
         old.iter()
             .for_each(|&it| world.end_all(it, Ending::PowerLoss));
     }
+    // The only holder that is left may have been a forger, from which no new node could join.
+    world.machines.iter_mut().for_each(|it| it.forges = false);
     let is_born_at_2 = world.keys.trust.charter.format >= Format::V2;
     let forgotten = if is_born_at_2 {
         Genesis::Unknown

@@ -15,7 +15,7 @@ use kedge_core::{
     audit::{Verb, WriteRecord},
     format::Format,
     ids::{AppId, AppName, Hash, Nonce},
-    limits::MIN_IDEMPOTENCY_KEYS,
+    limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
     log::{Block, DigestKey, ERA_SHIFT, Effect, Header, Key, Record, Settings, Space, ValueRef},
     policy::{App, Policy},
     wire,
@@ -201,7 +201,8 @@ impl Draft {
             return Some(Outcome::Forbidden);
         };
         let (request, clock_ms) = (job.hashed.request_hash, job.id.clock_ms());
-        self.lifetimes.on_write(app.id, app.quota, clock_ms);
+        self.lifetimes
+            .on_write(app.id, app.quota, clock_ms, facts.time_ms);
         let Some(name) = &job.hashed.write.idempotency_key else {
             return self.write(app.id, app.quota, &job.hashed, facts);
         };
@@ -227,7 +228,9 @@ impl Draft {
         if self.usage(app.id, facts).idempotency_keys >= most {
             return Some(Outcome::TooManyIdempotencyKeys);
         }
-        let expires_ms = self.lifetimes.end_of_key(clock_ms, facts)?;
+        let expires_ms = self
+            .lifetimes
+            .end_after(IDEMPOTENCY_WINDOW.as_secs(), facts)?;
         let outcome = self.write(app.id, app.quota, &job.hashed, facts)?;
         // Remembering this refusal would take the room that is lacking, and bar a retry.
         if outcome == Outcome::DisksFull {

@@ -180,16 +180,21 @@ fn a_writers_clock_erases_what_has_ended_in_its_own_app_and_watchers_hear_nothin
     scene.caller = caller();
     scene.forward([put("name", None)]);
     let blocks = scene.run();
-    assert_eq!(erased(&blocks), ["once", "brief"]);
+    assert_eq!(erased(&blocks), ["brief"]);
     assert_eq!(changes(&blocks), [("name", true)]);
+
+    scene.clock_ms = Some(START + 365 * DAY + 900_000);
+    scene.forward([put("name", None)]);
+    assert_eq!(erased(&scene.run()), ["once"]);
 }
 
 #[test]
 fn a_key_that_began_while_time_was_held_back_lasts_by_its_writers_clock() {
     let mut scene = Scene::new();
-    scene.clock_ms = Some(START + 1_800_000);
+    scene.clock_ms = Some(START + 41 * DAY);
     let first = scene.write(keyed("once", put("name", None)));
-    scene.set_time(START + 1_800_000);
+    scene.set_time(START + 41 * DAY);
+    scene.write(put("name", None));
     scene.write(put("name", None));
     assert_eq!(scene.write(keyed("once", put("name", None))), first);
 }

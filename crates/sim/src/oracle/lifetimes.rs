@@ -21,7 +21,7 @@ const PLAUSIBLE_MS: u64 = 3000;
 /// A lifetime's slack, and the most that a sequencer's own clock can add.
 const LONGEST_SLACK_MS: u64 = 7000 + DRIFT_MS;
 
-const HELD_BACK_MS: u64 = 14 * 60_000;
+const HELD_BACK_MS: u64 = 59 * 60_000;
 
 #[derive(Default)]
 pub(crate) struct Times {
@@ -191,7 +191,6 @@ impl World {
         let (key, version) = (effect.key(), effect.version());
         let mut outcomes = block.receipts().iter().map(|it| it.outcome);
         if self.oracle.destroyed.contains(&key.app)
-            || self.oracle.times.was_held_back
             || outcomes.any(|it| it == Outcome::Done { version })
         {
             return Ok(());
@@ -215,7 +214,7 @@ impl World {
             && self.clients.operations.iter().any(deletes_it);
         require!(
             NothingLost,
-            is_deleted,
+            is_deleted || self.oracle.times.was_held_back,
             "{} is erased, and its app did not ask",
             key.name
         );

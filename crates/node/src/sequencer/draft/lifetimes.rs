@@ -22,7 +22,7 @@ use super::{Draft, Facts};
 
 /// With a second for the age of the clocks' votes, so that no lifetime ends early.
 const SLACK_MS: u64 = MAX_LIFETIME_LAG_MS + 1000;
-/// Hosts may have held cluster time back this far when a lifetime began, and still erase nothing early.
+/// Hosts may have held cluster time back this far when a secret's lifetime began, and still erase nothing early.
 const HELD_BACK_MS: u64 = 3_600_000;
 /// The most records that one sweep changes in each queue, and the most apps that it looks at.
 const SWEEP: usize = 2000;
@@ -36,6 +36,8 @@ pub(super) struct Lifetimes {
     next_app: [AppId; 3],
     /// From the apps that have written since they last had nothing to erase.
     leave: BTreeMap<AppId, Leave>,
+    /// For each app, a writer's clock and cluster time at one moment.
+    marks: BTreeMap<AppId, (u64, u64)>,
     /// The earliest time on which a decision in this block rests.
     rests_on_ms: Option<u64>,
 }
@@ -44,14 +46,27 @@ pub(super) struct Lifetimes {
 struct Leave {
     /// The latest that a writer has told.
     clock_ms: u64,
+    /// Keys that end by then began a whole window ago, by the writers' clocks alone.
+    keys_ms: u64,
     /// Some writer told none.
     is_untimed: bool,
     quota: Quota,
 }
 
 impl Lifetimes {
-    pub fn on_write(&mut self, app: AppId, quota: Quota, clock_ms: Option<u64>) {
+    pub fn on_write(&mut self, app: AppId, quota: Quota, clock_ms: Option<u64>, time_ms: u64) {
         let leave = self.leave.entry(app).or_default();
+        if let Some(clock_ms) = clock_ms {
+            let window_ms = IDEMPOTENCY_WINDOW.as_millis() as u64;
+            let mark = self.marks.entry(app).or_insert((clock_ms, time_ms));
+            // † Hosts can hold cluster time back while a key begins, so its age goes by two of the app's own readings.
+            if clock_ms >= mark.0 + window_ms && time_ms >= mark.1 {
+                leave.keys_ms = mark.1 + window_ms;
+            }
+            if clock_ms.abs_diff(mark.0) >= window_ms || time_ms < mark.1 {
+                *mark = (clock_ms, time_ms);
+            }
+        }
         leave.clock_ms = leave.clock_ms.max(clock_ms.unwrap_or(0));
         leave.is_untimed |= clock_ms.is_none();
         leave.quota = quota;
@@ -62,11 +77,6 @@ impl Lifetimes {
         let from_ms = facts.time_ms + facts.time_lag?.as_millis() as u64;
         self.rest_on(from_ms);
         Some(from_ms + 1000 * seconds + SLACK_MS)
-    }
-
-    pub fn end_of_key(&mut self, clock_ms: Option<u64>, facts: &Facts<'_>) -> Option<u64> {
-        let lead_ms = clock_ms.unwrap_or(0).saturating_sub(facts.time_ms);
-        Some(self.end_after(IDEMPOTENCY_WINDOW.as_secs(), facts)? + lead_ms.min(HELD_BACK_MS))
     }
 
     fn rest_on(&mut self, time_ms: u64) {
@@ -156,13 +166,17 @@ impl Draft {
             .max(usage.expired.saturating_sub(spare));
 
         let mut keys = Vec::new();
-        for (queue, excess, margin_ms) in [
-            (Queue::IdempotencyKeys, excess_keys, 0),
-            (Queue::Expired, excess_secrets, HELD_BACK_MS),
+        for (queue, excess, vouched_ms) in [
+            (Queue::IdempotencyKeys, excess_keys, leave.keys_ms),
+            (
+                Queue::Expired,
+                excess_secrets,
+                leave.clock_ms.saturating_sub(HELD_BACK_MS),
+            ),
         ] {
             let limit = limit - keys.len();
             // † A clock that hosts can't set must agree, unless the app itself has used up the room.
-            let vouched_ms = leave.clock_ms.saturating_sub(margin_ms).min(facts.time_ms);
+            let vouched_ms = vouched_ms.min(facts.time_ms);
             let mut due = facts.store.due(queue, app, vouched_ms, limit);
             let excess = excess.min(limit as u64) as usize;
             if due.len() < excess {
