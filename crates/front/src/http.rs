@@ -1,6 +1,6 @@
 //! One request of a plain client, in either version of HTTP. Every answer waits for a confirm.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use hyper::{Method, header::DATE, http::request::Parts};
@@ -23,6 +23,8 @@ pub const SMALL_ANSWER_BYTES: usize = 4 << 10;
 const PARSED_AT_ONCE_BYTES: usize = 128 << 10;
 /// For each key of a batch while it is answered, besides the key's own bytes.
 const BATCH_ENTRY_BYTES: usize = 160;
+/// A caller who gives up sooner than a derive is due was not failed.
+const FAIR_WAIT: Duration = Duration::from_millis(250);
 
 pub trait RequestBody: hyper::body::Body<Data = Bytes> + Unpin {}
 
@@ -65,7 +67,8 @@ impl<'a> Exchange<'a> {
 
     pub async fn respond(mut self, body: &mut impl RequestBody) -> Response {
         let Some(other) = self.other.take() else {
-            return self.count(Op::Derive, self.derive(body).await);
+            let waiting = self.wait_for(Op::Derive);
+            return waiting.count(self.derive(body).await);
         };
         let response = Box::pin(self.respond_to(*other, body)).await;
         match self.is_head {
@@ -99,7 +102,7 @@ impl<'a> Exchange<'a> {
                 return render::rejection(&rejection);
             }
         };
-        let op = op_of(&route);
+        let waiting = self.wait_for(op_of(&route));
         let answer = self
             .answer(route, clock_ms, body)
             .await
@@ -109,12 +112,15 @@ impl<'a> Exchange<'a> {
                 }
                 Ok(response)
             });
-        self.count(op, answer)
+        waiting.count(answer)
     }
 
-    fn count(&self, op: Op, answer: Result<Response, Error>) -> Response {
-        self.client.answered(op, self.call, answer.as_ref().err());
-        answer.unwrap_or_else(|error| render::error(&error))
+    fn wait_for(&self, op: Op) -> Waiting<'_> {
+        Waiting {
+            client: self.client,
+            call: self.call,
+            op: Some(op),
+        }
     }
 
     async fn answer(
@@ -224,6 +230,31 @@ async fn send_events(client: Arc<Client>, mut watch: Watch, chunks: mpsc::Sender
         {
             Ok(chunk) => place.send(chunk),
             Err(error) => return place.send(render::error_event(&error)),
+        }
+    }
+}
+
+/// Counts a request once: by its answer, or as failed if its caller tires of waiting.
+struct Waiting<'a> {
+    client: &'a Client,
+    call: Call,
+    op: Option<Op>,
+}
+
+impl Waiting<'_> {
+    fn count(mut self, answer: Result<Response, Error>) -> Response {
+        if let Some(op) = self.op.take() {
+            self.client.answered(op, self.call, answer.as_ref().err());
+        }
+        answer.unwrap_or_else(|error| render::error(&error))
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        if let Some(op) = self.op.filter(|_| self.call.arrived.elapsed() > FAIR_WAIT) {
+            let gone = Error::new(Code::Unavailable, "its caller gave up");
+            self.client.answered(op, self.call, Some(&gone));
         }
     }
 }

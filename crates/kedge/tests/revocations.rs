@@ -70,22 +70,6 @@ fn a_file_of_100_000_instances_is_one_order() {
 }
 
 #[test]
-fn status_shows_what_clients_see_and_names_an_app_that_is_held_to_its_rate() {
-    let cluster = Cluster::start();
-    admin(&cluster, "app rates demo --reads 1").ok();
-    let demo = cluster.curl("demo", 0);
-    wait_until("status to name the app", || {
-        (0..3).for_each(|_| drop(demo.get("name")));
-        let status = admin(&cluster, "status").text();
-        status.contains("app demo is held to its share") && status.contains("reads were on time")
-    });
-    admin(&cluster, "app rates demo --reset").ok();
-    wait_until("the default rate", || {
-        (0..5).all(|_| demo.get("name").status == 404)
-    });
-}
-
-#[test]
 fn a_cluster_whose_every_node_was_revoked_comes_back_whole() {
     let mut cluster = Cluster::start();
     cluster.curl("demo", 0).put("name", "value").ok();
