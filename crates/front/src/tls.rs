@@ -16,7 +16,11 @@ use kedge_service::{Lane, Leasing};
 use rustls::{
     DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme,
     client::danger::HandshakeSignatureValid,
-    crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature},
+    crypto::{
+        CryptoProvider, WebPkiSupportedAlgorithms,
+        aws_lc_rs::{self, kx_group},
+        verify_tls13_signature,
+    },
     pki_types::{CertificateDer, UnixTime},
     server::{
         Acceptor, ClientHello, NoServerSessionStorage,
@@ -32,7 +36,8 @@ use crate::{http1, http2, identity, socket::Socket};
 pub type Stream = tokio_rustls::server::TlsStream<Socket>;
 
 pub struct Tls {
-    provider: Arc<CryptoProvider>,
+    /// One for each classical key exchange, the cheapest first.
+    providers: [Arc<CryptoProvider>; 3],
     key: Arc<dyn SigningKey>,
     certificate: ArcSwapOption<SingleCertAndKey>,
     /// Lets clients ask for the status of a node that has no view yet.
@@ -48,8 +53,14 @@ pub struct Accepted {
 
 impl Tls {
     pub fn new(key: Arc<dyn SigningKey>, root: &TrustRoot) -> Self {
+        let provider = |classical| {
+            Arc::new(CryptoProvider {
+                kx_groups: vec![classical, kx_group::X25519MLKEM768],
+                ..aws_lc_rs::default_provider()
+            })
+        };
         Self {
-            provider: Arc::new(aws_lc_rs::default_provider()),
+            providers: [kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1].map(provider),
             key,
             certificate: ArcSwapOption::empty(),
             first_policy: Arc::new(Policy::first(root)),
@@ -82,6 +93,7 @@ impl Tls {
             () = turn => {}
         }
         let leasing = offered_nonce(&start.client_hello()).map(|nonce| lane.begin_lease(nonce));
+        let provider = self.provider_for(&start.client_hello());
         let gate = &lane.service.gate;
         let policy = gate
             .standing()
@@ -91,11 +103,11 @@ impl Tls {
         let verifier = Arc::new(Verifier {
             policy: policy.unwrap_or_else(|| self.first_policy.clone()),
             time_ms: gate.time_ms(),
-            algorithms: self.provider.signature_verification_algorithms,
+            algorithms: provider.signature_verification_algorithms,
             caller: OnceLock::new(),
         });
         // A configuration for each connection, since that is how a verifier can say whom it saw.
-        let mut config = ServerConfig::builder_with_provider(self.provider.clone())
+        let mut config = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(io::Error::other)?
             .with_client_cert_verifier(verifier.clone())
@@ -117,6 +129,14 @@ impl Tls {
             caller,
             leasing,
         })
+    }
+
+    /// rustls takes the strongest group that both have. Given P-384, it would send most clients back
+    /// for a second hello, and then spend more on that than on the rest of the handshake.
+    fn provider_for(&self, hello: &ClientHello<'_>) -> &Arc<CryptoProvider> {
+        let offered = hello.named_groups().unwrap_or_default();
+        let is_offered = |it: &&Arc<CryptoProvider>| offered.contains(&it.kx_groups[0].name());
+        (self.providers.iter().find(is_offered)).unwrap_or(&self.providers[0])
     }
 }
 

@@ -24,8 +24,15 @@ use kedge_front::{Front, Setup};
 use kedge_node::{Event, Output, Request};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair, SanType};
 use rustls::{
-    ClientConfig, ClientConnection, RootCertStore, StreamOwned,
-    crypto::aws_lc_rs::{default_provider, sign::any_ecdsa_type},
+    ClientConfig, ClientConnection, HandshakeKind, RootCertStore, StreamOwned,
+    crypto::{
+        CryptoProvider, SupportedKxGroup,
+        aws_lc_rs::{
+            default_provider,
+            kx_group::{SECP256R1, SECP384R1, X25519, X25519MLKEM768},
+            sign::any_ecdsa_type,
+        },
+    },
     pki_types::PrivateKeyDer,
     sign::{CertifiedKey, SigningKey, SingleCertAndKey},
 };
@@ -102,6 +109,20 @@ fn a_certificate_from_an_unknown_ca_or_with_two_uris_is_turned_away() {
     }
 }
 
+#[test]
+fn a_client_gets_the_key_exchange_that_it_offers_first_without_a_second_hello() {
+    let mut port = Port::start();
+    let all = [X25519MLKEM768, X25519, SECP256R1, SECP384R1];
+    for first in 0..all.len() {
+        port.groups = all[first..].to_vec();
+        let mut stream = port.connect(Vec::new());
+        stream.conn.complete_io(&mut stream.sock).unwrap();
+        let group = stream.conn.negotiated_key_exchange_group().unwrap();
+        assert_eq!(group.name(), all[first].name());
+        assert_eq!(stream.conn.handshake_kind(), Some(HandshakeKind::Full));
+    }
+}
+
 struct Port {
     script: Script,
     front: Front,
@@ -109,6 +130,7 @@ struct Port {
     address: SocketAddr,
     ca: CertifiedIssuer<'static, KeyPair>,
     credential: CertifiedKey,
+    groups: Vec<&'static dyn SupportedKxGroup>,
     /// Of the last block that the port was told of.
     header: Header,
     _audit: TempDir,
@@ -140,6 +162,7 @@ impl Port {
         Self {
             header: script.header.clone(),
             credential: issue(&ca, 1),
+            groups: default_provider().kx_groups,
             _audit: audit,
             script,
             front,
@@ -153,7 +176,11 @@ impl Port {
     fn connect(&self, protocols: Vec<Vec<u8>>) -> StreamOwned<ClientConnection, TcpStream> {
         let mut roots = RootCertStore::empty();
         roots.add(self.ca.der().clone()).unwrap();
-        let config = ClientConfig::builder_with_provider(default_provider().into())
+        let provider = CryptoProvider {
+            kx_groups: self.groups.clone(),
+            ..default_provider()
+        };
+        let config = ClientConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()
             .unwrap()
             .with_root_certificates(roots)
