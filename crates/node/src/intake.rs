@@ -123,6 +123,15 @@ impl Intake {
         let congested = (self.congested_bytes.load(Relaxed) / nodes).max(MIN_CONGESTED_NODE_BYTES);
         let capacity = (CLUSTER_BYTES / nodes).max(MIN_NODE_BYTES).min(congested);
         let mut by_app = self.by_app.lock().expect("no holder panics");
+        let mut free = capacity.saturating_sub(self.all.get());
+        // The room shrinks when writes queue. What one app took before that must not shut out the rest.
+        if free < capacity / 8
+            && (by_app.get(&caller.app)).is_none_or(|app| app.all.get() < capacity / 8)
+        {
+            let most = by_app.values().map(|app| app.all.get()).max();
+            let excess = most.unwrap_or(0).saturating_sub(capacity * 3 / 4);
+            free = (capacity + excess).saturating_sub(self.all.get());
+        }
         let app = by_app
             .entry(caller.app.clone())
             .or_insert_with(|| AppShares {
@@ -130,7 +139,6 @@ impl Intake {
                 by_instance: HashMap::new(),
             });
         let known = app.by_instance.get(&caller.instance);
-        let free = capacity.saturating_sub(self.all.get());
         // No app holds more than twice what is left for the others, or three times for the sake of its
         // modest instances. So the greedy ones are refused first, and a late one gets in.
         let greed = known
@@ -219,6 +227,15 @@ mod tests {
             intake.set_congestion(Some(cleared));
             assert_eq!(fill("a").len(), taken);
         }
+    }
+
+    #[test]
+    fn a_flood_from_before_the_room_shrank_shuts_nobody_else_out() {
+        let intake = Intake::default();
+        let _flood = fill(&intake, "a", "one", 1000);
+        intake.set_congestion(Some(0));
+        assert!(fill(&intake, "a", "one", 1000).is_empty());
+        assert!(fill(&intake, "b", "one", 1000).len() > 20);
     }
 
     #[test]

@@ -13,6 +13,7 @@ mod gather;
 pub mod history;
 mod lane;
 mod metrics;
+mod pace;
 mod recent;
 mod rounds;
 mod service;

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -378,10 +378,12 @@ impl Courier {
         let Some(write) = self.writes.remove(&token) else {
             return;
         };
-        self.service
-            .timings
-            .write
-            .observe(write.at.elapsed().as_secs_f64());
+        let (service, waited) = (&self.service, write.at.elapsed());
+        service.timings.write.observe(waited.as_secs_f64());
+        if result.is_ok() {
+            let term = service.gate.counters.term.load(Relaxed);
+            service.pace.lock().on_written(waited, term);
+        }
         let name = &write.name;
         let version = result
             .clone()

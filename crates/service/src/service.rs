@@ -32,6 +32,7 @@ use crate::{
     gather::Gather,
     history::History,
     metrics::{self, Meters, Timings},
+    pace::Pace,
     recent::{Recent, Review},
     rounds::{self, Mailbox},
     shares::Pool,
@@ -62,6 +63,7 @@ pub struct Service {
     pub(crate) connections: Pool,
     pub(crate) disk: Arc<Semaphore>,
     pub(crate) parser: Arc<Semaphore>,
+    pub(crate) pace: Mutex<Pace>,
     pub(crate) timings: Timings,
     /// One of each for each lane.
     pub(crate) meters: Box<[Arc<Meters>]>,
@@ -81,6 +83,7 @@ impl Service {
             connections: Pool::new(setup.connections),
             disk: Arc::new(Semaphore::new(aside::READ_THREADS)),
             parser: Arc::new(Semaphore::new(aside::PARSE_THREADS)),
+            pace: Mutex::new(Pace::new(Instant::now())),
             timings: Timings::default(),
             meters: (0..lanes).map(|_| Arc::default()).collect(),
             mailboxes: (0..lanes).map(|_| Mailbox::default()).collect(),
@@ -105,6 +108,12 @@ impl Service {
     pub fn applied(&self, block: &Block) {
         self.history.apply(block);
         self.trail.applied(block);
+        let mut apps = block.effects().iter().map(|effect| effect.key().app);
+        if let Some(first) = apps.next() {
+            let (second, now) = (apps.find(|app| *app != first), Instant::now());
+            let mut pace = self.pace.lock();
+            (second.into_iter().chain([first])).for_each(|app| pace.note(app, now));
+        }
     }
 
     /// Why clients should go elsewhere, if they should.

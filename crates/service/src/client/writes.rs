@@ -57,7 +57,10 @@ impl Client {
 impl Writing<'_> {
     /// `held` is the write's memory, which stays taken until its outcome even if the client leaves.
     pub async fn finish(self, write: Write, writer: Writer, held: Held) -> Result<Outcome, Error> {
-        let Client { caller, lane, .. } = self.client;
+        let Client {
+            caller, lane, app, ..
+        } = self.client;
+        (app.pace_write(&lane.service, write.weight(), self.call.arrived)).await?;
         let mut write = self.client.gate().take_write(caller, write)?;
         let id;
         (id, write.clock_ms) = match writer {
