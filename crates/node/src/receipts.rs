@@ -15,9 +15,10 @@ const MAX_RECEIPTS: usize = 1 << 19;
 pub(crate) struct Receipts {
     /// Every receipt of every applied block above this height is here.
     since: u64,
-    receipts: VecDeque<Receipt>,
-    /// The height of each block, when it came, and how many receipts it had.
-    blocks: VecDeque<(u64, Duration, usize)>,
+    /// The height of each block, when it came, and its receipts. One list of them all would stop every
+    /// node at once each time that it doubled.
+    blocks: VecDeque<(u64, Duration, Box<[Receipt]>)>,
+    count: usize,
 }
 
 impl Receipts {
@@ -33,19 +34,19 @@ impl Receipts {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Receipt> {
-        self.receipts.iter()
+        self.blocks.iter().flat_map(|(.., receipts)| receipts)
     }
 
     pub fn push(&mut self, block: &Block, now: Duration, mut forget: impl FnMut(Receipt)) {
-        self.receipts.extend(block.receipts());
+        self.count += block.receipts().len();
         self.blocks
-            .push_back((block.head().height, now, block.receipts().len()));
-        while (self.blocks.len() > MIN_BLOCKS || self.receipts.len() > MAX_RECEIPTS)
-            && let Some((height, _, count)) = (self.blocks).pop_front_if(|(_, at, _)| {
-                now > *at + KEEP_FOR || self.receipts.len() > MAX_RECEIPTS
-            })
+            .push_back((block.head().height, now, block.receipts().into()));
+        while (self.blocks.len() > MIN_BLOCKS || self.count > MAX_RECEIPTS)
+            && let Some((height, _, receipts)) = (self.blocks)
+                .pop_front_if(|(_, at, _)| now > *at + KEEP_FOR || self.count > MAX_RECEIPTS)
         {
-            self.receipts.drain(..count).for_each(&mut forget);
+            self.count -= receipts.len();
+            receipts.into_iter().for_each(&mut forget);
             self.since = height;
         }
     }

@@ -1,5 +1,6 @@
 //! Deciding writes against the state that the blocks in flight will make, and drafting blocks.
 
+mod decided;
 mod lifetimes;
 mod purge;
 mod revisions;
@@ -11,6 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use decided::Decided;
 use kedge_core::{
     audit::{Verb, WriteRecord},
     format::Format,
@@ -62,12 +64,11 @@ pub(super) struct Draft {
     lifetimes: Lifetimes,
     /// Where the search for destroyed apps goes on.
     purged_through: Option<AppName>,
-    decided: HashMap<WriteKey, ([u8; 16], Outcome)>,
+    decided: Decided,
 }
 
 impl Draft {
     pub fn new(base: &Header, era: u32, digest_key: DigestKey, receipts: &Receipts) -> Self {
-        let decisions = receipts.iter().filter(|receipt| is_decision(receipt));
         Self {
             digest_key,
             header: Header {
@@ -85,9 +86,7 @@ impl Draft {
             settings: HashMap::new(),
             lifetimes: Lifetimes::default(),
             purged_through: None,
-            decided: decisions
-                .map(|receipt| (receipt.write, (receipt.request, receipt.outcome)))
-                .collect(),
+            decided: Decided::new(receipts.iter()),
         }
     }
 
@@ -128,10 +127,7 @@ impl Draft {
                 }
             };
         }
-        if is_decision(&receipt) {
-            self.decided
-                .insert(receipt.write, (receipt.request, receipt.outcome));
-        }
+        self.decided.note(&receipt);
         self.receipts.push(receipt);
     }
 
@@ -170,7 +166,7 @@ impl Draft {
     }
 
     pub fn forget(&mut self, receipt: &Receipt) {
-        self.decided.remove(&receipt.write);
+        self.decided.forget(&receipt.write);
     }
 
     /// † A write's audit record is in its own block, so neither outlives the other.
@@ -324,9 +320,4 @@ impl Draft {
 
 pub(crate) fn write_key(app: AppId, nonce: Nonce) -> WriteKey {
     Hash::of("kedge write id", &(app, nonce)).truncated()
-}
-
-/// Whether the receipt binds later attempts under the same id.
-fn is_decision(receipt: &Receipt) -> bool {
-    !matches!(receipt.outcome, Outcome::IdReused | Outcome::IdTooOld)
 }

@@ -1,0 +1,37 @@
+//! What became of each recent write, by its id.
+
+use std::collections::HashMap;
+
+use kedge_core::write::{Outcome, Receipt};
+
+use super::WriteKey;
+
+/// One table of half a million would stop all writes each time that it grew or was tidied.
+const TABLES: usize = 256;
+
+pub(super) struct Decided(Vec<HashMap<WriteKey, ([u8; 16], Outcome)>>);
+
+impl Decided {
+    pub fn new<'a>(receipts: impl Iterator<Item = &'a Receipt>) -> Self {
+        let mut decided = Self(vec![HashMap::new(); TABLES]);
+        receipts.for_each(|receipt| decided.note(receipt));
+        decided
+    }
+
+    /// The hash of the request, and its outcome.
+    pub fn get(&self, write: &WriteKey) -> Option<&([u8; 16], Outcome)> {
+        self.0[usize::from(write[0])].get(write)
+    }
+
+    /// Keeps the receipt if it binds later attempts under the same id.
+    pub fn note(&mut self, receipt: &Receipt) {
+        if !matches!(receipt.outcome, Outcome::IdReused | Outcome::IdTooOld) {
+            let table = &mut self.0[usize::from(receipt.write[0])];
+            table.insert(receipt.write, (receipt.request, receipt.outcome));
+        }
+    }
+
+    pub fn forget(&mut self, write: &WriteKey) {
+        self.0[usize::from(write[0])].remove(write);
+    }
+}
