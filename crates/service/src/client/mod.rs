@@ -1,5 +1,6 @@
 //! One connected client, and its requests in the form that every interface shares.
 
+mod comeback;
 mod derives;
 mod reads;
 mod watch;
@@ -161,6 +162,9 @@ impl Client {
         if held.is_none() && gate.is_out_of_touch() {
             let refusal = gate.standing().refusal().cloned();
             return Err(refusal.unwrap_or(Refusal::NoRegistry).into());
+        }
+        if held.is_some() {
+            self.await_comeback().await;
         }
         let begun = begun.filter(|begun| begun.nonce == nonce);
         let leasing = begun.unwrap_or_else(|| rounds.begin_lease(nonce));
