@@ -25,6 +25,8 @@ struct Replica {
     round_trip: Option<Duration>,
     nonce: Option<Nonce>,
     ready: bool,
+    /// Its last pong said that it could not confirm.
+    is_excused: bool,
     failed: Option<Duration>,
 }
 
@@ -87,6 +89,10 @@ impl Replicas {
             replica.round_trip = Some(replica.round_trip.map_or(took, |old| {
                 took.min(old + old / 4 + Duration::from_millis(1))
             }));
+            // It failed only for want of a quorum, which it now has.
+            if std::mem::replace(&mut replica.is_excused, !ready) && ready {
+                replica.failed = None;
+            }
             (replica.nonce, replica.ready) = (Some(nonce), ready);
         }
     }

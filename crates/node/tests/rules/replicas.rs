@@ -47,6 +47,18 @@ fn the_nearest_is_asked_while_all_blame_their_own_links() {
     }
 }
 
+#[test]
+fn a_replica_that_only_lacked_a_quorum_is_asked_again_as_soon_as_it_has_one() {
+    let mut script = awaiting_the_near_replica();
+    script.handle(Event::ReplicaUnlinked { slot: NEAR });
+    pongs(&mut script, &[NEAR], false);
+    pongs(&mut script, &[NEAR], true);
+    let hedge = last_round(&script);
+    answer(&mut script, hedge);
+    script.await_round();
+    assert_eq!(last_round(&script).0, NEAR);
+}
+
 fn awaiting_the_near_replica() -> Script {
     let mut script = Script::serving();
     pongs(&mut script, &[NEAR, FAR], true);
