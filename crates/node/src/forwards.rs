@@ -294,6 +294,7 @@ impl Forwards {
         if !self.waiting.is_empty() && cx.every(&mut self.next_sweep, SWEEP_PERIOD) {
             self.sweep(rounds, cx);
             if self.is_ignored(cx.now)
+                && cx.reordering().is_zero()
                 && stamp.sequencer != Some(cx.me)
                 && cx.view.format >= Format::V2
             {

@@ -60,8 +60,7 @@ impl Fostering {
         }
     }
 
-    /// Another sequencer may well be within reach.
-    pub fn on_term(&mut self) {
+    pub fn end_detour(&mut self) {
         self.ignored_at = None;
     }
 

@@ -58,6 +58,8 @@ pub(crate) struct Relay {
     children: Option<Vec<(Seat, Seats)>>,
     /// The contacts at the term's start, so that the children stay the same.
     warm: Option<Seats>,
+    /// The highest block that this term's news has brought.
+    height: u64,
     /// Not yet passed up. Each is from the process that has the seat in the present view.
     acks: BTreeMap<Seat, Ack>,
     /// By their hops.
@@ -98,8 +100,8 @@ impl Relay {
             (self.children, self.warm) = (None, None);
             self.acks.clear();
             self.fostered.clear();
-            self.fostering.on_term();
-            self.hub = None;
+            self.fostering.end_detour();
+            (self.hub, self.height) = (None, 0);
         }
         let news = |route| {
             Message::Spread(Spread {
@@ -109,6 +111,8 @@ impl Relay {
             })
         };
         self.fostering.spread(spread, cx);
+        self.height =
+            (spread.block.iter()).fold(self.height, |it, block| it.max(block.head().height));
         if spread.route.detours > 0 {
             return;
         }
@@ -131,6 +135,8 @@ impl Relay {
                     }),
                 );
             }
+            // A region's forwards would be too much for its hub, and they wait long for other reasons.
+            self.fostering.end_detour();
             cx.striped_at = Some(cx.now);
             return;
         }
@@ -254,6 +260,11 @@ impl Relay {
             self.held_since = None;
             return;
         };
+        // Acks for blocks that came by way of the registry would keep a sequencer that reaches nobody in office.
+        let is_unasked = self.acks.values().any(|ack| ack.head.height > self.height);
+        if is_unasked && foster.is_none() && cx.view.format >= Format::V2 {
+            return;
+        }
         let mut awaited = self
             .route
             .below
