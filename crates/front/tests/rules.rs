@@ -8,7 +8,7 @@ use std::{
     io::{BufRead, BufReader, Write},
     net::{SocketAddr, TcpListener, TcpStream},
     num::NonZeroUsize,
-    sync::{Arc, mpsc},
+    sync::{Arc, Barrier, mpsc},
     thread,
     time::Duration,
 };
@@ -17,11 +17,12 @@ use kedge_core::{
     frames,
     ids::Nonce,
     lease::nonce_leaf,
-    log::{Block, Effect, Header, Key},
-    policy::{ClientCa, PolicyChange, UriScheme},
+    log::{Block, Effect, Header, Key, Record, ValueRef},
+    policy::{ClientCa, PolicyChange, Rates, UriScheme},
+    status::Refusal,
 };
 use kedge_front::{Front, Setup};
-use kedge_node::{Event, Output, Request};
+use kedge_node::{Event, Output, Reply, Request};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair, SanType};
 use rustls::{
     ClientConfig, ClientConnection, HandshakeKind, RootCertStore, StreamOwned,
@@ -36,18 +37,67 @@ use rustls::{
     pki_types::PrivateKeyDer,
     sign::{CertifiedKey, SigningKey, SingleCertAndKey},
 };
-use script::{Script, caller, child_of, root};
+use script::{Script, caller, child_of, root, secret};
 use tempfile::TempDir;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
 #[test]
 fn a_request_does_not_join_a_round_that_has_been_sent() {
-    let port = Port::start();
-    let _first = port.ask("GET /v1/secrets/a");
-    assert!(matches!(port.next_request(), Request::Confirm { .. }));
-    let _second = port.ask("GET /v1/secrets/a");
-    assert!(matches!(port.next_request(), Request::Confirm { .. }));
+    let mut port = Port::start();
+    let mut first = port.ask("GET /v1/secrets/a");
+    let first_round = port.next_request();
+    let mut second = port.ask("GET /v1/secrets/a");
+    let Request::Confirm { token, .. } = port.next_request() else {
+        panic!("a read asks for a confirm")
+    };
+    let result = Err(Refusal::Removed);
+    port.front.reply(Reply::Confirmed { token, result });
+    port.grant(first_round);
+    assert_eq!(first.next().unwrap(), "HTTP/1.1 404 Not Found");
+    assert_eq!(second.next().unwrap(), "HTTP/1.1 503 Service Unavailable");
+}
+
+#[test]
+fn a_read_that_waits_for_the_disk_holds_up_no_other_request() {
+    let mut port = Port::start();
+    port.store("a", "from the disk\n");
+    let (began, reading) = mpsc::channel();
+    let disk = Arc::new(Barrier::new(2));
+    let (slow, script_thread) = (disk.clone(), thread::current().id());
+    port.script.disk.make_cold(move || {
+        if thread::current().id() != script_thread {
+            began.send(()).unwrap();
+            slow.wait();
+        }
+    });
+    let mut cold = port.ask("GET /v1/secrets/a");
+    port.grant_confirm();
+    reading.recv_timeout(PATIENCE).unwrap();
+    assert_eq!(
+        port.ask("GET /v1/status").next().unwrap(),
+        "HTTP/1.1 200 OK"
+    );
+    disk.wait();
+    assert!(cold.any(|line| line == "from the disk"));
+}
+
+#[test]
+fn an_app_past_its_rate_is_refused_also_on_a_new_connection() {
+    let mut port = Port::start();
+    let rates = Rates {
+        reads: Some(1),
+        ..Rates::default()
+    };
+    (port.script).change_policy(PolicyChange::Rates(caller().app, rates));
+    port.script.confirm();
+    // A page of a thousand counts as ten reads.
+    let mut list = port.ask("GET /v1/secrets?limit=1000");
+    port.grant_confirm();
+    assert_eq!(list.next().unwrap(), "HTTP/1.1 200 OK");
+    drop(list);
+    let refused = port.ask("GET /v1/secrets/a").next().unwrap();
+    assert_eq!(refused, "HTTP/1.1 429 Too Many Requests");
 }
 
 #[test]
@@ -239,6 +289,26 @@ impl Port {
                 self.front.reply(reply);
             }
         }
+    }
+
+    fn store(&mut self, name: &str, value: &'static str) {
+        let (mut header, digest_key) = (
+            child_of(&self.script.header).header().clone(),
+            secret().digest_key(),
+        );
+        header.version += 1;
+        let current = ValueRef {
+            version: header.version,
+            len: value.len() as u32,
+            hash: digest_key.value_hash(value.as_bytes()),
+        };
+        let record = Record::plain(Key::secret(caller().app.id(), name), current, None, None);
+        header.digest ^= digest_key.record(&record);
+        let value = value.into();
+        let block = Block::new(header, vec![Effect::Put { record, value }], Vec::new());
+        self.script.spread(&block);
+        self.script.anchor(&block);
+        self.script.confirm();
     }
 
     fn apply_a_change(&mut self) {

@@ -17,6 +17,7 @@ use crate::{
     aside::Tidying,
     catch_up::{Outcome, Task},
     kept_file,
+    sequencer::{RecallJob, Recalled},
 };
 
 pub struct Job(pub(crate) Work);
@@ -46,6 +47,7 @@ pub(crate) enum Work {
     Maintain(MaintenanceJob),
     Tidy(Tidying),
     CatchUp(Task),
+    Recall(RecallJob),
 }
 
 pub(crate) enum Finished {
@@ -58,6 +60,7 @@ pub(crate) enum Finished {
     Maintained(Maintained),
     Tidied,
     CatchUp(Outcome),
+    Recalled(Recalled),
 }
 
 pub(crate) struct Opened {
@@ -71,7 +74,7 @@ pub(crate) struct Opened {
 impl Job {
     /// Whether writes wait for it, so that it must not queue behind the other kind.
     pub fn is_urgent(&self) -> bool {
-        matches!(self.0, Work::Sync(_))
+        matches!(self.0, Work::Sync(_) | Work::Recall(_))
     }
 
     pub fn run(self) -> Done {
@@ -121,6 +124,7 @@ impl Job {
             ),
             Work::Sync(job) => Finished::Synced(job.run()),
             Work::Maintain(job) => Finished::Maintained(job.run()),
+            Work::Recall(job) => Finished::Recalled(job.run()),
             Work::Tidy(tidying) => {
                 tidying.run();
                 Finished::Tidied

@@ -10,7 +10,7 @@ mod standing;
 
 use std::{sync::Arc, time::Duration};
 
-use kedge_core::{error::Error, genesis::Genesis, log::Head, session::ToRegistry, status::Refusal};
+use kedge_core::{genesis::Genesis, log::Head, session::ToRegistry, status::Refusal};
 use kedge_store::{DiskError, Tuning};
 
 use self::{
@@ -258,32 +258,24 @@ impl Node {
                     id,
                     write,
                 };
-                if let Err(error) =
-                    refusal.map_or_else(|| self.forward(write), |refusal| Err(refusal.into()))
-                {
-                    self.cx.reply(Reply::Written {
+                match refusal {
+                    Some(refusal) => self.cx.reply(Reply::Written {
                         token,
-                        result: Err(error),
-                    });
+                        result: Err(refusal.into()),
+                    }),
+                    None => self.forward(write),
                 }
             }
         }
     }
 
-    fn forward(&mut self, new: NewWrite) -> Result<(), Error> {
+    /// The sequencer judges the caller, by a view no older than the floor.
+    fn forward(&mut self, new: NewWrite) {
         if new.floor > self.cx.view.epoch {
-            // The sequencer will judge the caller, by a view that knows its app.
             self.rounds.want();
-        } else {
-            self.cx.view.policy.authorize_write(
-                &new.caller,
-                &new.write.write.write.name,
-                self.knowledge.stamp.time_ms,
-            )?;
         }
         self.forwards
             .add(new, self.knowledge.stamp.head.height, &mut self.cx);
-        Ok(())
     }
 
     fn on_finished(&mut self, finished: Finished) {
@@ -324,6 +316,11 @@ impl Node {
             (Finished::Maintained(done), Some(ledger)) => ledger.on_maintained(done),
             (Finished::CatchUp(outcome), ledger) => {
                 (self.catch_up).on_done(outcome, ledger.as_mut(), &mut self.cx)
+            }
+            (Finished::Recalled(recalled), _) => {
+                if let Some(sequencer) = self.role.sequencer_mut() {
+                    sequencer.on_recalled(recalled, &mut self.inbox);
+                }
             }
             (Finished::Synced(_) | Finished::Maintained(_), None) | (Finished::Tidied, _) => {}
         }

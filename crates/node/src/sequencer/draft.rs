@@ -26,6 +26,7 @@ use kedge_core::{
 use kedge_store::{Store, Usage};
 use lifetimes::Lifetimes;
 
+use super::recall::Recall;
 use crate::{
     message::{ClientWrite, Forwarded},
     receipts::Receipts,
@@ -59,6 +60,7 @@ pub(super) struct Draft {
     overlay: HashMap<Key, (u64, Option<Record>)>,
     /// The unapplied values of idempotency records, by version.
     answers: VecDeque<(u64, Bytes)>,
+    pub recall: Recall,
     usage: HashMap<AppId, Usage>,
     settings: HashMap<AppId, Settings>,
     lifetimes: Lifetimes,
@@ -82,6 +84,7 @@ impl Draft {
             bytes: 0,
             overlay: HashMap::new(),
             answers: VecDeque::new(),
+            recall: Recall::default(),
             usage: HashMap::new(),
             settings: HashMap::new(),
             lifetimes: Lifetimes::default(),
@@ -118,7 +121,7 @@ impl Draft {
                 None => {
                     let effects = self.effects.len();
                     let Some(outcome) = self.decide(job, app, facts) else {
-                        return;
+                        return self.recall.keep(forwarded);
                     };
                     if self.effects.len() > effects {
                         self.record_author(job, outcome, facts);
@@ -294,20 +297,13 @@ impl Draft {
         }
     }
 
-    fn answer(&self, record: &Record, facts: &Facts<'_>) -> Option<Bytes> {
+    fn answer(&mut self, record: &Record, facts: &Facts<'_>) -> Option<Bytes> {
         match self
             .answers
             .binary_search_by_key(&record.version, |(version, _)| *version)
         {
             Ok(index) => Some(self.answers[index].1.clone()),
-            Err(_) => Some(
-                facts
-                    .store
-                    .reader()
-                    .get(&record.key, kedge_store::Which::Current)
-                    .ok()??
-                    .1,
-            ),
+            Err(_) => self.recall.answer(record, facts.store.reader()),
         }
     }
 

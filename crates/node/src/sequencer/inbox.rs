@@ -6,8 +6,9 @@ use kedge_core::ids::AppName;
 
 use crate::message::Forwarded;
 
-/// What arrives beyond this is dropped, and its sender sends it again.
+/// Beyond this, a write is dropped unless its app has only a few waiting. Its sender sends it again.
 const MAX_BYTES: usize = 64 << 20;
+const FEW: usize = 4;
 
 /// Forwards may come just before this node learns that their term is its own.
 #[derive(Default)]
@@ -31,17 +32,19 @@ impl Inbox {
 
     pub fn add(&mut self, term: u64, writes: Vec<Forwarded>) {
         self.on_term(term);
-        if term < self.term || self.bytes > MAX_BYTES {
+        if term < self.term {
             return;
         }
         for write in writes {
-            self.bytes += write.weight();
             let app = write.job.as_ref().map(|job| job.caller.app.clone());
             let queue = self.queues.entry(app).or_insert_with_key(|app| {
                 self.turns.push_back(app.clone());
                 VecDeque::new()
             });
-            queue.push_back(write);
+            if self.bytes <= MAX_BYTES || queue.len() < FEW {
+                self.bytes += write.weight();
+                queue.push_back(write);
+            }
         }
     }
 

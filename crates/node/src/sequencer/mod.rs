@@ -6,6 +6,7 @@
 mod anchoring;
 mod draft;
 mod inbox;
+mod recall;
 mod tally;
 mod window;
 
@@ -23,12 +24,14 @@ use kedge_core::{
     session::Stamp,
     write::Receipt,
 };
+pub(crate) use recall::{RecallJob, Recalled};
 use tally::Tally;
 pub(crate) use window::MAX_FLIGHT_BYTES;
 use window::Window;
 
 use crate::{
     context::Context,
+    job::Work,
     message::{Message, Route, Spread},
     receipts::Receipts,
     relay::{Ack, Relay, Way},
@@ -118,6 +121,10 @@ impl Sequencer {
         self.anchoring
             .lifetimes
             .pop_front_if(|(height, _)| *height == block.head().height);
+    }
+
+    pub fn on_recalled(&mut self, recalled: Recalled, inbox: &mut Inbox) {
+        inbox.add(self.term, self.draft.recall.on_recalled(recalled));
     }
 
     pub fn forget(&mut self, receipt: &Receipt) {
@@ -250,6 +257,9 @@ impl Sequencer {
             && let Some(write) = inbox.take(self.term)
         {
             self.draft.take(&write, facts);
+        }
+        if let Some(job) = self.draft.recall.job(|| facts.store.reader()) {
+            cx.start(Work::Recall(job));
         }
         if self.draft.is_empty() && !is_beat_due {
             self.draft.bytes = 0;

@@ -34,6 +34,19 @@ fn an_apps_idempotency_keys_are_limited_and_those_it_has_still_answer() {
 }
 
 #[test]
+fn a_repeated_write_gets_its_first_answer_from_a_cold_disk() {
+    let mut script = Script::sequencing();
+    let put = || Write {
+        idempotency_key: Some("once".into()),
+        ..Write::new("name", Action::put("value"), Condition::Absent)
+    };
+    let first = decide(&mut script, caller(), vec![put()]);
+    assert!(matches!(first[..], [Outcome::Done { .. }]));
+    script.disk.make_cold(|| ());
+    assert_eq!(decide(&mut script, caller(), vec![put()]), first);
+}
+
+#[test]
 fn when_most_disks_are_short_the_largest_app_is_refused_first_and_deletes_go_on() {
     let mut script = Script::sequencing();
     let small = Caller {

@@ -146,7 +146,7 @@ impl Client {
         Ok(ticket)
     }
 
-    /// No client thread waits for the disk.
+    /// † No client thread waits for the disk.
     async fn read<A: ToOwned<Owned: Send + 'static> + ?Sized, T: Send + 'static>(
         &self,
         ticket: &Ticket,

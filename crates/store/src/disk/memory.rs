@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     io,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
@@ -22,6 +22,7 @@ pub struct MemDisk {
     /// By label. Faults leave it alone, and a clone goes without.
     aside: Mutex<BTreeMap<String, Files>>,
     full: Arc<AtomicBool>,
+    cold: Cold,
     size: Mutex<Option<u64>>,
 }
 
@@ -33,10 +34,12 @@ struct Folder {
 }
 
 type Files = BTreeMap<String, Arc<MemFile>>;
+type Cold = Arc<OnceLock<Box<dyn Fn() + Send + Sync>>>;
 
 struct MemFile {
     content: Mutex<Content>,
     full: Arc<AtomicBool>,
+    cold: Cold,
 }
 
 /// Files only ever grow, so one length says what is durable.
@@ -116,6 +119,11 @@ impl MemDisk {
         folder.durable.insert(name.to_owned(), file);
     }
 
+    /// From now on nothing is cached, and each read calls this on the thread that waits for it.
+    pub fn make_cold(&self, on_read: impl Fn() + Send + Sync + 'static) {
+        let _ = self.cold.set(Box::new(on_read));
+    }
+
     /// While the disk is full, files can't be created, and a write that grows one stops half way.
     pub fn set_full(&self, full: bool) {
         self.full.store(full, Relaxed);
@@ -187,6 +195,7 @@ impl MemDisk {
         Arc::new(MemFile {
             content,
             full: self.full.clone(),
+            cold: self.cold.clone(),
         })
     }
 }
@@ -281,10 +290,18 @@ impl File for MemFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.cold.get().inspect(|on_read| on_read());
         let (content, start) = (self.content.lock(), offset as usize);
         let stored = content.bytes.get(start..start + buffer.len());
         buffer.copy_from_slice(stored.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
+    }
+
+    fn read_cached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        match self.cold.get() {
+            Some(_) => Err(io::ErrorKind::WouldBlock.into()),
+            None => self.read_at(offset, buffer),
+        }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
