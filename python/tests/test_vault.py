@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import hvac
 import pytest
-from conftest import KEDGE
+from conftest import KEDGE, PATIENCE
 from hvac.exceptions import Forbidden, InvalidPath, InvalidRequest
 
 
@@ -172,6 +172,26 @@ def test_vaults_command_line(request, listener, vault_program, agent, folder):
     assert json.loads(vault("get", "-format=json", path))["data"]["data"] is None
     vault("undelete", f"-versions={last}", path)
     assert vault("get", "-field=password", path) == "one"
+
+
+def test_vaults_own_agent_renders_a_secret(
+    vault_program, agent, token_file, folder, tmp_path
+):
+    agent.secrets.kv.v2.create_or_update_secret(folder, {"password": "one"})
+    template = f'{{{{ (secret "secret/data/{folder}").Data.data.password }}}}'
+    login = {"type": "token_file", "config": {"token_file_path": str(token_file)}}
+    config = {
+        "exit_after_auth": True,
+        "auto_auth": {"method": [login]},
+        "template": [{"contents": template, "destination": str(tmp_path / "out")}],
+    }
+    (tmp_path / "agent.json").write_text(json.dumps(config))
+    for arguments in (["status"], ["agent", "-config", tmp_path / "agent.json"]):
+        environment = os.environ | {"VAULT_ADDR": agent.url}
+        subprocess.run(
+            [vault_program, *arguments], env=environment, check=True, timeout=PATIENCE
+        )
+    assert (tmp_path / "out").read_text() == "one"
 
 
 @pytest.mark.parametrize("version", [1, 2])

@@ -7,7 +7,7 @@
 //!
 //! | Stage | What it does, after opening the store |
 //! |---|---|
-//! | `fill` | Writes every secret once, in a random order, beside a reader. Repeat it for previous values. |
+//! | `fill` | Writes every secret once, in a scattered order, beside a reader. It stops after 90 s, and the next goes on. Repeat it for previous values. |
 //! | `some` | The same for a fiftieth of them, and stops without waiting for upkeep |
 //! | `open` | Nothing more |
 //! | `read`, `copy` | Reads at random; copies the store, and catches up after missed writes |
@@ -66,7 +66,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     for (field, name) in [("VmHWM:", "at the peak"), ("VmRSS:", "now")] {
         let line = status.lines().find_map(|line| line.strip_prefix(field));
         let kibibytes: u64 = line.ok_or(field)?.trim_end_matches("kB").trim().parse()?;
-        let each = (kibibytes << 10) as f64 / f64::from(secrets);
+        let each = (kibibytes << 10) as f64 / node.store.stats().secrets as f64;
         println!(
             "resident {name}: {} MiB, {each:.1} bytes a key",
             kibibytes >> 10
@@ -82,18 +82,21 @@ fn write(node: &mut Node, secrets: u32, writes: u32) {
         let reading =
             scope.spawn(|| read_until(&reader, secrets, &stop, Duration::from_micros(100)));
         // A prime stride visits each key once, with no list of them to count as memory.
-        let first = rand::rng().random_range(0..u64::from(secrets));
-        let key = |n: u32| ((first + u64::from(n) * 2_654_435_761) % u64::from(secrets)) as u32;
+        let first = node.store.applied().version % u64::from(secrets);
+        let key = |n: u32| ((first + u64::from(n)) * 2_654_435_761 % u64::from(secrets)) as u32;
         let start = Instant::now();
-        for from in (0..writes).step_by(BLOCK_WRITES) {
-            node.put(&Vec::from_iter((from..writes).take(BLOCK_WRITES).map(key)));
+        let (is_all, last, mut writes) = (writes == secrets, writes.min(secrets - first as u32), 0);
+        while writes < last && start.elapsed() < Duration::from_secs(90) {
+            let keys = Vec::from_iter((writes..last).take(BLOCK_WRITES).map(key));
+            node.put(&keys);
+            writes += keys.len() as u32;
         }
         let rates = [start.elapsed(), node.busy].map(|time| f64::from(writes) / time.as_secs_f64());
         println!(
             "{:.0} puts/s, {:.0} a CPU-second inside the store",
             rates[0], rates[1]
         );
-        if writes == secrets {
+        if is_all {
             node.settle();
         }
         while !node.store.is_synced() {

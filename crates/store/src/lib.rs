@@ -5,7 +5,7 @@
 //! whose digest is in [`Store::applied`]'s header, or fails. Whether that header is the newest is
 //! for the registry to say.
 //!
-//! The protocol thread owns the [`Store`], which starts no thread and reads no clock. It hands slow
+//! The protocol thread owns the [`Store`], which once open starts no thread and reads no clock. It hands slow
 //! work out as jobs, to be run anywhere:
 //!
 //! | Ask | When | Give the result to |

@@ -25,10 +25,9 @@ use crate::{
 };
 
 /// Besides those in the replayed log, this many values are checked at once. The scrub does the rest.
-const CHECKED_AT_OPEN: Room = Room {
-    items: 16_384,
-    bytes: 32 << 20,
-};
+const CHECKED_AT_OPEN: usize = 16_384;
+/// A larger store's values lie far apart, so each is a wait for a cold disk. These show wholesale damage.
+const SAMPLED_AT_OPEN: usize = 1024;
 
 impl Store {
     /// Slow: run it as a job. `keys` has one for each generation, newest last. `seed` must never
@@ -86,7 +85,16 @@ impl Store {
             applied,
             chain,
         };
-        let checked = maintenance::sweep(&store.shared, Vec::new(), CHECKED_AT_OPEN, |_| true);
+        let is_small = store.stats().secrets <= CHECKED_AT_OPEN as u64;
+        let room = Room {
+            items: if is_small {
+                CHECKED_AT_OPEN
+            } else {
+                SAMPLED_AT_OPEN
+            },
+            bytes: 32 << 20,
+        };
+        let checked = maintenance::sweep(&store.shared, Vec::new(), room, |_| true);
         store.forget_values(checked.damaged);
         store.check_digest();
         Ok(store)

@@ -20,6 +20,8 @@ const RETRY: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Copies {
     is_done: AtomicBool,
+    /// The cluster was at format 1 when last asked.
+    must_wait: AtomicBool,
 }
 
 impl Copies {
@@ -28,6 +30,7 @@ impl Copies {
         while !self.is_done.load(Relaxed) {
             let adopt = async {
                 let can = backend.keeps_histories().await?;
+                self.must_wait.store(!can, Relaxed);
                 let copies = if can {
                     list(backend, "").await?
                 } else {
@@ -40,6 +43,14 @@ impl Copies {
                 Err(error) if error.code == Code::Forbidden => self.is_done.store(true, Relaxed),
                 _ => tokio::time::sleep(RETRY).await,
             }
+        }
+    }
+
+    /// Like [`Self::settle`], but costs nothing while there are no histories to move into.
+    pub async fn settle_for_read(&self, backend: &Backend, name: &str) -> Result<(), Error> {
+        match self.must_wait.load(Relaxed) {
+            true => Ok(()),
+            false => self.settle(backend, name).await,
         }
     }
 

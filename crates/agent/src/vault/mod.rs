@@ -88,7 +88,9 @@ async fn read(backend: &Backend, head: &Parts, section: &str, name: &str) -> Ans
     match (section, lists) {
         ("metadata", true) => return metadata::list(backend, name).await,
         ("config", false) if name.is_empty() => return metadata::read_config(backend).await,
-        ("data" | "subkeys" | "metadata", false) => backend.copies.settle(backend, name).await?,
+        ("data" | "subkeys" | "metadata", false) => {
+            backend.copies.settle_for_read(backend, name).await?
+        }
         _ => return Err(unknown()),
     }
     match section {

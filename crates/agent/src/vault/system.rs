@@ -16,7 +16,7 @@ const VERSION: &str = "1.10.0+kedge";
 pub(crate) fn is_public(head: &Parts) -> bool {
     matches!(
         head.uri.path(),
-        "/v1/sys/health" | "/v1/sys/seal-status" | "/v1/sys/init"
+        "/v1/sys/health" | "/v1/sys/seal-status" | "/v1/sys/init" | "/v1/sys/leader"
     )
 }
 
@@ -29,6 +29,7 @@ pub(super) async fn answer(backend: &Backend, head: &Parts, method: &str, path: 
         ("GET", "sys/mounts/secret") => answer::data(&mount),
         ("GET", "sys/mounts") => answer::data(&json!({"secret/": mount})),
         ("GET", "sys/init") => render::json(&json!({"initialized": true})),
+        ("GET", "sys/leader") => render::json(&json!({"ha_enabled": false})),
         ("GET", "sys/health" | "sys/seal-status") => {
             // An agent that the cluster does not serve is of as much use as a sealed Vault.
             let is_sealed = backend.client.ready().await.is_err();
