@@ -46,6 +46,9 @@ pub struct Absence {
     /// How many MiB of recent blocks a node keeps. With 5 million secrets it is about 650
     #[arg(long, default_value_t = 650)]
     pub history_mib: u32,
+    /// Limits each path between regions to this many Mbit/s, once the nodes are back
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    pub ocean_mbit: Option<u64>,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
 }
@@ -56,6 +59,7 @@ pub struct Return {
     pub writes_back: Duration,
     /// By the node that received most, with the usual traffic.
     pub received_bytes: u64,
+    pub ocean_bytes: u64,
     pub pieces: u64,
 }
 
@@ -100,6 +104,7 @@ pub fn catch_up(absence: Absence) -> Result<Return, Violation> {
     }
     world.write_many(absence.missed)?;
     world.network.cuts.clear();
+    (world.network.ocean_limit, world.network.ocean_bytes) = (absence.ocean_mbit, 0);
     (disks.into_iter()).for_each(|(victim, disk)| restart_from(&mut world, victim, &disk));
     world.measure_return(&victims)
 }
@@ -154,6 +159,7 @@ impl World {
             all_serving: all_serving.unwrap_or(PATIENCE),
             writes_back: writes_back.unwrap_or(PATIENCE),
             received_bytes: gains.max().unwrap_or(0),
+            ocean_bytes: self.network.ocean_bytes,
             pieces: self.counts(|it| it.pieces_fetched.load(Relaxed)).sum(),
         };
         self.set_load(None);
@@ -166,10 +172,11 @@ impl fmt::Display for Return {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "all serve after {:.2?}, and writes go on after {:.2?}; a node received at most {:.0} MB; {} pieces of state were copied",
+            "all serve after {:.2?}, and writes go on after {:.2?}; a node received at most {:.0} MB, and {:.0} MB crossed between regions; {} pieces of state were copied",
             self.all_serving,
             self.writes_back,
             self.received_bytes as f64 / 1e6,
+            self.ocean_bytes as f64 / 1e6,
             self.pieces
         )
     }

@@ -18,11 +18,18 @@ const ROUND_TRIP_US: [[u64; 3]; 3] = [
 pub(crate) const OVERHEAD_BYTES: usize = 80;
 /// 1 Gbit/s from each machine.
 const NANOS_PER_BYTE: u64 = 8;
+/// Smaller messages are on other connections, which get their fair share of a full path.
+const LARGE_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Network {
     pub cuts: Vec<Cut>,
     pub weather: Weather,
+    /// In Mbit/s, for large messages from one region to another.
+    pub ocean_limit: Option<u64>,
+    /// Until when each such path is busy, and all the bytes that have crossed one.
+    oceans: [[Duration; 3]; 3],
+    pub ocean_bytes: u64,
     /// Each machine's region, and until when its interface is busy.
     ports: Vec<(usize, Duration)>,
 }
@@ -67,6 +74,15 @@ impl Network {
         let (region, busy) = &mut self.ports[from];
         *busy = now.max(*busy) + Duration::from_nanos(NANOS_PER_BYTE * bytes as u64);
         let (region, mut sent) = (*region, *busy);
+        let far = self.ports[to].0;
+        if far != region {
+            self.ocean_bytes += bytes as u64;
+            if let Some(limit) = self.ocean_limit.filter(|_| bytes > LARGE_BYTES) {
+                let busy = &mut self.oceans[region][far];
+                *busy = sent.max(*busy) + Duration::from_nanos(8000 * bytes as u64 / limit);
+                sent = *busy;
+            }
+        }
         self.cuts.retain(|cut| now < cut.until);
         for cut in &self.cuts {
             if cut.from.contains(&from) && cut.to.contains(&to) {
