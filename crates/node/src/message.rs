@@ -217,8 +217,6 @@ pub enum Ask {
     Run {
         first: u64,
         last: u64,
-        /// Whether a peer that is fetching them itself should answer once it has them.
-        waits: bool,
     },
 }
 

@@ -149,7 +149,7 @@ impl CatchUp {
             {
                 cx.count(|counters| &counters.blocks_fetched, blocks.len() as u64);
                 if self.replay.is_none() {
-                    self.replay = Replay::after(&blocks, anchored, ledger, &self.peers, cx);
+                    self.replay = Replay::after(&blocks, anchored, ledger, cx);
                 }
                 blocks.into_iter().for_each(|block| ledger.add(block));
                 ledger.learn(anchored);

@@ -206,40 +206,13 @@ impl Peers {
             is_fit(slot, id).then(|| (!self.prompt.contains(seat), is_far, load(id)))
         });
         if let Some((_, id)) = &best {
-            return best.filter(|_| !self.is_busy_enough(id));
+            return best.filter(|_| load(id) < PEER_WINDOW);
         }
         // Every member has failed, so one question at a time goes to anyone, with pauses.
         let retry_at = self.lacking.map_or(Duration::ZERO, |(_, at)| at);
         let is_idle = loads.values().all(|&load| load == 0);
         cx.due(cx.now + PAUSE);
         (is_idle && cx.due(retry_at)).then(|| self.pick(false, cx))?
-    }
-
-    /// If this whole region is behind, the node to take blocks from, so that they cross the ocean once.
-    /// Its members make a binary tree, whose root has none.
-    pub fn elder(&self, cx: &Context) -> Option<IncarnationId> {
-        let members = cx.view.incarnations();
-        let near =
-            members.filter(|(_, it, _)| it.state == SlotState::Member && it.region == cx.region);
-        let near: Vec<_> = near.map(|(seat, _, process)| (seat, process.id)).collect();
-        let is_behind = |(seat, _): &(Seat, IncarnationId)| !self.prompt.contains(*seat);
-        let place = near
-            .iter()
-            .position(|(_, id)| *id == cx.me)?
-            .checked_sub(1)?;
-        let is_known = self.prompt.iter().next().is_some();
-        (is_known && near.iter().all(is_behind)).then(|| near[place / 2].1)
-    }
-
-    /// Its seat, unless it has failed lately.
-    pub fn seat_if_fit(&self, peer: &IncarnationId, cx: &Context) -> Option<Seat> {
-        let has_failed = self.resting.contains_key(peer) || self.silent.contains_key(peer);
-        cx.seat_of(peer).filter(|_| !has_failed)
-    }
-
-    pub fn is_busy_enough(&self, peer: &IncarnationId) -> bool {
-        let own = self.asked().filter(|it| it.peer == *peer);
-        own.map(|it| it.ask.budget()).sum::<usize>() >= PEER_WINDOW
     }
 
     /// Whether every member has lately said that it lacks something.

@@ -7,11 +7,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
     format::Format,
-    ids::IncarnationId,
     log::{Block, Head},
 };
 
-use super::peers::{Asked, PATIENCE, Peers};
+use super::peers::{PATIENCE, Peers};
 use crate::{
     context::Context,
     ledger::Ledger,
@@ -29,8 +28,6 @@ pub(super) struct Replay {
     /// How many blocks make a run, by the sizes seen last.
     stride: u64,
     most: u64,
-    /// The one peer to ask, until it fails.
-    elder: Option<IncarnationId>,
     /// By first height.
     arrived: BTreeMap<u64, Vec<Block>>,
     /// The height that the ledger has been given, and when.
@@ -39,13 +36,7 @@ pub(super) struct Replay {
 
 impl Replay {
     /// Starts one if these anchored blocks, which continue the ledger's chain, leave a long way to go.
-    pub fn after(
-        blocks: &[Block],
-        anchored: Head,
-        ledger: &Ledger,
-        peers: &Peers,
-        cx: &Context,
-    ) -> Option<Self> {
+    pub fn after(blocks: &[Block], anchored: Head, ledger: &Ledger, cx: &Context) -> Option<Self> {
         let last = ledger.highest_anchored()?;
         let most = ledger.store.run_blocks();
         let is_far = last > anchored.height + most / 2 && blocks.last()?.head() == anchored;
@@ -53,7 +44,6 @@ impl Replay {
             last,
             stride: stride_for(blocks, most),
             most,
-            elder: peers.elder(cx),
             arrived: BTreeMap::new(),
             given: (anchored.height, cx.now),
         })
@@ -82,20 +72,7 @@ impl Replay {
 
     /// Whether its peers may be out of reach, so that others should be tried beside them.
     pub fn is_stalled(&self, cx: &mut Context) -> bool {
-        cx.due(self.given.1 + self.patience())
-    }
-
-    /// An elder may itself be waiting for a cold link across the ocean.
-    fn patience(&self) -> Duration {
-        OVERDUE * if self.elder.is_some() { 2 } else { 1 }
-    }
-
-    /// An elder gives runs as fast as it gets them, so only its silence counts against it.
-    fn waited_since(&self, asked: &Asked) -> Duration {
-        match self.elder {
-            Some(_) => asked.at.max(self.given.1),
-            None => asked.at,
-        }
+        cx.due(self.given.1 + OVERDUE)
     }
 
     fn give_run(&mut self, ledger: &mut Ledger, cx: &mut Context) {
@@ -117,42 +94,31 @@ impl Replay {
     }
 
     /// Asks for the lowest heights that have neither come nor been asked for.
-    fn ask(&mut self, peers: &mut Peers, cx: &mut Context) {
+    fn ask(&self, peers: &mut Peers, cx: &mut Context) {
         let needed = self.given.0 + 1;
         let mut covered: Vec<_> = (self.arrived.iter())
             .map(|(&first, blocks)| (first, first + blocks.len() as u64))
             .collect();
         let mut slow = Vec::new();
         for asked in peers.asked() {
-            if let Ask::Run { first, last, .. } = asked.ask {
-                match (first..=last).contains(&needed)
-                    && cx.due(self.waited_since(asked) + self.patience())
-                {
+            if let Ask::Run { first, last } = asked.ask {
+                match (first..=last).contains(&needed) && cx.due(asked.at + OVERDUE) {
                     true => slow.push(asked.peer),
                     false => covered.push((first, last + 1)),
                 }
             }
         }
         (slow.into_iter()).for_each(|peer| peers.rest(peer, cx.now + OVERDUE));
-        let elder = (self.elder).and_then(|it| Some((peers.seat_if_fit(&it, cx)?, it)));
-        self.elder = elder.map(|(_, id)| id);
         covered.sort_unstable();
         let mut first = needed;
         for (start, end) in covered.into_iter().chain([(self.last + 1, 0)]) {
             while first < start.min(self.last + 1) {
                 let may_ask = first == needed || peers.has_room(self.arrived.len() * RUN_BYTES);
-                let peer = match elder {
-                    _ if !may_ask => None,
-                    Some((_, id)) => {
-                        elder.filter(|_| first == needed || !peers.is_busy_enough(&id))
-                    }
-                    None => peers.pick_for_bulk(cx),
-                };
-                let (Some(peer), waits) = (peer, elder.is_some()) else {
+                let Some(peer) = may_ask.then(|| peers.pick_for_bulk(cx)).flatten() else {
                     return;
                 };
                 let last = start.min(first + self.stride) - 1;
-                peers.ask(peer, Ask::Run { first, last, waits }, cx);
+                peers.ask(peer, Ask::Run { first, last }, cx);
                 first = last + 1;
             }
             first = first.max(end);

@@ -29,8 +29,6 @@ const PATIENCE: Duration = Duration::from_secs(3);
 pub(super) struct Source {
     small: VecDeque<Waiting>,
     bulk: VecDeque<Waiting>,
-    /// For runs that this node is fetching itself.
-    early: Vec<Waiting>,
     reading: usize,
 }
 
@@ -52,29 +50,23 @@ impl Source {
     ) {
         let is_bulk = ask.budget() > 0;
         let question = Question { asker, id, is_bulk };
-        let is_full = match is_bulk {
-            true => self.bulk.len() + self.early.len() >= MAX_BULK,
-            false => self.small.len() >= MAX_SMALL,
+        let (queue, limit) = match is_bulk {
+            true => (&mut self.bulk, MAX_BULK),
+            false => (&mut self.small, MAX_SMALL),
         };
-        let is_early = is_awaited(&ask, ledger);
         // A refusal gives nothing away, so it need not wait for a confirm.
-        if !is_early && surely_lacks(&ask, ledger) {
+        if surely_lacks(&ask, ledger) {
             return question.answer(Answer::Lacking, cx);
         }
-        if is_full {
+        if queue.len() >= limit {
             return question.answer(BUSY, cx);
         }
-        let waiting = Waiting {
+        queue.push_back(Waiting {
             question,
             ask,
             round: rounds.want(),
             deadline: cx.now + PATIENCE,
-        };
-        match (is_early, is_bulk) {
-            (true, _) => self.early.push(waiting),
-            (false, true) => self.bulk.push_back(waiting),
-            (false, false) => self.small.push_back(waiting),
-        }
+        });
     }
 
     pub fn on_read(&mut self, question: Question, answer: Answer, cx: &mut Context) {
@@ -91,8 +83,6 @@ impl Source {
         ledger: Option<&Ledger>,
         cx: &mut Context,
     ) {
-        let is_ready = |it: &mut Waiting| !is_awaited(&it.ask, ledger) || cx.due(it.deadline);
-        self.bulk.extend(self.early.extract_if(.., is_ready));
         let ledger = ledger.filter(|ledger| ledger.height().is_some());
         while let Some(Waiting {
             question,
@@ -119,7 +109,7 @@ impl Source {
                         false => Err(reading.answer()),
                     }
                 }
-                (Ask::Run { first, last, .. }, Some(ledger)) => {
+                (Ask::Run { first, last }, Some(ledger)) => {
                     Ok(Lookup::Run(ledger.store.run(first, last, RUN_BYTES)))
                 }
                 (Ask::Piece { height, request }, Some(ledger))
@@ -160,20 +150,6 @@ impl Question {
             },
         );
     }
-}
-
-/// Whether the asker would wait for a run, and this node will soon have it.
-fn is_awaited(ask: &Ask, ledger: Option<&Ledger>) -> bool {
-    let (
-        Ask::Run {
-            last, waits: true, ..
-        },
-        Some(ledger),
-    ) = (ask, ledger)
-    else {
-        return false;
-    };
-    ledger.applied().height < *last && ledger.lacks_anchored()
 }
 
 /// Whether no confirm would change the answer, because this node is far behind itself.
