@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, num::NonZeroUsize};
 
-use kedge_sim::{run_many, scale};
+use kedge_sim::{
+    run_many,
+    scale::{self, Absence, Shock},
+};
 
 #[test]
 fn no_seed_breaks_a_promise_and_every_fault_strikes() {
@@ -51,4 +54,33 @@ fn p6_a_storm_of_joins_swamps_nobody() {
     assert!(storm.all_hold_secret.as_secs() < 10, "{storm}");
     assert!(storm.all_serving.as_secs() < 30, "{storm}");
     assert!(storm.longest_write_gap.as_secs() < 1, "{storm}");
+}
+
+#[test]
+fn catching_up_is_bound_by_bytes_and_not_by_round_trips() {
+    // Whether the blocks are still kept decides between a replay and a copy.
+    for (shock, history_mib) in [
+        (Shock::Region, 64),
+        (Shock::Region, 1),
+        (Shock::Majority, 64),
+        (Shock::Wipe, 64),
+    ] {
+        let absence = Absence {
+            shock,
+            nodes: 12,
+            secrets: 1000,
+            missed: 8000,
+            history_mib,
+            ocean_mbit: None,
+            seed: 0,
+        };
+        let back = scale::catch_up(absence).unwrap();
+        let is_copied = shock == Shock::Wipe || history_mib == 1;
+        assert_eq!(back.pieces > 0, is_copied, "{absence:?}: {back}");
+        assert!(
+            back.all_serving.max(back.writes_back).as_secs() < 3,
+            "{absence:?}: {back}"
+        );
+        assert!(back.received_bytes < 20_000_000, "{absence:?}: {back}");
+    }
 }

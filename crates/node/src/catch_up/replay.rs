@@ -40,7 +40,11 @@ impl Replay {
         let last = ledger.highest_anchored()?;
         let most = ledger.store.run_blocks();
         let is_far = last > anchored.height + most / 2 && blocks.last()?.head() == anchored;
-        (is_far && cx.view.format >= Format::V2).then(|| Self {
+        if !is_far || cx.view.format < Format::V2 {
+            return None;
+        }
+        tracing::info!(from = anchored.height, to = last, "replaying blocks");
+        Some(Self {
             last,
             stride: stride_for(blocks, most),
             most,

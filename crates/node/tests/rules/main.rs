@@ -13,6 +13,7 @@ mod lifetimes;
 mod quotas;
 mod registry;
 mod replicas;
+mod runs;
 mod script;
 mod serving;
 mod writes;

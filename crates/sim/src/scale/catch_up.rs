@@ -100,6 +100,7 @@ pub fn catch_up(absence: Absence) -> Result<Return, Violation> {
                 holds,
             });
         }
+        world.set_load(None);
         world.run_for(SETTLE)?;
     }
     world.write_many(absence.missed)?;

@@ -222,8 +222,10 @@ impl World {
     /// A broken enclave asks a peer for the secret, or for blocks, and names a view that any peer has.
     pub fn pry(&mut self, asker: Pid, holder: Pid) {
         let (nonce, start) = (Nonce::random(&mut self.rng), Header::genesis().head());
+        let last = self.oracle.history.head.height;
         let ask = match self.one_in(2) {
             true => Ask::Secret { nonce },
+            false if last.is_multiple_of(2) => Ask::Run { first: last, last },
             false => Ask::Blocks {
                 applied: start,
                 tip: start,
