@@ -187,7 +187,7 @@ impl Registry {
         let leave = match known.filter(|known| known.order.hash == order.hash) {
             Some(known) => known.leave.clone(),
             None if recover.challenge == self.desk.challenge => {
-                order.signed.check_signers(&self.state().view.policy)?;
+                self.state().check_order(&order.signed)?;
                 // An absent slot's disk may know of a higher group than all those present.
                 let by_clock = (recover.clock_ms / 1000)
                     .checked_sub(FIRST_GROUP_SECOND)

@@ -71,6 +71,11 @@ pub(super) fn submit(
     };
     let status = registry.status(operator)?;
     operator.check_genesis(&status.view)?;
+    ensure!(
+        status.view.secret.is_anchored(),
+        "the registry runs again, but no key node has shown it a master secret; if the cluster ever \
+         served, start the key nodes that have their disks, and run `kedge recover` again"
+    );
     let action = &order.statement.action;
     let height = status.stamp.head.height;
     let text = format!(
