@@ -24,7 +24,7 @@ use crate::{
     clock::Timer,
     desk::{Desk, Shelf},
     fellows::{Fellow, Fellows},
-    lead::Leader,
+    lead::{Leader, Time},
     log_file::LogFile,
     message::{Body, Errand, Gossip, Hello, Pins},
     nodes::Nodes,
@@ -59,6 +59,8 @@ pub struct Registry {
     pub(crate) desk: Desk,
     pub(crate) shelf: Shelf,
     pub(crate) leader: Option<Leader>,
+    /// Passed to the leader when this replica becomes that.
+    pub(crate) time: Time,
     pub(crate) timer: Timer,
     pub(crate) breaks: Breaks,
     pub(crate) pace: Pace,
@@ -120,6 +122,7 @@ impl Registry {
             shelf: Shelf::new(root.admin_log_key()),
             rounds: Rounds::default(),
             leader: None,
+            time: Time::default(),
             timer: Timer::default(),
             breaks: Breaks::default(),
             pace: Pace::default(),
@@ -352,7 +355,8 @@ impl Registry {
             Event::Confirmed(confirmed) => self.rounds.confirmed(&confirmed),
             Event::StartedLeading { term } => {
                 tracing::info!(term, "leading the registry");
-                self.leader = Some(Leader::new(self.state(), &self.census, now));
+                let time = std::mem::take(&mut self.time);
+                self.leader = Some(Leader::new(self.state(), &self.census, time, now));
             }
             Event::StoppedLeading => self.leader = None,
             Event::Restored { .. } | Event::Abandoned(_) => {}
@@ -378,6 +382,7 @@ impl Registry {
         }
         self.census.expire(now);
         self.census.graph.review(&self.group.machine().view, now);
+        self.count_time_as_follower();
         self.lead(Leader::tick);
         self.tend_shelf(now);
         if now >= self.greet_at {

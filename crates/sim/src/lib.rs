@@ -17,6 +17,8 @@ mod progress;
 mod regressions;
 pub mod scale;
 mod scenario;
+#[cfg(test)]
+mod shocks;
 mod trace;
 #[cfg(test)]
 mod waits;

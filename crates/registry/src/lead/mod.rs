@@ -26,7 +26,7 @@ use kedge_core::{
     wire,
 };
 use terms::Terms;
-use time::Time;
+pub(crate) use time::Time;
 use window::Window;
 
 use crate::{
@@ -82,18 +82,30 @@ pub(crate) struct Context<'a> {
 impl Registry {
     /// Does nothing unless this replica leads.
     pub(crate) fn lead(&mut self, act: impl FnOnce(&mut Leader, &mut Context)) {
-        if let Some(leader) = &mut self.leader {
-            let mut cx = Context {
-                group: &mut self.group,
-                census: &self.census,
-                fellows: &self.fellows,
-                me: &self.me,
-                trust: &self.trust,
-                genesis: self.genesis,
-                now: self.timer.now(),
-                vote_ms: self.pace.vote_ms(),
-            };
-            act(leader, &mut cx);
+        if let Some(mut leader) = self.leader.take() {
+            act(&mut leader, &mut self.context());
+            self.leader = Some(leader);
+        }
+    }
+
+    pub(crate) fn count_time_as_follower(&mut self) {
+        let mut time = std::mem::take(&mut self.time);
+        if self.leader.is_none() && self.state().is_open() {
+            time.count_votes(&self.context());
+            self.time = time;
+        }
+    }
+
+    fn context(&mut self) -> Context<'_> {
+        Context {
+            group: &mut self.group,
+            census: &self.census,
+            fellows: &self.fellows,
+            me: &self.me,
+            trust: &self.trust,
+            genesis: self.genesis,
+            now: self.timer.now(),
+            vote_ms: self.pace.vote_ms(),
         }
     }
 }
@@ -113,12 +125,12 @@ impl Context<'_> {
 }
 
 impl Leader {
-    pub fn new(state: &State, census: &Census, now: Duration) -> Self {
+    pub fn new(state: &State, census: &Census, time: Time, now: Duration) -> Self {
         Self {
             since: now,
             audit_at: now,
             terms: Terms::new(state, census, now),
-            time: Time::default(),
+            time,
             judging: Judging::default(),
             window: Window::new(now),
             genesis: Genesis::default(),
@@ -154,6 +166,12 @@ impl Leader {
                     && self.time.admits(anchor.lifetimes_from_ms, cx) =>
             {
                 cx.propose(&Command::Anchor(from, anchor));
+            }
+            Errand::Anchor(from, anchor)
+                if state.may_anchor(from, &anchor)
+                    && self.time.has_passed(anchor.lifetimes_from_ms) =>
+            {
+                self.terms.doomed(anchor.term);
             }
             Errand::Carry(carry, lifetimes_from_ms)
                 if state.is_sequencer(carry.from, carry.term)

@@ -45,6 +45,8 @@ pub(super) struct Terms {
     /// Since when a majority has been stuck, and out of the sequencer's reach.
     apart_since: Option<Duration>,
     resigned: Option<u64>,
+    /// A term with a block that can never be anchored, as after an outage.
+    doomed: Option<u64>,
     failed_at: BTreeMap<NodeId, Duration>,
     /// Terms that failed since anchors were last steady.
     failures: u32,
@@ -72,6 +74,7 @@ impl Terms {
             unlinked_at: None,
             apart_since: None,
             resigned: None,
+            doomed: None,
             failed_at: BTreeMap::new(),
             failures: 0,
             troubled_at: now,
@@ -80,6 +83,10 @@ impl Terms {
 
     pub fn resigned(&mut self, term: u64) {
         self.resigned = Some(term);
+    }
+
+    pub fn doomed(&mut self, term: u64) {
+        self.doomed = Some(term);
     }
 
     pub fn disconnected(&mut self, peer: IncarnationId, now: Duration) {
@@ -183,7 +190,7 @@ impl Terms {
         };
         if unheard >= silent_for && 2 * heard.count() > members {
             Some(Reason::Silent)
-        } else if quiet >= slow_for {
+        } else if quiet >= slow_for || (self.doomed == Some(self.term) && self.failures == 0) {
             Some(Reason::Slow)
         } else if is_stalled && age >= slow_for {
             Some(Reason::Stalls)

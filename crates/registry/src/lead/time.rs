@@ -15,8 +15,9 @@ const VOTE_COUNTS_FOR: Duration = Duration::from_secs(2);
 const STEADY_FOR: Duration = Duration::from_millis(400);
 const LEAP: Duration = Duration::from_secs(1);
 
+/// Every replica counts, so that a new leader need not wait to believe its count.
 #[derive(Default)]
-pub(super) struct Time {
+pub(crate) struct Time {
     /// `None` without a majority of votes.
     count: Option<Count>,
 }
@@ -68,6 +69,13 @@ impl Time {
         lifetimes_from_ms.is_none_or(|from_ms| {
             now_ms.is_some_and(|now_ms| now_ms.saturating_sub(from_ms) <= MAX_LIFETIME_LAG_MS)
         })
+    }
+
+    /// Whether [`Self::admits`] never will, since time only rises.
+    pub fn has_passed(&self, lifetimes_from_ms: Option<u64>) -> bool {
+        let now_ms = self.count.map_or(0, |count| count.time.as_millis() as u64);
+        lifetimes_from_ms
+            .is_some_and(|from_ms| now_ms.saturating_sub(from_ms) > MAX_LIFETIME_LAG_MS)
     }
 }
 
