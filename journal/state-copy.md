@@ -1,5 +1,7 @@
 # Copying the state
 
+Runs of blocks and spans came later: see [catching up by bytes](catch-up.md).
+
 ## Problem
 A joiner needs 10 GB from peers that keep changing it. A node that is k writes behind, or has k damaged records, should
 fetch in proportion to k. Sources die, and a deleted secret must never come back.

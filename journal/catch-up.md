@@ -1,0 +1,59 @@
+# Catching up by bytes
+
+## Problem
+With 5 million secrets on 60 machines, a region that returned after 90 s served 80 s later. One node that had gone back by
+130,000 writes took 15 s, and a wiped one 48 s. With 34 nodes rolled back, writes stopped for a minute. The links were idle meanwhile.
+
+- Nodes kept only 64 MiB of blocks, a minute's worth. Past that, a node compared ranges of keys. A hundred thousand scattered
+  changes touch nearly every leaf, so that was a listing of the whole index, eight requests at a time, each behind a confirm.
+- A returning node asked its own region first, which was as far behind, and each refusal waited for a confirm too.
+- A full copy ran on the protocol's thread: two changes to the index, a hash and a seal for each value.
+
+## Missed writes: three ways
+`measure compare|copy|replay` in `crates/store/examples`: two stores in one process, 1.5 million secrets of 1 KB, uniform
+writes, release build, one run each on a shared machine with a load average of 45 on 32 cores. "In the store" is the time of
+the thread that owns it.
+
+| 130,000 missed writes | Bytes | Time | In the store | Longest call |
+|---|---|---|---|---|
+| Compare ranges, then fetch values | 270 MB | 3.2 s | 1.6 s | 16 ms |
+| Every record above version V, with its values | 144 MB | 0.8 s | 0.37 s | 7 ms |
+| Replay the blocks, read and applied on one thread | 147 MB | 1.1 s | 0.59 s | 0.3 ms |
+
+For 10,000 writes those were 49, 11 and 11 MB. I had expected to choose "above V". It is a little cheaper here, and sends a hot
+key only once. But a delete leaves no record, so deletes still take a comparison. The source walks its whole index however little has
+changed. And the node is not whole meanwhile, and gets none of the receipts and audit records in the blocks. Blocks are on disk anyway, since
+their values are the live ones, so keeping them costs only some garbage. So a node now keeps an eighth of its data's size in
+blocks, about ten minutes of Harborline, and replays them. "Above V" is for longer absences.
+
+## A full copy
+| 1.5 million secrets | Time | In the store | Longest call |
+|---|---|---|---|
+| Records, then values, with the hashes checked in a job | 13.0 s | 4.6 s | 21 ms |
+| Spans; a job writes the values and builds the leaves | 3.8 s and 2.9 s | 0.49 s and 0.37 s | 4 ms |
+
+Sending records with their values would have left one change to the index for each key on the protocol's thread, about 15 s at 5
+million. So a job seals the values into a segment that only it writes, and builds finished leaves. The store swaps those in, and
+puts back the few keys that blocks have written. The profile of both sides is now flat but for the check of each value's hash, at 22%.
+That stays, or one node's bug could spread a wrong value for good.
+
+## Crossing the ocean once
+A returning region fetches the same blocks once for each node. Commit 72ecfb0 has the nodes make a binary tree instead, whose
+root alone goes abroad. `kedge-sim catch-up region`, with 1 Gbit/s for each machine, one seed:
+
+| Nodes in the region, and writes missed | Limit between regions | Each from abroad | Tree |
+|---|---|---|---|
+| 15, and 43,000 | None | 1.2 s, 791 MB | 2.9 s, 85 MB |
+| | 5 Gbit/s | 1.3 s | 2.8 s |
+| | 1 Gbit/s | 3.8 s | 2.6 s |
+| 10, and 103,000 | None | 1.6 s, 1,213 MB | 4.4 s, 170 MB |
+| | 1 Gbit/s | 5.6 s | 4.1 s |
+
+Each hop costs a confirm, each parent sends everything twice, and a dead parent stalls its subtree for 2 s. It wins only on a thin
+path. So each node fetches for itself, and a region's return costs about 2 GB between regions.
+
+## What went wrong on the way
+- The ledger remembered 256 anchored heads and dropped the lowest, which are just the ones that a replay reaches next.
+- I first preferred prompt peers for every question. In a partial cut those are the ones out of reach, and the pause in
+  writes grew. Now only a node that is far behind does so.
+- A fixed large window would time out for ever on a slow link, so it shrinks when answers are late.
