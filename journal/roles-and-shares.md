@@ -29,3 +29,10 @@ otherwise a write after `--stop` would quietly land in the reader's own app.
 
 Keys are not shared. A path that starts with `@` already derives a key, which must never change. Writes are not shared
 either: whose quota, idempotency keys and audit trail they would use has no answer that is right for both apps.
+
+## What the rule costs
+
+Timed alone in a release build, as the best of 40 loops, with 2,000 apps. Checking a path against eight prefixes, of which the last
+matches, takes 23 ns. Finding the role takes 15 ns, once for up to 64 keys. HKDF took 182 ns in the same run, and a whole derive
+through the library costs about 740 ns of CPU. So eight prefixes add about 3% to a derive, and about 7% to a key of a batch,
+which misses the 5% that was the aim. Without a role the check is one branch.

@@ -305,12 +305,18 @@ impl Knowledge {
                 .signed_view()
                 .is_some_and(|kept| kept.view.secret.is_anchored());
         let may_keep = self.stored_at.is_some() || !has_history;
-        // A storm of clients' revocations must not keep the disk busy with the whole view.
+        // Neither a storm of revocations nor routine orders beside a long list may keep the disk busy.
         let may_wait = |new: &View| {
             self.file.get().is_some_and(|SignedView { view, .. }| {
-                (view.era, &view.slots, &view.policy.standings)
-                    == (new.era, &new.slots, &new.policy.standings)
-                    && view.policy.revoked_clients != new.policy.revoked_clients
+                let (old_policy, policy) = (&view.policy, &new.policy);
+                (
+                    view.era,
+                    &view.slots,
+                    &old_policy.standings,
+                    &old_policy.admins,
+                ) == (new.era, &new.slots, &policy.standings, &policy.admins)
+                    && (old_policy.revoked_clients != policy.revoked_clients
+                        || pause_after(new) >= MIN_KEEP_PAUSE)
             })
         };
         if let Some(signed) = (self.unkept)
