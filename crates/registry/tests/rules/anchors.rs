@@ -275,6 +275,12 @@ fn a_lifetime_that_counts_from_long_ago_is_not_anchored() {
     };
     world.send_as(id, leader, stale);
     assert!(!is_anchored(&mut world, sequencer, &anchor));
+
+    // Its sequencer would only offer the same block again, so the term ends at once.
+    world.until(300, |it| it.stamp().term > anchor.term);
+    world.script(0..5, |script| *script = Default::default());
+    world.await_anchors(3000);
+    let (sequencer, mut anchor) = next_anchor(&mut world);
     anchor.lifetimes_from_ms = Some(world.unix_ms() - 1000);
     assert!(is_anchored(&mut world, sequencer, &anchor));
 }
