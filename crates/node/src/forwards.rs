@@ -64,6 +64,8 @@ pub(crate) struct Forwards {
     carrier: Option<IncarnationId>,
     rerouted_at: Duration,
     next_sweep: Duration,
+    /// The first sweep after a long gap. The sequencer may have been paused along with this node.
+    woke_at: Duration,
     stalled: bool,
     decided_at: Duration,
     /// Whether the last forward to be decided had waited long since it was last sent.
@@ -124,6 +126,7 @@ impl Forwards {
             carrier: None,
             rerouted_at: Duration::ZERO,
             next_sweep: Duration::ZERO,
+            woke_at: Duration::ZERO,
             stalled: false,
             decided_at: Duration::ZERO,
             was_slow: false,
@@ -291,6 +294,9 @@ impl Forwards {
             self.unsent = self.waiting.keys().copied().collect();
             self.overdue.clear();
         }
+        if cx.now >= self.next_sweep + STALL / 2 {
+            self.woke_at = cx.now;
+        }
         if !self.waiting.is_empty() && cx.every(&mut self.next_sweep, SWEEP_PERIOD) {
             self.sweep(rounds, cx);
             if self.is_ignored(cx.now)
@@ -418,8 +424,9 @@ impl Forwards {
             let Some((first, again)) = &mut waiting.sent else {
                 continue;
             };
-            self.stalled |= cx.now >= *first + limit;
-            if cx.now >= *first + CONGESTED_AFTER {
+            let since = self.woke_at.max(*first);
+            self.stalled |= cx.now >= since + limit;
+            if cx.now >= since + CONGESTED_AFTER {
                 self.congested_until = cx.now + CONGESTED_FOR;
             }
             if again.take_if(|at| cx.now >= *at + slack).is_some() {
