@@ -239,7 +239,8 @@ impl Store {
             .take()
             .or_else(|| self.copy.may_start_pass().then(Vec::new))?;
         let (mut wanted, mut room) = (Vec::new(), self.shared.tuning.batch());
-        state.index.scan_missing(&start, |key, entry| {
+        let leaves = 8 * self.shared.tuning.batch_items;
+        let unseen = state.index.scan_missing(&start, leaves, |key, entry| {
             if room.is_used_up() {
                 self.copy.next_value = Some(key.to_vec());
                 return false;
@@ -250,6 +251,7 @@ impl Store {
             }
             true
         });
+        self.copy.next_value = self.copy.next_value.take().or(unseen);
         (!wanted.is_empty()).then_some(Wanted::Values(wanted))
     }
 

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     ReadError,
-    index::PackedKey,
+    index::{PackedKey, Summary},
     state::{Shared, State},
     tuning::Room,
 };
@@ -32,7 +32,7 @@ pub fn serve(shared: &Shared, request: &CopyRequest) -> Result<CopyReply, ReadEr
             let answer = |question: &Question| match question.above {
                 _ if question.start >= question.end || room.is_used_up() => None,
                 Some(above) => span::read(shared, question, above, &mut room).map(Answer::Span),
-                None => Some(answer(&*verified(shared)?, question, &mut room)),
+                None => answer(shared, question, &mut room),
             };
             let answers = questions.iter().map_while(answer).collect();
             // Blocks may have come in between. The asker will have applied them, and skips their keys.
@@ -54,19 +54,43 @@ pub(super) fn verified(shared: &Shared) -> Option<RwLockReadGuard<'_, State>> {
     Some(shared.state.read()).filter(|state| state.is_verified())
 }
 
-fn answer(state: &State, question: &Question, room: &mut Room) -> Answer {
+/// Cuts a range into parts, or leaves it as one. No block waits for more than one stride of the walk.
+fn split(shared: &Shared, start: &[u8], end: &[u8]) -> Option<Vec<Summary>> {
+    let (mut pieces, mut from) = (Vec::new(), start.to_vec());
+    while from != end {
+        let index = &verified(shared)?.index;
+        let to = index.stride(&from, end, shared.tuning.batch_items);
+        let cut = index.split(&from, &to, FAN_OUT);
+        pieces.extend(cut.unwrap_or_else(|| vec![index.summarize(&from, &to)]));
+        from = to;
+    }
+    let join = |mut part: Summary, next: Summary| {
+        part.digest ^= next.digest;
+        Summary {
+            count: part.count + next.count,
+            end: next.end,
+            ..part
+        }
+    };
+    let parts = pieces.chunks(pieces.len().div_ceil(FAN_OUT));
+    parts
+        .map(|part| part.iter().cloned().reduce(join))
+        .collect()
+}
+
+fn answer(shared: &Shared, question: &Question, room: &mut Room) -> Option<Answer> {
     let Question {
         start, end, list, ..
     } = question;
-    if !list && let Some(parts) = state.index.split(start, end, FAN_OUT) {
+    if !list && let parts @ [_, _, ..] = &split(shared, start, end)?[..] {
         room.take(
             SPLIT_COST,
             parts.iter().map(|part| part.end.len() + RECORD_BYTES).sum(),
         );
-        return Answer::Parts(parts);
+        return Some(Answer::Parts(parts.to_vec()));
     }
     let (mut records, mut listed_to) = (Vec::new(), end.clone());
-    state.index.scan(start, |key, entry| {
+    verified(shared)?.index.scan(start, |key, entry| {
         if key >= end.as_slice() {
             return false;
         }
@@ -79,10 +103,10 @@ fn answer(state: &State, question: &Question, room: &mut Room) -> Answer {
         true
     });
     room.take(1, listed_to.len());
-    Answer::Records {
+    Some(Answer::Records {
         records,
         end: listed_to,
-    }
+    })
 }
 
 impl Shared {

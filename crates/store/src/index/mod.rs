@@ -93,10 +93,25 @@ impl Index {
             .all(|(_, leaf)| leaf.scan(start, &mut visit));
     }
 
-    /// Like [`Self::scan`], but skips the leaves that have all their values.
-    pub fn scan_missing(&self, start: &[u8], mut visit: impl FnMut(&[u8], Entry) -> bool) {
-        self.leaves_from(start)
-            .all(|(_, leaf)| leaf.missing == 0 || leaf.scan(start, &mut visit));
+    /// Like [`Self::scan`], but skips the leaves that have all their values. It looks at `most`
+    /// leaves, and returns where to go on if that stopped it.
+    pub fn scan_missing(
+        &self,
+        start: &[u8],
+        most: usize,
+        mut visit: impl FnMut(&[u8], Entry) -> bool,
+    ) -> Option<PackedKey> {
+        let mut leaves = self.leaves_from(start);
+        let mut first = leaves.by_ref().take(most);
+        let went_on = first.all(|(_, leaf)| leaf.missing == 0 || leaf.scan(start, &mut visit));
+        Some(leaves.next().filter(|_| went_on)?.0.to_vec())
+    }
+
+    /// Where the range ends, or sooner if it has more than this many leaves.
+    pub fn stride(&self, start: &[u8], end: &[u8], leaves: usize) -> PackedKey {
+        let bounds = self.leaves_from(start).map(|(bound, _)| bound);
+        let later = bounds.take_while(|bound| *bound < end).nth(leaves);
+        later.unwrap_or(end).to_vec()
     }
 
     pub fn summarize(&self, start: &[u8], end: &[u8]) -> Summary {

@@ -125,6 +125,30 @@ fn a_node_that_is_behind_fetches_in_proportion_to_what_it_missed() {
 }
 
 #[test]
+fn a_store_of_many_strides_is_compared_and_repaired_to_its_end() {
+    let mut truth = history(30_000, 1);
+    let [mut source, mut node] = [1, 2].map(Node::new);
+    node.follow(&truth);
+    truth.block(&[
+        Write::Delete(0),
+        Write::Delete(15_001),
+        Write::Delete(29_999),
+    ]);
+    source.follow(&truth);
+    node.store.begin_copy(&truth.header);
+    let sent = node.copy_from(&source);
+    assert!(sent < 30_000, "{sent}");
+
+    let files = node.files("log");
+    for file in &files[files.len() - 10..] {
+        node.disk.corrupt(file, 3000);
+    }
+    assert!(node.check(&truth) > 0);
+    node.copy_from(&source);
+    node.assert_holds(&truth);
+}
+
+#[test]
 fn a_node_drops_any_number_of_keys_that_were_deleted_while_it_was_away() {
     let mut truth = history(2000, 1);
     let mut node = Node::with(2, &truth);
