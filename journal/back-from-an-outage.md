@@ -1,0 +1,26 @@
+# Back from an outage
+
+## Problem
+After the registry returned, or every process had stalled, requests stayed late for seconds. We took the time apart in the
+servers' logs and in `sim/src/shocks.rs`. No one thing was slow: each stage waited on a timer of its own.
+
+| Wait | Change | Effect |
+|---|---|---|
+| A booting server asked one authority at random. A far one takes three long round trips | Ask all at once | With the next two rows, a leader 0.65 s after the start, from 1.05 s (one machine, delays of 65 to 140 ms, one run each) |
+| Replicas that had just met waited for the next ping | Ping on the greeting | |
+| The coordinator of a cold start held a pre-vote and a vote | It leads the first term, for which nobody can campaign | 625 to 495 ms (consensus tests, 200 seeds) |
+| Whole logs crossed the oceans twice, on new connections | Send the entries that the receiver lacks | With the rows above, on separate machines at full size: a leader after 0.7 s, from 3.7 s (one run each) |
+| A new leader refused blocks with lifetimes until it had counted time for 400 ms | Followers count too | With the next row, the last late request after an outage began at 0.3 to 0.5 s, from 1.4 s (simulator) |
+| Blocks from before the outage had lifetimes too old to anchor, and were offered until the term looked slow | The first such anchor ends the term | |
+| A node refused renewals while it came back, and clients backed off | It holds them for up to 2 s | Derives late for 1.15 s, from 1.60 s (one overloaded machine, one run each) |
+| A renewal that had timed out paused for 500 ms more | The pause counts from its start | |
+| Nodes shunned for 1 s a replica that had only lacked a quorum | Its first ready pong clears that | |
+| Nodes woke from a stall, found their forwards old, and had the sequencer replaced | A node's own pause does not count | |
+
+The count of time also mattered when a frozen region thawed: the lead moved back to it 2.5 s later, and writes with lifetimes
+stalled then. In the simulator the other regions now see no late request.
+
+## What remains
+A cold start is five round trips to the farthest replica once TCP and TLS are up, and then a node's confirm and a lease follow.
+Dropping the second round of promises would save one, and [loses commits](restart-the-registry-from-untrusted-disks.md). A key
+node can't open its store meanwhile, since only a confirmed registry gives it the keys.
