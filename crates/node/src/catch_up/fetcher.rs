@@ -21,6 +21,7 @@ pub(super) struct Fetcher {
     stuck: Option<(Head, Duration)>,
     /// Who showed this gap, or last sent blocks for it. Those nearer may all lack them, and its link is warm.
     supplier: Option<IncarnationId>,
+    has_asked_supplier: bool,
     next_ask: Duration,
     next_registry_ask: Duration,
 }
@@ -33,7 +34,8 @@ impl Fetcher {
 
     pub fn on_gap(&mut self, parent: IncarnationId, missed: u64) {
         // A long way back is a peer's job, since the parent may be the sequencer.
-        if self.stuck.is_none() && missed <= SHORT_GAP {
+        // It may be the only peer within reach, but it may lack the blocks too, so others get every second turn.
+        if (self.stuck.is_none() || !self.has_asked_supplier) && missed <= SHORT_GAP {
             self.supplier = Some(parent);
         }
     }
@@ -72,6 +74,7 @@ impl Fetcher {
             && cx.every(&mut self.next_ask, HEDGE * (1 << open.min(3)))
         {
             let supplier = self.supplier.take();
+            self.has_asked_supplier = supplier.is_some();
             let supplier = supplier.and_then(|peer| Some((cx.seat_of(&peer)?, peer)));
             let is_far = ledger.highest_anchored() > Some(tip.height + ledger.store.run_blocks());
             if let Some(peer) = supplier.or_else(|| peers.pick(is_far, cx)) {
