@@ -11,12 +11,16 @@ import tempfile
 from pathlib import Path
 from time import monotonic
 
+from . import revocations, shocks  # noqa: F401 (they add their faults)
+from .audit import Archive
 from .check import EXPIRY_PATIENCE, check
 from .cluster import NODE_REGIONS, ROOT, Cluster, Stuck
 from .crowd import grow
-from .faults import FAULTS, Hosts
+from .faults import FAULTS, SINCE_2, Hosts
+from .kept import Keeper
 from .load import LONGEST_TTL, MARK, Load
 from .record import Record
+from .upgrade import Upgrade
 
 
 def main() -> int:
@@ -32,7 +36,7 @@ def main() -> int:
         "--seconds",
         type=float,
         default=0,
-        help="go on with faults for at least this long",
+        help="repeat all the faults until this long has passed",
     )
     add(
         "--faults",
@@ -62,6 +66,12 @@ def main() -> int:
         default=random.randrange(10**6),
         help="decides the faults' order and targets",
     )
+    add(
+        "--upgrade-from",
+        type=Path,
+        metavar="KEDGE",
+        help="begin with this executable of 0.1.0, and cause the faults first while half upgraded",
+    )
     add("--one-region", action="store_true", help="no distance between the servers")
     add("--out", type=Path, help="use and keep this new folder")
     add("--recheck", type=Path, metavar="RECORD", help="only check a record.json")
@@ -86,9 +96,8 @@ def main() -> int:
     record = Record()
     # A copy, since a build during the run would change the servers' measurement.
     kedge = Path(shutil.copy(options.kedge, folder / "kedge"))
-    asyncio.run(
-        run(Cluster(kedge, folder, record, options.one_region), record, options)
-    )
+    cluster = Cluster(kedge, folder, record, options.one_region)
+    asyncio.run(run(cluster, record, options))
     record.leaks += leaks(folder / "cluster", record)
     record.save(folder / "record.json")
     verdict = check(record)
@@ -103,20 +112,34 @@ async def run(cluster: Cluster, record: Record, options: argparse.Namespace) -> 
     gc.set_threshold(10_000, 10, 10**9)
     load = Load(cluster, record, random.Random(options.seed + 1), options.rate)
     hosts = Hosts(cluster, load, record, random.Random(options.seed))
+    archive = Archive(cluster)
+    upgrade = options.upgrade_from and Upgrade(hosts, options.upgrade_from.absolute())
+
+    async def deal(names: list[str]) -> None:
+        await hosts.save_disks()
+        await asyncio.sleep(2)
+        for name in hosts.rng.sample(names, len(names)):
+            if cluster.format == 1:
+                await upgrade.shuffle()
+            await hosts.strike(name)
+            await archive.collect()
+            await asyncio.sleep(hosts.rng.uniform(0.5, 2))
+
     try:
         await cluster.start()
         await load.start()
+        if upgrade:
+            await upgrade.begin()
+            await deal([name for name in options.faults if name not in SINCE_2])
+            await upgrade.finish()
+        raised = monotonic()
+        await Keeper(load).start()
         await asyncio.sleep(2)
-        end, deck = monotonic() + options.seconds, list[str]()
-        while options.faults and (
-            len(record.faults) < len(options.faults) or monotonic() < end
-        ):
-            if not deck:
-                await hosts.save_disks()
-                await asyncio.sleep(2)
-                deck = hosts.rng.sample(options.faults, len(options.faults))
-            await hosts.strike(deck.pop())
-            await asyncio.sleep(hosts.rng.uniform(0.5, 2))
+        end = monotonic() + options.seconds
+        while options.faults:
+            await deal(options.faults)
+            if monotonic() >= end:
+                break
         for size in options.crowd:
             await grow(cluster, load, record, size)
         await load.finish_requests()
@@ -125,6 +148,7 @@ async def run(cluster: Cluster, record: Record, options: argparse.Namespace) -> 
         await load.read_back()
         if any(call.status not in (200, 404) for call in record.calls[before:]):
             record.troubles.append("the calm cluster refused a read")
+        record.trails.append(await archive.search(raised))
     except Stuck as stuck:
         record.troubles.append(str(stuck))
     finally:

@@ -8,6 +8,7 @@ from math import inf
 from statistics import mean
 
 from .history import Gap, History
+from .kept import check_histories
 from .record import INFORMATIVE, NO_ANSWER, NOT_SENT, Crowd, Duty, Record, Silence
 from .verdict import Verdict
 
@@ -46,6 +47,9 @@ def check(record: Record) -> Verdict:
     _statuses(record, verdict)
     _waits(record, verdict)
     _expiries(record, history, verdict)
+    _bars(record, history, verdict)
+    _trails(record, history, verdict)
+    check_histories(record.vault, verdict)
     for silence in record.silences:
         _silence(record, silence, verdict)
     for duty in record.duties:
@@ -67,7 +71,7 @@ def check(record: Record) -> Verdict:
     verdict.notes.append(
         f"{len(record.calls)} requests ({sum(c.via.startswith('agent') for c in record.calls)} through agents), "
         f"{len(history.owners)} changes, {sum(len(s.events) for s in record.streams)} watch events, "
-        f"{len(record.faults)} faults\nstatuses: {dict(sorted(answers.items()))}"
+        f"{len(record.vault)} requests to histories, {len(record.faults)} faults\nstatuses: {dict(sorted(answers.items()))}"
     )
     return verdict
 
@@ -198,6 +202,38 @@ def _expiries(record: Record, history: History, verdict: Verdict) -> None:
             verdict.require("timely", call.sent < due, call, "outlived", write.asked)
 
 
+def _bars(record: Record, history: History, verdict: Verdict) -> None:
+    """Whatever its answer was, such a write never shows."""
+    applied = {
+        id(change.write)
+        for secret in history.secrets.values()
+        for change in secret.changes.values()
+    }
+    for bar in record.bars:
+        for write in history.writes:
+            if all(
+                call.client in bar.clients
+                and bar.start <= call.sent <= call.ended < bar.end
+                for call in write.attempts
+            ):
+                holds = id(write) not in applied
+                verdict.require("barred", holds, write.asked, "is a revoked client's")
+
+
+def _trails(record: Record, history: History, verdict: Verdict) -> None:
+    for trail in record.trails:
+        found = {
+            version: (app, op, name, who)
+            for app, op, name, version, who in trail.records
+        }
+        for write in history.writes:
+            answer = next((c for c in write.answers if c.status == 200), None)
+            if answer and write.asked.sent >= trail.since:
+                due = [(c.app, c.op, c.name, c.client) for c in write.attempts]
+                shown = found.get(answer.version)
+                verdict.require("audit", shown in due, answer, "has the record", shown)
+
+
 def _duty(record: Record, duty: Duty, verdict: Verdict) -> None:
     calls = [
         call
@@ -261,18 +297,21 @@ def _silence(record: Record, silence: Silence, verdict: Verdict) -> None:
             if silence.start <= sent < silence.end:
                 holds = not answered or call.ended > silence.end
                 verdict.require(silence.promise, holds, silence.why, call)
-            if answered:
+            if answered and call.ended < silence.end:
                 last = max(last, call.ended)
     if not silence.ordered:
         return
     for stream in record.streams:
         if stream.events and silence.covers(stream.via, stream.client, "watch"):
-            at = stream.events[-1][0]
+            times = (event[0] for event in stream.events if event[0] < silence.end)
+            at = max(times, default=0)
             verdict.require("P3", at < silence.start, silence.why, "watch event at", at)
             last = max(last, at)
     # A node's own counts show whether agents still used it, and whether writes still reached it.
     own = [
-        s for s in record.samples if s.node in silence.vias and s.at >= silence.start
+        s
+        for s in record.samples
+        if s.node in silence.vias and silence.start <= s.at < silence.end
     ]
     for first, second in zip(own[::2], own[1::2]):
         same = (first.height, first.answers) == (second.height, second.answers)

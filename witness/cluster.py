@@ -32,7 +32,9 @@ class Cluster:
     def __init__(
         self, kedge: Path, folder: Path, record: Record, one_region: bool
     ) -> None:
+        # `kedge` runs the admin's commands, new servers and new agents. An upgrade replaces it.
         self.kedge, self.folder, self.record = kedge, folder / "cluster", record
+        self.format = 2
         # In one region, the three groups of hosts share a name and have no delay between them.
         self.one_region = one_region
         self.regions = REGIONS[:1] * len(REGIONS) if one_region else REGIONS
@@ -105,10 +107,14 @@ class Cluster:
         )
         return profile
 
-    async def start_agent(self, profile: Path, region: int, seed: Host | None) -> Path:
+    def seeds(self, nodes: Iterable[Host], beacon: bool) -> list[str]:
+        replicas = [f"registry@{each.ip}:{PORT}" for each in self.replicas]
+        return [f"{node.ip}:{PORT}" for node in nodes] + replicas * beacon
+
+    async def start_agent(self, profile: Path, region: int, seeds: list[str]) -> Path:
         text = f'region = "{self.regions[region]}"\n{profile.read_text()}'
-        if seed:
-            only = f'seeds = ["{seed.ip}:{PORT}"]'
+        if seeds:
+            only = f"seeds = {json.dumps(seeds)}"
             text, found = re.subn(r"(?m)^seeds = \[[^]]*\]", only, text)
             assert found == 1
         profile.write_text(text)
@@ -163,8 +169,8 @@ class Cluster:
         sent = await self._order({})
         return [sent[node.ip] for node in self.nodes]
 
-    async def isolate(self, hosts: list[Host]) -> None:
-        others = [host for host in self.servers if host not in hosts]
+    async def isolate(self, hosts: list[Host], among: list[Host] | None = None) -> None:
+        others = [host for host in among or self.servers if host not in hosts]
         pairs = [(a, b) for a in hosts for b in others]
         await self.cut(pairs + [(b, a) for a, b in pairs])
 

@@ -21,11 +21,18 @@ FRAIL = [f"frail/{MARK}{number}" for number in range(6)]
 
 Fault = Callable[["Hosts"], Awaitable[None]]
 FAULTS: dict[str, Fault] = {}
+# Those that hold a cluster to what only format 2 promises.
+SINCE_2: set[str] = set()
 
 
 def fault(strike: Fault) -> Fault:
     FAULTS[strike.__name__] = strike
     return strike
+
+
+def since_2(strike: Fault) -> Fault:
+    SINCE_2.add(strike.__name__)
+    return fault(strike)
 
 
 class Hosts:
@@ -80,6 +87,15 @@ class Hosts:
         await sleep(seconds)
         vias = [host.name for host in hosts]
         self.record.silences.append(Silence(promise, why, start, monotonic(), vias))
+
+    def goes_on(
+        self, why: str, start: float, vias: list[str], gaps: dict[str, float]
+    ) -> None:
+        """From `start` until now, each kind of request had at most this gap on these routes."""
+        self.record.duties += [
+            Duty("goes on", why, start, monotonic(), vias, [op], gap)
+            for op, gap in gaps.items()
+        ]
 
     def measured(
         self, promise: str, what: str, value: float, least: float = 0, most: float = inf
@@ -241,7 +257,7 @@ async def pause_the_registry(hosts: Hosts) -> None:
         *(each.pause() for each in hosts.rng.sample(cluster.replicas, 3))
     )
     start, why = monotonic(), "the registry has no quorum:"
-    new = await hosts.load.newcomer(hosts.rng.choice(cluster.nodes))
+    new = await hosts.load.newcomer(hosts.rng.choice(cluster.nodes), beacon=True)
     await hosts.silent("P4", why, cluster.nodes, LEASE + 2)
     hosts.record.silences += [
         Silence("P4", why, start + LEASE, monotonic()),
@@ -307,7 +323,8 @@ async def revoke_a_frozen_node_and_its_clients(hosts: Hosts) -> None:
     await sleep(now + REVOCATION - monotonic())
     # First leases: for an honest client that knows only the revoked node, and for a revoked one that starts only now.
     new = await load.newcomer(victim)
-    late = await load.add_client(APPS[0], clients[2], True, victim.region, victim)
+    seeds = cluster.seeds([victim], rng.random() < 0.5)
+    late = await load.add_client(APPS[0], clients[2], True, victim.region, seeds)
     load.spawn(load.press([new, *late], 4), load.requests)
     # Two pairs of samples: between them the network delivers, late, what it held from before the revocation.
     for _ in range(2):

@@ -7,10 +7,11 @@ its own, sent before anyone saw that change.
 """
 
 import heapq
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from itertools import pairwise
+from itertools import chain, pairwise
 from math import inf
 
 from .record import INFORMATIVE, NO_ANSWER, WRITES, Call, Record
@@ -113,10 +114,15 @@ class History:
         for call in record.calls:
             if call.op in ("get", "previous") and call.status in INFORMATIVE:
                 self._add_read(call)
-        pages = [c for c in record.calls if c.op == "list" and c.status == 200]
+        pages = [
+            c for c in record.calls if c.op in ("list", "batch") and c.status == 200
+        ]
+        self.batches = [call for call in pages if call.op == "batch"]
         for call in pages:
             for name, version in call.listed:
                 self._saw((call.app, name), version, False, call.ended)
+            for (name, version), value in zip(call.listed, call.values):
+                self._saw_value((call.app, name), version, value, call)
         for stream in record.streams:
             for at, kind, version, name in stream.events:
                 if kind != "heartbeat":
@@ -125,6 +131,9 @@ class History:
             self._add_page(call)
 
     def check(self, gaps: list[Gap]) -> None:
+        versions = {key: sorted(each.changes) for key, each in self.secrets.items()}
+        for call in self.batches:
+            self._one_moment(call, versions, gaps)
         for key, secret in self.secrets.items():
             known = [
                 Change(0, True),
@@ -156,6 +165,15 @@ class History:
         self.verdict.require(promise, holds, "version", version, "is of", owner, key)
         change.seen = min(change.seen, at)
         return change
+
+    def _saw_value(self, key: Key, version: int, value: str, call: Call) -> None:
+        change = self._saw(key, version, False, call.ended)
+        write = self.authors.get(value)
+        if self.verdict.require("P2", bool(write), "nobody wrote", call) and write:
+            asked = write.asked
+            own = (asked.app, asked.name) == key
+            if self.verdict.require("isolation", own, call, "shows", asked):
+                self._credit(change, write, call)
 
     def _credit(self, change: Change, write: Write, call: Call) -> None:
         alone = change.write is None or change.write is write
@@ -189,13 +207,7 @@ class History:
     def _add_read(self, call: Call) -> None:
         key, found = (call.app, call.name), call.status == 200
         if found:
-            change = self._saw(key, call.version, False, call.ended)
-            write = self.authors.get(call.value)
-            if self.verdict.require("P2", bool(write), "nobody wrote", call) and write:
-                asked = write.asked
-                own = (asked.app, asked.name) == key
-                if self.verdict.require("isolation", own, call, "shows", asked):
-                    self._credit(change, write, call)
+            self._saw_value(key, call.version, call.value, call)
 
         def fits(now: Change, before: Change) -> bool:
             if call.op == "get":
@@ -211,20 +223,57 @@ class History:
 
     def _add_page(self, call: Call) -> None:
         listed, names = dict(call.listed), [name for name, _ in call.listed]
+        promise = "lists" if call.op == "list" else "batches"
+        orderly = names == sorted(listed) and all(_spans(call, n) for n in names)
+        self.verdict.require(promise, orderly, call, names)
+        absent = {n for n in call.names if _spans(call, n)} - listed.keys()
+        self.verdict.require(promise, set(call.missing) == absent, call, call.missing)
+        for key in self._within(call):
+            secret, name = self.secrets[key], key[1]
+            # A watch from the page's version sends none of these, so the page must show them.
+            due = max((v for v in secret.changes if v <= call.version), default=0)
+            fits = _fits_entry(listed.get(name), due)
+            secret.sights.append(Sight(promise, call, call.sent, fits, name in listed))
 
-        def spans(name: str) -> bool:
-            below_next = call.next is None or name <= call.next
-            return name.startswith(call.name) and call.after < name and below_next
+    def _within(self, page: Call) -> list[Key]:
+        known = [(page.app, name) for name in page.names] or self.secrets
+        return [
+            key
+            for key in known
+            if key[0] == page.app and key in self.secrets and _spans(page, key[1])
+        ]
 
-        orderly = names == sorted(listed) and all(map(spans, names))
-        self.verdict.require("lists", orderly, call, names)
-        for (app, name), secret in self.secrets.items():
-            if app == call.app and spans(name):
-                # A watch from the page's version sends none of these, so the page must show them.
-                due = max((v for v in secret.changes if v <= call.version), default=0)
-                fits = _fits_entry(listed.get(name), due)
-                sight = Sight("lists", call, call.sent, fits, name in listed)
-                secret.sights.append(sight)
+    def _one_moment(
+        self, batch: Call, versions: dict[Key, list[int]], gaps: list[Gap]
+    ) -> None:
+        """At some one version, no older than the page's own, every secret was as the page shows it."""
+        listed, keys = dict(batch.listed), self._within(batch)
+        first = max([batch.version, *listed.values()])
+
+        def shows(key: Key, moment: int) -> bool:
+            at = bisect_right(versions[key], moment)
+            last = versions[key][at - 1] if at else 0
+            if key[1] in listed:
+                return listed[key[1]] == last
+            unseen = any(
+                g.app == batch.app and g.after < moment and last < g.through
+                for g in gaps
+            )
+            return not last or self.secrets[key].changes[last].deleted or unseen
+
+        later = (
+            version
+            for key in keys
+            for version in versions[key][bisect_right(versions[key], first) :]
+        )
+        moments = chain([first], later)
+        holds = any(all(shows(key, moment) for key in keys) for moment in moments)
+        self.verdict.require("batches", holds, batch, "is of no one moment")
+
+
+def _spans(page: Call, name: str) -> bool:
+    asked = name in page.names if page.names else name.startswith(page.name)
+    return asked and page.after < name and (page.next is None or name <= page.next)
 
 
 def _fits_entry(version: int | None, due: int) -> Callable[[Change, Change], bool]:

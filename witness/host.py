@@ -46,7 +46,7 @@ class Host:
             self.control = mmap.mmap(file.fileno(), 0)
         self.clock = (0, 0, 1000)
         self.set_clocks()
-        self.command = kedge, "serve", self.role, config
+        self.kedge, self.arguments = kedge, ("serve", self.role, config)
         self.env = {
             **os.environ,
             "LD_PRELOAD": str(shim),
@@ -57,7 +57,8 @@ class Host:
         if self.process and self.process.poll() is None:
             return
         self.kill()
-        self.process = start_tied(self.command, self.folder / "server.log", self.env)
+        command = self.kedge, *self.arguments
+        self.process = start_tied(command, self.folder / "server.log", self.env)
 
     def kill(self) -> None:
         if self.process:
@@ -67,6 +68,13 @@ class Host:
             self.process.kill()
             self.process.wait()
         self.process = None
+
+    async def stop(self) -> None:
+        """In good order."""
+        self.signal(signal.SIGTERM)
+        if self.process:
+            await asyncio.to_thread(self.process.wait)
+        self.kill()
 
     def signal(self, number: signal.Signals) -> None:
         if self.process:
@@ -83,7 +91,12 @@ class Host:
         self._begin_stall()
         self.set_clocks(rate=0)
 
-    def set_clocks(self, rate: int = 1000, wall_offset: int = 0) -> None:
+    def fill_disk(self) -> None:
+        self.set_clocks(full=True)
+
+    def set_clocks(
+        self, rate: int = 1000, wall_offset: int = 0, full: bool = False
+    ) -> None:
         real, fake, old_rate = self.clock
         now = time.monotonic_ns()
         self.clock = now, fake + (now - real) * old_rate // 1000, rate
@@ -91,11 +104,11 @@ class Host:
         at = 8 + slot * SETTINGS.size
         behind = self.clock[0] - self.clock[1]
         wall = behind + wall_offset * 10**9
-        SETTINGS.pack_into(self.control, at, *self.clock, wall, 0)
+        SETTINGS.pack_into(self.control, at, *self.clock, wall, full)
         self.control[0] = slot
 
     def mend(self) -> None:
-        """Ends a pause, sets the wall clock right, and starts the server if it is down."""
+        """Ends a pause, sets the wall clock right, frees the disk, and starts the server if it is down."""
         self.set_clocks()
         self.signal(signal.SIGCONT)
         self.start()

@@ -9,7 +9,7 @@ import random
 import re
 import signal
 import ssl
-from collections.abc import AsyncIterator, Coroutine, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import replace
 from itertools import count
@@ -44,6 +44,8 @@ class Load:
         self.background: set[asyncio.Task[object]] = set()
         self.steady: set[asyncio.Task[object]] = set()
         self.failures: list[BaseException] = []
+        # Further clients, which run whenever the steady load does.
+        self.sidelines: list[Callable[[], Coroutine[None, None, None]]] = []
 
     async def start(self) -> None:
         await self.cluster.admin("app", "create", *APPS)
@@ -53,11 +55,16 @@ class Load:
                 await self.add_client(app, f"{app}-{name}", True, region)
         await self.add_client(APPS[0], "reader-plain", False)
         await self.add_client(APPS[0], "reader-agent", False, 1)
+        for number in range(3):
+            lasting = Call("put", APPS[0], f"lasting/{MARK}{number}", ttl=86_400)
+            await self.write(self.agents_of(APPS[0])[number], lasting)
         self.spawn(self.measure_own_delays(), self.background)
         self.resume()
 
     def resume(self) -> None:
         self.sending = self.spawn(self.run(), self.steady)
+        for sideline in self.sidelines:
+            self.spawn(sideline(), self.steady)
         for app in APPS:
             for prefix in ("", "", "", "hot/"):
                 self.spawn(self.follow(app, prefix), self.steady)
@@ -86,7 +93,7 @@ class Load:
         client: str,
         may_write: bool,
         agent_in: int | None = None,
-        seed: Host | None = None,
+        seeds: Sequence[str] = (),
     ) -> list[Route]:
         profile = await self.cluster.issue(app, client, may_write)
         if may_write:
@@ -97,7 +104,7 @@ class Load:
             self.plain[client] = app, tls
             routes = [self.route(client, node) for node in self.cluster.nodes]
         else:
-            path = await self.cluster.start_agent(profile, agent_in, seed)
+            path = await self.cluster.start_agent(profile, agent_in, list(seeds))
             routes = [Route(app, client, f"agent-{client}", path)]
         self.routes += routes
         return routes
@@ -154,11 +161,27 @@ class Load:
             await self.put(self.other(route), name, 20)
             await asyncio.gather(*(self.read(route, "get", name) for _ in range(40)))
 
-    async def newcomer(self, seed: Host) -> Route:
-        """A new agent, which knows only this node."""
+    async def chase(self, route: Route, seconds: float) -> None:
+        """One write after another, each read on all its app's routes the moment that it is acknowledged."""
+        end, name = monotonic() + seconds, f"chase/{MARK}/{route.via}"
+        while monotonic() < end:
+            if (await self.put(route, name, 20)).status != 200:
+                await asyncio.sleep(0.1)
+                continue
+            for other in self.routes:
+                if other.app == route.app and other.busy < MOST_IN_FLIGHT:
+                    self.spawn(self.read(other, "get", name), self.requests)
+
+    def agents_of(self, app: str) -> list[Route]:
+        clients = [f"{app}-{name}" for name in REGIONS]
+        return [route for route in self.routes if route.client in clients]
+
+    async def newcomer(self, seed: Host, beacon: bool = False) -> Route:
+        """A new agent, which knows only this node, and perhaps the replicas."""
+        seeds = self.cluster.seeds([seed], beacon)
         client = f"newcomer-{next(self.numbers)}"
         region = self.rng.randrange(len(REGIONS))
-        (route,) = await self.add_client(APPS[0], client, True, region, seed)
+        (route,) = await self.add_client(APPS[0], client, True, region, seeds)
         return route
 
     def at(self, nodes: Sequence[Host]) -> Sequence[Route]:
@@ -178,6 +201,7 @@ class Load:
             "get": 35,
             "previous": 6,
             "list": 4,
+            "batch": 5 * (self.cluster.format > 1),
             "put": 25,
             "delete": 6,
             "ttl": 2,
@@ -188,6 +212,12 @@ class Load:
             await send(self.record, route, Call(kind, app, keys=keys))
         elif kind == "list":
             await self.list(route, "hot/", rng.choice((1, 3, 1000)))
+        elif kind == "batch":
+            cold = (f"cold/{MARK}{rng.randrange(300)}" for _ in range(10))
+            if rng.random() < 0.5:
+                await self.batch(route, "", sorted({*HOT, *cold}))
+            else:
+                await self.batch(route, rng.choice(["cold/", *["hot/"] * 30]), [])
         elif kind in ("get", "previous"):
             await self.read(route, kind, name)
         elif kind == "ttl":
@@ -212,6 +242,11 @@ class Load:
         if op == "get" and call.version:
             self.versions[route.app, name] = call.version
         return call
+
+    async def batch(self, route: Route, prefix: str, names: list[str]) -> None:
+        page = Call("batch", route.app, prefix, names=names)
+        while after := (await send(self.record, route, page)).next:
+            page = Call("batch", route.app, prefix, names=names, after=after)
 
     async def list(self, route: Route, prefix: str, limit: int) -> Call:
         page = Call("list", route.app, prefix)

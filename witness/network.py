@@ -1,15 +1,18 @@
 """A proxy process that delays the links between regions, and cuts links.
 
-Its first input line is {"routes": [[ip, port, hidden port]], "regions": {ip: index}}. Each further line may have
+Its first input line is {"routes": [[ip, port, hidden port]], "regions": {ip: index}}. Datagrams pass at once. Each further line may have
 "cut" and "break", as lists of [from, to] pairs. A cut keeps bytes back, as TCP does, until the next list leaves it out.
 A break closes the connections and loses what was under way. The answer is the bytes that each address has sent so far.
 """
 
 import asyncio
 import json
+import socket
 import sys
 from collections import Counter, deque
+from contextlib import suppress
 from functools import partial
+from typing import Any
 
 ROUND_TRIP_MS = [[0, 65, 80], [65, 0, 140], [80, 140, 0]]
 # A full socket stops the sender, here as on a real link.
@@ -107,6 +110,31 @@ class Accepted(End):
         self.pass_on()
 
 
+class Datagrams(asyncio.DatagramProtocol):
+    """Passes clients' queries to a replica's beacon, and its first answer to each back."""
+
+    def __init__(self, target: tuple[str, int]) -> None:
+        self.target = target
+        self.queries: set[asyncio.Task[None]] = set()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport: Any = transport
+
+    def datagram_received(self, data: bytes, addr: tuple[str | Any, int]) -> None:
+        task = asyncio.create_task(self.ask(data, addr))
+        self.queries.add(task)
+        task.add_done_callback(self.queries.discard)
+
+    async def ask(self, query: bytes, client: tuple[str, int]) -> None:
+        loop = asyncio.get_running_loop()
+        with socket.socket(type=socket.SOCK_DGRAM) as own, suppress(OSError):
+            own.setblocking(False)
+            own.connect(self.target)
+            own.send(query)
+            async with asyncio.timeout(15):
+                self.transport.sendto(await loop.sock_recv(own, 1 << 16), client)
+
+
 async def main() -> None:
     loop, orders = asyncio.get_running_loop(), asyncio.StreamReader(limit=1 << 22)
     await loop.connect_read_pipe(
@@ -116,6 +144,8 @@ async def main() -> None:
     network = Network(setup["regions"])
     for ip, port, hidden in setup["routes"]:
         await loop.create_server(partial(Accepted, network, ip, hidden), ip, port)
+        relay = partial(Datagrams, (ip, hidden))
+        await loop.create_datagram_endpoint(relay, (ip, port))
     print("{}", flush=True)
     while line := await orders.readline():
         order = json.loads(line)

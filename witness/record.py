@@ -17,9 +17,9 @@ WRITES = ("put", "delete")
 class Call:
     """One request. A write that is repeated under its idempotency key makes several, with one `write`."""
 
-    op: str  # derive, get, previous, list, put or delete
+    op: str  # derive, get, previous, list, batch, put or delete
     app: str
-    name: str = ""  # for a list, its prefix
+    name: str = ""  # for a list or a batch, its prefix
     client: str = ""
     via: str = ""  # a node or an agent
     sent: float = 0
@@ -38,12 +38,47 @@ class Call:
     next: str | None = None
     listed: list[tuple[str, int]] = field(default_factory=list)
     keys: list[tuple[str, str, int, str]] = field(default_factory=list)
+    # Of a batch: the names that it asks for in place of a prefix, those that it misses, and a digest for each listed.
+    names: list[str] = field(default_factory=list)
+    missing: list[str] = field(default_factory=list)
+    values: list[str] = field(default_factory=list)
 
     def __str__(self) -> str:
         return (
             f"{self.op} {self.app}:{self.name!r} via {self.via} "
             f"[{self.sent:.3f}, {self.ended:.3f}] -> {self.status} v{self.version}"
         )
+
+
+@dataclass
+class VaultCall:
+    """One request to an agent's Vault interface. A secret's versions have the numbers 1, 2, 3 there."""
+
+    op: str  # write, read, delete, undelete or destroy
+    name: str
+    asked: int = 0  # the number that it names, or for a write its `cas`
+    value: str = ""
+    number: int = 0
+    sent: float = 0
+    ended: float = 0
+    status: int = NOT_SENT
+
+
+@dataclass
+class Trail:
+    """What `kedge audit find` shows of the writes: (app, put|delete, name, version, instance)."""
+
+    since: float
+    records: list[tuple[str, str, str, int, str]]
+
+
+@dataclass
+class Bar:
+    """From a revocation's return until the order that undoes it: no write of these clients may apply."""
+
+    start: float
+    end: float
+    clients: list[str]
 
 
 @dataclass
@@ -155,9 +190,12 @@ class Record:
     figures: list[Figure] = field(default_factory=list)
     crowds: list[Crowd] = field(default_factory=list)
     traffic: list[Traffic] = field(default_factory=list)
+    vault: list[VaultCall] = field(default_factory=list)
+    trails: list[Trail] = field(default_factory=list)
+    bars: list[Bar] = field(default_factory=list)
 
     def save(self, path: Path) -> None:
-        path.write_text(json.dumps({"format": 2, **asdict(self)}))
+        path.write_text(json.dumps({"format": 3, **asdict(self)}))
 
     @staticmethod
     def load(path: Path) -> "Record":
@@ -175,4 +213,7 @@ class Record:
             figures=[Figure(**each) for each in saved["figures"]],
             crowds=[Crowd(**each) for each in saved["crowds"]],
             traffic=[Traffic(**each) for each in saved["traffic"]],
+            vault=[VaultCall(**each) for each in saved["vault"]],
+            trails=[Trail(**each) for each in saved["trails"]],
+            bars=[Bar(**each) for each in saved["bars"]],
         )

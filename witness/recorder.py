@@ -90,6 +90,10 @@ def _request(
         if len(asked) == 1:
             return "POST", "/v1/derive", {}, json.dumps(asked[0]).encode()
         return "POST", "/v1/derive/batch", {}, json.dumps({"requests": asked}).encode()
+    if call.op == "batch":
+        which = {"names": call.names} if call.names else {"prefixes": [call.name]}
+        page = {**which, "after": call.after or None}
+        return "POST", "/v1/read", {}, json.dumps(page).encode()
     if call.op == "list":
         query = {"prefix": call.name, "after": call.after, "limit": limit}
         return "GET", f"/v1/secrets?{urlencode(query)}", {}, b""
@@ -125,3 +129,8 @@ def _take(call: Call, status: int, headers: dict[str, str], answer: bytes) -> No
         call.listed = [
             (each["name"], each["version"]) for each in fields.get("secrets", [])
         ]
+        if call.op == "batch":
+            call.missing = fields["missing"]
+            call.values = [
+                digest(base64.b64decode(each["value"])) for each in fields["secrets"]
+            ]

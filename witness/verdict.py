@@ -16,6 +16,10 @@ PROMISES = {
     "versions": "one log, whose versions rise and stay below 2^53",
     "previous": "the value from before the last overwrite",
     "lists": "current, complete, in order, and no older than their version",
+    "batches": "a page of many secrets is current, and of one moment",
+    "histories": "numbers count up; kept values stay, deleted and destroyed ones don't show",
+    "barred": "no write applies that a client sent after its revocation returned",
+    "audit": "every acknowledged write has its record, with its instance",
     "isolation": "an app sees only its own",
     "read-only": "a read-only certificate can't write",
     "watch": "every change, once and in order, across nodes",
@@ -25,10 +29,11 @@ PROMISES = {
     "P6 pace": "a crowd joins within a minute, while writes and derives go on",
     "damage": "a node serves on through a little damage, counts it and repairs it",
     "fail-over": "a leader whose links keep breaking gives way",
+    "goes on": "a connected majority, restored clients and clients with dead seeds are served",
     "timely": "an answer within 5 s; lifetimes end; service returns",
 }
 # A machine that is too busy can break these by itself.
-OF_TIME = {"P6 pace", "damage", "fail-over", "timely"}
+OF_TIME = {"P6 pace", "damage", "fail-over", "goes on", "timely"}
 
 
 class Verdict:

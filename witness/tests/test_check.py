@@ -8,6 +8,7 @@ from witness.__main__ import leaks
 from witness.check import check
 from witness.load import MARK
 from witness.record import (
+    Bar,
     Call,
     Crowd,
     Duty,
@@ -18,6 +19,7 @@ from witness.record import (
     Span,
     Stream,
     Traffic,
+    Trail,
 )
 
 CODES = {
@@ -65,6 +67,23 @@ def right():
         "alive": call(13, "get", 200, 5, value="h"),
         "expired": call(14, "get", 404),
         "blue": put(15, "i", 200, 7, app="blue"),
+        "pair": put(18, "l", 200, 11, name="p/1"),
+        "second": put(19, "m", 200, 12, name="p/2"),
+        "batch": call(
+            19.2, "batch", 200, 11, name="p/", listed=[("p/1", 11)], values=["l"]
+        ),
+        "named batch": call(
+            20,
+            "batch",
+            200,
+            12,
+            names=["p/1", "p/2", "p/3"],
+            listed=[("p/1", 11), ("p/2", 12)],
+            values=["l", "m"],
+            missing=["p/3"],
+        ),
+        "barred": replace(put(21, "n", 504, name="p/4"), client="thief"),
+        "never applied": call(22, "get", 404, name="p/4"),
         "key": call(16, "derive", keys=[("p", "", 16, "01" * 16)]),
         "same key": call(17, "derive", keys=[("p", "", 16, "01" * 16)]),
         "blue key": call(17, "derive", app="blue", keys=[("p", "", 16, "02" * 16)]),
@@ -80,6 +99,18 @@ def right():
             Stream("red", "", 0, via="node-1", events=events[:3]),
             Stream("red", "", 3, events=[*events[3:], (60, "heartbeat", 9, "")]),
             Stream("blue", "", 0, events=[(16, "put", 7, "k")]),
+        ],
+        bars=[Bar(20.5, 25, ["thief"])],
+        trails=[
+            Trail(
+                11,
+                [
+                    ("red", "put", "k", 5, "client"),
+                    ("blue", "put", "k", 7, "client"),
+                    ("red", "put", "p/1", 11, "client"),
+                    ("red", "put", "p/2", 12, "client"),
+                ],
+            )
         ],
         silences=[
             Silence("P3", "revoked", 30, 99, ["node-1"], ordered=20),
@@ -168,6 +199,19 @@ WRONG_ANSWERS = {
     "a stale list": ("lists", "list", {"listed": [("k", 2)], "version": 2}),
     "an incomplete list": ("lists", "early list", {"listed": []}),
     "a list behind its version": ("lists", "list", {"version": 4}),
+    "a stale batch": (
+        "batches",
+        "named batch",
+        {"version": 11, "listed": [("p/1", 11)], "missing": ["p/2", "p/3"]},
+    ),
+    "a batch behind its version": ("batches", "batch", {"version": 12}),
+    "a batch that hides what it misses": ("batches", "named batch", {"missing": []}),
+    "a batch with another's value": ("P2", "batch", {"values": ["?"]}),
+    "a revoked client's write that applied unanswered": (
+        "barred",
+        "never applied",
+        {"status": 200, "version": 13, "value": "n"},
+    ),
     "another app's value": ("isolation", "alive", {"value": "i"}),
     "another app's key": (
         "isolation",
@@ -215,6 +259,15 @@ WRONG_RECORDS = {
     ),
     "a block at a revoked node": ("P3", lambda r: setattr(r.samples[1], "height", 10)),
     "two secrets": ("P5", lambda r: setattr(r.samples[1], "secret_hash", "other")),
+    "a write without a record": ("audit", lambda r: r.trails[0].records.pop()),
+    "a record without its instance": (
+        "audit",
+        lambda r: r.trails[0].records.append(("red", "put", "k", 5, "")),
+    ),
+    "a majority that stops": (
+        "goes on",
+        lambda r: r.duties.append(Duty("goes on", "", 40, 45, ["node-0"], ["get"], 3)),
+    ),
     "a leak": ("sealed", lambda r: r.leaks.append("server.log")),
     "one holder for a region": (
         "P6",
@@ -294,6 +347,24 @@ def test_a_read_may_not_go_back_behind_another_while_the_write_is_open():
     calls["back"] = replace(call(2.7, "get", 200, 1, value="a"), ended=2.8)
     record.streams[0].events[1] = (4, "put", 2, "k")
     assert "P2" in judged(calls, record).broken
+
+
+def test_a_batch_from_two_moments_fails_though_each_secret_was_so_meanwhile():
+    calls, record = right()
+    slow = replace(calls["batch"], sent=17, version=9)
+    calls["batch"] = slow
+    record.streams[1].events += [(61, "put", 11, "p/1"), (61, "put", 12, "p/2")]
+    assert judged(calls, record).exit_code() == 0
+    calls["batch"] = replace(slow, listed=[("p/2", 12)], values=["m"])
+    assert list(judged(calls, record).broken) == ["batches"]
+
+
+def test_a_restored_client_may_be_served_again():
+    calls, record = right()
+    record.streams[0].events.append((100, "heartbeat", 3, ""))
+    record.samples += [Sample("node-1", at, "hash", at, "") for at in (100, 101)]
+    calls["back"] = call(100, "get", 404, via="node-1")
+    assert judged(calls, record).exit_code() == 0
 
 
 def test_one_unknown_write_explains_only_one_change():

@@ -13,6 +13,8 @@ KEDGE = os.environ.get("KEDGE_BINARY", str(ROOT / "target/debug/kedge"))
 FAULTS = [
     "cut_off_and_freeze_the_old_leaders",
     "strand_writes_on_a_minority",
+    "revoke_clients_in_bulk_and_restore_them",
+    "lose_a_region_and_then_restart_replicas",
     "revoke_a_frozen_node_and_its_clients",
     "deliver_old_confirms",
     "damage_a_few_values",
