@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times one caller through each interface, on small and large inputs, and checks every answer.
 
-workloads/interfaces.py [KEDGE]      # prints the median and the worst wait of each, in ms
+python/interfaces.py [KEDGE]      # prints the median and the worst wait of each, in ms
 """
 
 import base64
