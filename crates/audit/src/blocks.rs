@@ -12,7 +12,7 @@ use std::{
 use kedge_core::{
     audit::{Verb, WriteRecord},
     ids::{AppId, AppName, Hash},
-    log::{Block, ERA_SHIFT, Effect},
+    log::{Block, ERA_SHIFT, Effect, Header},
     write::Outcome,
 };
 
@@ -28,22 +28,48 @@ pub struct Recorder {
     app_names: HashMap<AppId, AppName>,
 }
 
+/// What the trail needs of a block. Keeping its values would keep their memory from being used again.
+pub struct Gist {
+    hash: Hash,
+    header: Header,
+    /// `None` if it has no effects.
+    writes: Option<Written>,
+}
+
+enum Written {
+    Records(Vec<u8>),
+    /// At format 1, or with only expiries.
+    Unnamed(Block),
+}
+
+impl Gist {
+    pub fn of(block: &Block) -> Self {
+        let writes = match block.audit().is_empty() {
+            true => Written::Unnamed(block.clone()),
+            false => Written::Records(block.audit().to_vec()),
+        };
+        Self {
+            hash: block.head().hash,
+            header: block.header().clone(),
+            writes: (!block.effects().is_empty()).then_some(writes),
+        }
+    }
+}
+
 impl Recorder {
     /// Notes a block whose records the trail has already.
-    pub fn skip(&mut self, block: &Block) {
-        self.last = Some((block.head().hash, block.header().version));
+    pub fn skip(&mut self, block: &Gist) {
+        self.last = Some((block.hash, block.header.version));
     }
 
-    pub fn record(&mut self, block: &Block, owner: &dyn Owner, mut each: impl FnMut(&Record<'_>)) {
-        let (header, last) = (block.header(), self.last);
+    pub fn record(&mut self, block: &Gist, owner: &dyn Owner, mut each: impl FnMut(&Record<'_>)) {
+        let (header, last) = (&block.header, self.last);
         self.skip(block);
-        if block.effects().is_empty() {
-            return;
-        }
-        let mut writes: Vec<_> = WriteRecord::all(block.audit()).collect();
-        if writes.is_empty() {
-            writes = self.without_instances(block, owner);
-        }
+        let writes = match &block.writes {
+            None => return,
+            Some(Written::Records(section)) => WriteRecord::all(section).collect(),
+            Some(Written::Unnamed(block)) => self.without_instances(block, owner),
+        };
         if !owner.has_format_2() {
             for write in writes {
                 let event = Event::of_write(write.verb, write.name, Ok(write.version));

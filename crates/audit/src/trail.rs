@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use crate::{
     Log, Room,
     batch::{Header, Sealer},
-    blocks::{self, Recorder},
+    blocks::{self, Gist, Recorder},
     files::Name,
     sink::Sink,
     thin::Thinner,
@@ -52,7 +52,7 @@ pub trait Owner: Send + Sync + 'static {
 /// No method blocks.
 pub struct Trail {
     state: Arc<State>,
-    applied: mpsc::Sender<Block>,
+    applied: mpsc::Sender<Gist>,
 }
 
 struct State {
@@ -111,7 +111,7 @@ impl Trail {
 
     /// Takes every block that the node applies, in order.
     pub fn applied(&self, block: &Block) {
-        let _ = self.applied.send(block.clone());
+        let _ = self.applied.send(Gist::of(block));
     }
 
     pub fn records(&self) -> u64 {
@@ -229,7 +229,7 @@ impl State {
     }
 
     /// Looks now and then, so that applying a block wakes nobody.
-    fn follow(&self, applied: &mpsc::Receiver<Block>) {
+    fn follow(&self, applied: &mpsc::Receiver<Gist>) {
         let mut recorder = Recorder::default();
         loop {
             thread::sleep(TAKE_BLOCKS_EVERY);
@@ -250,10 +250,10 @@ impl State {
         let mut unrecorded = Vec::new();
         for block in newest_first {
             if block.header().version <= recorded {
-                recorder.skip(&block);
+                recorder.skip(&Gist::of(&block));
                 break;
             }
-            unrecorded.push(block);
+            unrecorded.push(Gist::of(&block));
         }
         for block in unrecorded.into_iter().rev() {
             recorder.record(&block, &*self.owner, |it| self.from_blocks.record(it));
