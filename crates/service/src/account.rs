@@ -92,18 +92,18 @@ impl Account {
         spending.paid_at[rate as usize] += cost;
     }
 
-    pub fn spend_keys(&self, count: usize, budget: Budget, now: Instant) -> Result<(), Error> {
+    /// False if the app has had its share of this budget.
+    pub fn spend_keys(&self, count: usize, budget: Budget, now: Instant) -> Result<bool, Error> {
         let (spending, left) = (&mut *self.spending.lock(), budget.left - count as i64);
         let (refills, spent) = spending.keys;
         let spent = count as i64 + if refills == budget.refills { spent } else { 0 };
         // † An app leaves most of the budget's end to others. When all is spent, the gate says why.
         if left >= 0 && spent > (8 * (left - RESERVED_KEYS)).max(left / 2) {
-            let why = "this app has had its share of the keys that this node may give before its next news from the cluster; slow down, or try another node";
-            return Err(Error::new(Code::Overloaded, why));
+            return Ok(false);
         }
         spending.spend(Rate::Derives, count, now)?;
         spending.keys = (budget.refills, spent);
-        Ok(())
+        Ok(true)
     }
 
     /// For keys that were granted and not asked for.
@@ -159,7 +159,7 @@ mod tests {
         let mut budget = Budget { refills: 1, left };
         let take_all = |account: &Account, budget: &mut Budget| {
             let before = budget.left;
-            while budget.left >= 1000 && account.spend_keys(1000, *budget, now).is_ok() {
+            while budget.left >= 1000 && account.spend_keys(1000, *budget, now) == Ok(true) {
                 budget.left -= 1000;
             }
             before - budget.left

@@ -75,7 +75,7 @@ impl Lane {
         let turns = meters.turns.clone();
         let lane = Self {
             rounds: Rounds::start(index, service.clone(), audit.clone()),
-            strangers: turns.line(),
+            strangers: turns.strangers_line(),
             service,
             meters,
             audit,

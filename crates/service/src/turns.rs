@@ -36,6 +36,8 @@ const MAX_RESUMES: u32 = 32;
 pub struct Turns {
     ready: Mutex<Ready>,
     waiting: AtomicUsize,
+    /// Of those, in the lines of apps.
+    apps_waiting: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -51,6 +53,7 @@ struct Ready {
 /// One app's tasks on one thread.
 pub struct Line {
     turns: Arc<Turns>,
+    is_an_apps: bool,
     state: Mutex<LineState>,
     busy_ns: AtomicU64,
 }
@@ -71,7 +74,7 @@ pub struct Step {
     /// So also, nearly, when the input that it reads had arrived.
     pub woken: Instant,
     pub began: Instant,
-    /// Whether other lines wait, while its own has nothing more.
+    /// Whether other apps wait, while its own line has nothing more.
     pub is_modest: bool,
 }
 
@@ -81,7 +84,17 @@ thread_local! {
 
 impl Turns {
     pub fn line(self: &Arc<Self>) -> Arc<Line> {
+        self.new_line(true)
+    }
+
+    /// For work that is no app's yet. A round may wait for it, since it brings more requests.
+    pub fn strangers_line(self: &Arc<Self>) -> Arc<Line> {
+        self.new_line(false)
+    }
+
+    fn new_line(self: &Arc<Self>, is_an_apps: bool) -> Arc<Line> {
         Arc::new(Line {
+            is_an_apps,
             turns: self.clone(),
             state: Mutex::default(),
             busy_ns: AtomicU64::new(0),
@@ -157,6 +170,7 @@ impl Line {
         let mut state = self.state.lock();
         state.tasks.push_back((task, Instant::now()));
         self.turns.waiting.fetch_add(1, Relaxed);
+        (self.turns.apps_waiting).fetch_add(self.is_an_apps.into(), Relaxed);
         if !std::mem::replace(&mut state.is_active, true) {
             self.turns.list(self, &mut state.used);
         }
@@ -170,7 +184,9 @@ impl Line {
         {
             let (began, is_alone) = (*now, state.tasks.is_empty());
             drop(state);
-            let is_modest = self.turns.waiting.fetch_sub(1, Relaxed) > 1 && is_alone;
+            self.turns.waiting.fetch_sub(1, Relaxed);
+            let own = usize::from(self.is_an_apps);
+            let is_modest = self.turns.apps_waiting.fetch_sub(own, Relaxed) > own && is_alone;
             STEP.set(Some(Step {
                 woken,
                 began,

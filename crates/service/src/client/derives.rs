@@ -1,6 +1,9 @@
 //! Derives: at once under a lease, or else after a confirm.
 
-use std::{sync::atomic::Ordering::Relaxed, time::SystemTime};
+use std::{
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, SystemTime},
+};
 
 use kedge_core::{
     derive::DeriveRequest,
@@ -8,6 +11,7 @@ use kedge_core::{
     limits,
 };
 use kedge_node::Keys;
+use tokio::time::sleep;
 
 use super::{Call, Client};
 use crate::{
@@ -21,6 +25,8 @@ const MAX_GRANT: usize = 64;
 /// About 40 µs of a batch, after which it may pause.
 const STRETCH_BYTES: usize = 4 << 10;
 const ANSWERS_BETWEEN_PAUSES: usize = 32;
+/// Two of the usual gaps between anchors.
+const SHARE_PATIENCE: Duration = Duration::from_millis(400);
 
 /// Leave to derive a few more keys, for requests that arrived together.
 pub struct Grant<'a> {
@@ -35,7 +41,7 @@ pub struct Grant<'a> {
 
 impl Client {
     /// Appends the key to `out`. `None` if it needs [`Self::derive`]: the client has no lease, or one
-    /// newer than this node's view. `grant` must not be kept while waiting for anything.
+    /// newer than this node's view, or its app must wait for keys. `grant` must not be kept while waiting for anything.
     pub fn derive_leased<'a>(
         &'a self,
         request: &DeriveRequest<'_>,
@@ -129,7 +135,9 @@ impl Client {
         let ticket = self.lane.rounds.confirm_for(Need::View, requests);
         let permit = ticket.permit_by(call.deadline()).await?;
         call.check_lease(permit.epoch)?;
-        self.admit_keys(keys)?;
+        if !self.admit_keys(keys)? {
+            Box::pin(self.await_share_of_keys(keys, call)).await?;
+        }
         permit.keys(&self.caller, keys)
     }
 
@@ -153,10 +161,9 @@ impl Client {
     }
 
     fn leased(&self, lease: u64, count: usize, unix_ms: u64) -> Result<Option<Keys<'_>>, Error> {
-        if lease == 0 {
+        if lease == 0 || !self.admit_keys(count)? {
             return Ok(None);
         }
-        self.admit_keys(count)?;
         let keys = self.gate().leased(&self.caller, lease, count, unix_ms);
         if !matches!(keys, Ok(Some(_))) {
             self.app.account.refund_keys(count);
@@ -164,7 +171,18 @@ impl Client {
         keys
     }
 
-    fn admit_keys(&self, count: usize) -> Result<(), Error> {
+    async fn await_share_of_keys(&self, count: usize, call: Call) -> Result<(), Error> {
+        while Step::current().began < call.arrived + SHARE_PATIENCE {
+            sleep(SHARE_PATIENCE / 16).await;
+            if self.admit_keys(count)? {
+                return Ok(());
+            }
+        }
+        let why = "this app has had its share of the keys that this node may give before its next news from the cluster; slow down, or try another node";
+        Err(Error::new(Code::Overloaded, why))
+    }
+
+    fn admit_keys(&self, count: usize) -> Result<bool, Error> {
         let (budget, now) = (self.gate().budget(), Step::current().began);
         self.app.account.spend_keys(count, budget, now)
     }
