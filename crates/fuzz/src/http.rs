@@ -1,13 +1,51 @@
 //! What a plain client controls: a request's head and body, and the URI in its certificate.
 
-use bytes::Bytes;
-use kedge_api::{self as api, Route, render};
+use bytes::{Bytes, BytesMut};
+use kedge_api::{
+    self as api, Route,
+    http1::{Head, Headers},
+    render,
+};
 use kedge_core::policy::{Access, UriMapping, UriScheme};
 use kedge_front::identity;
 
 use crate::texts;
 
-/// The input is `METHOD TARGET`, then one header a line. Splitting real requests is hyper's job.
+/// The input is what an HTTP/1.1 connection sends. It must mean the same however it is cut up.
+pub fn http_framing(input: &[u8]) {
+    assert_eq!(bodies(input, input.len().max(1)), bodies(input, 7));
+}
+
+pub fn framing_seeds() -> Vec<Vec<u8>> {
+    texts(&[
+        "POST /v1/derive HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}GET / HTTP/1.0\r\n\r\n",
+        "PUT /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2;a\r\nhi\r\n0\r\nA: b\r\n\r\n",
+    ])
+}
+
+/// Of the whole requests before the first error.
+fn bodies(wire: &[u8], part_bytes: usize) -> Vec<Vec<u8>> {
+    let (mut input, mut parts) = (BytesMut::new(), wire.chunks(part_bytes));
+    let mut next = || {
+        let mut framing = loop {
+            match Head::take(&mut input, Headers::OfAll).ok()? {
+                Some(head) => break head.body,
+                None => input.extend_from_slice(parts.next()?),
+            }
+        };
+        let mut body = Vec::new();
+        loop {
+            match framing.take(&mut input).ok()? {
+                Some(bytes) => body.extend(bytes),
+                None if framing.is_over() => return Some(body),
+                None => input.extend_from_slice(parts.next()?),
+            }
+        }
+    };
+    std::iter::from_fn(&mut next).collect()
+}
+
+/// The input is `METHOD TARGET`, then one header a line.
 pub fn http_head(input: &[u8]) {
     let mut lines = input.split(|&byte| byte == b'\n');
     let (method, target) = split_at_first(lines.next().unwrap_or_default(), b' ');

@@ -38,6 +38,7 @@ targets! {
     messages::frames from frame_seeds,
     registry::stranger from stranger_seeds,
     registry::registry_log from log_seeds,
+    http::http_framing from framing_seeds,
     http::http_head from head_seeds,
     http::http_body from body_seeds,
     http::client_uri from uri_seeds,

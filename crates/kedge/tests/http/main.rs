@@ -5,6 +5,7 @@ mod access;
 mod audit;
 #[path = "../common/mod.rs"]
 mod common;
+mod framing;
 mod load;
 mod openapi;
 mod plain;
