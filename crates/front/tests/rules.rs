@@ -119,6 +119,47 @@ fn a_nonce_in_the_hello_goes_to_the_registry_before_the_handshake_ends() {
 }
 
 #[test]
+fn a_renewal_waits_for_the_node_to_come_back() {
+    let mut port = Port::start();
+    port.script.pass(10 * script::SECOND);
+    assert_eq!(port.script.refusal(), Some(Refusal::NoRegistry));
+    let request = frames::Request::Lease {
+        nonce: Nonce([7; 16]),
+        roster: Some(Default::default()),
+    };
+    let (mut stream, mut bytes) = (port.connect(vec![frames::ALPN.into()]), Vec::new());
+    frames::encode(
+        &frames::RequestFrame {
+            id: 1,
+            epoch: 1,
+            request,
+        },
+        &mut bytes,
+    );
+    stream.write_all(&bytes).unwrap();
+    // The node would refuse a round at once.
+    assert!(
+        port.requests
+            .recv_timeout(Duration::from_millis(300))
+            .is_err()
+    );
+
+    // The first anchors may be from before the silence.
+    for _ in 0..4 {
+        port.script.commit();
+        port.script.confirm();
+    }
+    assert_eq!(port.script.refusal(), None);
+    assert!(matches!(
+        port.next_request(),
+        Request::Confirm {
+            nonces: Some(_),
+            ..
+        }
+    ));
+}
+
+#[test]
 fn a_watch_gets_no_heartbeat_without_a_new_confirm() {
     let mut port = Port::start();
     let mut events = port.watch();

@@ -40,7 +40,7 @@ pub struct Script {
     /// While it is set, the node's syncs wait here.
     pub held_syncs: Option<Vec<Job>>,
     pub outputs: Vec<Output>,
-    now: Duration,
+    pub now: Duration,
 }
 
 pub fn key(byte: u8) -> SecretKey {

@@ -47,6 +47,20 @@ fn a_write_is_forwarded_again_only_after_a_new_confirm() {
 }
 
 #[test]
+fn a_nodes_own_pause_is_not_held_against_the_sequencer() {
+    let mut script = Script::serving();
+    let suspects = |script: &Script| {
+        (script.sent()).any(|(_, message)| matches!(message, Message::Suspect { .. }))
+    };
+    request_write(&mut script);
+    script.now += SECOND;
+    script.pass(SECOND / 2);
+    assert!(!suspects(&script));
+    script.pass(SECOND);
+    assert!(suspects(&script));
+}
+
+#[test]
 fn a_result_waits_for_its_anchor_although_a_majority_has_stored_it() {
     let (mut script, block) = written();
     script.hear(script.process(OTHER), script.ack_of(OTHER, block.head()));
