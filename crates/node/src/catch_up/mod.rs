@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use blocks::Reading;
 use fetcher::Fetcher;
-use kedge_core::{crypto::UnsealKey, ids::IncarnationId, seats::Seats};
+use kedge_core::{crypto::UnsealKey, ids::IncarnationId, seats::Seats, view::SlotState};
 use kedge_store::{CopyRequest, Reader, UnpackJob, Unpacked};
 use peers::{Asked, Peers};
 use pieces::Pieces;
@@ -186,6 +186,9 @@ impl CatchUp {
             (ask, answer, ledger) => {
                 let pause = match answer {
                     Answer::Busy { retry_ms } => self.peers.on_busy(from, retry_ms, cx.now),
+                    _ if ask.budget() > 0 && is_joiner(&from, cx) => {
+                        self.peers.on_miss(from, cx.now)
+                    }
                     _ => self.peers.on_lack(from, cx.now),
                 };
                 self.give_up(ask, cx.now + pause, ledger);
@@ -239,4 +242,8 @@ impl CatchUp {
             _ => self.fetcher.ask_by(retry_at),
         }
     }
+}
+
+fn is_joiner(peer: &IncarnationId, cx: &Context) -> bool {
+    (cx.seat_of(peer)).is_some_and(|seat| cx.view.slots[&seat].state == SlotState::Joining)
 }

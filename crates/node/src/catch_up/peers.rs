@@ -153,6 +153,13 @@ impl Peers {
         pause
     }
 
+    /// A joiner lacks something, as was likely. Returns how long to pause.
+    pub fn on_miss(&mut self, peer: IncarnationId, now: Duration) -> Duration {
+        self.rest(peer, now + LACKS_FOR);
+        self.lacking.iter_mut().for_each(|it| it.1 = now + PAUSE);
+        Duration::ZERO
+    }
+
     /// Returns how long to pause.
     pub fn on_busy(&mut self, peer: IncarnationId, retry_ms: u16, now: Duration) -> Duration {
         let pause = MAX_PAUSE.min(Duration::from_millis(retry_ms.into()));
@@ -192,18 +199,23 @@ impl Peers {
 
     /// For a bulk question: the least busy of the best kind of peer. A member that stores new blocks
     /// in time comes first, and then one in this region. `None` while all of that kind are busy enough.
-    pub fn pick_for_bulk(&mut self, cx: &mut Context) -> Option<(Seat, IncarnationId)> {
+    /// `is_shared` lets this region's joiners count too.
+    pub fn pick_for_bulk(
+        &mut self,
+        is_shared: bool,
+        cx: &mut Context,
+    ) -> Option<(Seat, IncarnationId)> {
         let mut loads = BTreeMap::<_, usize>::new();
         for asked in self.asked() {
             *loads.entry(asked.peer).or_default() += asked.ask.budget();
         }
         let load = |id: &IncarnationId| loads.get(id).copied().unwrap_or(0);
-        let is_fit = |slot: &Slot, id: &IncarnationId| {
+        let is_fit = |slot: &Slot, id: &IncarnationId, is_far: bool| {
             let is_passed_over = self.resting.contains_key(id) || self.silent.contains_key(id);
-            slot.state == SlotState::Member && !is_passed_over
+            (slot.state == SlotState::Member || (is_shared && !is_far)) && !is_passed_over
         };
         let best = choose(cx, |seat, slot, id, is_far| {
-            is_fit(slot, id).then(|| (!self.prompt.contains(seat), is_far, load(id)))
+            is_fit(slot, id, is_far).then(|| (!self.prompt.contains(seat), is_far, load(id)))
         });
         if let Some((_, id)) = &best {
             return best.filter(|_| load(id) < PEER_WINDOW);

@@ -69,7 +69,7 @@ impl Pieces {
             && cx.due(self.resume_at)
             && let Some(request) = self.unsent.take().or_else(|| store.next_copy_request())
         {
-            let Some(peer) = peers.pick_for_bulk(cx) else {
+            let Some(peer) = peers.pick_for_bulk(request.is_for_spans(), cx) else {
                 self.unsent = Some(request);
                 return;
             };

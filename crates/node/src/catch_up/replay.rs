@@ -118,7 +118,7 @@ impl Replay {
         for (start, end) in covered.into_iter().chain([(self.last + 1, 0)]) {
             while first < start.min(self.last + 1) {
                 let may_ask = first == needed || peers.has_room(self.arrived.len() * RUN_BYTES);
-                let Some(peer) = may_ask.then(|| peers.pick_for_bulk(cx)).flatten() else {
+                let Some(peer) = may_ask.then(|| peers.pick_for_bulk(false, cx)).flatten() else {
                     return;
                 };
                 let last = start.min(first + self.stride) - 1;

@@ -43,7 +43,7 @@ impl Source {
     pub fn on_ask(
         &mut self,
         (asker, id): (IncarnationId, u64),
-        ask: Ask,
+        mut ask: Ask,
         ledger: Option<&Ledger>,
         rounds: &mut Rounds,
         cx: &mut Context,
@@ -55,7 +55,7 @@ impl Source {
             false => (&mut self.small, MAX_SMALL),
         };
         // A refusal gives nothing away, so it need not wait for a confirm.
-        if surely_lacks(&ask, ledger) {
+        if surely_lacks(&mut ask, ledger) {
             return question.answer(Answer::Lacking, cx);
         }
         if queue.len() >= limit {
@@ -112,9 +112,14 @@ impl Source {
                 (Ask::Run { first, last }, Some(ledger)) => {
                     Ok(Lookup::Run(ledger.store.run(first, last, RUN_BYTES)))
                 }
-                (Ask::Piece { height, request }, Some(ledger))
-                    if ledger.height() >= Some(height) =>
-                {
+                (
+                    Ask::Piece {
+                        height,
+                        mut request,
+                    },
+                    Some(ledger),
+                ) if ledger.height() >= Some(height) => {
+                    ledger.store.can_serve(&mut request);
                     Ok(Lookup::Piece(ledger.store.reader(), request))
                 }
                 _ => Err(None),
@@ -152,8 +157,8 @@ impl Question {
     }
 }
 
-/// Whether no confirm would change the answer, because this node is far behind itself.
-fn surely_lacks(ask: &Ask, ledger: Option<&Ledger>) -> bool {
+/// Whether no confirm would change the answer, because this node is far behind or copying itself.
+fn surely_lacks(ask: &mut Ask, ledger: Option<&Ledger>) -> bool {
     let Some(ledger) = ledger else {
         return !matches!(ask, Ask::Secret { .. });
     };
@@ -164,6 +169,8 @@ fn surely_lacks(ask: &Ask, ledger: Option<&Ledger>) -> bool {
             ledger.tip().height <= tip.height && ledger.highest_anchored() > Some(own + SHORT_GAP)
         }
         Ask::Run { first, .. } => *first > own + SHORT_GAP,
-        Ask::Piece { height, .. } => *height > own + SHORT_GAP,
+        Ask::Piece { height, request } => {
+            *height > own + SHORT_GAP || !ledger.store.can_serve(request)
+        }
     }
 }

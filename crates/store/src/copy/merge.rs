@@ -13,7 +13,7 @@ use crate::{
     Store,
     file::{DataFile, Kind},
     frame::{self, Change, Frame},
-    index::{PackedKey, Summary, pack},
+    index::{END, PackedKey, Summary, pack},
 };
 
 /// A range is copied whole if the source has this many times our records there.
@@ -64,7 +64,7 @@ impl Store {
                 self.copy.outstanding.remove(&id);
                 self.merge_values(values);
             }
-            (wanted, _) => self.copy_failed(CopyRequest { id, wanted }),
+            (wanted, _) => self.copy_failed(CopyRequest::new(id, wanted)),
         }
         is_written
     }
@@ -150,6 +150,9 @@ impl Store {
         let leaves = state.index.save_range((&start, &end));
         drop(state);
         let rest = question.rest(end.clone(), new.keys.len());
+        if let Some(comparison) = &mut self.copy.comparison {
+            comparison.note_copied(start.clone(), end.clone());
+        }
         (self.log).append(&Frame::Spliced { start, end, leaves }, [].into_iter());
         self.copy.copied_bytes += new.bytes;
         self.copy.is_resting = false;
@@ -184,6 +187,11 @@ impl Store {
         let comparison = self.copy.comparison.as_mut()?;
         comparison.total = comparison.total.max(total);
         differing.reverse();
+        // Joiners begin at different keys, so that each soon has something for the others.
+        if self.copy.may_span && question.start.is_empty() && question.end == END {
+            let turn = self.copy.next_id.checked_rem(differing.len() as u64);
+            differing.rotate_left(turn.unwrap_or(0) as usize);
+        }
         Some(differing)
     }
 

@@ -15,6 +15,24 @@ use crate::index::{PackedKey, Summary};
 pub struct CopyRequest {
     pub(super) id: u64,
     pub(super) wanted: Wanted,
+    /// Set at a source that is still copying, and has these ranges already.
+    #[serde(skip)]
+    pub(super) is_covered: bool,
+}
+
+impl CopyRequest {
+    pub(super) fn new(id: u64, wanted: Wanted) -> Self {
+        Self {
+            id,
+            wanted,
+            is_covered: false,
+        }
+    }
+
+    /// Whether it is only for whole ranges, which a peer that is still copying may have too.
+    pub fn is_for_spans(&self) -> bool {
+        matches!(&self.wanted, Wanted::Ranges(all) if all.iter().all(|it| it.above == Some(0)))
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -71,6 +71,19 @@ struct Comparison {
     /// The first pass asks only for what is newer than this version. That leaves deletes for the second.
     above: Option<u64>,
     has_begun: bool,
+    /// The ranges that spans have brought, as start and end. No two touch.
+    copied: BTreeMap<PackedKey, PackedKey>,
+}
+
+impl Comparison {
+    fn note_copied(&mut self, mut start: PackedKey, end: PackedKey) {
+        let end = self.copied.remove(&end).unwrap_or(end);
+        let mut below = self.copied.range(..start.clone());
+        if let Some((earlier, _)) = below.next_back().filter(|(_, end)| **end == start) {
+            start.clone_from(earlier);
+        }
+        self.copied.insert(start, end);
+    }
 }
 
 impl Copy {
@@ -130,7 +143,25 @@ impl Store {
         let id = self.copy.next_id;
         self.copy.next_id = id.wrapping_add(1);
         self.copy.outstanding.insert(id, count);
-        Some(CopyRequest { id, wanted })
+        Some(CopyRequest::new(id, wanted))
+    }
+
+    /// Whether it can answer a peer. Call it just before [`Reader::serve_copy`](crate::Reader::serve_copy).
+    pub fn can_serve(&self, request: &mut CopyRequest) -> bool {
+        let (Some(comparison), Wanted::Ranges(questions)) =
+            (&self.copy.comparison, &request.wanted)
+        else {
+            return true;
+        };
+        // † Elsewhere it lacks records, and the asker would drop its own for that.
+        let covers = |question: &Question| {
+            let mut below = comparison.copied.range(..=question.start.clone());
+            below
+                .next_back()
+                .is_some_and(|(_, end)| *end >= question.end)
+        };
+        request.is_covered = request.is_for_spans() && questions.iter().all(covers);
+        request.is_covered
     }
 
     pub fn copy_failed(&mut self, request: CopyRequest) {
@@ -177,6 +208,7 @@ impl Store {
                 total: 0,
                 above: (since > 0 && is_far).then_some(since),
                 has_begun: false,
+                copied: BTreeMap::new(),
             });
         }
     }

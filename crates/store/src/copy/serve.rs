@@ -29,14 +29,18 @@ pub fn serve(shared: &Shared, request: &CopyRequest) -> Result<CopyReply, ReadEr
     };
     match &request.wanted {
         Wanted::Ranges(questions) => {
+            let readable =
+                || Some(shared.state.read()).filter(|it| request.is_covered || it.is_verified());
             let answer = |question: &Question| match question.above {
                 _ if question.start >= question.end || room.is_used_up() => None,
-                Some(above) => span::read(shared, question, above, &mut room).map(Answer::Span),
+                Some(above) => {
+                    span::read(shared, &readable, question, above, &mut room).map(Answer::Span)
+                }
                 None => answer(shared, question, &mut room),
             };
             let answers = questions.iter().map_while(answer).collect();
             // Blocks may have come in between. The asker will have applied them, and skips their keys.
-            let state = verified(shared).ok_or(ReadError::Incomplete)?;
+            let state = readable().ok_or(ReadError::Incomplete)?;
             Ok(reply(&state, Given::Ranges(answers)))
         }
         Wanted::Values(wanted) => {
@@ -48,10 +52,6 @@ pub fn serve(shared: &Shared, request: &CopyRequest) -> Result<CopyReply, ReadEr
             Ok(reply(&shared.state.read(), Given::Values(values)))
         }
     }
-}
-
-pub(super) fn verified(shared: &Shared) -> Option<RwLockReadGuard<'_, State>> {
-    Some(shared.state.read()).filter(|state| state.is_verified())
 }
 
 /// Cuts a range into parts, or leaves it as one. No block waits for more than one stride of the walk.
@@ -117,4 +117,8 @@ impl Shared {
         drop(state);
         self.read(key, &located)
     }
+}
+
+fn verified(shared: &Shared) -> Option<RwLockReadGuard<'_, State>> {
+    Some(shared.state.read()).filter(|state| state.is_verified())
 }

@@ -1,14 +1,15 @@
 //! The source's side of a [`Span`]: a range's records and their values, in one reply.
 
 use kedge_core::{log::Record, wire};
+use parking_lot::RwLockReadGuard;
 
 use super::{
     messages::{Question, Span},
-    serve::{RECORD_BYTES, verified},
+    serve::RECORD_BYTES,
 };
 use crate::{
     index::{Slot, pack},
-    state::Shared,
+    state::{Shared, State},
     tuning::Room,
 };
 
@@ -23,8 +24,10 @@ struct Wanted {
     offset: usize,
 }
 
-pub(super) fn read(
+/// `readable` locks the state, if its records may be given out.
+pub(super) fn read<'a>(
     shared: &Shared,
+    readable: &impl Fn() -> Option<RwLockReadGuard<'a, State>>,
     question: &Question,
     above: u64,
     room: &mut Room,
@@ -33,7 +36,7 @@ pub(super) fn read(
     let mut next = question.start.clone();
     while next < question.end && !room.is_used_up() {
         let (from, mut visited) = (std::mem::replace(&mut next, question.end.clone()), 0);
-        verified(shared)?.index.scan(&from, |key, entry| {
+        readable()?.index.scan(&from, |key, entry| {
             if key >= question.end.as_slice() {
                 return false;
             }

@@ -111,3 +111,28 @@ fn a_full_disk_takes_no_span_and_keeps_none_in_memory() {
     node.crash();
     node.assert_holds(&truth);
 }
+
+#[test]
+fn a_node_that_is_still_copying_serves_the_ranges_that_it_has_and_no_others() {
+    let truth = history(4000, 1);
+    let (source, mut half, mut node) = (Node::with(1, &truth), joiner(&truth), joiner(&truth));
+    while half.store.stats().secrets < 2000 {
+        let request = half.store.next_copy_request().unwrap();
+        (half.store).merge(request.clone(), source.answer(&request).unwrap().0);
+    }
+    let mut served = [0, 0];
+    while !node.store.is_whole() {
+        let mut request = node.store.next_copy_request().unwrap();
+        let is_shared = request.is_for_spans() && half.store.can_serve(&mut request);
+        let peer = if is_shared { &half } else { &source };
+        let reply = peer.store.reader().serve_copy(&request).unwrap();
+        served[usize::from(is_shared)] += usize::from(request.is_for_spans());
+        node.store.merge(request, reply);
+        assert!(
+            served[1] < 100,
+            "it took wrong ranges, and went round again"
+        );
+    }
+    assert!(served[1] > served[0] / 2, "{served:?}");
+    node.assert_holds(&truth);
+}
