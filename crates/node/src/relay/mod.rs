@@ -282,7 +282,8 @@ impl Relay {
             let groups = AckGroup::of(&acks);
             cx.send_to(&parent, Message::Acks { term, groups });
         }
-        if foster.is_some() && !acks.is_empty() {
+        // A foster that is also the parent has them already.
+        if foster.is_some() && foster != self.parent && !acks.is_empty() {
             self.fostered.insert(0, acks);
         }
         for (hops, acks) in std::mem::take(&mut self.fostered) {
