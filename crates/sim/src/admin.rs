@@ -20,6 +20,7 @@ use crate::{
 const RETRY: Duration = Duration::from_millis(250);
 /// An interrupted change of term can look just like one after a rollback, even with every member back.
 const FORK_DOUBT: &str = "may lack acknowledged writes of term";
+const SILENT_DOUBT: &str = "writes that only silent members have";
 /// Longer than any fault during a recovery, so that no member is silent by then.
 const DOUBT_FOR: Duration = Duration::from_secs(10);
 
@@ -125,6 +126,8 @@ impl World {
 
     pub(crate) fn on_admin_reply(&mut self, bytes: &[u8]) -> Checked {
         let Reply { id, answer } = wire::decode(bytes).expect("a replica encoded it");
+        let has_revoked_member = (self.oracle.view())
+            .is_some_and(|view| view.slots.values().any(|slot| view.is_banned(slot)));
         let place = &mut self.admin.errands[id as usize];
         let Some(errand) = place else { return Ok(()) };
         match (answer, &mut errand.action) {
@@ -187,6 +190,16 @@ impl World {
             {
                 tracing::info!("the admin overrules a doubt: {why}");
                 self.admin.doubts_overruled += 1;
+                (recover.accept_loss, errand.order) = (true, None);
+            }
+            // A revoked member counts, and stays silent. The invariants still allow no loss.
+            (Answer::Pending(why), Action::Recover(recover))
+                if why.contains(SILENT_DOUBT)
+                    && has_revoked_member
+                    && !recover.accept_loss
+                    && self.now >= *errand.doubted_since.get_or_insert(self.now) + DOUBT_FOR =>
+            {
+                tracing::info!("the admin does without a revoked member: {why}");
                 (recover.accept_loss, errand.order) = (true, None);
             }
             (Answer::WouldLose(loss), Action::Recover(recover)) => {
