@@ -16,16 +16,23 @@ pub(crate) struct Graph {
     /// Each stuck node's last report, and when it came.
     stuck: BTreeMap<Seat, (Links, Duration)>,
     majority: Option<Seats>,
+    /// When each seat last reported.
+    stuck_at: BTreeMap<Seat, Duration>,
 }
 
 impl Graph {
     pub fn record(&mut self, seat: Seat, links: Links, now: Duration) {
         self.stuck.insert(seat, (links, now));
+        self.stuck_at.insert(seat, now);
     }
 
     /// Whether the node has lately said that the log does not move for it.
     pub fn is_stuck(&self, seat: Seat) -> bool {
         self.stuck.contains_key(&seat)
+    }
+
+    pub fn stuck_at(&self, seat: Seat) -> Option<Duration> {
+        self.stuck_at.get(&seat).copied()
     }
 
     /// The stuck nodes that reach each other, directly or not, if they could anchor a block.

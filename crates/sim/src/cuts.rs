@@ -270,7 +270,15 @@ fn writes_outlast_the_loss_of_the_leaders_region() -> Checked {
         let (inside, outside): (Vec<_>, Vec<_>) =
             (0..world.machines.len()).partition(|&it| world.machines[it].region == home);
         world.sever(&inside, &outside);
-        let waits = world.keep_asking(&world.sides(home).1, 3 * SECOND, true)?;
+        let waits = world.keep_asking(&world.sides(home).1, 3 * SECOND / 2, true)?;
+        for node in world.sides(home).0 {
+            let refusal = world.processes[world.machines[node].running[0]].refusal();
+            assert!(
+                refusal.is_some() && world.derives(node),
+                "it should send readers elsewhere"
+            );
+        }
+        world.keep_asking(&world.sides(home).1, SECOND, true)?;
         let after = world.keep_asking(&world.sides(home).1, SECOND, true)?;
         println!("seed {seed}: {waits:?}, then {after:?}");
         require!(

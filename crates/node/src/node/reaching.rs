@@ -8,6 +8,7 @@ use kedge_core::{
     ids::IncarnationId,
     seats::Seats,
     session::{Links, Reach, ToRegistry},
+    view::Slot,
 };
 
 use super::Node;
@@ -19,6 +20,8 @@ const EAGER_FOR: Duration = Duration::from_secs(2);
 const PERIOD: Duration = Duration::from_millis(300);
 /// Without trouble, pings only keep the links open.
 const CALM_PERIOD: Duration = Duration::from_secs(20);
+/// Time for a far contact to answer over a new link, and for the registry to find a majority.
+const APART_AFTER: Duration = Duration::from_millis(800);
 /// The registry joins links that are up to this old.
 const REACH_LAG: Duration = Duration::from_secs(2);
 /// A peer tells of no anchor older than this.
@@ -98,6 +101,26 @@ impl Node {
         for peer in peers.into_iter().chain(foster) {
             self.ping(peer);
         }
+    }
+
+    /// Whether this node's region seems cut off. Reads and writes would wait in vain then, and a
+    /// client that is told so goes elsewhere at once.
+    pub(super) fn is_apart(&self) -> bool {
+        let (now, reaching) = (self.cx.now, &self.reaching);
+        let since = reaching
+            .troubled_since
+            .filter(|&since| now >= since + APART_AFTER);
+        let Some(since) =
+            since.filter(|_| reaching.is_stuck(now) && reaching.majority(now).is_none())
+        else {
+            return false;
+        };
+        let is_far = |slot: &Slot| slot.region != self.cx.region;
+        let (slots, answered) = (
+            &self.cx.view.slots,
+            self.relay.contacts.answered(since, &self.cx),
+        );
+        slots.values().any(|it| is_far(it)) && !answered.iter().any(|it| is_far(&slots[&it]))
     }
 
     /// † A node that would not acknowledge, or whose disk may yet show the registry to be behind,

@@ -154,7 +154,8 @@ impl Node {
             return (Some(refusal.clone()), Some(refusal));
         }
         let (data, company) = (self.check_data().err(), self.check_company().err());
-        let to_read = data.or(company.clone());
+        let apart = self.is_apart().then_some(Refusal::NoMajority);
+        let to_read = data.or(company.clone()).or(apart);
         let start = Some((self.cx.view.era, self.knowledge.first_height));
         if to_read.is_none() {
             self.published.read_from = start;

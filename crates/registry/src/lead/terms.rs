@@ -118,8 +118,14 @@ impl Terms {
         }
         let next = self.choose(cx);
         let is_gain = |(_, next): (_, &Seated)| {
+            // One that has just come back may have much to catch up on.
+            let is_settled = (cx.census.graph.stuck_at(next.seat))
+                .is_none_or(|at| cx.since(at) >= MOVE_AFTER)
+                && next
+                    .live_report(cx.now)
+                    .is_some_and(|it| it.refusal.is_none());
             next.slot.region == cx.me.region
-                && !cx.census.graph.is_stuck(next.seat)
+                && is_settled
                 && !self.failed_at.contains_key(&next.slot.node)
         };
         match reason {
@@ -156,8 +162,10 @@ impl Terms {
             return None;
         }
         let members = state.count(|slot| slot.state == SlotState::Member);
+        // Those that the tree does not reach would stall under any sequencer.
         let reports = census
             .members()
+            .filter(|(_, it)| !census.graph.is_stuck(it.seat))
             .filter_map(|(_, it)| it.live_report(cx.now));
         let stalls = reports.filter(|it| it.stalled_term == Some(self.term));
         let is_stalled = 3 * stalls.count() >= members;
