@@ -107,3 +107,30 @@ impl Cast {
 pub fn host(site: &Site) -> &str {
     host_of(&site.address).unwrap_or(&site.address)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WORKLOAD: &str = "name = 't'\nnodes = 2\nregistries = 1\nregions = ['a', 'b']\napps = 1\nclients = 1\n[[phase]]\nseconds = 1";
+    const HOSTS: &str = "check a c:1\nload b l\nauthority a r:9\nauthority b n1:9\nregistry a r:1\n\
+        node b n1:1\nnode a n0:1\nnode a n2:1\nnode b unused:1\n";
+
+    #[test]
+    fn servers_take_the_regions_in_turn_and_a_list_that_falls_short_says_how() {
+        let workload = Workload::parse(WORKLOAD).unwrap();
+        let cast = Cast::new(HOSTS, &workload, 1).unwrap();
+        assert!(cast.sites.nodes.iter().map(host).eq(["n0", "n1", "n2"]));
+        assert!(!cast.machines().contains("unused"));
+        for (right, wrong, said) in [
+            ("node a n2:1", "", "another node in a"),
+            ("check a c:1", "check a r:5", "no fault cuts off"),
+            ("load b l", "load mars l", "mars"),
+            ("load b l", "load b l\nload a l", "two load lines"),
+            ("load b l", "lode b l", "line 2"),
+        ] {
+            let error = Cast::new(&HOSTS.replace(right, wrong), &workload, 1).err();
+            assert!(format!("{error:?}").contains(said), "{error:?}");
+        }
+    }
+}
