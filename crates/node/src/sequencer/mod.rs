@@ -152,7 +152,9 @@ impl Sequencer {
             .flight
             .pop_front_if(|block| block.head().height <= landed)
         {
-            self.window.on_landed(block.bytes().len(), cx.now);
+            let is_striped = self.is_striped(cx);
+            self.window
+                .on_landed(block.bytes().len(), is_striped, cx.now);
             self.stirred_at = cx.now;
         }
         self.tally.review(landed, cx.now);

@@ -5,8 +5,10 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-/// Enough for 200 MB/s across regions.
-pub(crate) const MAX_FLIGHT_BYTES: usize = 32 << 20;
+/// Enough for 120 MB/s at the waits of a heavy load across regions.
+pub(crate) const MAX_FLIGHT_BYTES: usize = 48 << 20;
+/// What one link's queue holds.
+const MAX_UNSTRIPED_BYTES: usize = 32 << 20;
 /// A wait can also be long for distance and cold links. This still carries 1,000 writes a second then.
 const MIN_BYTES: usize = 1 << 20;
 /// A term's first window holds the backlog of the pause before it.
@@ -70,16 +72,24 @@ impl Window {
         }
     }
 
-    pub fn on_landed(&mut self, bytes: usize, now: Duration) {
+    pub fn on_landed(&mut self, bytes: usize, is_striped: bool, now: Duration) {
+        let most = if is_striped {
+            MAX_FLIGHT_BYTES
+        } else {
+            MAX_UNSTRIPED_BYTES
+        };
         let sent_at = self.sent_at.pop_front().unwrap_or(now);
         if now < sent_at + TARGET_WAIT {
             // Only a window that is in use has shown what the cluster can take.
             self.size = (self.size + bytes)
                 .min(self.size.max(2 * self.used))
-                .min(MAX_FLIGHT_BYTES);
+                .min(most);
             self.block_bytes += bytes / 4;
         } else if sent_at >= self.shrunk_at {
-            (self.size, self.shrunk_at) = ((self.size / 2).max(MIN_BYTES), now);
+            // Under a heavy load some relay is always a little late. Halving for that would halve the rate.
+            let is_mild = is_striped && now < sent_at + 2 * TARGET_WAIT;
+            let cut = self.size / if is_mild { 8 } else { 2 };
+            (self.size, self.shrunk_at) = ((self.size - cut).max(MIN_BYTES), now);
         }
         self.block_bytes = self.block_bytes.min(self.size / 4).min(MAX_BLOCK_BYTES);
         self.used -= bytes;
