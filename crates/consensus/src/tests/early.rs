@@ -64,6 +64,8 @@ fn followers_apply_no_more_than_was_offered() {
         world.hosts[host].sync_time = ms(50);
         world.weather.cuts.push((host, leader));
     }
+    // So that this follower hears of those acks before it may act on any.
+    world.hold(|_, to, body| to == 0 && matches!(body, Body::Offer(_)));
     for _ in 0..2 {
         world.propose(leader, 1, 0);
         world.run(ms(5));
@@ -71,6 +73,8 @@ fn followers_apply_no_more_than_was_offered() {
     world.hosts[leader].sync_time = ms(5000);
     world.propose(leader, 1, 0);
     world.run(ms(300));
+    world.release();
+    world.run(ms(1));
     assert_eq!(length(&mut world, 0), before + 2);
 }
 
@@ -84,6 +88,7 @@ fn an_ack_to_an_earlier_leader_commits_nothing() {
             seen.set(if to == 1 { message.to } else { seen.get() });
             true
         }
+        Body::Offer(_) => to != 0,
         _ => false,
     });
     world.propose(leader, 1, 0);
