@@ -42,6 +42,15 @@ impl<T: Serialize + DeserializeOwned> KeptFile<T> {
         }
     }
 
+    /// Looks again, if it has found nothing and these are more keys. Returns whether it found it now.
+    pub fn try_keys(&mut self, keys: &[SecretKey]) -> bool {
+        if self.value.is_some() || self.changed || self.running || keys.len() <= self.keys.len() {
+            return false;
+        }
+        *self = Self::open(self.name, &self.disk, keys);
+        self.value.is_some()
+    }
+
     pub fn get(&self) -> Option<&T> {
         self.value.as_ref()
     }

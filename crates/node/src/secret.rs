@@ -59,6 +59,13 @@ impl Secret {
         }
     }
 
+    /// † A registry that was rolled back gives out too few keys, and a good disk must not pass for an empty one.
+    pub fn try_keys(&mut self, keys: &[SecretKey]) {
+        if self.file.try_keys(keys) {
+            self.settled = None;
+        }
+    }
+
     /// Proof of the anchored secret, or why there is none.
     pub fn deriver(&self, state: &SecretState) -> Result<&Deriver, Refusal> {
         self.deriver.as_ref().ok_or_else(|| match self.file.get() {

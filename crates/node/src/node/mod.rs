@@ -332,6 +332,7 @@ impl Node {
         let secret = self
             .secret
             .get_or_insert_with(|| Secret::open(&self.setup.disk, keys));
+        secret.try_keys(keys);
         secret.advance(newest, &self.replicas, &mut self.cx);
         let is_due = match &self.opening {
             Opening::NotYet => true,

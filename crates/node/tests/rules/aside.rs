@@ -3,6 +3,7 @@
 use kedge_core::{
     ids::Hash,
     log::{Block, Digest, Header},
+    session::{Admission, ToNode},
     status::Refusal,
     view::{Change, SecretState},
 };
@@ -86,4 +87,26 @@ fn a_view_with_another_secret_is_refused_in_any_era_and_replaces_nothing() {
         first
     );
     assert_eq!(script.fence().view.unwrap().view.secret, first);
+}
+
+#[test]
+fn a_disk_that_needs_newer_keys_than_a_restored_registry_gave_is_read_once_they_come() {
+    let mut script = Script::serving();
+    let admit = |script: &mut Script| {
+        let (node_keys, certificate) = (vec![key(6), key(7)], Vec::new());
+        script.tell(ToNode::Admitted(Admission {
+            node_keys,
+            certificate,
+        }));
+    };
+    admit(&mut script);
+    script.commit();
+    script.pass(6 * SECOND);
+    script.reboot();
+    assert_eq!(script.fence().disk.unwrap().tip, None);
+    admit(&mut script);
+    assert_eq!(
+        script.fence().disk.unwrap().tip,
+        Some(script.header.clone())
+    );
 }

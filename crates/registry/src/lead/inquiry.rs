@@ -316,11 +316,13 @@ impl Inquiry {
 
     /// † A node gets the keys to its disk only after the adoption, and may take long to read it.
     fn require_disks(&self, cx: &Context) -> Result<(), String> {
-        let is_expected = |(node, it): &(&NodeId, &Witness)| {
+        let view = &cx.state().view;
+        // A revoked node gets no keys, and must not be able to hold a recovery up.
+        let gets_keys =
+            |node| (view.seat_of_node(node)).is_some_and(|it| !view.is_banned(&view.slots[&it]));
+        let is_expected = |&(node, it): &(_, &Witness)| {
             let has_shown = it.disk.is_some() && cx.census.seated.contains_key(&it.id);
-            !has_shown
-                && cx.since(it.heard_at) < SETTLE
-                && cx.state().view.seat_of_node(node).is_some()
+            !has_shown && cx.since(it.heard_at) < SETTLE && gets_keys(node)
         };
         match self.witnesses.iter().find(is_expected) {
             Some((node, _)) if cx.state().takes_reboots() => Err(format!(
@@ -378,9 +380,11 @@ impl Inquiry {
         answered: impl Fn(&Witness) -> bool,
         vouches: impl Fn(&Witness) -> bool,
     ) -> Result<(), String> {
+        // From format 2 a revoked member keeps its slot, since it may hold what the others lack.
         let banned = &self.revoked.policy.banned_platforms;
-        let members = (view.slots.values())
-            .filter(|slot| slot.state == SlotState::Member && !banned.contains(&slot.node));
+        let is_gone = |slot: &Slot| view.format < Format::V2 && banned.contains(&slot.node);
+        let members =
+            (view.slots.values()).filter(|it| it.state == SlotState::Member && !is_gone(it));
         let members: Vec<_> = members.map(|slot| self.witnesses.get(&slot.node)).collect();
         let vouching = members.iter().flatten().filter(|it| vouches(it)).count();
         let (count, needed) = (members.len(), members.len() / 2 + 1);

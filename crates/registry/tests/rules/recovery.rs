@@ -482,3 +482,14 @@ fn a_first_log_makes_a_second_secret_only_if_nothing_remembers_and_no_recovery_k
         }
     }
 }
+
+#[test]
+fn a_revoked_member_counts_as_one_that_has_not_answered() {
+    let mut world = World::serving(3);
+    world.must(Action::Revoke(Revocation::Node(world.nodes[0].id())));
+    world.script(0..3, |it| it.anchors = false);
+    world.run(1000);
+    world.nodes[1].tip = None;
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "1 of 3 members have shown their data");
+}
