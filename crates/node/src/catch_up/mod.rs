@@ -31,7 +31,7 @@ use source::Source;
 use crate::{
     context::Context,
     ledger::Ledger,
-    message::{Answer, Ask},
+    message::{Answer, Ask, Message},
     rounds::Rounds,
     secret::Secret,
 };
@@ -124,6 +124,11 @@ impl CatchUp {
         rounds: &mut Rounds,
         cx: &mut Context,
     ) {
+        let is_swamped = self.pieces.is_backlogged() && !cx.is_member();
+        if is_swamped && ask.budget() > 0 {
+            let ((asker, id), answer) = (from, Answer::Lacking);
+            return cx.send_to(&asker, Message::Answer { id, answer });
+        }
         self.source.on_ask(from, ask, ledger, rounds, cx);
     }
 

@@ -19,6 +19,8 @@ use crate::{
 /// Each fills a segment of its own.
 const MAX_UNPACKING: usize = 6;
 
+const BACKLOG: usize = 2;
+
 #[derive(Default)]
 pub(super) struct Pieces {
     /// Newer than the applied state, so they wait for its blocks.
@@ -34,6 +36,11 @@ impl Pieces {
     pub fn reset(&mut self, ledger: &mut Ledger) {
         let early = self.early.drain(..).map(|(request, _)| request);
         (early.chain(self.unsent.take())).for_each(|request| ledger.store.copy_failed(request));
+    }
+
+    /// Whether its own copy is short of cores or disk, rather than of answers.
+    pub fn is_backlogged(&self) -> bool {
+        self.unpacking >= BACKLOG
     }
 
     pub fn on_piece(&mut self, request: CopyRequest, reply: CopyReply, ledger: &mut Ledger) {

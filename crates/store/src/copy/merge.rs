@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     Store,
-    file::{DataFile, Kind},
+    file::{DataFile, FlushError, Kind},
     frame::{self, Change, Frame},
     index::{END, PackedKey, Summary, pack},
 };
@@ -45,9 +45,10 @@ impl Store {
             segment,
             content,
         } = unpacked;
-        let is_written = !matches!(content, Content::DiskFailed);
+        let is_written = !matches!(content, Content::DiskFailed(_));
+        let is_lost = matches!(content, Content::DiskFailed(FlushError::Lost));
         if let Some(segment) = segment {
-            self.take_back_segment(segment, is_written);
+            self.take_back_segment(segment, !is_lost);
         }
         if !self.copy.outstanding.contains_key(&request.id) {
             return is_written;
@@ -89,11 +90,10 @@ impl Store {
 
     fn take_back_segment(&mut self, segment: Arc<DataFile>, is_sound: bool) {
         self.copy.lent.remove(&segment.id);
-        let has_room = segment.size() < self.shared.tuning.segment_bytes;
+        let has_room = segment.durable() < self.shared.tuning.segment_bytes;
         if is_sound && has_room && self.copy.comparison.is_some() {
             self.copy.spare.push(segment);
         } else if segment.durable() == 0 {
-            // Or each try on a full disk would keep its bytes in memory.
             self.shared.state.write().segments.remove(&segment.id);
         }
     }

@@ -14,7 +14,7 @@ use super::{
     recent::fingerprint,
 };
 use crate::{
-    file::DataFile,
+    file::{DataFile, FlushError},
     frame::Frame,
     index::{Entry, PackedKey, Place, SavedLeaf, Summary, build_leaves, pack},
     state::Shared,
@@ -43,7 +43,7 @@ pub(super) enum Content {
     Ranges(Vec<Part>),
     Values(Values),
     Useless,
-    DiskFailed,
+    DiskFailed(FlushError),
 }
 
 /// Each has passed its check.
@@ -85,6 +85,10 @@ impl UnpackJob {
     }
 
     fn content(&self) -> Content {
+        // What an earlier job could not write goes first, so that a full disk piles up nothing in memory.
+        if let Err(error) = self.flush() {
+            return Content::DiskFailed(error);
+        }
         let content = match (&self.request.wanted, &self.reply.given) {
             (Wanted::Ranges(questions), Given::Ranges(answers))
                 if self.reply.id == self.request.id =>
@@ -109,11 +113,12 @@ impl UnpackJob {
             _ => Content::Useless,
         };
         // † The index will name these places, and a sync of the log vouches for all that the index names.
+        self.flush().map_or_else(Content::DiskFailed, |()| content)
+    }
+
+    fn flush(&self) -> Result<(), FlushError> {
         let flush = |it: &Arc<DataFile>| it.flush(&*self.shared.disk, &it.name, it.size());
-        match self.segment.as_ref().map_or(Ok(()), flush) {
-            Ok(()) => content,
-            Err(_) => Content::DiskFailed,
-        }
+        self.segment.as_ref().map_or(Ok(()), flush)
     }
 
     /// † The digest covers only records, so a value counts only if it has the hash in its record.
