@@ -52,6 +52,27 @@ root alone goes abroad. `kedge-sim catch-up region`, with 1 Gbit/s for each mach
 Each hop costs a confirm, each parent sends everything twice, and a dead parent stalls its subtree for 2 s. It wins only on a thin
 path. So each node fetches for itself, and a region's return costs about 2 GB between regions.
 
+## On 60 machines
+Harborline's size, load and round trips, on virtual machines with 3 cores, one run each. Commit 9a6af5c has all of the above.
+
+| | Before | Then | Target |
+|---|---|---|---|
+| A region returns after 90 s | 80 s | 3.9 to 4.9 s | 5 s |
+| One node restarts 130,000 writes back | 15 s | 2.96 s, of which 1.1 s is opening its store | 3 s |
+| 34 nodes restart 300,000 writes back: the pause in writes | About 60 s | 4.5 s. The last of them served after 9.9 s | 8 s |
+| One node is wiped | 48 s | 25.7 s | 1.3 times plain TCP |
+| 140 nodes join: first, median and last | 80 s for the last | 29, 33 and 55 s, with no late request in 12 million | The same |
+
+Plain TCP of 7 GB to the joiners' disks, without load, took 22.4 s at best. A quarter were done in 30 s, and 65 of 141 not in 97 s,
+so it gives only a floor. The wiped node used 2.6 of its 3 cores, two thirds of that in the kernel. The last joiner had 2 cores and used both
+throughout. So the bottleneck is now the receiver's CPU.
+
+## Joiners as sources
+Joiners all went through the keys in the same order, so none ever had what another lacked. Now each begins at a part of its own, and
+asks its region's joiners as readily as its members; one that lacks the range says so at once. In `kedge-sim join 12 28 --secrets 100000`,
+where the sources' links are the limit, all serve after 3.6 s in place of 4.7 s, of which 2.4 s go on admission. A joiner whose
+own replies queue up refuses, so that the slowest are not slowed further.
+
 ## What went wrong on the way
 - The ledger remembered 256 anchored heads and dropped the lowest, which are just the ones that a replay reaches next.
 - I first preferred prompt peers for every question. In a partial cut those are the ones out of reach, and the pause in

@@ -114,3 +114,8 @@ cost of a few dozen system calls. The node always links, and unlinks on proof: t
 The same fault was in the state copy. It breaks up the old state as soon as a peer offers a newer one. If that peer is the last
 current node and dies, no whole state is left anywhere, and a loss of minutes becomes the loss of everything. `remove` and `leave`
 delete nothing, and end only in an anchor that the remaining members have stored, so they needed no change.
+
+## What the simulator's mistaken admins then found
+- A registry that was restored from before a release's revocation gives out one key too few. A node that had tried its `secret`
+  file with those never looked again, and told the next recovery that its disk was empty. It now reads the file whenever more keys come.
+- A revoked member that still ran was waited for as if it were reading its disk, though it would never get the keys.
