@@ -54,6 +54,9 @@ const FIRST_DIAL_PATIENCE: Duration = Duration::from_millis(80);
 /// A little over a confirm across regions. A node that was slow to shake hands gets longer, so that a
 /// rush of new clients does not dial more.
 const FIRST_LEASE_PATIENCE: Duration = Duration::from_millis(110);
+/// The most that a derive waits for a node, beyond its distance. Two such nodes then leave time for
+/// another region, whatever an earlier stall has taught the client to expect.
+const NEAR_PATIENCE: Duration = Duration::from_millis(40);
 const UPKEEP_BUSY: Duration = Duration::from_millis(250);
 /// Long enough that a fleet's cold start is over first, and that a dead region is seldom dialled.
 const REFUGE_INTERVAL: Duration = Duration::from_secs(8);
@@ -165,7 +168,10 @@ impl Pool {
         // Judged by its peers too: one slow node is hedged early, but a busy cluster is not.
         let peers = usable().filter(|(_, link)| link.health <= best.health);
         let usual = peers.filter_map(|(_, link)| link.usual_wait(pace)).min();
-        let (least, most) = pace.patience();
+        let (least, mut most) = pace.patience();
+        if pace == Pace::Instant {
+            most = most.min(NEAR_PATIENCE.saturating_add(best.quickest.saturating_mul(2)));
+        }
         let patience = match self.atlas.is_blank() && pace == Pace::Lease {
             true => (FIRST_LEASE_PATIENCE + 2 * best.connection.handshake).min(most),
             false => usual.unwrap_or(most / 2).clamp(least, most),
