@@ -52,6 +52,20 @@ use during 1,800 single orders at 300 a second, divided by that number. One run 
 An order of 100,000 took 0.15 s into an empty table and 0.31 s into one of 900,000, with 32 and 84 ms of a replica's CPU. Most of
 that is on its protocol thread, so confirms wait meanwhile. With a million entries, `recover` from empty disks took 8.6 s.
 
+## What the others see
+
+9 nodes and 5 replicas in three regions on one machine, with 2,400 derives, 240 reads and 300 writes a second for 20 s, a tenth of the clients plain.
+Development build, three runs each in turn, at a machine load of 66 to 95 on 32 cores. So even the quiet runs have late requests.
+
+| Meanwhile | Late, of 58,695 | Derive p99, ms | Write p99, ms | The orders |
+|---|---|---|---|---|
+| Nothing | 0, 32, 29 | 116, 150, 154 | 256, 247, 280 | |
+| 1,000 orders a second | 64, 77, 114 | 161, 142, 183 | 245, 283, 331 | All 18,000 done; the slowest in 0.5, 1.0, 1.0 s |
+| Ten orders of 100,000 | 76, 940, 59 | 169, 303, 128 | 318, 591, 288 | 0.5 to 1.3 s each |
+
+This does not show that the others stay 99.999% on time, and one run of the large orders doubled their p99. Such an order is applied in one step, and
+its 800 KB share the links with confirms. The next design to try is to carry it out in pieces of a few thousand.
+
 ## What failed
 
 - **Ten orders of 100,000 made 9% of derives late** (9 nodes, three regions, a machine at load 80), and a replica sent 389 MB. A node's confirm rounds overlap, each named the
