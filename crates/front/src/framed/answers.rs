@@ -12,12 +12,15 @@ use kedge_core::{
     audit::Verb,
     derive::DeriveRequest,
     error::{Code, Error},
-    frames::{self, Change, Reply, ReplyFrame, Request, RequestFrame},
+    frames::{self, Change, FrameError, Reply, ReplyFrame, Request, RequestFrame},
     query::Query,
 };
 use kedge_service::{Call, Client, Grant, Held, Leasing, Op, Watch, Writer};
 
 use super::TURN_BYTES;
+
+/// About 30 µs of leased derives.
+const FRAMES_BETWEEN_PAUSES: usize = 128;
 
 pub struct Answers<'a> {
     pub out: Vec<u8>,
@@ -36,6 +39,15 @@ pub struct Asked {
     pub id: u64,
     pub op: Op,
     pub call: Call,
+}
+
+/// Why a run of frames ended.
+pub enum Run<'f> {
+    /// No whole frame is left, or it is time to write.
+    Over,
+    Long,
+    /// With its bytes as they came.
+    Batch(Box<RequestFrame<'f>>, &'f [u8]),
 }
 
 pub struct Done {
@@ -79,11 +91,38 @@ impl<'a> Answers<'a> {
         answers
     }
 
+    /// Takes frames off `input` for as long as none needs a pause.
+    pub fn answer_run<'f>(&mut self, input: &mut &'f [u8]) -> Result<Run<'f>, FrameError> {
+        let mut grant = None;
+        for _ in 0..FRAMES_BETWEEN_PAUSES {
+            if self.out.len() >= TURN_BYTES {
+                return Ok(Run::Over);
+            }
+            // A frame is large, so a leased derive is answered where it lies.
+            let decoded = frames::decode::<RequestFrame>(input);
+            if let Ok(Some((frame, length))) = &decoded
+                && self.derive_leased(frame, &mut grant).is_some()
+            {
+                *input = &input[*length..];
+                continue;
+            }
+            let Some((frame, length)) = decoded? else {
+                return Ok(Run::Over);
+            };
+            let bytes;
+            (bytes, *input) = input.split_at(length);
+            match frame.request {
+                Request::Batch(_) => return Ok(Run::Batch(Box::new(frame), bytes)),
+                _ => self.answer(frame, bytes),
+            }
+        }
+        Ok(Run::Long)
+    }
+
     /// `bytes` is the frame as it came.
-    pub fn answer(&mut self, frame: RequestFrame<'_>, bytes: &[u8], grant: &mut Option<Grant<'a>>) {
+    fn answer(&mut self, frame: RequestFrame<'_>, bytes: &[u8]) {
         let (client, asked, id) = (self.client, Asked::of(&frame), frame.id);
         let answered = match &frame.request {
-            Request::Derive(request) => self.derive_leased(asked, request, grant),
             Request::Cancel => return self.cancel(id),
             Request::Ping => (client.ping())
                 .map(|()| self.reply(id, Reply::Pong))
@@ -185,16 +224,27 @@ impl<'a> Answers<'a> {
         }
     }
 
+    /// `None` if it is no derive, or must wait.
     fn derive_leased(
         &mut self,
-        Asked { id, call, .. }: Asked,
-        request: &DeriveRequest<'_>,
+        frame: &RequestFrame<'_>,
         grant: &mut Option<Grant<'a>>,
-    ) -> Result<Option<()>, Error> {
+    ) -> Option<()> {
+        let Request::Derive(request) = &frame.request else {
+            return None;
+        };
         self.key.clear();
-        let derived = (self.client).derive_leased(request, call.lease, grant, &mut self.key)?;
-        let reply = Reply::Keys(&self.key);
-        Ok(derived.map(|()| frames::encode(&ReplyFrame { id, reply }, &mut self.out)))
+        let derived = (self.client).derive_leased(request, frame.epoch, grant, &mut self.key);
+        let asked @ Asked { id, op, call } = Asked::of(frame);
+        match derived.transpose()? {
+            Ok(()) => {
+                let reply = Reply::Keys(&self.key);
+                frames::encode(&ReplyFrame { id, reply }, &mut self.out);
+                self.client.answered(op, call, None);
+            }
+            Err(error) => self.fail(asked, error),
+        }
+        Some(())
     }
 
     async fn batch_leased(

@@ -7,17 +7,14 @@ use std::{io, pin::pin, sync::Arc};
 
 use futures_util::{FutureExt as _, StreamExt as _};
 use kedge_api::listen;
-use kedge_core::{
-    frames::{self, Reply, Request, RequestFrame},
-    wire,
-};
+use kedge_core::{frames::Reply, wire};
 use kedge_service::{Call, Client, Held, Leasing, Op, Order, turns};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
     time::timeout,
 };
 
-use self::answers::{Answers, Asked};
+use self::answers::{Answers, Asked, Run};
 use crate::{socket::STALL_TIMEOUT, tls::Stream};
 
 /// What a quiet connection keeps of each buffer.
@@ -25,8 +22,6 @@ const IDLE_BUFFER_BYTES: usize = 2 << 10;
 /// The most that is read, or gathered for a write, in one turn. A longer frame needs memory from
 /// its app's share.
 const TURN_BYTES: usize = 32 << 10;
-/// About 30 µs of leased derives.
-const FRAMES_BETWEEN_PAUSES: usize = 128;
 const PREFIX_BYTES: usize = size_of::<u32>();
 
 pub async fn serve(stream: Box<Stream>, client: Arc<Client>, leasing: Option<Leasing>) {
@@ -103,24 +98,21 @@ impl Connection<'_> {
 
     /// Stops when it is time to write. Returns how many bytes it used.
     async fn answer_frames(&mut self) -> io::Result<usize> {
-        let (mut used, mut count, mut grant) = (0, 0usize, None);
-        while self.answers.out.len() < TURN_BYTES
-            && let Some((frame, length)) =
-                frames::decode::<RequestFrame>(&self.input[used..]).map_err(io::Error::other)?
-        {
-            let bytes = &self.input[used..][..length];
-            (used, count) = (used + length, count + 1);
-            if let Request::Batch(_) = frame.request {
-                grant = None;
-                Box::pin(self.answers.answer_batch(frame, bytes)).await;
-            } else {
-                self.answers.answer(frame, bytes, &mut grant);
-            }
-            if count.is_multiple_of(FRAMES_BETWEEN_PAUSES) {
-                grant = None;
-                turns::pause().await;
+        let mut rest = &self.input[..];
+        loop {
+            match self
+                .answers
+                .answer_run(&mut rest)
+                .map_err(io::Error::other)?
+            {
+                Run::Over => break,
+                Run::Long => turns::pause().await,
+                Run::Batch(frame, bytes) => {
+                    Box::pin(self.answers.answer_batch(*frame, bytes)).await
+                }
             }
         }
+        let used = self.input.len() - rest.len();
         if used > 0 {
             self.client.touch();
         }
