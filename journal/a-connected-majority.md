@@ -31,14 +31,24 @@ misses takes a foster. Longest waits, in simulated seconds, with 60 nodes:
 | Forwards follow the acks, the best-linked node gets the term, and no reshuffle while fosters are in use | 0.8, 0.4 | 2.9 |
 | A lost forward is repeated after 0.7 s, not 1.4 | 0.6, 0.5 | 1.8 |
 
-The last column still misses 1.5 s. A relay with half its links is prompt under one parent and lost under the next, and each
-such move costs its subtree the 350 ms that it takes to notice, and two round trips. Its test allows 3 s.
+The last column still misses 1.5 s, and its test allows 3. A relay with half its links is prompt under one parent and lost under
+the next, and each such move costs its subtree the 350 ms that it takes to notice, and two round trips.
+
+One seed a shape had hidden a tail, so I ran 24 of each, with 9 and 30 nodes. Seven of the nine shapes stayed under 1.4 s.
+
+| Runs of 24 with a write over 1.5 s, or none answered | The sequencer's region can't send | Half the links gone |
+|---|---|---|
+| As above | 11 | 11 |
+| **No ack for a block that only the registry brought, and a tree that keeps its shape** | 0 | 12 |
+| and the sequencer resigns when its majority needs fosters; not kept | 0 | 10 |
+| **A gap is fetched from the peer that showed it, every second time** | 0 | 11 |
+| and a stuck node's forwards go up the tree at once; not kept | 0 | 14 |
 
 ## Wrong guesses
 - **"Prompt" shows that the sequencer hears a node.** A new sequencer inherits that set as a guess, so a node that could only
   listen was vouched for by each new term. The route now names who was heard.
 - **A sequencer that can't send is cut off.** The majority fetched its blocks from the registry, which carries them, and their acks
-  still arrived. It limped on, and truthfully had a majority.
+  still arrived. It limped on, with waits of up to 3 s.
 - **Acks through a foster can be merged like any other.** A node took its own descendant as a foster, and acks circled every
   5 ms for ever. The idle-traffic check caught it. They now count their hops.
 - **Nothing else rested on "a node serves only after a new anchor".** Two things did, and seeds found both within minutes. A watch
@@ -47,9 +57,19 @@ such move costs its subtree the 350 ms that it takes to notice, and two round tr
 - **A sequencer outside the stuck majority is cut off.** Reports outlive the trouble by a second, so healthy terms were ended just after
   they began. And on 60 machines under a flood, the sequencer's pings waited behind its blocks, and it lost two terms. Anchors
   must now have stopped too, and its acks count as its links.
+- **Two small messages are harmless.** A node whose foster was also its parent sent each ack twice, in one TLS record. The check that
+  a revoked node gets no data goes by records' sizes, and failed. A log of every message showed that it was only acks.
+
+## On 60 machines
+One run each. The partial cut paused writes for 1.3 s, and no derive was late. But 122 writes were refused, a second term ended
+because the cut-off third reported stalls, and 299 more were refused after the cut healed, when the term moved back to a node that had
+yet to catch up. Stuck nodes' stalls no longer count, and the term moves only to a node that has been well for 10 s.
 
 ## A lost leader's region
 The new leader used to give the old sequencer 300 ms to call. The nodes' links have shown by then that they miss it too, so
 the term now ends at once. Far nodes send the new term's first forwards up its tree, which uses the contacts' open links, while
 their own link to the sequencer shakes hands. In the simulator the slowest write takes 1.2 s, and the slowest read, which
 waits only for the registry's election, 0.95 s. So a p99 of 350 ms needs a run of about 90 s for each such loss, or a quicker election.
+
+On 60 machines the pause was 1.5 s, of which the election took 0.8, and 170 writes were refused. The lost region's nodes also held
+their clients' requests for 7 s, so those took 435 ms for a read and 720 for a write, which alone set the p99. Such nodes now refuse.

@@ -37,6 +37,8 @@ used to rewrite its log after each MiB, and now waits for 32 snapshots' worth.
 | The same at 3,500 | 79, 79, 93 | |
 | The same at 10,000 | 93, 91, 106 | |
 
+In a second run the p99 at 3,500 a second was 95, 94 and 108 ms. At 10,000 it was 210 ms, and none was refused.
+
 On those machines the tunnels add about 5 ms to any round trip. Of the 6 ms by which a write is slower than a read, 3 are the
 wait for the next block, since 60 nodes make one every 6 ms.
 
