@@ -24,14 +24,18 @@ const FALL: f64 = 0.7;
 const SLACK: Duration = Duration::from_millis(5);
 /// The least wait is from this stretch and the one before.
 const STRETCH: Duration = Duration::from_secs(30);
-/// How long an app counts as at work after a read or a write.
-const AT_WORK: Duration = Duration::from_secs(10);
+/// Nor is a shorter wait than this a queue. Inside one region, it is what filling the blocks takes.
+const SHORT_WAIT: Duration = Duration::from_millis(60);
+/// Other apps are at work if they read or wrote in all but one of so many seconds, the last of which
+/// is still running. A lone request does not slow an import.
+const SECONDS_WATCHED: usize = 4;
 
 pub struct Pace {
     flows: HashMap<AppId, Flow>,
     recent_bytes: f64,
-    /// The last two apps to be at work.
-    at_work: [Option<(AppId, Instant)>; 2],
+    began: Instant,
+    /// Recent seconds by their number, each with the first two apps that were at work in it.
+    at_work: [(u64, [Option<AppId>; 2]); SECONDS_WATCHED],
     period_began: Instant,
     /// The sum of this period's waits, and their number.
     waits: (Duration, u32),
@@ -57,7 +61,8 @@ impl Pace {
         Self {
             flows: HashMap::new(),
             recent_bytes: 0.0,
-            at_work: [None; 2],
+            began: now,
+            at_work: Default::default(),
             period_began: now,
             waits: (Duration::ZERO, 0),
             least_waits: [Duration::MAX; 2],
@@ -68,10 +73,14 @@ impl Pace {
 
     /// The app has read here, or written anywhere.
     pub fn note(&mut self, app: AppId, now: Instant) {
-        if self.at_work[0].is_some_and(|(last, _)| last != app) {
-            self.at_work[1] = self.at_work[0];
+        let this_second = (now - self.began).as_secs();
+        let (second, apps) = &mut self.at_work[this_second as usize % SECONDS_WATCHED];
+        if std::mem::replace(second, this_second) != this_second {
+            *apps = [None; 2];
         }
-        self.at_work[0] = Some((app, now));
+        if *apps[0].get_or_insert(app) != app {
+            apps[1] = Some(app);
+        }
     }
 
     /// Takes the write, or says when to ask again.
@@ -83,8 +92,7 @@ impl Pace {
         now: Instant,
     ) -> Result<(), Instant> {
         self.review(now);
-        let mut at_work = self.at_work.iter().flatten();
-        let has_company = at_work.any(|(other, at)| *other != app && now < *at + AT_WORK);
+        let has_company = self.has_company(app, now);
         let flow = self.flows.entry(app).or_insert_with(|| Flow::new(now));
         if has_company && 2.0 * flow.recent_bytes > self.recent_bytes {
             flow.spend(bytes as f64, CLUSTER_FLOOR / nodes.max(1) as f64, now)?;
@@ -100,6 +108,15 @@ impl Pace {
             (self.waits, self.least_waits) = ((Duration::ZERO, 0), [Duration::MAX; 2]);
         }
         self.waits = (self.waits.0 + waited, self.waits.1 + 1);
+    }
+
+    fn has_company(&self, app: AppId, now: Instant) -> bool {
+        let this_second = (now - self.began).as_secs();
+        let shared = self.at_work.iter().filter(|(second, apps)| {
+            this_second < second + SECONDS_WATCHED as u64
+                && apps.iter().flatten().any(|it| *it != app)
+        });
+        shared.count() >= SECONDS_WATCHED - 1
     }
 
     fn review(&mut self, now: Instant) {
@@ -153,7 +170,7 @@ impl Flow {
 
     fn adjust(&mut self, wait: Duration, least: Duration, now: Instant) {
         let has_waited = std::mem::take(&mut self.has_waited);
-        if wait <= least + least / 4 + SLACK {
+        if wait <= SHORT_WAIT.max(least + least / 4 + SLACK) {
             let rise = self.settled_at.map_or(FIRST_RISE, |_| RISE);
             self.rate *= if has_waited { rise } else { 1.0 };
         } else if self.rate > 1.0 && self.settled_at.is_none_or(|at| at <= now) {
@@ -175,12 +192,24 @@ mod tests {
     const CLEARED_A_SECOND: u64 = 667;
     const ROUND_TRIP: Duration = Duration::from_millis(90);
 
+    /// One that has seen another app at work in each of these seconds, and a time just after them.
+    fn after(seconds: std::ops::Range<u64>) -> (Pace, Instant) {
+        let began = Instant::now();
+        let (mut pace, at) = (Pace::new(began), |second| {
+            began + Duration::from_secs(second)
+        });
+        seconds
+            .clone()
+            .for_each(|second| pace.note(OTHER, at(second)));
+        (pace, at(seconds.end))
+    }
+
     /// Offers ten times what is cleared. Returns the writes taken and the longest wait, in the
     /// `seconds` after the first five.
     fn flood(has_company: bool, seconds: u64) -> (u64, Duration) {
-        let began = Instant::now();
-        let (mut pace, mut queue) = (Pace::new(began), VecDeque::new());
-        let (mut free_at, mut taken, mut longest) = (began, 0, Duration::ZERO);
+        let (mut pace, began) = after(if has_company { 0..3 } else { 2..3 });
+        let (mut queue, mut free_at) = (VecDeque::new(), began);
+        let (mut taken, mut longest) = (0, Duration::ZERO);
         pace.on_written(ROUND_TRIP, 0);
         for step in 0..(5 + seconds) * 10 * CLEARED_A_SECOND {
             let now = began + Duration::from_secs(step) / (10 * CLEARED_A_SECOND) as u32;
@@ -210,17 +239,13 @@ mod tests {
     #[test]
     fn an_app_alone_is_not_held_back_and_nor_is_one_beside_a_flood() {
         assert!(flood(false, 1).0 >= 10 * CLEARED_A_SECOND - 1);
-        let now = Instant::now();
-        let mut pace = Pace::new(now);
-        [FLOOD, OTHER]
-            .into_iter()
-            .for_each(|app| pace.note(app, now));
-        let mut taken = |app| {
-            (0..200)
+        let (mut pace, now) = after(0..3);
+        let mut taken = |app, offered| {
+            (0..offered)
                 .filter(|_| pace.admit(app, 2000, NODES, now).is_ok())
                 .count()
         };
-        assert!(taken(FLOOD) < 200);
-        assert_eq!(taken(OTHER), 200);
+        assert!(taken(FLOOD, 200) < 200);
+        assert_eq!(taken(AppId([3; 8]), 50), 50);
     }
 }
