@@ -238,7 +238,9 @@ impl Forwards {
                 if receipt.outcome == Outcome::IdTooOld && block.header().term < self.term {
                     continue;
                 }
-                if receipt.outcome == Outcome::IdTooOld && waiting.skipped {
+                // † Once the log has passed its birth, a late copy of this forward may still apply.
+                let is_early = job.id.birth >= block.head().height;
+                if receipt.outcome == Outcome::IdTooOld && (waiting.skipped || is_early) {
                     result = Err(unknown());
                 } else if receipt.outcome == Outcome::IdTooOld && waiting.own_id {
                     job.id = WriteId::new(block.head().height, job.id.clock_ms(), &mut cx.rng);

@@ -118,6 +118,8 @@ impl Draft {
                 Some(&(request, outcome)) if request == receipt.request => outcome,
                 Some(_) => Outcome::IdReused,
                 None if job.id.birth < facts.receipts_since => Outcome::IdTooOld,
+                // † A recovery can lower the head. A receipt at or below the birth could be forgotten unnoticed.
+                None if job.id.birth > self.header.height => Outcome::IdTooOld,
                 None => {
                     let effects = self.effects.len();
                     let Some(outcome) = self.decide(job, app, facts) else {
@@ -282,6 +284,9 @@ impl Draft {
                 let Key { app, space, .. } = record.key;
                 self.usage(app, facts).count(space, record, sign);
             }
+        }
+        if effect.key().space == Space::Settings {
+            self.settings.remove(&effect.key().app);
         }
         self.header.version = effect.version();
         self.overlay

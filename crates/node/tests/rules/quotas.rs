@@ -5,7 +5,9 @@ use std::sync::Arc;
 use kedge_core::{
     ids::{Hash, Nonce},
     limits::MIN_IDEMPOTENCY_KEYS,
+    log::Effect,
     policy::{Caller, PolicyChange, Quota},
+    revise::{Revise, SettingsChange},
     seats::Seat,
     session::ToNode,
     write::{Action, Condition, Outcome, Write, WriteId},
@@ -83,6 +85,43 @@ fn when_most_disks_are_short_the_largest_app_is_refused_first_and_deletes_go_on(
         assert!(is_done(&most, caller(), delete(name)));
     }
     assert!(is_done(&most, caller(), put("f")));
+}
+
+#[test]
+fn settings_that_were_refused_drop_no_revision() {
+    let mut script = Script::sequencing();
+    let revise = |name, revise| Write::new(name, Action::Revise(revise), Condition::Always);
+    let add = || {
+        let value = vec![0; 50_000].into();
+        let follows = None;
+        revise("name", Revise::Add { value, follows })
+    };
+    decide(
+        &mut script,
+        caller(),
+        vec![add(), add(), add(), add(), add()],
+    );
+    let keep_one = Revise::ConfigureApp(SettingsChange {
+        keep: Some(1),
+        must_follow: None,
+    });
+    for (room, write, is_refused) in [(1000, revise("", keep_one), true), (1 << 30, add(), false)] {
+        for seat in [OTHER, SEQUENCER] {
+            script.hear(script.process(seat), Message::Room(room));
+        }
+        script.pass(11 * MOMENT);
+        let outcomes = decide(&mut script, caller(), vec![write]);
+        assert_eq!(outcomes == [Outcome::DisksFull], is_refused);
+    }
+    let effects = script.outputs.iter().flat_map(|output| match output {
+        Output::Applied(block) => block.effects(),
+        _ => &[],
+    });
+    let kept = effects.filter_map(|effect| match effect {
+        Effect::Put { record, .. } => Some(record.revisions.len()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(kept), [6]);
 }
 
 /// One delete under each key.

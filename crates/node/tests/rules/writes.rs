@@ -3,6 +3,7 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use kedge_core::{
+    error::Code,
     ids::{Hash, Nonce},
     log::{Block, Head, Header},
     policy::{Fate, PolicyChange},
@@ -250,6 +251,39 @@ fn an_id_is_not_called_too_old_once_it_has_gone_to_a_later_term() {
     }
 }
 
+/// As after a recovery that has gone back: the client has seen a higher block than there now is.
+#[test]
+fn an_id_born_above_the_head_is_not_applied_twice_nor_given_up() {
+    let mut script = Script::sequencing();
+    let birth = script.stamp.head.height + 100;
+    let (mut effects, mut codes) = (0, Vec::new());
+    for _ in 0..2 {
+        script.outputs.clear();
+        request_write_born(&mut script, "name", 0, birth);
+        script.pass(MOMENT);
+        let block = script.last_block().unwrap();
+        effects += block.effects().len();
+        script.anchor(&block);
+        script.confirm();
+        codes.extend(script.replies().filter_map(|reply| match reply {
+            Reply::Written { result, .. } => Some(result.clone().map_err(|error| error.code)),
+            _ => None,
+        }));
+
+        // The next process has no receipt from before its start.
+        script.pass(SECOND);
+        script.reboot();
+        for _ in 0..3 {
+            script.confirm();
+        }
+        script.begin_term(ME);
+        script.anchor(&script.last_block().unwrap());
+        script.confirm();
+    }
+    assert_eq!(effects, 0);
+    assert_eq!(codes, [Err(Code::OutcomeUnknown); 2]);
+}
+
 #[test]
 fn a_node_serves_but_does_not_sequence_while_it_fetches_a_damaged_value() {
     let (mut script, block) = written();
@@ -308,13 +342,17 @@ fn request_write(script: &mut Script) {
 }
 
 fn request_write_of(script: &mut Script, name: &str, nonce: u128) {
+    request_write_born(script, name, nonce, script.stamp.head.height);
+}
+
+fn request_write_born(script: &mut Script, name: &str, nonce: u128, birth: u64) {
     let write = Write::new(name, Action::put("value"), Condition::Always);
     script.handle(Event::Request(Request::Write {
         token: 0,
         caller: Arc::new(caller()),
         floor: script.view.epoch,
         id: Some(WriteId {
-            birth: script.stamp.head.height,
+            birth,
             nonce: Nonce(nonce.to_le_bytes()),
         }),
         write: script.node.gate().take_write(&caller(), write).unwrap(),

@@ -162,8 +162,7 @@ impl Draft {
                 true
             }
             Revise::ConfigureApp(change) => {
-                let settings = edit.configure(*change).settings;
-                self.settings.insert(app, settings);
+                edit.configure(*change);
                 true
             }
             Revise::Adopt { version, .. } => return self.adopt(edit, *version, whole, facts),
@@ -232,11 +231,14 @@ impl Draft {
     }
 
     fn settings(&mut self, app: AppId, facts: &Facts<'_>) -> Settings {
-        *self.settings.entry(app).or_insert_with(|| {
-            let record = facts.store.record(&Key::settings(app));
-            let details = record.and_then(|record| record.details);
-            details.map(|it| it.settings).unwrap_or_default()
-        })
+        if let Some(settings) = self.settings.get(&app) {
+            return *settings;
+        }
+        let record = self.record(&Key::settings(app), facts);
+        let details = record.and_then(|record| record.details);
+        let settings = details.map(|it| it.settings).unwrap_or_default();
+        self.settings.insert(app, settings);
+        settings
     }
 }
 
