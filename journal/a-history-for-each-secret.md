@@ -33,6 +33,13 @@ Format 1 keeps 16 bytes of each value's keyed hash, a quarter or more of an entr
 
 So the hash is a second line against mix-ups, which no host can aim at without the key. Format 2 keeps 4 bytes.
 
+A second reading found two of those reasons too strong.
+- A place names its file by 32 random bits, and a host can gather files by restarting a node. Given two with one id, only the
+  4 bytes stood between a reader and any value of that length at that offset. The seal now binds the version too, which takes no room.
+- A version can be given out twice, after most of the registry's disks go back. A node from the losing side then keeps a wrong
+  value if the name, version, length, second and hash all agree: one chance in 2^32 for each record that agrees in the rest.
+  Nobody sees a hash, and adopting a copy compares only one pair for each write, so there is no birthday search. We accept that.
+
 ## Numbers across the upgrade
 Our first plan numbered a format-1 secret's two values 1 and 2. But 0.1.0's agent has shown its users log positions as
 versions, and they may hold them in a `cas` or a runbook; and deleted copies would have to be numbered in front of live

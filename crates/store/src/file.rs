@@ -183,7 +183,7 @@ impl DataFile {
         let seal = |(value, plain): (&ValueRef, &Bytes)| {
             let start = bytes.len();
             bytes.extend_from_slice(plain);
-            self.seal_from(start, offset, &value.hash, &mut bytes);
+            self.seal_from(start, offset, &binding(value), &mut bytes);
             self.place(offset + start as u64)
         };
         let places = refs.iter().zip(values).map(seal).collect();
@@ -263,7 +263,7 @@ impl DataFile {
     /// The seal binds the value's hash, so these are the bytes that `value` stands for, or none.
     pub fn read_value(&self, offset: u64, value: &ValueRef, from: Source) -> Option<Bytes> {
         let sealed = self.read_from(from, offset, value.len as usize + TAG_BYTES)?;
-        Some(self.cipher.open(offset, &value.hash, sealed)?.into())
+        Some(self.cipher.open(offset, &binding(value), sealed)?.into())
     }
 
     /// Gives `visit` the value of each item, or `None`. They are in the file's order, and neighbours share a read.
@@ -288,11 +288,11 @@ impl DataFile {
             let (start, end) = (range(&group[0]).start, range(&group[group.len() - 1]).end);
             let mut bytes = self.read(start as u64, end - start).unwrap_or_default();
             for item in group {
-                let (at, hash) = (range(item), slot(item).value.hash);
+                let (at, bound) = (range(item), binding(&slot(item).value));
                 let sealed = bytes.get_mut(at.start - start..at.end - start);
                 visit(
                     item,
-                    sealed.and_then(|it| self.cipher.open_in_place(at.start as u64, &hash, it)),
+                    sealed.and_then(|it| self.cipher.open_in_place(at.start as u64, &bound, it)),
                 );
             }
         }
@@ -332,7 +332,7 @@ impl DataFile {
             );
             let plain = bytes
                 .get_mut(start..end)
-                .and_then(|sealed| self.cipher.open_in_place(offset, &value.hash, sealed));
+                .and_then(|sealed| self.cipher.open_in_place(offset, &binding(&value), sealed));
             visit(self.place(offset), plain);
             start = end;
         }
@@ -403,5 +403,36 @@ impl DataFile {
     /// Seals `bytes[start..]`, where `bytes` will lie at `offset`.
     fn seal_from(&self, start: usize, offset: u64, bound: &[u8], bytes: &mut Vec<u8>) {
         self.cipher.seal(offset + start as u64, bound, bytes, start);
+    }
+}
+
+/// What a value's seal binds: its hash, with its version in the room that a short one leaves.
+fn binding(value: &ValueRef) -> [u8; 16] {
+    let mut bound = value.hash;
+    // † A file's id and a short hash have only 32 bits each, and a host can gather many files.
+    if *value == value.shortened() {
+        bound[8..].copy_from_slice(&value.version.to_le_bytes());
+    }
+    bound
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A host may gather files until one has the id of another, and short hashes may collide too.
+    #[test]
+    fn a_short_hash_alone_does_not_open_another_value() {
+        let key = SecretKey::from_bytes([1; 32]);
+        let file = DataFile::new(Kind::Segment, 1, ids::Nonce::default(), &key);
+        let (version, len, hash) = (7, 3, [9; 16]);
+        let sealed = ValueRef { version, len, hash }.shortened();
+        let bytes = Bytes::from("old");
+        let places = file.append(&Frame::Loose(vec![sealed]), [&bytes].into_iter());
+        let read = |version| {
+            let value = ValueRef { version, ..sealed };
+            file.read_value(places[0].offset.into(), &value, Source::Disk)
+        };
+        assert_eq!([7, 8].map(read), [Some(bytes.clone()), None]);
     }
 }
