@@ -69,9 +69,15 @@ throughout. So the bottleneck is now the receiver's CPU.
 
 ## Joiners as sources
 Joiners all went through the keys in the same order, so none ever had what another lacked. Now each begins at a part of its own, and
-asks its region's joiners as readily as its members; one that lacks the range says so at once. In `kedge-sim join 12 28 --secrets 100000`,
-where the sources' links are the limit, all serve after 3.6 s in place of 4.7 s, of which 2.4 s go on admission. A joiner whose
-own replies queue up refuses, so that the slowest are not slowed further.
+asks its region's joiners as readily as its members; one that lacks the range says so at once.
+
+| `kedge-sim join 12 28 --secrets 100000`, seeds 0 and 1 | All serve, with 2.4 s of admission | The most that a member sent |
+|---|---|---|
+| Members only | 4.7 and 4.6 s | 213 and 205 MB |
+| Joiners too (9f3628e) | 3.6 and 3.7 s | 177 and 176 MB |
+| And a joiner refuses while it unpacks two replies (b9579ff) | 4.6 and 4.6 s | 187 and 173 MB |
+
+The simulator has no CPU limit, so there the last rule only costs time. It is meant for the real tail, the joiners with too few cores.
 
 ## What went wrong on the way
 - The ledger remembered 256 anchored heads and dropped the lowest, which are just the ones that a replay reaches next.
