@@ -278,12 +278,12 @@ fn writes_outlast_the_loss_of_the_leaders_region() -> Checked {
                 "it should send readers elsewhere"
             );
         }
-        world.keep_asking(&world.sides(home).1, SECOND, true)?;
+        let later = world.keep_asking(&world.sides(home).1, 3 * SECOND / 2, true)?;
         let after = world.keep_asking(&world.sides(home).1, SECOND, true)?;
         println!("seed {seed}: {waits:?}, then {after:?}");
         require!(
             Progress,
-            waits.write < WRITE_PAUSE && after.write < SECOND / 3,
+            waits.write.max(later.write) < WRITE_PAUSE && after.write < SECOND / 3,
             "{waits:?}, then {after:?}"
         );
     }
