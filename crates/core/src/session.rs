@@ -180,7 +180,7 @@ pub struct Links {
     pub answered: Seats,
 }
 
-/// The nodes' links make these seats one majority, and the receiver's is among them.
+/// The nodes' links make one majority with the receiver in it. `seats` are its better linked half.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Reach {
     pub id: u64,

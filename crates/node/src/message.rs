@@ -188,6 +188,9 @@ pub struct Route {
     /// Under a heavy load, blocks take turns at several more trees, which carry nothing else. 0 is the usual one.
     #[serde(with = "since_2")]
     pub stripe: u8,
+    /// The prompt seats that have lately been late. They relay only where nobody else can.
+    #[serde(with = "since_2")]
+    pub shaky: Seats,
 }
 
 /// The seats that have stored one block, in the two grades of [`kedge_core::view::Storers`].

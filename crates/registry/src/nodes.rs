@@ -178,13 +178,13 @@ impl Registry {
         let state = self.state();
         let is_era_stored =
             (state.stored_version).is_some_and(|it| it >> ERA_SHIFT == state.view.era.into());
-        if let Some(seats) = self
+        if self
             .census
             .graph
             .majority()
-            .filter(|it| is_era_stored && it.contains(seat))
+            .is_some_and(|it| is_era_stored && it.contains(seat))
         {
-            let (id, seats) = (links.id, seats.clone());
+            let (id, seats) = (links.id, self.census.graph.core().clone());
             self.tell(from, ToNode::Reach(Reach { id, seats }));
         }
         self.census.record_links(&from, links.clone(), self.now());

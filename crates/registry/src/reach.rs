@@ -16,6 +16,7 @@ pub(crate) struct Graph {
     /// Each stuck node's last report, and when it came.
     stuck: BTreeMap<Seat, (Links, Duration)>,
     majority: Option<Seats>,
+    core: Seats,
     /// When each seat last reported.
     stuck_at: BTreeMap<Seat, Duration>,
 }
@@ -55,6 +56,11 @@ impl Graph {
             .count()
     }
 
+    /// The better linked half of the majority, which makes the better relays.
+    pub fn core(&self) -> &Seats {
+        &self.core
+    }
+
     pub fn review(&mut self, view: &View, now: Duration) {
         (self.stuck).retain(|&seat, (links, at)| {
             now < *at + COUNTS_FOR && view.seated_since(seat, links.epoch)
@@ -69,6 +75,10 @@ impl Graph {
                 }
             }
         }
+        let degrees: BTreeMap<_, _> = neighbours
+            .iter()
+            .map(|(&seat, it)| (seat, it.len()))
+            .collect();
         let next_group = || {
             let mut open = vec![*neighbours.first_key_value()?.0];
             let mut whole = Seats::default();
@@ -85,5 +95,8 @@ impl Graph {
         // † Nodes serve on this word, so it takes what an anchor would.
         let majority = std::iter::from_fn(next_group).find(|group| view.is_quorum(group));
         self.majority = majority.map(|group| group.whole);
+        let mut seats: Vec<_> = self.majority.iter().flat_map(Seats::iter).collect();
+        seats.sort_by_key(|seat| degrees[seat]);
+        self.core = seats[seats.len() / 2..].iter().copied().collect();
     }
 }

@@ -35,7 +35,7 @@ pub(super) struct Reaching {
     /// Since when this node has been short of progress, or of a foster.
     troubled_since: Option<Duration>,
     pinged_at: Option<Duration>,
-    /// The majority that the registry last found this node in, and when it was asked.
+    /// The better linked half of the majority that the registry last found this node in, and when it was asked.
     majority: Option<(Seats, Duration)>,
 }
 

@@ -70,11 +70,16 @@ impl Node {
         if stamp.sequencer != Some(self.cx.me) || stamp.term < self.relay.term() {
             return;
         }
+        let is_ill_linked =
+            (self.role.sequencer_mut()).is_some_and(|it| it.has_lost_its_links(&self.cx));
         let is_drained = |stop: &Stop| {
             self.role.sequencer().is_none_or(Sequencer::is_drained)
                 || self.cx.now >= stop.since + DRAIN
         };
-        if self.sequencing_height().is_none() || self.stop.as_ref().is_some_and(is_drained) {
+        if self.sequencing_height().is_none()
+            || is_ill_linked
+            || self.stop.as_ref().is_some_and(is_drained)
+        {
             self.role.step_down();
             self.succession.spent_term = stamp.term;
         } else if self.succession.spent_term < stamp.term {

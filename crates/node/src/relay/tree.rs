@@ -39,6 +39,7 @@ pub(crate) fn split(route: &Route, warm: &Seats, region: &str, view: &View) -> V
         }
         prompt.sort_by_key(|&seat| {
             (
+                route.shaky.contains(seat),
                 (route.shuffle > 0 && route.stripe == 0) || !warm.contains(seat),
                 rank(seat, route.shuffle ^ u32::from(route.stripe) << 24),
             )

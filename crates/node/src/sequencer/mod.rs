@@ -111,6 +111,10 @@ impl Sequencer {
         self.tally.heard_since(since)
     }
 
+    pub fn has_lost_its_links(&mut self, cx: &Context) -> bool {
+        self.tally.has_lost_its_links(&cx.view, cx.now)
+    }
+
     pub fn on_view(&mut self, old_epoch: u64, cx: &Context) {
         self.tally.on_view(old_epoch, cx);
     }

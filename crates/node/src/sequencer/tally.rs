@@ -25,6 +25,10 @@ const MAX_LATENESS: Duration = Duration::from_secs(2);
 const PROMOTION_PAUSE: Duration = Duration::from_secs(1);
 /// A new tree's cold links make seats late by themselves, so it gets this long before the next.
 const SHUFFLE_PAUSE: Duration = Duration::from_secs(2);
+/// Time for the tree to mend itself after a relay has died.
+const UNAIDED_PATIENCE: Duration = Duration::from_millis(550);
+/// How long a seat that was late goes last as a relay.
+const SHAKY_FOR: Duration = Duration::from_secs(30);
 const REVIEW_PERIOD: Duration = Duration::from_millis(20);
 
 pub(super) struct Tally {
@@ -34,8 +38,15 @@ pub(super) struct Tally {
     acks: BTreeMap<Seat, Ack>,
     /// The height that each seat has acknowledged by way of the tree.
     in_tree: BTreeMap<Seat, u64>,
+    /// The seats that have done so since `counted_at`, and those that have through a foster.
+    unaided: Seats,
+    aided: Seats,
+    counted_at: Duration,
+    had_unaided_majority: bool,
     /// The seats that have acknowledged since the last review.
     fresh: Seats,
+    /// When each shaky or late seat was last late.
+    late_at: BTreeMap<Seat, Duration>,
     /// The seats whose acks the far regions have not been told of.
     untold: Seats,
     /// For each seat, a time before its last ack. `None` while the format has no room for that.
@@ -56,7 +67,12 @@ impl Tally {
             sent: VecDeque::new(),
             acks: BTreeMap::new(),
             in_tree: BTreeMap::new(),
+            unaided: Seats::default(),
+            aided: Seats::default(),
+            counted_at: cx.now,
+            had_unaided_majority: false,
             fresh: Seats::default(),
+            late_at: BTreeMap::new(),
             untold: Seats::default(),
             heard_at: (cx.view.format >= Format::V2).then(BTreeMap::new),
             is_fostering: false,
@@ -87,8 +103,10 @@ impl Tally {
 
     pub fn on_ack(&mut self, seat: Seat, ack: Ack, way: Way) {
         self.fresh.insert(seat);
+        self.aided.extend((way != Way::Tree).then_some(seat));
         self.is_fostering |= way != Way::Tree;
         if way == Way::Tree && self.sent_at(ack.head.height).is_some() {
+            self.unaided.insert(seat);
             let height = self.in_tree.entry(seat).or_default();
             *height = ack.head.height.max(*height);
         }
@@ -164,6 +182,22 @@ impl Tally {
             Some(_) => in_time.collect(),
             None => in_time.chain(self.route.prompt.iter()).collect(),
         };
+        // Behind random cuts, a seat is prompt as one relay's leaf, and would be lost with its subtree in the next place.
+        if self.heard_at.is_some() {
+            let late = self
+                .route
+                .below
+                .iter()
+                .filter(|&seat| !prompt.contains(seat));
+            self.late_at.extend(late.map(|seat| (seat, now)));
+            self.late_at.retain(|_, at| now < *at + SHAKY_FOR);
+            self.route.shaky = self
+                .late_at
+                .keys()
+                .copied()
+                .filter(|&seat| prompt.contains(seat))
+                .collect();
+        }
         if prompt != self.route.prompt {
             // A relay that acks but holds back others' blocks is soon given another place.
             let lost_one = self.route.prompt.iter().any(|seat| !prompt.contains(seat));
@@ -246,6 +280,25 @@ impl Tally {
             .filter_map(|seat| Some((seat, *self.acks.get(&seat)?)))
             .collect();
         (!acks.is_empty()).then(|| AckGroup::of(&acks))
+    }
+
+    /// Whether the tree has lost its majority to cuts, and some acks come only through fosters. A better linked
+    /// node is likely then. One that never had a majority without them is the best that the registry found.
+    pub fn has_lost_its_links(&mut self, view: &View, now: Duration) -> bool {
+        if now < self.counted_at + REVIEW_PERIOD {
+            return false;
+        }
+        let unaided = Storers {
+            epoch: view.epoch,
+            whole: self.unaided.clone(),
+            ..Storers::default()
+        };
+        if view.is_quorum(&unaided) {
+            (self.unaided, self.aided, self.counted_at) = (Seats::default(), Seats::default(), now);
+            self.had_unaided_majority = true;
+        }
+        let is_aided = || self.aided.iter().any(|seat| !self.unaided.contains(seat));
+        self.had_unaided_majority && now >= self.counted_at + UNAIDED_PATIENCE && is_aided()
     }
 
     /// The seats whose acks have come since then.
