@@ -22,6 +22,8 @@ const PERIOD: Duration = Duration::from_millis(300);
 const CALM_PERIOD: Duration = Duration::from_secs(20);
 /// Time for a far contact to answer over a new link, and for the registry to find a majority.
 const APART_AFTER: Duration = Duration::from_millis(800);
+/// About as many as a foster keeps.
+const RECENT_BLOCKS: u64 = 256;
 /// The registry joins links that are up to this old.
 const REACH_LAG: Duration = Duration::from_secs(2);
 /// A peer tells of no anchor older than this.
@@ -151,7 +153,13 @@ impl Node {
 
     fn ping(&mut self, peer: IncarnationId) {
         let fostering = &self.relay.fostering;
-        let is_wanted = fostering.foster() == Some(peer) && fostering.is_orphan(self.cx.now);
+        // The peers that it would fetch a short gap from may all be behind cuts.
+        let has_short_gap = self.ledger.as_ref().is_some_and(|it| {
+            it.has_gap() && self.knowledge.stamp.head.height < it.tip().height + RECENT_BLOCKS
+        });
+        let is_lacking =
+            fostering.is_orphan(self.cx.now) || (has_short_gap && self.cx.reordering().is_zero());
+        let is_wanted = fostering.foster() == Some(peer) && is_lacking;
         let ping = Message::Ping {
             id: self.cx.now.as_micros() as u64,
             wants_news: (self.ledger.as_ref())
