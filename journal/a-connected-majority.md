@@ -40,9 +40,18 @@ One seed a shape had hidden a tail, so I ran 24 of each, with 9 and 30 nodes. Se
 |---|---|---|
 | As above | 11 | 11 |
 | **No ack for a block that only the registry brought, and a tree that keeps its shape** | 0 | 12 |
-| and the sequencer resigns when its majority needs fosters; not kept | 0 | 10 |
+| and the sequencer resigns when its majority needs fosters; set aside | 0 | 10 |
 | **A gap is fetched from the peer that showed it, every second time** | 0 | 11 |
 | and a stuck node's forwards go up the tree at once; not kept | 0 | 14 |
+
+Then an unrelated change moved the one 60-node seed to 3.6 s. At that size the tail was far worse than with 30 nodes, and
+its cause was churn: whoever became prompt could be a relay at once. Resigning had not helped because the next tree churned too.
+
+| 18 runs with 60 nodes and half the links gone | Over 1.5 s | Over 3 s | Unanswered |
+|---|---|---|---|
+| Stuck nodes also ping three prompt seats, to find a foster; not kept | 18 | 7 | 4 |
+| A seat that was lately late relays last, a term starts with the better linked half, and the sequencer resigns | 15 | 3 | 2 |
+| **and a node with a short gap asks its foster, although it is no orphan** | 11 | 1 | 0 |
 
 ## Wrong guesses
 - **"Prompt" shows that the sequencer hears a node.** A new sequencer inherits that set as a guess, so a node that could only

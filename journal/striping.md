@@ -31,6 +31,6 @@ after these runs. At 70,000 offered the median node used 2.0 of its 3 cores, whe
 
 ## One machine
 Four times a current etcd was not reached. With 4,096 in flight on 5 nodes the sequencer's thread is the limit, at about 12 µs a write, and
-its profile is flat: deciding 27%, of which records' digests are the largest part, applying 10%, storing 8%, decoding 6%. The one
+its profile is flat: deciding 27%, applying 10%, storing 8%, decoding 6%. The one
 peak, 7%, was the list of receipts doubling, which also stopped every node at once; it and the table of decided writes are now in small
 pieces. The other nodes' threads were half as busy or more, so taking all that is not deciding off the sequencer's would gain less than twofold. Not built.
