@@ -107,9 +107,9 @@ class Cluster:
         )
         return profile
 
-    def seeds(self, nodes: Iterable[Host], beacon: bool) -> list[str]:
-        replicas = [f"registry@{each.ip}:{PORT}" for each in self.replicas]
-        return [f"{node.ip}:{PORT}" for node in nodes] + replicas * beacon
+    def seeds(self, node: Host, replicas: Iterable[Host]) -> list[str]:
+        beacons = (f"registry@{each.ip}:{PORT}" for each in replicas)
+        return [f"{node.ip}:{PORT}", *beacons]
 
     async def start_agent(self, profile: Path, region: int, seeds: list[str]) -> Path:
         text = f'region = "{self.regions[region]}"\n{profile.read_text()}'

@@ -257,7 +257,7 @@ async def pause_the_registry(hosts: Hosts) -> None:
         *(each.pause() for each in hosts.rng.sample(cluster.replicas, 3))
     )
     start, why = monotonic(), "the registry has no quorum:"
-    new = await hosts.load.newcomer(hosts.rng.choice(cluster.nodes), beacon=True)
+    new = await hosts.load.newcomer(hosts.rng.choice(cluster.nodes), cluster.replicas)
     await hosts.silent("P4", why, cluster.nodes, LEASE + 2)
     hosts.record.silences += [
         Silence("P4", why, start + LEASE, monotonic()),
@@ -323,7 +323,7 @@ async def revoke_a_frozen_node_and_its_clients(hosts: Hosts) -> None:
     await sleep(now + REVOCATION - monotonic())
     # First leases: for an honest client that knows only the revoked node, and for a revoked one that starts only now.
     new = await load.newcomer(victim)
-    seeds = cluster.seeds([victim], rng.random() < 0.5)
+    seeds = cluster.seeds(victim, rng.choice(([], cluster.replicas)))
     late = await load.add_client(APPS[0], clients[2], True, victim.region, seeds)
     load.spawn(load.press([new, *late], 4), load.requests)
     # Two pairs of samples: between them the network delivers, late, what it held from before the revocation.

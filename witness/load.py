@@ -37,6 +37,8 @@ class Load:
         self.plain: dict[str, tuple[str, ssl.SSLContext]] = {}
         self.routes: list[Route] = []
         self.writers: set[str] = set()
+        # Those of 0.1.0, which have no batch read.
+        self.old_agents: set[str] = set()
         self.versions: dict[tuple[str, str], int] = {}
         self.names: set[tuple[str, str]] = set()
         self.numbers = count()
@@ -106,6 +108,8 @@ class Load:
         else:
             path = await self.cluster.start_agent(profile, agent_in, list(seeds))
             routes = [Route(app, client, f"agent-{client}", path)]
+            if self.cluster.format == 1:
+                self.old_agents.add(routes[0].via)
         self.routes += routes
         return routes
 
@@ -176,9 +180,9 @@ class Load:
         clients = [f"{app}-{name}" for name in REGIONS]
         return [route for route in self.routes if route.client in clients]
 
-    async def newcomer(self, seed: Host, beacon: bool = False) -> Route:
-        """A new agent, which knows only this node, and perhaps the replicas."""
-        seeds = self.cluster.seeds([seed], beacon)
+    async def newcomer(self, seed: Host, replicas: Sequence[Host] = ()) -> Route:
+        """A new agent, which knows only this node, and perhaps some replicas."""
+        seeds = self.cluster.seeds(seed, replicas)
         client = f"newcomer-{next(self.numbers)}"
         region = self.rng.randrange(len(REGIONS))
         (route,) = await self.add_client(APPS[0], client, True, region, seeds)
@@ -201,7 +205,7 @@ class Load:
             "get": 35,
             "previous": 6,
             "list": 4,
-            "batch": 5 * (self.cluster.format > 1),
+            "batch": 5 * (self.cluster.format > 1 and route.via not in self.old_agents),
             "put": 25,
             "delete": 6,
             "ttl": 2,

@@ -1,10 +1,11 @@
 """Revocations at format 2: in bulk and without a new term, undone, and against the beacon."""
 
-from asyncio import sleep
+from asyncio import gather, sleep
 from math import inf
 from time import monotonic
 
 from .faults import REVOCATION, Hosts, since_2
+from .host import Host
 from .load import APPS, MARK
 from .record import Bar, Silence
 from .wire import Route
@@ -87,8 +88,8 @@ async def revoke_a_node_behind_old_replicas_and_restore_it(hosts: Hosts) -> None
     cluster, load, rng = hosts.cluster, hosts.load, hosts.rng
     victim = rng.choice([cluster.sequencer, rng.choice(cluster.nodes)])
     side = [victim, *rng.choice((hosts.minority_of_replicas(), cluster.replicas[2:4]))]
-    for host in side:
-        host.freeze()
+    # The replicas keep their clocks, without which their beacons would fall silent.
+    victim.freeze()
     await cluster.isolate(side)
     await sleep(2)
     await cluster.admin("node", "revoke", victim.id)
@@ -99,12 +100,25 @@ async def revoke_a_node_behind_old_replicas_and_restore_it(hosts: Hosts) -> None
     hosts.record.silences.append(silence)
     await sleep(REVOCATION)
     await load.sample(victim)
-    new = [await load.newcomer(victim, beacon=True) for _ in range(3)]
+    # While the other nodes are paused, any key comes from this one. Only the old replicas answer the first agent.
+    others = [node for node in cluster.nodes if node is not victim]
+    await gather(*(node.pause() for node in others))
+    start = monotonic()
+    new = [await load.newcomer(victim, some) for some in (side[1:], cluster.replicas)]
+    await load.press(new, 1)
+    vias = [route.via for route in new]
+    hosts.record.silences.append(Silence("P3", why, start, monotonic(), vias))
+    for node in others:
+        node.mend()
+    gone = Host("node", cluster.folder / "gone", f"{cluster.subnet}.253", 0)
+    new.append(await load.newcomer(gone, cluster.replicas))
     start = monotonic()
     await load.press(new, 5)
     await load.sample(victim)
     for route in new:
-        hosts.goes_on("its only seed is revoked:", start, [route.via], {"derive": 4})
+        hosts.goes_on(
+            "its only seed is revoked or dead:", start, [route.via], {"derive": 4}
+        )
     load.forget([route.client for route in new])
     await cluster.cut([])
     for host in side:

@@ -232,3 +232,39 @@ async def set_every_clock_a_month_ahead(hosts: Hosts) -> None:
     await sleep(5)
     vias = names(hosts.cluster.nodes)
     hosts.goes_on("every clock is ahead:", start, vias, NO_LONG_GAP)
+
+
+@fault
+async def do_everything_at_once(hosts: Hosts) -> None:
+    """Each harm strikes while the cluster is still healing from the last. Only one minority of disks goes back."""
+    cluster, rng = hosts.cluster, hosts.rng
+    frail = rng.sample(cluster.nodes, 3) + rng.sample(cluster.replicas, 2)
+    chase(hosts, 20)
+    end = monotonic() + 20
+    while monotonic() < end:
+        host = rng.choice(rng.choice((cluster.nodes, cluster.replicas)))
+        region = [each for each in cluster.servers if each.region == host.region]
+        harm = rng.choice(
+            ("restart", "roll back", "pause", "freeze", "region", "deaf", "mend") * 2
+            + ("mend",) * 3
+        )
+        if harm == "roll back":
+            host = rng.choice(frail)
+            host.kill()
+            await host.restore_disk("old")
+        if harm in ("restart", "roll back"):
+            host.kill()
+            host.mend()
+        elif harm == "pause":
+            await host.pause()
+        elif harm == "freeze":
+            host.freeze()
+        elif harm == "region":
+            await cluster.isolate(region)
+        elif harm == "deaf":
+            await cluster.cut((a, host) for a in cluster.servers)
+        else:
+            await cluster.cut([])
+            for each in cluster.servers:
+                each.mend()
+        await sleep(rng.choice((0.05, 0.3, 0.6, 1.5)))
