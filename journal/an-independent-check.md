@@ -100,3 +100,18 @@ since the next request starts a round of its own. The stale reads are the surer 
 
 That build also refused 7 to 11% of requests while the first crowd joined. I did not trace why. The same seed on the
 unchanged build refused none.
+
+## Format 2
+Every new check passed at its first run, which says little. So besides doctored records, the check ran against builds with a rule taken out.
+
+| Rule taken out | What the check saw |
+|---|---|
+| A confirm waits for what the leader has offered | A stale read in the first change of leader in mid-write, and nodes that took the registry for rolled back |
+| A revocation returns only once it holds for writes | Three writes that were sent within 50 ms of its return |
+| A hub's verdict takes a quorum | A write acknowledged while most disks were full, in one run of two |
+| The beacon needs a quorum | Nothing, in four runs. Then 22 findings |
+
+The beacon's fault was wrong twice. An agent does not say which node answered, so all the other nodes must be paused while it
+starts. And the old replicas were frozen, as hostile hosts usually have them here, but a frozen replica's beacon answers only once.
+
+Gaps in service are judged at 2 to 5 s, not at the targets, since the check shares its machine with 13 servers.
