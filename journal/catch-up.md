@@ -63,6 +63,9 @@ Harborline's size, load and round trips, on virtual machines with 3 cores, one r
 | One node is wiped | 48 s | 25.7 s | 1.3 times plain TCP |
 | 140 nodes join: first, median and last | 80 s for the last | 29, 33 and 55 s, with no late request in 12 million | The same |
 
+A second run, on a later build, was worse: the region took 4.2 to 5.2 s, the one node 2.95 s, the pause was 7.0 s, and the wiped node took 35.9 s.
+I have not found out whether the machines or the build made that difference.
+
 Plain TCP of 7 GB to the joiners' disks, without load, took 22.4 s at best. A quarter were done in 30 s, and 65 of 141 not in 97 s,
 so it gives only a floor. The wiped node used 2.6 of its 3 cores, two thirds of that in the kernel. The last joiner had 2 cores and used both
 throughout. So the bottleneck is now the receiver's CPU.
