@@ -268,3 +268,20 @@ async def do_everything_at_once(hosts: Hosts) -> None:
             for each in cluster.servers:
                 each.mend()
         await sleep(rng.choice((0.05, 0.3, 0.6, 1.5)))
+
+
+@since_2
+async def roll_back_the_registry_and_recover(hosts: Hosts) -> None:
+    """In mid-write, so that some writes are acknowledged whose blocks only the key nodes still have."""
+    cluster, rng = hosts.cluster, hosts.rng
+    chase(hosts, 3)
+    await sleep(rng.uniform(0.5, 1.5))
+    for replica in cluster.replicas:
+        replica.signal(signal.SIGSTOP)
+    for host in cluster.replicas + rng.choice(([], hosts.minority_of_nodes())):
+        host.kill()
+        await host.restore_disk("old")
+    for replica in cluster.replicas:
+        replica.start()
+    await sleep(3)
+    await cluster.admin("recover")
