@@ -90,3 +90,4 @@ that much longer, where it is slower but on time.
 | After a full restart, derives were late for 5.4 s after the nodes served | Nodes refuse while they open their stores, and each client dialled five, and then swapped them | With a lapsed lease: three links, and swaps that back off |
 | After a stall of 3 s, nodes served in 0.2 s but derives stayed late for 2 s | The two dials that each client had begun in the stall all ended at once | The first old request that is answered calls off the dials that hung |
 | A region froze 27 s after a stall of every node, and 1,110 derives took about 400 ms | A spare is timed only by pings, so it still remembered the stall: 170 ms at each of two nodes, and then the trip abroad | A near node gets 40 ms at most. The retry budget now bounds what that can cost a busy cluster. |
+| Six nodes with room for 99,000 connections met 40,000 clients that each wanted three: 10.6% on time with no fault | A full node shook hands and closed, and each client dialled for its spare without end | A node keeps its last fifth for dials that a request waits for, and a client whose spare is turned away waits 40 s |

@@ -127,3 +127,24 @@ async fn a_client_whose_own_nodes_refuse_settles_on_another_at_home() {
     .await;
     assert!(!refusing.contains(&server().await));
 }
+
+#[tokio::test]
+async fn a_client_that_is_served_does_not_press_full_nodes_for_a_spare() {
+    let cluster = Cluster::start(&["a", "a", "a", "a", "a", "a"]).await;
+    cluster.nodes[1..]
+        .iter()
+        .for_each(|node| node.set(Mood::Full));
+    let client = cluster.client();
+    client.ready().await.unwrap();
+    let refused = || -> usize {
+        cluster
+            .nodes
+            .iter()
+            .map(|it| it.seen.lock().turned_away)
+            .sum()
+    };
+    until("a spare is turned away", async || refused() > 0).await;
+    sleep(Duration::from_secs(8)).await;
+    assert!(refused() <= 3, "{}", refused());
+    client.derive("path", "context", 16).await.unwrap();
+}

@@ -120,6 +120,10 @@ impl Connections {
             caller,
             leasing,
         } = accepted;
+        let is_library = stream.get_ref().1.alpn_protocol() == Some(frames::ALPN);
+        if is_library && leasing.is_none() && self.lane.refuses_spare() {
+            return;
+        }
         let Some(client) = Client::new(self.lane.clone(), caller) else {
             return;
         };

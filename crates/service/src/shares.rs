@@ -45,6 +45,11 @@ impl Pool {
     }
 
     /// For one app.
+    /// Whether the last fifth is all that is left.
+    pub fn is_crowded(&self) -> bool {
+        5 * self.used() > 4 * self.capacity
+    }
+
     pub fn share(&self) -> Share {
         Share(Arc::new(Account {
             capacity: self.capacity,

@@ -92,6 +92,8 @@ pub(super) struct Link {
     pub vouched: Option<NodeId>,
     /// The nonce that went with the handshake, until its lease is asked for or another has come.
     pub offered: Option<Challenge>,
+    /// Dialled for a request that waited, and not as a spare.
+    pub was_needed: bool,
     pub health: Health,
     /// Since when it has had this health.
     pub since: Instant,
@@ -123,6 +125,7 @@ impl Link {
             member: None,
             vouched: None,
             offered: None,
+            was_needed: false,
             health: Health::Untried,
             since: now,
             outdated: false,

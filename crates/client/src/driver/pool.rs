@@ -49,6 +49,8 @@ const FIRST_LEASE_PATIENCE: Duration = Duration::from_millis(110);
 /// The most that a derive waits for a node, beyond its distance. Two such nodes then leave time for
 /// another region, whatever an earlier stall has taught the client to expect.
 const NEAR_PATIENCE: Duration = Duration::from_millis(40);
+/// A node that closes a spare unanswered is crowded. A fleet that dialled on would swamp it with handshakes.
+const TURNED_AWAY: Duration = Duration::from_secs(40);
 const UPKEEP_BUSY: Duration = Duration::from_millis(250);
 /// Long enough that a fleet's cold start is over first, and that a dead region is seldom dialled.
 const REFUGE_INTERVAL: Duration = Duration::from_secs(8);
@@ -80,6 +82,10 @@ pub(super) struct Pool {
     /// Links given up for others, since a node last served.
     swaps: u32,
     swap_at: Instant,
+    /// Whether the dials being made are for a request that waits.
+    is_searching: bool,
+    /// No spare is dialled before this, while some node serves.
+    spares_at: Instant,
     /// Dials that have not been polled yet.
     unpolled: bool,
     reach_at: Instant,
@@ -121,6 +127,8 @@ impl Pool {
             fruitless_at_home: 0,
             swaps: 0,
             swap_at: now,
+            is_searching: false,
+            spares_at: now,
             unpolled: false,
             reach_at: now,
             upkeep_at: now + UPKEEP_BUSY,
@@ -298,6 +306,9 @@ impl Pool {
         let (link, now) = (self.links.swap_remove(index), Instant::now());
         let error = link.broken?;
         if !link.retired {
+            if link.heard == link.opened && !link.was_needed {
+                self.spares_at = now + jittered(TURNED_AWAY);
+            }
             self.atlas.shun(link.connection.incarnation, now);
             let was_warned = link.health == Health::Leaving;
             self.failed(
@@ -352,7 +363,8 @@ impl Pool {
     }
 
     fn dial(&mut self, address: String, target: Option<(IncarnationId, usize)>) {
-        let offered = self.atlas.is_blank().then(Challenge::new);
+        // The nonce also tells a crowded node that this is no spare.
+        let offered = (self.atlas.is_blank() || self.is_searching).then(Challenge::new);
         let nonce = offered.map(|offered| offered.nonce);
         let future = Connection::dial(address.clone(), self.source, self.tls.clone(), nonce);
         self.dials.push(Dial {
@@ -374,6 +386,7 @@ impl Pool {
         }
         self.last_id = self.last_id.wrapping_add(1);
         let mut link = Link::new(self.last_id, dial.address, connection, now);
+        link.was_needed = dial.offered.is_some();
         link.offered = dial.offered.filter(|_| self.atlas.is_blank());
         link.ping(epoch, now);
         self.links.push(link);

@@ -35,6 +35,8 @@ pub enum Mood {
     Far(Duration),
     Refusing(Code),
     GoingAway,
+    /// Closes each new connection after its handshake.
+    Full,
     /// Cannot get leases, but answers all else.
     CutOff,
     /// Applies a write, and hangs up without answering.
@@ -60,6 +62,7 @@ pub struct Seen {
     /// All but leases and pings.
     pub requests: usize,
     pub leases: usize,
+    pub turned_away: usize,
     /// The client's certificate on each open connection.
     pub open: Vec<Vec<u8>>,
 }
@@ -133,6 +136,10 @@ impl Node {
         self.mood().await?;
         stream.set_nodelay(true).ok()?;
         let stream = tls.accept(stream).await.ok()?;
+        if self.mood().await? == Mood::Full {
+            self.seen.lock().turned_away += 1;
+            return None;
+        }
         let client = stream.get_ref().1.peer_certificates()?[0].to_vec();
         self.seen.lock().open.push(client.clone());
         self.converse(stream).await;

@@ -38,7 +38,9 @@ impl Pool {
             self.unpolled = true;
         }
         self.beacon.take_if(|_| !is_adrift);
+        self.is_searching = true;
         let again_at = self.dial_further(leased, now);
+        self.is_searching = false;
         if let Some(beacon) = &self.beacon {
             let dials = self.dials.iter().rev().map(|dial| &dial.address[..]);
             beacon.ask_about(dials.chain(self.links.iter().map(|link| &link.address[..])));

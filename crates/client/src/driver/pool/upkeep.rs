@@ -29,9 +29,13 @@ impl Pool {
     pub fn upkeep(&mut self, now: Instant, epoch: u64, is_awaited: impl Fn(LinkId) -> bool) {
         self.pass_over_refusers(now);
         let wanted = self.wanted(now);
-        self.warm_up(&wanted, now);
-        self.survey(now);
-        let refuge = self.keep_refuge(now);
+        let serves = |link: &Link| link.health == Health::Sound && !link.outdated;
+        if now >= self.spares_at || !self.links.iter().any(serves) {
+            self.warm_up(&wanted, now);
+            self.survey(now);
+            self.keep_refuge(now);
+        }
+        let refuge = self.atlas.refuge(now);
         let is_wanted =
             |link: &Link| !link.outdated && wanted.contains(&link.connection.incarnation);
         let sound = |link: &Link| link.health == Health::Sound;
@@ -151,7 +155,7 @@ impl Pool {
     }
 
     /// The node to turn to when the home region fails. A whole region's clients could not all dial in time.
-    fn keep_refuge(&mut self, now: Instant) -> Option<IncarnationId> {
+    fn keep_refuge(&mut self, now: Instant) {
         let refuge = self.atlas.refuge(now);
         if self.refuge_at <= now {
             self.refuge_at = now + jittered(REFUGE_INTERVAL);
@@ -162,7 +166,6 @@ impl Pool {
                 }
             }
         }
-        refuge
     }
 
     /// Without a region in its configuration, a client finds the nearest by pinging one node of each.
