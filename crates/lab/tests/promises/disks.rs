@@ -179,11 +179,11 @@ fn full_disks_acknowledge_nothing_and_service_returns_with_the_space() -> Result
     put(&scene.plain(last)?, "one is full", "kept")?;
 
     scene.cluster[second].shim().set_disk_full(true)?;
-    expect_only_keys(&scene, second)?;
     for client in [scene.plain(last)?, scene.library.clone()] {
         let written = client.put("two are full", "unknown");
         assert!(written.is_err(), "one disk in three acknowledged a write");
     }
+    expect_only_keys(&scene, second)?;
 
     for node in [first, second] {
         scene.cluster[node].shim().set_disk_full(false)?;
