@@ -149,6 +149,8 @@ From an earlier build.
 From an earlier build. `sync-cost.toml`: 1,000 writes of 1,000 bytes a second, then none, while one cluster grows. Bytes are those to and from
 other servers, without TLS's and TCP's headers. The busiest node in a write is the sequencer.
 
+![Bytes against node count](../docs/scale/cost.svg)
+
 | Key nodes | 20 | 60 | 200 |
 |---|---|---|---|
 | KB a write: busiest node, median node | 7.3, 1.3 | 6.8, 1.2 | 6.8, 1.1 |
