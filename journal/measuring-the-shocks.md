@@ -38,6 +38,8 @@ The quiet p99 was first taken from all the time before the first fault. A load's
 - With 34 nodes gone, clients settled in the farthest region and stayed there, though nine nodes served in their own.
 - Past the limit on connections, a cluster collapses. Six nodes can hold 99,000 with 20,000 files each, and 40,000 clients want three each. A full node shakes hands and then closes, so clients dial for ever: one node made
   222,000 handshakes, and 10.6% of requests were on time. With 20,000 clients and the same rates it was fine.
+  "Keep a crowded node's last connections for requests that wait" cut that node's refused connections from 182,000 to 26,000, but on new VMs only 4.1% were on time. Failed handshakes rose from 48,000 to 104,000, and the machines' cores
+  were full from the first second. So the limit is not the whole cause: once nodes are short of CPU, the clients' dialling seems to keep them so. This is open.
 - Ten Harborlines were 97.3% on time in the first round, where the load machines ran up to 9 s late and so spared the cluster their retries. In the third, with three load threads a machine and slower hosts, 1.4% were. Nodes were full in both, but
   one node's failed and shed handshakes went from 111 to 47,500. I take it for the same collapse, and did not get to confirm that.
 
