@@ -91,3 +91,11 @@ that much longer, where it is slower but on time.
 | After a stall of 3 s, nodes served in 0.2 s but derives stayed late for 2 s | The two dials that each client had begun in the stall all ended at once | The first old request that is answered calls off the dials that hung |
 | A region froze 27 s after a stall of every node, and 1,110 derives took about 400 ms | A spare is timed only by pings, so it still remembered the stall: 170 ms at each of two nodes, and then the trip abroad | A near node gets 40 ms at most. The retry budget now bounds what that can cost a busy cluster. |
 | Six nodes with room for 99,000 connections met 40,000 clients that each wanted three: 10.6% on time with no fault | A full node shook hands and closed, and each client dialled for its spare without end | A node keeps its last fifth for dials that a request waits for, and a client whose spare is turned away waits 40 s |
+
+The last change did not save the six nodes: on 993770e they were 4.1% on time. I had read the refusals as the cause, and they were only
+part of it. One node finished 75,000 handshakes and saw 104,000 more fail, and its machine was at 3.1 cores before the first request was
+late. So the collapse seems to feed itself through the dials of requests that are merely late, which that change lets through. What is untried:
+putting those dials under the retry budget, and refusing a connection before its handshake. With 20,000 clients at the same rates the six nodes hold.
+
+The changes in this table were made together and measured on whole runs, so no single one has a figure of its own. Late derives with the
+leader's region cut off went from 9,012 to 26 in one later run, and were 627 in another, on other hosts.
