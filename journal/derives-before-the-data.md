@@ -5,7 +5,7 @@ A joiner has the secret long before it has the data, and a derive needs only the
 That takes a new state in the roster, in the library's choice of node, in `/readyz` and in `status`.
 
 ## What it would gain
-Measured on separate machines ([scale](../docs/scale.md)), without building it:
+Measured on separate machines ([scale](../docs/evidence/scale.md)), without building it:
 
 | | 50,000 secrets | 5 million |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Measuring the shocks
 
-Three rounds on separate machines while 0.2.0 was built, and what each one found. [Scale](../docs/scale.md) has the method and the last round. Each cell is one run, on a new set of VMs
+Three rounds on separate machines while 0.2.0 was built, and what each one found. [Scale](../docs/evidence/scale.md) has the method and the last round. Each cell is one run, on a new set of VMs
 for each round, so a column shows the hosts as well as the code. No run broke a promise, and no stale read showed with measured clocks.
 
 | | 0.1.0 | First: ec74afb, f5a205e | Second: 9a6af5c | Third: d93a24d, 7f6f997 |

@@ -12,7 +12,7 @@ across regions, and hears 200 acks a block. The busiest node's traffic should no
 | Gossip | about log n copies, some twice | No path for acks to merge on |
 | **A tree that the message carries** | 4 copies | Two bitmaps a message: 50 bytes at 200 nodes |
 
-The counts follow from the shapes; only the last was built. [The simulator](../docs/simulator.md) measures it.
+The counts follow from the shapes; only the last was built. [The simulator](../docs/evidence/simulator.md) measures it.
 
 ## How it works, and why
 Each message names the seats that its receiver must reach, and the receiver splits them again. Relays keep no state that

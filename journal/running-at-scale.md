@@ -1,6 +1,6 @@
 # Running at scale
 
-What broke when Kedge first ran on separate machines, and what was done about it. [scale.md](../docs/scale.md) has the
+What broke when Kedge first ran on separate machines, and what was done about it. [scale.md](../docs/evidence/scale.md) has the
 hardware and today's figures. Each version below ran once, so small differences mean nothing. No run broke a promise.
 
 ## Harborline, run by run

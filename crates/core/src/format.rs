@@ -7,7 +7,7 @@
 
 use std::{cell::Cell, fmt};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error as _};
 
 use crate::ids::Nonce;
 
@@ -19,8 +19,9 @@ impl Format {
     /// Release 0.1.0's.
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
+    pub const V3: Self = Self(3);
     /// This release reads every format up to this one.
-    pub const NEWEST: Self = Self::V2;
+    pub const NEWEST: Self = Self::V3;
 
     /// Those that this release reads, oldest first.
     pub fn all() -> impl Iterator<Item = Self> {
@@ -84,40 +85,62 @@ thread_local! {
     static IN_HAND: Cell<Format> = const { Cell::new(Format::NEWEST) };
 }
 
-/// For `#[serde(with = "since_2")]`: a field that format 1 lacks.
-///
-/// It must keep its default in all that is sent or stored while the view's format is 1.
-pub mod since_2 {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error as _};
+/// Defines a module for `#[serde(with = "...")]`, for a field that older formats lack.
+macro_rules! since {
+    ($name:ident, $format:expr) => {
+        /// The field must keep its default in all that is sent or stored while the view's format is older.
+        pub mod $name {
+            use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::{Format, IN_HAND};
+            use super::Format;
 
-    pub fn serialize<T, S>(value: &T, serializer: S) -> Result<S::Ok, S::Error>
-    where
-        T: Serialize + Default + PartialEq,
-        S: Serializer,
-    {
-        if IN_HAND.get() >= Format::V2 {
-            return value.serialize(serializer);
+            pub fn serialize<T, S>(value: &T, serializer: S) -> Result<S::Ok, S::Error>
+            where
+                T: Serialize + Default + PartialEq,
+                S: Serializer,
+            {
+                super::write_since($format, value, serializer)
+            }
+
+            pub fn deserialize<'de, T, D>(deserializer: D) -> Result<T, D::Error>
+            where
+                T: Deserialize<'de> + Default,
+                D: Deserializer<'de>,
+            {
+                super::read_since($format, deserializer)
+            }
         }
-        // † A field that is left out would be lost, and no hash or signature would cover it.
-        if *value == T::default() {
-            serializer.serialize_unit()
-        } else {
-            Err(S::Error::custom("this value needs format 2"))
-        }
+    };
+}
+
+since!(since_2, Format::V2);
+since!(since_3, Format::V3);
+
+fn write_since<T, S>(since: Format, value: &T, serializer: S) -> Result<S::Ok, S::Error>
+where
+    T: Serialize + Default + PartialEq,
+    S: Serializer,
+{
+    if IN_HAND.get() >= since {
+        return value.serialize(serializer);
     }
+    // † A field that is left out would be lost, and no hash or signature would cover it.
+    if *value == T::default() {
+        serializer.serialize_unit()
+    } else {
+        Err(S::Error::custom("this value needs a newer format"))
+    }
+}
 
-    pub fn deserialize<'de, T, D>(deserializer: D) -> Result<T, D::Error>
-    where
-        T: Deserialize<'de> + Default,
-        D: Deserializer<'de>,
-    {
-        if IN_HAND.get() >= Format::V2 {
-            T::deserialize(deserializer)
-        } else {
-            <()>::deserialize(deserializer).map(|()| T::default())
-        }
+fn read_since<'de, T, D>(since: Format, deserializer: D) -> Result<T, D::Error>
+where
+    T: Deserialize<'de> + Default,
+    D: Deserializer<'de>,
+{
+    if IN_HAND.get() >= since {
+        T::deserialize(deserializer)
+    } else {
+        <()>::deserialize(deserializer).map(|()| T::default())
     }
 }
 

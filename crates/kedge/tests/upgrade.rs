@@ -18,7 +18,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 static OLD: LazyLock<PathBuf> = LazyLock::new(|| {
-    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/build-release");
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/build-release");
     Command::new(script).arg("aac122a").run().ok().trim().into()
 });
 

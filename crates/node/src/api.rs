@@ -18,10 +18,10 @@ use kedge_core::{
 use kedge_store::Disk;
 
 use crate::{
-    gate::Permit,
-    intake::TakenWrite,
     job::{Done, Job},
     message::Envelope,
+    serve::gate::Permit,
+    write::intake::TakenWrite,
 };
 
 pub struct Setup {

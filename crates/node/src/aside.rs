@@ -10,7 +10,7 @@ use std::sync::Arc;
 use kedge_core::log::{Digest, ERA_SHIFT, Header};
 use kedge_store::{Disk, Store};
 
-use crate::{knowledge, secret};
+use crate::{join::secret, knowledge};
 
 /// With these, what is set aside boots as a data folder.
 const OTHER_FILES: &[&str] = &[secret::FILE, knowledge::FILE];

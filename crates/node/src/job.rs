@@ -17,7 +17,7 @@ use crate::{
     aside::Tidying,
     catch_up::{Outcome, Task},
     kept_file,
-    sequencer::{RecallJob, Recalled},
+    write::sequencer::{RecallJob, Recalled},
 };
 
 pub struct Job(pub(crate) Work);

@@ -6,39 +6,31 @@
 //!
 //! | To follow | Read |
 //! |---|---|
-//! | A derive or a read | `gate`, `permits`, `rounds` |
-//! | A write | `intake`, `forwards`, `sequencer`, `relay`, `ledger` |
-//! | A join | `enrolment`, `secret`, `catch_up`, `node/standing` |
+//! | A derive or a read | `serve` |
+//! | A write | `write` |
+//! | A join | `join`, `catch_up`, `node/standing` |
 
 mod api;
 mod aside;
 mod catch_up;
 mod context;
-mod enrolment;
-mod forwards;
-mod gate;
-mod intake;
 mod job;
+mod join;
 mod kept_file;
 mod knowledge;
-mod ledger;
 mod message;
 mod node;
 mod parked;
-mod permits;
-mod receipts;
-mod relay;
 mod replicas;
-mod rounds;
-mod secret;
-mod sequencer;
+mod serve;
+mod write;
 
 pub use api::*;
-pub use enrolment::disk_key;
-pub use gate::*;
-pub use intake::{HashedWrite, TakenWrite};
 pub use job::{Done, Job};
+pub use join::enrolment::disk_key;
+pub use join::secret::{exchange_binding, stored_secret};
 pub use knowledge::has_foreign_view;
 pub use message::*;
 pub use node::Node;
-pub use secret::{exchange_binding, stored_secret};
+pub use serve::gate::*;
+pub use write::intake::{HashedWrite, TakenWrite};

@@ -7,8 +7,8 @@ use kedge_core::{
 use kedge_store::Run;
 
 use crate::{
-    ledger::Ledger,
     message::{ANSWER_BYTES, Answer},
+    write::ledger::Ledger,
 };
 
 /// An asker that is far behind needs only enough to size its runs by.

@@ -8,7 +8,7 @@ use kedge_core::{
 };
 
 use super::peers::{HEDGE, Peers};
-use crate::{context::Context, ledger::Ledger, message::Ask, secret::Secret};
+use crate::{context::Context, join::secret::Secret, message::Ask, write::ledger::Ledger};
 
 /// A block that the tree is still bringing is not fetched.
 const GRACE: Duration = Duration::from_millis(40);

@@ -30,10 +30,10 @@ use source::Source;
 
 use crate::{
     context::Context,
-    ledger::Ledger,
+    join::secret::Secret,
     message::{Answer, Ask, Message},
-    rounds::Rounds,
-    secret::Secret,
+    serve::rounds::Rounds,
+    write::ledger::Ledger,
 };
 
 #[derive(Default)]

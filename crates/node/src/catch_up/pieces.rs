@@ -12,8 +12,8 @@ use super::{
 use crate::{
     context::Context,
     job::Work,
-    ledger::Ledger,
     message::{Ask, PIECE_BYTES},
+    write::ledger::Ledger,
 };
 
 /// Each fills a segment of its own.

@@ -13,8 +13,8 @@ use kedge_core::{
 use super::peers::{PATIENCE, Peers};
 use crate::{
     context::Context,
-    ledger::Ledger,
     message::{Ask, RUN_BYTES},
+    write::ledger::Ledger,
 };
 
 /// The run that all others wait for is asked of a second peer after this long.

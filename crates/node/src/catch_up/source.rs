@@ -11,10 +11,10 @@ use super::{Lookup, Question, Task, blocks::Reading, fetcher::SHORT_GAP};
 use crate::{
     context::Context,
     job::Work,
-    ledger::Ledger,
+    join::secret::Secret,
     message::{Answer, Ask, Message, RUN_BYTES},
-    rounds::Rounds,
-    secret::Secret,
+    serve::rounds::Rounds,
+    write::ledger::Ledger,
 };
 
 /// Small questions that wait for a confirm, and bulk ones that wait for that or their turn. More get [`Answer::Busy`].

@@ -6,11 +6,11 @@ use super::Node;
 use crate::{
     Envelope,
     catch_up::Holdings,
-    ledger::Ledger,
     message::{AckGroup, Answer, Forwarded, Message, Spread},
     parked::Letter,
-    receipts::Receipts,
-    relay::{Ack, MAX_HOPS, Uplink, Way},
+    write::ledger::Ledger,
+    write::receipts::Receipts,
+    write::relay::{Ack, MAX_HOPS, Uplink, Way},
 };
 
 impl Node {

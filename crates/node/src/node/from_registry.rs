@@ -16,7 +16,7 @@ use kedge_core::{
 };
 
 use super::{Node, role::Role};
-use crate::{ledger::Ledger, relay::Relay, secret::Secret};
+use crate::{join::secret::Secret, write::ledger::Ledger, write::relay::Relay};
 
 /// Just over the longest round trip.
 const CARRIED_RETRY: Duration = Duration::from_millis(160);

@@ -12,7 +12,7 @@ use kedge_core::{
 };
 
 use super::Node;
-use crate::{Message, Spread, relay::QUIET};
+use crate::{Message, Spread, write::relay::QUIET};
 
 /// Just over the longest round trip, at first.
 const EAGER_PERIOD: Duration = Duration::from_millis(160);

@@ -1,7 +1,7 @@
 //! This node's part in making the log.
 
 use super::from_registry::Fence;
-use crate::sequencer::Sequencer;
+use crate::write::sequencer::Sequencer;
 
 #[derive(Default)]
 pub(super) enum Role {

@@ -7,8 +7,8 @@ use kedge_core::{ids::IncarnationId, seats::Seats, session::ToRegistry};
 use super::{Node, role::Role};
 use crate::{
     Output,
-    secret::Secret,
-    sequencer::{Facts, Sequencer},
+    join::secret::Secret,
+    write::sequencer::{Facts, Sequencer},
 };
 
 const RETRY: Duration = Duration::from_millis(200);

@@ -11,7 +11,7 @@ use kedge_core::{
 
 use self::company::Company;
 use super::{Node, Opening};
-use crate::gate::{RightToDerive, RightToRead, Standing};
+use crate::serve::gate::{RightToDerive, RightToRead, Standing};
 
 pub(super) struct Published {
     /// `None` while the node serves everything.

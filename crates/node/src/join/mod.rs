@@ -1,0 +1,4 @@
+//! A new node registers (`enrolment`) and gets the master `secret`. Then it catches up.
+
+pub mod enrolment;
+pub mod secret;

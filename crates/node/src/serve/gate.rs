@@ -1,0 +1,336 @@
+//! The only way from a client's request to keys and secrets. Any thread may use it.
+//!
+//! The node publishes a view here before it applies any block with that view's floor, so a caller
+//! who is authorized *after* a read is authorized by a view no older than the data.
+
+mod reads;
+
+use std::{
+    fmt,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst},
+    },
+};
+
+use arc_swap::{ArcSwap, ArcSwapOption, Guard};
+use kedge_core::{
+    audit::{AuditHead, AuditKey},
+    derive::{DeriveRequest, Deriver},
+    error::{Code, Error},
+    format::Format,
+    ids::{AppId, AppName, NodeId},
+    lease::{Lease, Roster},
+    log::DigestKey,
+    policy::{Caller, Place, Right, Role},
+    status::{Refusal, Served},
+    view::View,
+    write::{Action, Write},
+};
+use kedge_store::{PastBlocks, Reader};
+
+use crate::write::intake::{Intake, TakenWrite};
+
+/// How many keys a node hands out between signs of life from both the registry and a majority.
+/// It bounds what a frozen clock can buy, and is ten times what a busy node needs.
+pub const ANSWER_BUDGET: i64 = 1 << 21;
+
+pub struct Gate {
+    pub node: NodeId,
+    pub counters: Counters,
+    standing: ArcSwap<Standing>,
+    time_ms: AtomicU64,
+    budget: AtomicI64,
+    refills: AtomicU64,
+    /// When, on the host's wall clock, the node's news gets too old. After a pause, clients' threads
+    /// can run before the node's own has noticed.
+    pub(crate) lapses_ms: AtomicU64,
+    pub(crate) out_of_touch: AtomicBool,
+    pub(crate) intake: Intake,
+    pub(crate) audit_keys: ArcSwap<Vec<AuditKey>>,
+    past_blocks: Mutex<Option<PastBlocks>>,
+    pub(crate) audit_head: ArcSwapOption<AuditHead>,
+    pub(crate) served: ArcSwapOption<Served>,
+}
+
+/// What is left of [`ANSWER_BUDGET`], and how often it has been refilled.
+#[derive(Debug, Clone, Copy)]
+pub struct Budget {
+    pub refills: u64,
+    pub left: i64,
+}
+
+/// For status and metrics.
+#[derive(Debug, Default)]
+pub struct Counters {
+    pub applied_height: AtomicU64,
+    pub term: AtomicU64,
+    pub terms_sequenced: AtomicU64,
+    pub confirms: AtomicU64,
+    pub secrets_sealed: AtomicU64,
+    pub claims_wiped: AtomicU64,
+    pub replies_rejected: AtomicU64,
+    pub blocks_carried: AtomicU64,
+    pub blocks_fetched: AtomicU64,
+    pub pieces_fetched: AtomicU64,
+    pub damage_found: AtomicU64,
+    pub disk_room: AtomicU64,
+    pub disk_used: AtomicU64,
+}
+
+pub struct Standing {
+    /// `None` until the first confirm.
+    pub view: Option<Arc<View>>,
+    pub(crate) to_derive: Result<RightToDerive, Refusal>,
+    /// Never without the right to derive.
+    pub(crate) to_read: Result<RightToRead, Refusal>,
+}
+
+/// Cannot be made without proof of the anchored secret.
+pub(crate) struct RightToDerive {
+    pub deriver: Deriver,
+}
+
+/// Also to take writes. Cannot be made without a store.
+pub(crate) struct RightToRead {
+    pub digest_key: DigestKey,
+    pub reader: Reader,
+}
+
+impl Standing {
+    /// 0 until the first confirm.
+    pub fn epoch(&self) -> u64 {
+        self.view.as_ref().map_or(0, |view| view.epoch)
+    }
+
+    /// Why the node does not serve everything. It may still derive.
+    pub fn refusal(&self) -> Option<&Refusal> {
+        self.to_read.as_ref().err()
+    }
+
+    fn deriving(&self) -> Result<(&RightToDerive, &View), Error> {
+        self.with_view(&self.to_derive)
+    }
+
+    fn reading(&self) -> Result<(&RightToRead, &View), Error> {
+        self.with_view(&self.to_read)
+    }
+
+    fn with_view<'a, T>(
+        &'a self,
+        right: &'a Result<T, Refusal>,
+    ) -> Result<(&'a T, &'a View), Error> {
+        match (right, &self.view) {
+            (Ok(right), Some(view)) => Ok((right, view)),
+            (Ok(_), None) => Err(Refusal::Registering.into()),
+            (Err(refusal), _) => Err(refusal.clone().into()),
+        }
+    }
+}
+
+impl Gate {
+    pub(crate) fn new(node: NodeId) -> Self {
+        let standing = Standing {
+            view: None,
+            to_derive: Err(Refusal::Registering),
+            to_read: Err(Refusal::Registering),
+        };
+        Self {
+            node,
+            counters: Counters::default(),
+            standing: ArcSwap::from_pointee(standing),
+            time_ms: AtomicU64::new(0),
+            budget: AtomicI64::new(0),
+            refills: AtomicU64::new(0),
+            lapses_ms: AtomicU64::new(0),
+            out_of_touch: AtomicBool::new(false),
+            intake: Intake::default(),
+            audit_keys: ArcSwap::default(),
+            past_blocks: Mutex::default(),
+            served: ArcSwapOption::empty(),
+            audit_head: ArcSwapOption::empty(),
+        }
+    }
+
+    /// Cheap, if the guard is not held for long.
+    pub fn standing(&self) -> Guard<Arc<Standing>> {
+        self.standing.load()
+    }
+
+    /// Cluster time.
+    /// Goes with the node's reports, to `kedge status`.
+    pub fn set_served(&self, served: Served) {
+        let is_idle = served == Served::default();
+        self.served.store((!is_idle).then(|| Arc::new(served)));
+    }
+
+    pub fn time_ms(&self) -> u64 {
+        self.time_ms.load(SeqCst)
+    }
+
+    pub fn budget(&self) -> Budget {
+        Budget {
+            refills: self.refills.load(SeqCst),
+            left: self.budget.load(SeqCst),
+        }
+    }
+
+    /// Whether the registry's answers are overdue, so that a confirm would probably wait in vain.
+    pub fn is_out_of_touch(&self) -> bool {
+        self.out_of_touch.load(SeqCst)
+    }
+
+    /// Lets a client whose lease names `epoch` derive `keys` keys at once. `None` means that this
+    /// node's view is older than the lease, or that the node has just woken from a long pause, and the
+    /// request needs a [`Permit`].
+    pub fn leased<'a>(
+        &self,
+        caller: &'a Caller,
+        epoch: u64,
+        keys: usize,
+        unix_ms: u64,
+    ) -> Result<Option<Keys<'a>>, Error> {
+        let keys = self.keys(caller, keys)?;
+        let view = keys.standing.view.as_ref();
+        let is_current = view.is_some_and(|view| view.epoch >= epoch);
+        Ok((is_current && unix_ms < self.lapses_ms.load(SeqCst)).then_some(keys))
+    }
+
+    /// Whether the node serves, and the caller may ask at all, as far as the node knows.
+    pub fn authorize(&self, caller: &Caller) -> Result<AppId, Error> {
+        let standing = self.standing();
+        Ok(standing.reading()?.1.authorize(caller, self.time_ms())?.id)
+    }
+
+    /// Like [`Self::authorize`], for one right over one name or prefix.
+    pub fn allow<'a>(
+        &self,
+        caller: &Caller,
+        right: Right,
+        name: &'a str,
+    ) -> Result<Place<'a>, Error> {
+        let standing = self.standing();
+        let view = standing.reading()?.1;
+        let app = view.authorize(caller, self.time_ms())?;
+        view.policy.allow(app, caller, right, name)
+    }
+
+    /// Makes a write ready for [`crate::Request::Write`], which also judges its caller.
+    pub fn take_write(&self, caller: &Caller, write: Write) -> Result<TakenWrite, Error> {
+        let standing = self.standing();
+        let (right, view) = standing.reading()?;
+        if matches!(write.action, Action::Revise(_)) && view.format < Format::V2 {
+            let why = "secrets have no history until an admin runs `kedge format raise`; nothing was changed";
+            return Err(Error::new(Code::Invalid, why));
+        }
+        (self.intake).take(caller, write, view.slots.len(), &right.digest_key)
+    }
+
+    /// Oldest first, and none until the node is admitted.
+    pub fn audit_keys(&self) -> Vec<AuditKey> {
+        self.audit_keys.load().to_vec()
+    }
+
+    /// For the audit trail: the blocks that had been applied when the store was opened.
+    pub fn take_past_blocks(&self) -> Option<PastBlocks> {
+        self.past_blocks.lock().expect("no holder panics").take()
+    }
+
+    pub(crate) fn set_past_blocks(&self, blocks: PastBlocks) {
+        *self.past_blocks.lock().expect("no holder panics") = Some(blocks);
+    }
+
+    /// The node's reports carry it to the registry.
+    pub fn set_audit_head(&self, head: AuditHead) {
+        self.audit_head.store(Some(Arc::new(head)));
+    }
+
+    fn keys<'a>(&self, caller: &'a Caller, count: usize) -> Result<Keys<'a>, Error> {
+        let standing = self.standing();
+        let app = standing.deriving()?.1.authorize(caller, self.time_ms())?;
+        let role = app.role_of(caller)?.cloned();
+        if self.budget.fetch_sub(count as i64, SeqCst) < count as i64 {
+            let why = "this node has answered all that it may without news from the registry; try another node";
+            return Err(Error::new(Code::Unavailable, why));
+        }
+        Ok(Keys {
+            standing,
+            app: &caller.app,
+            role,
+        })
+    }
+
+    pub(crate) fn publish(&self, standing: Standing) {
+        self.standing.store(Arc::new(standing));
+    }
+
+    pub(crate) fn set_time(&self, time_ms: u64) {
+        self.time_ms.store(time_ms, SeqCst);
+    }
+
+    pub(crate) fn refill(&self) {
+        self.budget.store(ANSWER_BUDGET, SeqCst);
+        self.refills.fetch_add(1, SeqCst);
+    }
+
+    pub(crate) fn is_budget_low(&self) -> bool {
+        self.budget.load(SeqCst) < ANSWER_BUDGET / 2
+    }
+}
+
+/// Leave to derive one app's keys.
+pub struct Keys<'a> {
+    standing: Guard<Arc<Standing>>,
+    app: &'a AppName,
+    role: Option<Role>,
+}
+
+impl Keys<'_> {
+    /// Appends the key to `out`.
+    pub fn derive(&self, request: &DeriveRequest<'_>, out: &mut Vec<u8>) -> Result<(), Error> {
+        if let Some(role) = &self.role {
+            role.allow(Right::Derive, request.path)?;
+        }
+        self.standing
+            .deriving()?
+            .0
+            .deriver
+            .derive(self.app, request, out)
+    }
+}
+
+/// Proof that the registry vouched for this node after some requests arrived. Use it for those alone.
+#[derive(Clone)]
+pub struct Permit {
+    pub(crate) gate: Arc<Gate>,
+    pub(crate) read: bool,
+    pub(crate) is_cached_only: bool,
+    /// The era and the height that were confirmed.
+    pub head: (u32, u64),
+    /// Cluster time at the confirmed head.
+    pub(crate) time_ms: u64,
+    /// The confirmed epoch: the floor for a write.
+    pub epoch: u64,
+    /// For the root that was sent, with the roster that it names.
+    pub lease: Option<(Lease, Arc<Roster>)>,
+}
+
+impl Permit {
+    /// One whose reads fail as [`Code::Overloaded`] where they would wait for the disk.
+    pub fn cached_only(&self) -> Self {
+        Self {
+            is_cached_only: true,
+            ..self.clone()
+        }
+    }
+
+    pub fn keys<'a>(&self, caller: &'a Caller, count: usize) -> Result<Keys<'a>, Error> {
+        self.gate.keys(caller, count)
+    }
+}
+
+impl fmt::Debug for Permit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Permit(epoch {})", self.epoch)
+    }
+}

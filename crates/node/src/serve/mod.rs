@@ -1,0 +1,5 @@
+//! A derive or a read passes the `gate`, with one of the `permits` that confirm `rounds` give.
+
+pub mod gate;
+pub mod permits;
+pub mod rounds;

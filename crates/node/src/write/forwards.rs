@@ -1,0 +1,495 @@
+//! The writes that this node took from clients, until a receipt in an anchored block answers them.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use kedge_core::{
+    error::{Code, Error},
+    format::Format,
+    ids::IncarnationId,
+    log::Block,
+    policy::Caller,
+    session::Stamp,
+    write::{Outcome, WriteId},
+};
+use rand::Rng;
+
+use crate::{
+    Reply,
+    context::Context,
+    message::{ClientWrite, Forwarded, Message},
+    serve::rounds::Rounds,
+    write::intake::{Room, TakenWrite},
+    write::relay::{Relay, Uplink},
+    write::sequencer::{Inbox, write_key},
+};
+
+const PATIENCE: Duration = Duration::from_secs(4);
+const RESEND: Duration = Duration::from_millis(700);
+/// How long after a term's start the link to a far sequencer may still be shaking hands.
+const COLD_FOR: Duration = Duration::from_millis(450);
+/// After this long without a result, another way to the sequencer is sought.
+const IGNORED_AFTER: Duration = Duration::from_millis(450);
+/// A forward that waits this long in one term is reported to the registry.
+const STALL: Duration = Duration::from_secs(1);
+/// Or this long while others are being answered: that is a queue, which a new term would only lengthen.
+const QUEUED_STALL: Duration = Duration::from_secs(3);
+/// A forward that waits this long shrinks the node's room for more, for [`CONGESTED_FOR`].
+const CONGESTED_AFTER: Duration = Duration::from_millis(350);
+const CONGESTED_FOR: Duration = Duration::from_secs(2);
+/// The nodes together then hold what the cluster cleared in this long. With much less it would idle between
+/// far regions, and with much more every write would be answered after its client had given up.
+const CONGESTED_WAIT: Duration = Duration::from_millis(750);
+const SUSPICION_PAUSE: Duration = Duration::from_secs(2);
+const SUSPICION_FANOUT: usize = 6;
+const SWEEP_PERIOD: Duration = Duration::from_millis(50);
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+pub(crate) struct Forwards {
+    next_ticket: u64,
+    waiting: BTreeMap<u64, Waiting>,
+    unsent: Vec<u64>,
+    /// Tickets to send again, each behind the round that it waits for.
+    overdue: VecDeque<(u64, u64)>,
+    /// Results from anchored blocks that a majority may not have stored yet, in the blocks' order.
+    decided: VecDeque<Decided>,
+    /// Where the waiting forwards went.
+    term: u64,
+    term_at: Duration,
+    has_dialled: bool,
+    /// The peer that they went through.
+    carrier: Option<IncarnationId>,
+    rerouted_at: Duration,
+    next_sweep: Duration,
+    /// The first sweep after a long gap. The sequencer may have been paused along with this node.
+    woke_at: Duration,
+    stalled: bool,
+    decided_at: Duration,
+    /// Whether the last forward to be decided had waited long since it was last sent.
+    was_slow: bool,
+    congested_until: Duration,
+    /// When each block of the last [`CONGESTED_WAIT`] was applied, and its size.
+    cleared: VecDeque<(Duration, usize)>,
+    next_suspicion: Duration,
+}
+
+struct Waiting {
+    /// `None` for a probe.
+    client: Option<Client>,
+    floor: u64,
+    /// Whether this node made the id, and so may replace it.
+    own_id: bool,
+    deadline: Duration,
+    /// When it was first sent in this term, and when it is to be sent again, unless it is overdue.
+    sent: Option<(Duration, Option<Duration>)>,
+    ever_sent: bool,
+    is_decided: bool,
+    /// This node skipped blocks that might hold its receipt.
+    skipped: bool,
+}
+
+struct Client {
+    token: u64,
+    job: ClientWrite,
+    _room: Room,
+}
+
+struct Decided {
+    term: u64,
+    height: u64,
+    ticket: u64,
+    result: Result<Outcome, Error>,
+}
+
+pub(crate) struct NewWrite {
+    pub token: u64,
+    pub caller: Arc<Caller>,
+    pub floor: u64,
+    pub id: Option<WriteId>,
+    pub write: TakenWrite,
+}
+
+impl Forwards {
+    pub fn new(cx: &mut Context) -> Self {
+        Self {
+            next_ticket: cx.rng.next_u64() >> 1,
+            waiting: BTreeMap::new(),
+            unsent: Vec::new(),
+            overdue: VecDeque::new(),
+            decided: VecDeque::new(),
+            term: 0,
+            term_at: Duration::ZERO,
+            has_dialled: false,
+            carrier: None,
+            rerouted_at: Duration::ZERO,
+            next_sweep: Duration::ZERO,
+            woke_at: Duration::ZERO,
+            stalled: false,
+            decided_at: Duration::ZERO,
+            was_slow: false,
+            congested_until: Duration::ZERO,
+            cleared: VecDeque::new(),
+            next_suspicion: Duration::ZERO,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn stalled_term(&self) -> Option<u64> {
+        self.stalled.then_some(self.term)
+    }
+
+    /// `height` is anchored.
+    pub fn add(&mut self, new: NewWrite, height: u64, cx: &mut Context) {
+        let id = (new.id).unwrap_or_else(|| WriteId::new(height, new.write.clock_ms, &mut cx.rng));
+        let job = ClientWrite {
+            caller: new.caller,
+            id,
+            hashed: new.write.write,
+        };
+        let client = Client {
+            token: new.token,
+            job,
+            _room: new.write.room,
+        };
+        self.insert(Some(client), new.floor, new.id.is_none(), cx);
+    }
+
+    /// A peer's forwards stall. It takes a third of the members to end a term, so each tries one.
+    pub fn on_suspect(&mut self, term: u64, cx: &mut Context) {
+        if term == self.term && self.spread_suspicion(cx) {
+            self.insert(None, 0, false, cx);
+        }
+    }
+
+    /// Floods a fixed graph that reaches every seat in a few hops. Telling all of them directly would
+    /// open a connection between every pair of nodes, just when the cluster is in trouble.
+    fn spread_suspicion(&mut self, cx: &mut Context) -> bool {
+        if cx.now < self.next_suspicion {
+            return false;
+        }
+        self.next_suspicion = cx.now + SUSPICION_PAUSE;
+        let seats: Vec<_> = cx.view.slots.keys().copied().collect();
+        let own = seats
+            .iter()
+            .position(|&seat| Some(seat) == cx.seat)
+            .unwrap_or(0);
+        let next = seats
+            .iter()
+            .cycle()
+            .skip(SUSPICION_FANOUT * own + 1)
+            .take(SUSPICION_FANOUT.min(seats.len()));
+        for &seat in next {
+            if Some(seat) != cx.seat {
+                cx.send(seat, Message::Suspect { term: self.term });
+            }
+        }
+        true
+    }
+
+    fn insert(&mut self, client: Option<Client>, floor: u64, own_id: bool, cx: &Context) {
+        let waiting = Waiting {
+            client,
+            floor,
+            own_id,
+            deadline: cx.now + PATIENCE,
+            sent: None,
+            ever_sent: false,
+            is_decided: false,
+            skipped: false,
+        };
+        self.waiting.insert(self.next_ticket, waiting);
+        self.unsent.push(self.next_ticket);
+        self.next_ticket += 1;
+    }
+
+    pub fn on_skipped_blocks(&mut self) {
+        self.waiting
+            .values_mut()
+            .for_each(|waiting| waiting.skipped |= waiting.ever_sent);
+    }
+
+    /// † The only source of a write's result, a failed condition's too.
+    pub fn on_applied(&mut self, block: &Block, cx: &mut Context) {
+        self.forget_cleared(cx.now);
+        self.cleared.push_back((cx.now, block.bytes().len()));
+        for receipt in block.receipts() {
+            let Some(waiting) = self
+                .waiting
+                .get_mut(&receipt.ticket)
+                .filter(|waiting| !waiting.is_decided)
+            else {
+                continue;
+            };
+            let mut result = match receipt.outcome {
+                full @ Outcome::DisksFull => full.into_result().map(|_| full),
+                outcome => Ok(outcome),
+            };
+            if let Some(Client { job, .. }) = &mut waiting.client {
+                if receipt.write != write_key(job.caller.app.id(), job.id.nonce) {
+                    continue;
+                }
+                // † The id has since gone to a later term, whose sequencer may remember more.
+                if receipt.outcome == Outcome::IdTooOld && block.header().term < self.term {
+                    continue;
+                }
+                // † Once the log has passed its birth, a late copy of this forward may still apply.
+                let is_early = job.id.birth >= block.head().height;
+                if receipt.outcome == Outcome::IdTooOld && (waiting.skipped || is_early) {
+                    result = Err(unknown());
+                } else if receipt.outcome == Outcome::IdTooOld && waiting.own_id {
+                    job.id = WriteId::new(block.head().height, job.id.clock_ms(), &mut cx.rng);
+                    self.unsent.push(receipt.ticket);
+                    continue;
+                }
+            }
+            (self.stalled, self.decided_at) = (false, cx.now);
+            let sent_at = waiting.sent.and_then(|(_, again)| Some(again? - RESEND));
+            self.was_slow = sent_at.is_none_or(|at| cx.now >= at + CONGESTED_AFTER);
+            waiting.is_decided = true;
+            let (term, height) = (block.header().term, block.head().height);
+            self.decided.push_back(Decided {
+                term,
+                height,
+                ticket: receipt.ticket,
+                result,
+            });
+        }
+    }
+
+    /// † A result waits until a majority has stored its block, even if the registry carries that.
+    pub fn release(&mut self, (term, height): (u64, u64), cx: &mut Context) {
+        while let Some(decided) = self
+            .decided
+            .pop_front_if(|decided| decided.term <= term && decided.height <= height)
+        {
+            self.finish(decided.ticket, decided.result, cx);
+        }
+    }
+
+    /// Answers all that wait, as at a time-out.
+    pub fn abandon(&mut self, cx: &mut Context) {
+        self.time_out(Duration::MAX, cx);
+        self.decided.clear();
+    }
+
+    pub fn advance(
+        &mut self,
+        stamp: &Stamp,
+        inbox: &mut Inbox,
+        relay: &mut Relay,
+        rounds: &mut Rounds,
+        cx: &mut Context,
+    ) {
+        if stamp.term != self.term {
+            (self.term, self.stalled) = (stamp.term, false);
+            (self.term_at, self.has_dialled) = (cx.now, false);
+            self.waiting.retain(|_, waiting| waiting.client.is_some());
+            self.waiting
+                .values_mut()
+                .for_each(|waiting| waiting.sent = None);
+            self.unsent = self.waiting.keys().copied().collect();
+            self.overdue.clear();
+        }
+        if cx.now >= self.next_sweep + STALL / 2 {
+            self.woke_at = cx.now;
+        }
+        if !self.waiting.is_empty() && cx.every(&mut self.next_sweep, SWEEP_PERIOD) {
+            self.sweep(rounds, cx);
+            if self.is_ignored(cx.now)
+                && cx.reordering().is_zero()
+                && stamp.sequencer != Some(cx.me)
+                && cx.view.format >= Format::V2
+            {
+                relay.fostering.on_ignored(cx.now);
+                self.rerouted_at = cx.now;
+            }
+        }
+        let carrier = relay.carrier(cx.now).filter(|_| relay.term() == stamp.term);
+        self.reroute(carrier, rounds, cx.now);
+        // † A host decides when a timer fires, so only a confirm says that the sequencer is not revoked by now.
+        while let Some((_, ticket)) = self.overdue.pop_front_if(|(round, ticket)| {
+            rounds.is_answered(*round) || !self.waiting.contains_key(ticket)
+        }) {
+            self.unsent.push(ticket);
+        }
+        self.stalled &= !self.waiting.is_empty();
+        let Some(sequencer) = stamp.sequencer.filter(|it| cx.seat_of(it).is_some()) else {
+            return;
+        };
+        // A new link across an ocean takes two round trips, and the new tree comes by links that are open.
+        let is_far = cx
+            .seat_of(&sequencer)
+            .is_some_and(|it| cx.view.slots[&it].region != cx.region);
+        let is_cold = is_far && cx.now < self.term_at + COLD_FOR && cx.view.format >= Format::V2;
+        if is_cold && !self.unsent.is_empty() {
+            if !std::mem::replace(&mut self.has_dialled, true) {
+                let ping = Message::Ping {
+                    id: 0,
+                    wants_news: None,
+                };
+                cx.send_to(&sequencer, ping);
+            }
+            if relay.term() < stamp.term && !cx.due(self.term_at + COLD_FOR / 3) {
+                return;
+            }
+        }
+        let way = Uplink {
+            term: stamp.term,
+            sequencer,
+            carrier: self.carrier.or(relay
+                .way_up()
+                .filter(|_| is_cold && relay.term() == stamp.term)),
+            hops: 0,
+        };
+        let (mut writes, mut bytes) = (Vec::new(), 0);
+        self.unsent.retain(|&ticket| {
+            let Some(waiting) = self
+                .waiting
+                .get_mut(&ticket)
+                .filter(|waiting| !waiting.is_decided)
+            else {
+                return false;
+            };
+            // † The sequencer of an older view may be one that the client knows to be revoked.
+            if waiting.floor > cx.view.epoch {
+                return true;
+            }
+            let first = waiting.sent.map_or(cx.now, |(first, _)| first);
+            waiting.sent = Some((first, Some(cx.now + RESEND)));
+            waiting.ever_sent = true;
+            let write = Forwarded {
+                ticket,
+                job: waiting.client.as_ref().map(|client| client.job.clone()),
+            };
+            bytes += write.weight();
+            writes.push(write);
+            if bytes >= MAX_MESSAGE_BYTES {
+                way.send(std::mem::take(&mut writes), inbox, cx);
+                bytes = 0;
+            }
+            false
+        });
+        if !writes.is_empty() {
+            way.send(writes, inbox, cx);
+        }
+    }
+
+    /// Whether blocks keep coming, and none of them answers this node.
+    fn is_ignored(&self, now: Duration) -> bool {
+        let undecided = self.waiting.values().filter(|waiting| !waiting.is_decided);
+        let oldest = undecided.filter_map(|waiting| Some(waiting.sent?.0)).next();
+        let since = oldest.map(|sent| sent.max(self.decided_at).max(self.rerouted_at));
+        since
+            .zip(self.cleared.back())
+            .is_some_and(|(since, (applied_at, _))| {
+                now >= since + IGNORED_AFTER && *applied_at >= since + IGNORED_AFTER / 2
+            })
+    }
+
+    /// What went the old way is probably lost.
+    fn reroute(&mut self, carrier: Option<IncarnationId>, rounds: &mut Rounds, now: Duration) {
+        if std::mem::replace(&mut self.carrier, carrier) == carrier || carrier.is_none() {
+            return;
+        }
+        self.rerouted_at = now;
+        for (&ticket, waiting) in &mut self.waiting {
+            if waiting
+                .sent
+                .as_mut()
+                .and_then(|(_, again)| again.take())
+                .is_some()
+            {
+                self.overdue.push_back((rounds.want(), ticket));
+            }
+        }
+    }
+
+    fn sweep(&mut self, rounds: &mut Rounds, cx: &mut Context) {
+        self.time_out(cx.now, cx);
+        self.stalled = false;
+        let is_moving = cx.now < self.decided_at + STALL;
+        let limit = if is_moving { QUEUED_STALL } else { STALL };
+        // A copy of a forward that only queues would lengthen the queue.
+        let is_queue = is_moving && self.was_slow;
+        let slack = if is_queue { RESEND } else { Duration::ZERO };
+        for (&ticket, waiting) in self
+            .waiting
+            .iter_mut()
+            .filter(|(_, waiting)| !waiting.is_decided)
+        {
+            let Some((first, again)) = &mut waiting.sent else {
+                continue;
+            };
+            let since = self.woke_at.max(*first);
+            self.stalled |= cx.now >= since + limit;
+            if cx.now >= since + CONGESTED_AFTER {
+                self.congested_until = cx.now + CONGESTED_FOR;
+            }
+            if again.take_if(|at| cx.now >= *at + slack).is_some() {
+                self.overdue.push_back((rounds.want(), ticket));
+            }
+        }
+        self.forget_cleared(cx.now);
+        let cleared = || self.cleared.iter().map(|(_, bytes)| bytes).sum();
+        cx.gate
+            .intake
+            .set_congestion((cx.now < self.congested_until).then(cleared));
+        if self.stalled {
+            self.spread_suspicion(cx);
+        }
+    }
+
+    fn forget_cleared(&mut self, now: Duration) {
+        while self
+            .cleared
+            .pop_front_if(|(at, _)| now > *at + CONGESTED_WAIT)
+            .is_some()
+        {}
+    }
+
+    fn time_out(&mut self, now: Duration, cx: &mut Context) {
+        while let Some((&ticket, waiting)) = self
+            .waiting
+            .first_key_value()
+            .filter(|(_, waiting)| now >= waiting.deadline)
+        {
+            let never_sent = || {
+                Error::new(
+                    Code::Unavailable,
+                    "this node can't reach a sequencer, and wrote nothing; try another node",
+                )
+            };
+            self.finish(
+                ticket,
+                Err(if waiting.ever_sent {
+                    unknown()
+                } else {
+                    never_sent()
+                }),
+                cx,
+            );
+        }
+    }
+
+    fn finish(&mut self, ticket: u64, result: Result<Outcome, Error>, cx: &mut Context) {
+        let Some(Client { token, .. }) = self
+            .waiting
+            .remove(&ticket)
+            .and_then(|waiting| waiting.client)
+        else {
+            return;
+        };
+        cx.reply(Reply::Written { token, result });
+    }
+}
+
+fn unknown() -> Error {
+    let why = "the write was passed on, but no answer came; it may have been applied, so read the secret before you repeat it";
+    Error::new(Code::OutcomeUnknown, why)
+}

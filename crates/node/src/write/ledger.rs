@@ -1,0 +1,446 @@
+//! The blocks that this node holds: storing them, acknowledging them, and applying the anchored ones.
+//!
+//! † A block is applied only when it leads, hash by hash, to a head that is known to be anchored.
+//! † An ack covers every block since the applied state, so a node with a gap acknowledges nothing.
+
+use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
+
+use kedge_core::{
+    crypto::SecretKey,
+    ids::Hash,
+    log::{Block, ERA_SHIFT, Head, Header},
+    session::{Stamp, TermEnd},
+};
+use kedge_store::{DiskError, Maintained, Store, SyncDone};
+
+use crate::{
+    aside::Asides,
+    context::Context,
+    job::{Opened, Work},
+    write::relay::Ack,
+};
+
+/// Twice what a sequencer keeps in flight. A block past these limits is fetched when its turn comes.
+const MAX_PENDING_BYTES: usize = 2 * crate::write::sequencer::MAX_FLIGHT_BYTES;
+const MAX_PENDING_BLOCKS: usize = 4 * crate::write::sequencer::MAX_FLIGHT_BLOCKS;
+const MAX_KNOWN_HEADS: usize = 256;
+/// A recovery asks for an admin's word where these do not reach.
+const REPORTED_TERMS: usize = 8;
+/// A few bad sectors. Past this, so many reads might fail that clients are better off elsewhere.
+const MAX_MISSING_WHILE_SERVING: u64 = 256;
+const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
+const SYNC_RETRY: Duration = Duration::from_millis(500);
+
+pub(crate) struct Ledger {
+    pub store: Box<Store>,
+    /// Whether a confirm that started after the disk was read has found the registry not behind it.
+    pub is_checked: bool,
+    asides: Asides,
+    key_count: usize,
+    applied: Head,
+    /// This process has stored every block above this height.
+    pub first_height: u64,
+    /// Stored but not applied.
+    pending: BTreeMap<Head, Pending>,
+    pending_bytes: usize,
+    /// The highest (term, height) block that chains to `applied`, or `applied` itself.
+    tip: (u64, Head),
+    /// Known to be anchored in this era, and not yet reached.
+    anchored: BTreeMap<u64, Hash>,
+    /// Whether `applied` is known to be anchored in this era. A disk's word is not enough.
+    on_chain: bool,
+    /// Whether the store was whole, and has had only a little damage since.
+    is_readable: bool,
+    /// What the running sync will allow this node to say.
+    syncing: Option<Ack>,
+    synced_from: Duration,
+    pub usual_sync: Duration,
+    acked: Option<Ack>,
+    failure: Option<(DiskError, Duration)>,
+    next_maintenance: Duration,
+    has_just_maintained: bool,
+}
+
+struct Pending {
+    block: Block,
+    chained: bool,
+}
+
+impl Ledger {
+    pub fn new(opened: Opened) -> Self {
+        let applied = opened.store.applied().head();
+        let pending = opened.blocks.into_iter().map(|block| {
+            (
+                block.head(),
+                Pending {
+                    block,
+                    chained: false,
+                },
+            )
+        });
+        let mut ledger = Self {
+            asides: Asides::new(opened.disk, opened.store.applied()),
+            store: opened.store,
+            is_checked: false,
+            key_count: opened.key_count,
+            applied,
+            first_height: applied.height,
+            pending: pending.collect(),
+            pending_bytes: 0,
+            tip: (0, applied),
+            anchored: BTreeMap::new(),
+            on_chain: false,
+            is_readable: false,
+            syncing: None,
+            synced_from: Duration::ZERO,
+            usual_sync: Duration::ZERO,
+            acked: None,
+            failure: None,
+            next_maintenance: Duration::ZERO,
+            has_just_maintained: false,
+        };
+        ledger.rechain(|_| true);
+        ledger
+    }
+
+    pub fn applied(&self) -> Head {
+        self.applied
+    }
+
+    /// The applied height, once the state is known to be on the anchored chain.
+    pub fn height(&self) -> Option<u64> {
+        self.on_chain.then_some(self.applied.height)
+    }
+
+    pub fn tip(&self) -> Head {
+        self.tip.1
+    }
+
+    pub fn tip_header(&self) -> &Header {
+        self.pending
+            .get(&self.tip())
+            .map_or(self.store.applied(), |pending| pending.block.header())
+    }
+
+    /// Where the tip's chain leaves each of the terms before, as far back as the store's history goes.
+    /// It reads a few dozen blocks from the disk.
+    pub fn term_ends(&self) -> Vec<TermEnd> {
+        let unapplied = self.chain_to(self.tip());
+        let term_at = |height: u64| match height.checked_sub(self.applied.height) {
+            Some(0) => Some(self.store.applied().term),
+            Some(above) => Some(unapplied.get(above as usize - 1)?.header().term),
+            None => Some(self.store.applied_block(height)?.header().term),
+        };
+        let before = |last: &TermEnd| {
+            let (mut earlier, mut within) = (0, last.height);
+            while earlier + 1 < within {
+                let middle = earlier.midpoint(within);
+                match term_at(middle) == Some(last.term) {
+                    true => within = middle,
+                    false => earlier = middle,
+                }
+            }
+            let (term, height) = (term_at(earlier)?, earlier);
+            (term < last.term).then_some(TermEnd { term, height })
+        };
+        let (term, Head { height, .. }) = self.tip;
+        let ends = std::iter::successors(Some(TermEnd { term, height }), before);
+        ends.skip(1).take(REPORTED_TERMS).collect()
+    }
+
+    /// A repair need not stop the service: every read checks its value, so only the damaged ones fail.
+    pub fn check_readable(&mut self) -> bool {
+        let store = &self.store;
+        self.is_readable = store.is_whole()
+            || (self.is_readable
+                && store.has_all_records()
+                && store.missing_values() <= MAX_MISSING_WHILE_SERVING);
+        self.is_readable
+    }
+
+    pub fn disk_error(&self) -> Option<&DiskError> {
+        self.failure.as_ref().map(|(error, _)| error)
+    }
+
+    /// The least that an honest registry can say to a node with this disk.
+    pub fn least_stamp(&self) -> Stamp {
+        let header = self.store.applied();
+        let era = (header.version >> ERA_SHIFT) as u32;
+        Stamp {
+            era,
+            epoch: header.floor,
+            term: header.term,
+            sequencer: None,
+            head: self.applied,
+            stored: 0,
+            time_ms: 0,
+            leader: 0,
+        }
+    }
+
+    /// Whether blocks are known to exist that this node can't reach from what it has.
+    pub fn has_gap(&self) -> bool {
+        let stranded = |(head, pending): (&Head, &Pending)| {
+            !pending.chained && (pending.block.header().term, *head) > self.tip
+        };
+        self.lacks_anchored() || self.pending.last_key_value().is_some_and(stranded)
+    }
+
+    /// The highest height above the applied one that is known to be anchored.
+    pub fn highest_anchored(&self) -> Option<u64> {
+        self.anchored.keys().next_back().copied()
+    }
+
+    pub fn lacks_anchored(&self) -> bool {
+        !self.anchored.is_empty()
+    }
+
+    /// Whether these blocks, or knowing that this head is anchored, would take this node further.
+    pub fn is_news(&self, blocks: &[Block], anchored: Head) -> bool {
+        let is_new =
+            |head: Head| head.height > self.applied.height && !self.pending.contains_key(&head);
+        self.height() < Some(anchored.height) || blocks.iter().map(Block::head).any(is_new)
+    }
+
+    /// The unapplied blocks that lead to `head`, lowest first.
+    pub fn chain_to(&self, head: Head) -> Vec<Block> {
+        let parent = |pending: &&Pending| self.pending.get(&parent_of(&pending.block));
+        let chain = std::iter::successors(
+            self.pending.get(&head).filter(|pending| pending.chained),
+            parent,
+        );
+        let mut chain: Vec<_> = chain.map(|pending| pending.block.clone()).collect();
+        chain.reverse();
+        chain
+    }
+
+    pub fn add(&mut self, block: Block) {
+        let (head, parent) = (block.head(), parent_of(&block));
+        if head.height <= self.applied.height || self.pending.contains_key(&head) {
+            // The sender may have missed the ack.
+            self.acked = None;
+            return;
+        }
+        let chained = parent == self.applied
+            || self
+                .pending
+                .get(&parent)
+                .is_some_and(|pending| pending.chained);
+        let full =
+            self.pending_bytes > MAX_PENDING_BYTES || self.pending.len() > MAX_PENDING_BLOCKS;
+        if self.failure.is_some() || !self.store.has_room() || (full && !chained) {
+            return;
+        }
+        self.store.append(&block);
+        self.pending_bytes += block.bytes().len();
+        let (rank, fills_gap) = (
+            (block.header().term, head),
+            self.pending
+                .last_key_value()
+                .is_some_and(|(last, _)| last.height > head.height),
+        );
+        self.pending.insert(head, Pending { block, chained });
+        if chained && fills_gap {
+            self.chain_from(head);
+        } else if chained {
+            self.tip = self.tip.max(rank);
+        }
+    }
+
+    /// `head` is anchored in the present era.
+    pub fn learn(&mut self, head: Head) {
+        if self.on_chain && head.height <= self.applied.height {
+            return;
+        }
+        self.anchored.insert(head.height, head.hash);
+        if self.anchored.len() > MAX_KNOWN_HEADS {
+            // The lowest are what a node that is far behind reaches next.
+            let above = self.anchored.keys().nth(MAX_KNOWN_HEADS / 2).copied();
+            above.map(|height| self.anchored.remove(&height));
+        }
+    }
+
+    /// † A term's blocks above the head that the next term came with can never be anchored.
+    pub fn on_term(&mut self, stamp: &Stamp) {
+        self.rechain(|header| header.term >= stamp.term || header.height <= stamp.head.height);
+    }
+
+    /// † Takes back what [`Self::on_term`] gave up: a registry that was rolled back may have said so.
+    pub fn on_fence(&mut self) {
+        let stored = self.store.stored_headers().into_iter();
+        for block in stored.filter_map(|header| self.store.block(&header.head().hash)) {
+            let chained = false;
+            self.pending
+                .insert(block.head(), Pending { block, chained });
+        }
+        let term = self.store.applied().term;
+        self.rechain(|header| header.term >= term);
+    }
+
+    /// A recovery may have moved the head anywhere.
+    pub fn on_era(&mut self) {
+        self.anchored.clear();
+        self.on_chain = false;
+    }
+
+    /// Call it before acting on anything from a view of this era.
+    pub fn enter_era(&mut self, era: u32) {
+        let tip = self.tip_header().clone();
+        self.asides.on_era(era, &tip, &mut self.store);
+    }
+
+    /// Applies all that it can, and returns those blocks.
+    pub fn apply(&mut self) -> Vec<Block> {
+        let reachable = |head: &Head| {
+            *head == self.applied
+                || self
+                    .pending
+                    .get(head)
+                    .is_some_and(|pending| pending.chained)
+        };
+        let Some(target) = self
+            .anchored
+            .iter()
+            .rev()
+            .map(|(&height, &hash)| Head { height, hash })
+            .find(reachable)
+        else {
+            return Vec::new();
+        };
+        let blocks = self.chain_to(target);
+        self.asides.on_reached(self.store.applied());
+        for block in &blocks {
+            self.store.apply(block);
+            self.asides.on_reached(block.header());
+        }
+        self.reach(target);
+        blocks
+    }
+
+    /// Jumps to an anchored block. The state is not whole again until it has been copied.
+    pub fn begin_copy(&mut self, header: &Header) {
+        self.asides.before_copy(&mut self.store);
+        self.asides.on_reached(header);
+        self.store.begin_copy(header);
+        (self.first_height, self.is_readable) = (header.height, false);
+        self.reach(header.head());
+    }
+
+    fn reach(&mut self, head: Head) {
+        (self.applied, self.on_chain) = (head, true);
+        self.anchored = self.anchored.split_off(&(head.height + 1));
+        let term = self.store.applied().term;
+        self.rechain(|header| header.term >= term);
+    }
+
+    /// Drops the blocks that are behind or not to `keep`, and finds the tip again.
+    fn rechain(&mut self, keep: impl Fn(&Header) -> bool) {
+        self.pending.retain(|head, pending| {
+            head.height > self.applied.height && keep(pending.block.header())
+        });
+        self.pending_bytes = self
+            .pending
+            .values()
+            .map(|pending| pending.block.bytes().len())
+            .sum();
+        self.tip = (self.store.applied().term, self.applied);
+        self.chain_from(self.applied);
+    }
+
+    fn chain_from(&mut self, start: Head) {
+        let mut reached = vec![self.applied];
+        let lowest = Head {
+            height: start.height.saturating_sub(1),
+            hash: Hash::default(),
+        };
+        for (&head, pending) in self.pending.range_mut(lowest..) {
+            // Those below `start` have not changed.
+            if head.height >= start.height {
+                let parent = parent_of(&pending.block);
+                pending.chained = reached
+                    .iter()
+                    .rev()
+                    .take_while(|seen| seen.height >= parent.height)
+                    .any(|seen| *seen == parent);
+            }
+            if pending.chained {
+                reached.push(head);
+                self.tip = self.tip.max((pending.block.header().term, head));
+            }
+        }
+    }
+
+    /// † Returns what is durable only after the sync that covers it.
+    pub fn on_synced(&mut self, done: SyncDone, now: Duration) -> Option<Ack> {
+        let claim = self.syncing.take();
+        self.usual_sync = (3 * self.usual_sync + now.saturating_sub(self.synced_from)) / 4;
+        self.failure = self
+            .store
+            .synced(done)
+            .err()
+            .map(|error| (error, now + SYNC_RETRY));
+        self.news(claim.filter(|_| self.failure.is_none())?)
+    }
+
+    pub fn on_maintained(&mut self, done: Maintained) {
+        self.store.finish(done);
+        self.has_just_maintained = true;
+    }
+
+    /// Starts the disk's jobs. Returns an ack if one is owed that needs no sync.
+    pub fn advance(&mut self, keys: &[SecretKey], cx: &mut Context) -> Option<Ack> {
+        for key in keys.iter().skip(self.key_count) {
+            self.store.add_key(key.clone());
+            self.key_count += 1;
+        }
+        let is_due = std::mem::take(&mut self.has_just_maintained)
+            || cx.every(&mut self.next_maintenance, MAINTENANCE_PERIOD);
+        if is_due && let Some(job) = self.store.maintain() {
+            cx.start(Work::Maintain(job));
+        }
+        if is_due {
+            let found = self.store.stats().damage_found;
+            if cx.gate.counters.damage_found.swap(found, Relaxed) == 0 && found > 0 {
+                tracing::warn!(
+                    "found damage in the data directory, and repairs it: check the disk"
+                );
+            }
+        }
+        cx.gate
+            .counters
+            .applied_height
+            .store(self.applied.height, Relaxed);
+        if self.syncing.is_some()
+            || self
+                .failure
+                .as_ref()
+                .is_some_and(|(_, retry)| !cx.due(*retry))
+        {
+            return None;
+        }
+        let claim = Ack {
+            head: self.tip(),
+            whole: self.store.is_whole(),
+        };
+        if let Some(job) = self.store.sync() {
+            (self.syncing, self.synced_from) = (Some(claim), cx.now);
+            cx.start(Work::Sync(job));
+        }
+        let is_synced = self.store.is_synced();
+        if self.asides.may_tidy() && is_synced && self.on_chain && claim.whole {
+            cx.start(Work::Tidy(self.asides.tidy(self.applied.height)));
+        }
+        self.news(is_synced.then_some(claim)?)
+    }
+
+    fn news(&mut self, ack: Ack) -> Option<Ack> {
+        (self.acked.replace(ack) != Some(ack)).then_some(ack)
+    }
+}
+
+fn parent_of(block: &Block) -> Head {
+    Head {
+        height: block.head().height.saturating_sub(1),
+        hash: block.header().parent,
+    }
+}

@@ -1,0 +1,324 @@
+//! Deciding writes against the state that the blocks in flight will make, and drafting blocks.
+
+mod decided;
+mod lifetimes;
+mod purge;
+mod revisions;
+mod secrets;
+
+use std::{
+    collections::{HashMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use decided::Decided;
+use kedge_core::{
+    audit::{Verb, WriteRecord},
+    format::Format,
+    ids::{AppId, AppName, Hash, Nonce},
+    limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
+    log::{Block, DigestKey, ERA_SHIFT, Effect, Header, Key, Record, Settings, Space, ValueRef},
+    policy::{App, Policy},
+    wire,
+    write::{Outcome, Receipt},
+};
+use kedge_store::{Store, Usage};
+use lifetimes::Lifetimes;
+
+use super::recall::Recall;
+use crate::{
+    message::{ClientWrite, Forwarded},
+    write::receipts::Receipts,
+};
+
+type WriteKey = [u8; 16];
+
+/// What a decision depends on, besides the blocks in flight.
+pub(crate) struct Facts<'a> {
+    pub store: &'a Store,
+    pub policy: &'a Policy,
+    pub format: Format,
+    /// What most members' disks can still take.
+    pub disk_room: u64,
+    pub receipts_since: u64,
+    pub time_ms: u64,
+    /// `None` after an outage, when cluster time is too old to start a lifetime from.
+    pub time_lag: Option<Duration>,
+}
+
+pub(super) struct Draft {
+    digest_key: DigestKey,
+    /// Of the last block, but with the version and digest of the effects since.
+    header: Header,
+    effects: Vec<Effect>,
+    receipts: Vec<Receipt>,
+    /// The block's audit records.
+    audit: Vec<u8>,
+    pub bytes: usize,
+    /// The newest record of each key that an unapplied effect touches, with that effect's version.
+    overlay: HashMap<Key, (u64, Option<Record>)>,
+    /// The unapplied values of idempotency records, by version.
+    answers: VecDeque<(u64, Bytes)>,
+    pub recall: Recall,
+    usage: HashMap<AppId, Usage>,
+    settings: HashMap<AppId, Settings>,
+    lifetimes: Lifetimes,
+    /// Where the search for destroyed apps goes on.
+    purged_through: Option<AppName>,
+    decided: Decided,
+}
+
+impl Draft {
+    pub fn new(base: &Header, era: u32, digest_key: DigestKey, receipts: &Receipts) -> Self {
+        Self {
+            digest_key,
+            header: Header {
+                version: base.version.max(u64::from(era) << ERA_SHIFT),
+                parent: base.head().hash,
+                ..base.clone()
+            },
+            effects: Vec::new(),
+            receipts: Vec::new(),
+            audit: Vec::new(),
+            bytes: 0,
+            overlay: HashMap::new(),
+            answers: VecDeque::new(),
+            recall: Recall::default(),
+            usage: HashMap::new(),
+            settings: HashMap::new(),
+            lifetimes: Lifetimes::default(),
+            purged_through: None,
+            decided: Decided::new(receipts.iter()),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.effects.is_empty() && self.receipts.is_empty()
+    }
+
+    /// Gives the write a receipt, or none if it can't be decided yet; its sender then asks again.
+    pub fn take(&mut self, forwarded: &Forwarded, facts: &Facts<'_>) {
+        self.bytes += forwarded.weight();
+        let mut receipt = Receipt {
+            ticket: forwarded.ticket,
+            write: [0; 16],
+            request: [0; 16],
+            outcome: Outcome::IdTooOld,
+        };
+        if let Some(job) = &forwarded.job {
+            let app = facts
+                .policy
+                .authorize_write(&job.caller, &job.hashed.write.name, facts.time_ms)
+                .ok();
+            let app_id = app.map_or_else(|| job.caller.app.id(), |app| app.id);
+            receipt.write = write_key(app_id, job.id.nonce);
+            receipt.request = job.hashed.request_hash;
+            receipt.outcome = match self.decided.get(&receipt.write) {
+                Some(&(request, outcome)) if request == receipt.request => outcome,
+                Some(_) => Outcome::IdReused,
+                None if job.id.birth < facts.receipts_since => Outcome::IdTooOld,
+                // † A recovery can lower the head. A receipt at or below the birth could be forgotten unnoticed.
+                None if job.id.birth > self.header.height => Outcome::IdTooOld,
+                None => {
+                    let effects = self.effects.len();
+                    let Some(outcome) = self.decide(job, app, facts) else {
+                        return self.recall.keep(forwarded);
+                    };
+                    if self.effects.len() > effects {
+                        self.record_author(job, outcome, facts);
+                    }
+                    outcome
+                }
+            };
+        }
+        self.decided.note(&receipt);
+        self.receipts.push(receipt);
+    }
+
+    pub fn finish(&mut self, term: u64, floor: u64) -> Block {
+        self.header = Header {
+            height: self.header.height + 1,
+            term,
+            floor,
+            ..self.header.clone()
+        };
+        let block = Block::with_audit(
+            self.header.clone(),
+            std::mem::take(&mut self.effects),
+            std::mem::take(&mut self.receipts),
+            std::mem::take(&mut self.audit).into(),
+        );
+        (self.header.parent, self.bytes) = (block.head().hash, 0);
+        block
+    }
+
+    pub fn on_applied(&mut self, block: &Block) {
+        for effect in block.effects() {
+            if self
+                .overlay
+                .get(effect.key())
+                .is_some_and(|(version, _)| *version == effect.version())
+            {
+                self.overlay.remove(effect.key());
+            }
+        }
+        while self
+            .answers
+            .pop_front_if(|(version, _)| *version <= block.header().version)
+            .is_some()
+        {}
+    }
+
+    pub fn forget(&mut self, receipt: &Receipt) {
+        self.decided.forget(&receipt.write);
+    }
+
+    /// † A write's audit record is in its own block, so neither outlives the other.
+    fn record_author(&mut self, job: &ClientWrite, outcome: Outcome, facts: &Facts<'_>) {
+        if let Outcome::Done { version } | Outcome::Added { version, .. } = outcome
+            && facts.format >= Format::V2
+        {
+            let (caller, write) = (&job.caller, &job.hashed.write);
+            let record = WriteRecord {
+                time_ms: facts.time_ms,
+                app: caller.app.as_str(),
+                instance: &caller.instance,
+                verb: Verb::of(&write.action),
+                name: &write.name,
+                version,
+            };
+            record.append_to(&mut self.audit);
+        }
+    }
+
+    fn decide(
+        &mut self,
+        job: &ClientWrite,
+        authorized: Option<&App>,
+        facts: &Facts<'_>,
+    ) -> Option<Outcome> {
+        let Some(app) = authorized else {
+            return Some(Outcome::Forbidden);
+        };
+        let (request, clock_ms) = (job.hashed.request_hash, job.id.clock_ms());
+        self.lifetimes
+            .on_write(app.id, app.quota, clock_ms, facts.time_ms);
+        let Some(name) = &job.hashed.write.idempotency_key else {
+            return self.write(app.id, app.quota, &job.hashed, facts);
+        };
+        let key = Key {
+            app: app.id,
+            space: Space::Idempotency,
+            name: name.as_str().into(),
+        };
+        let old = self.record(&key, facts);
+        if let Some(record) = &old {
+            let (first_request, outcome): ([u8; 16], _) =
+                wire::decode(&self.answer(record, facts)?).ok()?;
+            if first_request == request {
+                return Some(outcome);
+            }
+            // A key that is kept past its end is free for another write, and still stops the first.
+            if record.expires_ms > Some(facts.time_ms) {
+                return Some(Outcome::IdReused);
+            }
+        }
+        // Each key takes memory on every node, whatever becomes of its write.
+        let most = app.quota.secrets.max(MIN_IDEMPOTENCY_KEYS);
+        if self.usage(app.id, facts).idempotency_keys >= most {
+            return Some(Outcome::TooManyIdempotencyKeys);
+        }
+        let expires_ms = self
+            .lifetimes
+            .end_after(IDEMPOTENCY_WINDOW.as_secs(), facts)?;
+        let outcome = self.write(app.id, app.quota, &job.hashed, facts)?;
+        // Remembering this refusal would take the room that is lacking, and bar a retry.
+        if outcome == Outcome::DisksFull {
+            return Some(outcome);
+        }
+        let answer = Bytes::from(wire::encode(&(request, outcome)));
+        let hashed = (answer.clone(), self.digest_key.value_hash(&answer));
+        let version = self.put(key, old, hashed, Some(expires_ms), facts);
+        self.answers.push_back((version, answer));
+        Some(outcome)
+    }
+
+    fn put(
+        &mut self,
+        key: Key,
+        old: Option<Record>,
+        (value, hash): (Bytes, [u8; 16]),
+        expires_ms: Option<u64>,
+        facts: &Facts<'_>,
+    ) -> u64 {
+        let current = ValueRef {
+            version: self.header.version + 1,
+            len: value.len() as u32,
+            hash,
+        };
+        let previous = old.as_ref().and_then(|old| old.current()?.value);
+        let record = Record::plain(key, current, previous, expires_ms);
+        self.push(old, Effect::Put { record, value }, facts)
+    }
+
+    fn delete(&mut self, key: Key, old: Option<Record>, facts: &Facts<'_>) -> u64 {
+        self.push(
+            old,
+            Effect::Delete {
+                key,
+                version: self.header.version + 1,
+            },
+            facts,
+        )
+    }
+
+    fn push(&mut self, old: Option<Record>, effect: Effect, facts: &Facts<'_>) -> u64 {
+        let new = match &effect {
+            Effect::Put { record, .. } => Some(record.clone()),
+            Effect::Delete { .. } | Effect::Erase { .. } => None,
+        };
+        for (record, sign) in [(&old, -1), (&new, 1)] {
+            if let Some(record) = record {
+                self.header.digest ^= self.digest_key.record(record);
+                let Key { app, space, .. } = record.key;
+                self.usage(app, facts).count(space, record, sign);
+            }
+        }
+        if effect.key().space == Space::Settings {
+            self.settings.remove(&effect.key().app);
+        }
+        self.header.version = effect.version();
+        self.overlay
+            .insert(effect.key().clone(), (effect.version(), new));
+        self.effects.push(effect);
+        self.header.version
+    }
+
+    fn record(&self, key: &Key, facts: &Facts<'_>) -> Option<Record> {
+        match self.overlay.get(key) {
+            Some((_, record)) => record.clone(),
+            None => facts.store.record(key),
+        }
+    }
+
+    fn answer(&mut self, record: &Record, facts: &Facts<'_>) -> Option<Bytes> {
+        match self
+            .answers
+            .binary_search_by_key(&record.version, |(version, _)| *version)
+        {
+            Ok(index) => Some(self.answers[index].1.clone()),
+            Err(_) => self.recall.answer(record, facts.store.reader()),
+        }
+    }
+
+    fn usage(&mut self, app: AppId, facts: &Facts<'_>) -> &mut Usage {
+        self.usage
+            .entry(app)
+            .or_insert_with(|| facts.store.usage(app))
+    }
+}
+
+pub(crate) fn write_key(app: AppId, nonce: Nonce) -> WriteKey {
+    Hash::of("kedge write id", &(app, nonce)).truncated()
+}

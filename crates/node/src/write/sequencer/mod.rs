@@ -1,0 +1,324 @@
+//! The sequencer of one term: it makes blocks of forwarded writes, and gets them anchored.
+//!
+//! † A term's blocks are one chain, which starts at the head that came with the term. So a process
+//! starts a term at most once, and only with that head applied.
+
+mod anchoring;
+mod draft;
+mod inbox;
+mod recall;
+mod tally;
+mod window;
+
+use std::{collections::VecDeque, time::Duration};
+
+use anchoring::{Anchoring, is_far};
+use draft::Draft;
+pub(crate) use draft::{Facts, write_key};
+pub(crate) use inbox::Inbox;
+use kedge_core::{
+    derive::MasterSecret,
+    format::Format,
+    log::{Block, Head, Header},
+    seats::{Seat, Seats},
+    session::Stamp,
+    write::Receipt,
+};
+pub(crate) use recall::{RecallJob, Recalled};
+use tally::Tally;
+pub(crate) use window::MAX_FLIGHT_BYTES;
+use window::Window;
+
+use crate::{
+    context::Context,
+    job::Work,
+    message::{Message, Route, Spread},
+    replicas::Replicas,
+    write::receipts::Receipts,
+    write::relay::{Ack, Relay, Way},
+};
+
+pub(crate) const MAX_FLIGHT_BLOCKS: usize = 512;
+
+/// Each block costs every node a sync, so blocks are further apart in a larger cluster.
+const SPACING_PER_NODE: Duration = Duration::from_micros(100);
+/// With one block being synced and one waiting, a third would only join the second's sync.
+const BUSY_SPACING: Duration = Duration::from_millis(2);
+/// A client's revocation is done only once a block made under it is anchored.
+const NEWS_PERIOD: Duration = Duration::from_millis(10);
+const IDLE_PERIOD: Duration = Duration::from_millis(200);
+/// Each has its own relays, and its own connection across each ocean.
+const STRIPES: u64 = 6;
+
+pub(crate) struct Sequencer {
+    pub term: u64,
+    draft: Draft,
+    tally: Tally,
+    anchoring: Anchoring,
+    /// The blocks that are not yet both anchored and recorded as stored.
+    flight: VecDeque<Block>,
+    window: Window,
+    /// The newest of its blocks that is anchored, and the height of the newest that this node has applied.
+    anchored: Head,
+    applied: u64,
+    /// The heights of blocks whose results some node waits to hear of.
+    awaited: VecDeque<u64>,
+    made_at: Option<Duration>,
+    /// Of the last block.
+    floor: u64,
+    next_expiry: Duration,
+    /// When a block last went out, or left the flight.
+    stirred_at: Duration,
+}
+
+impl Sequencer {
+    pub fn new(
+        stamp: &Stamp,
+        base: &Header,
+        secret: &MasterSecret,
+        receipts: &Receipts,
+        prompt: Seats,
+        cx: &Context,
+    ) -> Self {
+        tracing::info!(term = stamp.term, height = base.height, "sequencing");
+        cx.count(|counters| &counters.terms_sequenced, 1);
+        Self {
+            term: stamp.term,
+            draft: Draft::new(base, cx.view.era, secret.digest_key(), receipts),
+            tally: Tally::new(prompt, cx),
+            anchoring: Anchoring::new(stamp, secret.carry_key()),
+            flight: VecDeque::new(),
+            window: Window::new(cx.now),
+            anchored: base.head(),
+            applied: base.height,
+            awaited: VecDeque::new(),
+            made_at: None,
+            floor: 0,
+            next_expiry: Duration::ZERO,
+            stirred_at: cx.now,
+        }
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.flight.is_empty() && self.awaited.is_empty()
+    }
+
+    pub fn on_ack(&mut self, seat: Seat, ack: Ack, way: Way) {
+        self.tally.on_ack(seat, ack, way);
+    }
+
+    pub fn heard_since(&self, since: Duration) -> impl Iterator<Item = Seat> {
+        self.tally.heard_since(since)
+    }
+
+    pub fn has_lost_its_links(&mut self, cx: &Context) -> bool {
+        self.tally.has_lost_its_links(&cx.view, cx.now)
+    }
+
+    pub fn on_view(&mut self, old_epoch: u64, cx: &Context) {
+        self.tally.on_view(old_epoch, cx);
+    }
+
+    pub fn on_applied(&mut self, block: &Block) {
+        self.draft.on_applied(block);
+        (self.anchored, self.applied) = (self.anchored.max(block.head()), block.head().height);
+        self.anchoring
+            .lifetimes
+            .pop_front_if(|(height, _)| *height == block.head().height);
+    }
+
+    pub fn on_recalled(&mut self, recalled: Recalled, inbox: &mut Inbox) {
+        inbox.add(self.term, self.draft.recall.on_recalled(recalled));
+    }
+
+    pub fn forget(&mut self, receipt: &Receipt) {
+        self.draft.forget(receipt);
+    }
+
+    /// Word that `head` is anchored, if some node waits for it.
+    pub fn announce(&mut self, head: Head) -> Option<Spread> {
+        if head <= self.anchored || !self.flight.iter().any(|block| block.head() == head) {
+            return None;
+        }
+        self.anchored = head;
+        self.spread(None)
+    }
+
+    /// The next thing to send down the tree. Without an inbox, it only finishes what it began.
+    pub fn next_spread(
+        &mut self,
+        inbox: Option<&mut Inbox>,
+        facts: &Facts<'_>,
+        cx: &mut Context,
+    ) -> Option<Spread> {
+        let landed = self.anchoring.recorded.min(self.applied);
+        while let Some(block) = self
+            .flight
+            .pop_front_if(|block| block.head().height <= landed)
+        {
+            let is_striped = self.is_striped(cx);
+            self.window
+                .on_landed(block.bytes().len(), is_striped, cx.now);
+            self.stirred_at = cx.now;
+        }
+        self.tally.review(landed, cx.now);
+        let mut block = inbox.and_then(|inbox| self.next_block(inbox, facts, cx));
+        if block.is_none()
+            && !self.flight.is_empty()
+            && cx.due(self.stirred_at + self.tally.lateness())
+        {
+            // Those who missed blocks learn of the gap from this one, and fetch the rest. It is
+            // empty, since the cause may as well be load.
+            let last = self.flight.back().filter(|block| block.is_empty()).cloned();
+            block = Some(last.unwrap_or_else(|| self.finish_block(cx)));
+        }
+        if block.is_some() {
+            self.stirred_at = cx.now;
+        }
+        let is_striped = self.is_striped(cx) && block.as_ref().is_some_and(|it| !it.is_empty());
+        let Some(block) = block.take_if(|_| is_striped) else {
+            return self.spread(block);
+        };
+        let stripe = 1 + (block.head().height % STRIPES) as u8;
+        // The usual tree still brings the verdicts, which keeps up the way for acks.
+        Some(Spread {
+            term: self.term,
+            block: Some(block),
+            anchored: self.anchored,
+            stored: self.anchoring.stored,
+            route: Route {
+                stripe,
+                ..self.tally.route.clone()
+            },
+        })
+    }
+
+    fn is_striped(&self, cx: &Context) -> bool {
+        self.window.is_heavy && cx.view.format >= Format::V2 && is_far(&self.tally, cx)
+    }
+
+    fn spread(&mut self, block: Option<Block>) -> Option<Spread> {
+        let has_news = self.has_news();
+        let settled = self.settled();
+        self.awaited.retain(|&height| height > settled);
+        (block.is_some() || has_news).then(|| Spread {
+            term: self.term,
+            block,
+            anchored: self.anchored,
+            stored: self.anchoring.stored,
+            route: self.tally.route.clone(),
+        })
+    }
+
+    /// The height up to which results may be released.
+    fn settled(&self) -> u64 {
+        self.anchoring.stored.min(self.anchored.height)
+    }
+
+    fn has_news(&self) -> bool {
+        self.awaited
+            .front()
+            .is_some_and(|&height| height <= self.settled())
+    }
+
+    fn next_block(
+        &mut self,
+        inbox: &mut Inbox,
+        facts: &Facts<'_>,
+        cx: &mut Context,
+    ) -> Option<Block> {
+        if self.flight.len() >= MAX_FLIGHT_BLOCKS || self.window.is_full() {
+            return None;
+        }
+        // Empty blocks show that a majority is there. They go on while earlier ones are on their
+        // way, but stop when anchors do.
+        let period = match self.floor < cx.view.epoch {
+            true => NEWS_PERIOD,
+            false => IDLE_PERIOD,
+        };
+        let is_beat_due = self
+            .made_at
+            .is_none_or(|at| self.flight.len() < 3 && cx.due(at + period));
+        let mut spacing = SPACING_PER_NODE * cx.view.slots.len() as u32;
+        if (self.flight.iter().nth_back(1))
+            .is_some_and(|it| it.head().height > self.anchoring.stored)
+        {
+            spacing = spacing.max(BUSY_SPACING);
+        }
+        let is_work_due = inbox.has(self.term)
+            && (self
+                .flight
+                .back()
+                .is_none_or(|it| it.head().height <= self.settled())
+                || inbox.bytes() >= self.window.block_bytes()
+                || self.made_at.is_none_or(|at| cx.due(at + spacing)));
+        if !is_beat_due && !is_work_due {
+            return None;
+        }
+        if cx.now >= self.next_expiry {
+            self.next_expiry = cx.now + IDLE_PERIOD / 2;
+            self.draft.sweep(facts);
+        }
+        while self.draft.bytes < self.window.block_bytes()
+            && let Some(write) = inbox.take(self.term)
+        {
+            self.draft.take(&write, facts);
+        }
+        if let Some(job) = self.draft.recall.job(|| facts.store.reader()) {
+            cx.start(Work::Recall(job));
+        }
+        if self.draft.is_empty() && !is_beat_due {
+            self.draft.bytes = 0;
+            return None;
+        }
+        let block = self.finish_block(cx);
+        if let Some(from_ms) = self.draft.take_lifetimes_from_ms() {
+            self.anchoring
+                .lifetimes
+                .push_back((block.head().height, from_ms));
+        }
+        Some(block)
+    }
+
+    fn finish_block(&mut self, cx: &Context) -> Block {
+        let block = self.draft.finish(self.term, cx.view.epoch);
+        self.tally.on_sent(block.head(), cx.now);
+        self.window.on_sent(block.bytes().len(), cx.now);
+        self.flight.push_back(block.clone());
+        self.awaited
+            .extend((!block.is_empty()).then_some(block.head().height));
+        (self.made_at, self.floor) = (Some(cx.now), block.header().floor);
+        block
+    }
+
+    /// Tells the far regions who has stored a block here, while that can settle a write there.
+    pub fn tell_hubs(&mut self, relay: &Relay, cx: &mut Context) {
+        let is_of_use = self
+            .awaited
+            .front()
+            .is_some_and(|&it| self.anchoring.carries(it));
+        let acks = self.tally.take_home_acks(cx);
+        if let Some(groups) = acks.filter(|_| is_of_use && cx.view.format >= Format::V2) {
+            for hub in relay.hubs(cx) {
+                let (term, groups) = (self.term, groups.clone());
+                cx.send(hub, Message::HomeAcks { term, groups });
+            }
+        }
+    }
+
+    pub fn on_stamp(&mut self, stamp: &Stamp, now: Duration) {
+        self.anchoring.on_stamp(stamp, now);
+    }
+
+    pub fn tell_registry(&mut self, stamp: &Stamp, replicas: &Replicas, cx: &mut Context) {
+        self.anchoring
+            .anchor(&self.flight, &mut self.tally, stamp, replicas, cx);
+        if !self.is_striped(cx) {
+            self.anchoring
+                .carry(&self.flight, &self.tally, stamp.leader, cx);
+        }
+        if self.has_news() {
+            cx.wake = cx.now;
+        }
+    }
+}

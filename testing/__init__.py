@@ -1,0 +1,1 @@
+"""What tests Kedge. Nothing here ships."""

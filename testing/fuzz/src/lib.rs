@@ -1,0 +1,66 @@
+//! A fuzz target for each of Kedge's parsers. `tests/` runs each briefly, and `testing/fuzz/libfuzzer/run` runs them
+//! under libFuzzer.
+//!
+//! On any input, a target must neither panic nor use much memory. Most also check what they parsed.
+
+mod files;
+mod http;
+mod messages;
+mod registry;
+mod store;
+mod text;
+
+/// Room for a target's own fixtures, and for what a decoder reserves on a length's word.
+const FREE_BYTES: u64 = 8 << 20;
+/// A small item on the wire can be a large one in memory.
+const BYTES_PER_INPUT_BYTE: u64 = 256;
+
+pub struct Target {
+    pub name: &'static str,
+    /// Valid inputs to start from.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+    parse: fn(&[u8]),
+}
+
+macro_rules! targets {
+    ($($module:ident::$parse:ident from $seeds:ident,)*) => {
+        pub const TARGETS: &[Target] = &[$(Target {
+            name: stringify!($parse),
+            seeds: $module::$seeds,
+            parse: $module::$parse,
+        }),*];
+    };
+}
+
+targets! {
+    messages::messages from message_seeds,
+    messages::blocks from block_seeds,
+    messages::frames from frame_seeds,
+    registry::stranger from stranger_seeds,
+    registry::registry_log from log_seeds,
+    http::http_framing from framing_seeds,
+    http::http_head from head_seeds,
+    http::http_body from body_seeds,
+    http::client_uri from uri_seeds,
+    store::segments from edit_seeds,
+    store::sealed_file from sealed_seeds,
+    store::copy from copy_seeds,
+    files::audit from audit_seeds,
+    files::profile from profile_seeds,
+    files::config from config_seeds,
+    text::import from import_seeds,
+    text::vault_document from document_seeds,
+    text::workload from workload_seeds,
+}
+
+impl Target {
+    pub fn run(&self, input: &[u8]) {
+        let used = allocation_counter::measure(|| (self.parse)(input)).bytes_max;
+        let limit = FREE_BYTES + BYTES_PER_INPUT_BYTE * input.len() as u64;
+        assert!(used <= limit, "{} bytes took {used} of memory", input.len());
+    }
+}
+
+fn texts(seeds: &[&str]) -> Vec<Vec<u8>> {
+    seeds.iter().map(|seed| seed.as_bytes().into()).collect()
+}

@@ -1,0 +1,90 @@
+//! Text that people write.
+
+#[path = "../../../crates/agent/src/vault/document.rs"]
+mod document;
+#[path = "../../../crates/kedge/src/service/import/dotenv.rs"]
+mod dotenv;
+#[path = "../../../crates/kedge/src/service/import/json.rs"]
+mod json;
+
+use bytes::Bytes;
+use kedge_client::files::decode_text;
+use kedge_lab::{
+    layout::Sites,
+    workload::{Overrides, Workload},
+};
+use serde_json::Value;
+
+use crate::texts;
+
+/// What the importers give their parent module.
+struct Entry {
+    name: String,
+    value: Bytes,
+}
+
+pub fn import(input: &[u8]) {
+    let Some(text) = decode_text(input) else {
+        return;
+    };
+    for entry in dotenv::parse(&text).unwrap_or_default() {
+        assert!(!entry.name.is_empty() && text.contains(&entry.name));
+    }
+    if let (Ok(entries), Ok(Value::Object(mut fields))) =
+        (json::parse(&text), serde_json::from_str(&text))
+    {
+        // Of a name that is given twice, the map has the last.
+        for Entry { name, value } in entries.into_iter().rev() {
+            match fields.remove(&name) {
+                Some(Value::String(text)) => assert_eq!(value, text),
+                Some(other) => assert_eq!(serde_json::from_slice::<Value>(&value).unwrap(), other),
+                None => {}
+            }
+        }
+        assert!(fields.is_empty());
+    }
+}
+
+pub fn import_seeds() -> Vec<Vec<u8>> {
+    texts(&[
+        "\u{feff}# note\r\nexport A=b # c\nB='$d'\nC = \"e\\n\\\"é\nf\" # g\n",
+        r#"{"a": "b\u00e9", "c": {"d e": [1.5, "\\\" f"]}, "g": true}"#,
+    ])
+}
+
+/// The input is a stored value, then a line with a patch for it.
+pub fn vault_document(input: &[u8]) {
+    let mut lines = input.splitn(2, |&byte| byte == b'\n');
+    let mut next = || document::from_value(lines.next().unwrap_or_default());
+    if let Some(merged) = document::merge(next(), &next()) {
+        let value = document::to_value(&merged);
+        assert_eq!(document::to_value(&document::from_value(&value)), value);
+        assert!(document::is_same(&merged, &document::from_value(&value)));
+        let shape = document::shape(&merged, u64::MAX);
+        assert_eq!(shape.as_object().map(|it| it.len()), Some(merged.len()));
+    }
+}
+
+pub fn document_seeds() -> Vec<Vec<u8>> {
+    texts(&["{\"a\":{\"b\":1,\"c\":2},\"d\":3}\n{\"a\":{\"b\":null,\"e\":[null]},\"d\":null}"])
+}
+
+pub fn workload(input: &[u8]) {
+    let Ok(text) = str::from_utf8(input) else {
+        return;
+    };
+    let _ = Sites::parse(text);
+    if let Ok(workload) = Workload::parse(text).and_then(|it| it.resized(&Overrides::default())) {
+        assert!(workload.seconds().is_finite() && workload.peak_per_s().is_finite());
+        workload.round_trips().unwrap();
+    }
+}
+
+pub fn workload_seeds() -> Vec<Vec<u8>> {
+    texts(&[
+        include_str!("../../workloads/smoke.toml"),
+        include_str!("../../workloads/every-fault.toml"),
+        include_str!("../../workloads/soak.toml"),
+        "authority a host:1\nregistry a host:2 # note\nnode b [::1]:3\n",
+    ])
+}

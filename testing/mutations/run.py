@@ -1,0 +1,252 @@
+#!/usr/bin/env python3
+"""Removes each safety rule in turn, and checks that a test then fails. See docs/evidence/mutations.md.
+
+Every mutation is compiled into one scratch copy of the source, each behind a switch, so the
+copy is built once. The repository's own source and executables never have those switches.
+"""
+
+import argparse
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+import tomllib
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+SWITCH = "KEDGE_MUTATION"
+TEST_SECONDS = 600
+
+
+@dataclass(frozen=True)
+class Mutation:
+    name: str
+    rule: str
+    file: str
+    # An expression, or an expression «between these marks» with enough around it to be unique.
+    old: str
+    new: str
+    # Words from the † comment that states the rule.
+    mark: str = ""
+    # "BINARY TEST", as `cargo nextest list` names them.
+    caught_by: str = ""
+    # Why no test fails.
+    survives: str = ""
+
+    def spans(self) -> list[tuple[int, int]]:
+        """Where the old expression is, however the code is wrapped."""
+        marked = self.old if "«" in self.old else f"«{self.old}»"
+        before, expression, after = (
+            r"\s*".join(map(re.escape, re.findall(r"\w+|\S", part)))
+            for part in re.split("[«»]", marked)
+        )
+        pattern = rf"{before}\s*({expression})\s*{after}"
+        return [
+            found.span(1)
+            for found in re.finditer(pattern, (ROOT / self.file).read_text())
+        ]
+
+
+@dataclass(frozen=True)
+class Binary:
+    path: str
+    folder: str
+    tests: list[str]
+
+    def failures(self, arguments: list[str], mutation: str) -> list[str]:
+        """The tests that fail with one mutation switched on, or with none."""
+        with subprocess.Popen(
+            [self.path, "--test-threads=1", *arguments],
+            cwd=self.folder,
+            env={**os.environ, SWITCH: mutation},
+            stdout=subprocess.PIPE,
+            stderr=subprocess.DEVNULL,
+            text=True,
+            start_new_session=True,
+        ) as process:
+            try:
+                output, _ = process.communicate(timeout=TEST_SECONDS)
+            except subprocess.TimeoutExpired:
+                os.killpg(process.pid, signal.SIGKILL)
+                output, _ = process.communicate()
+                print(
+                    f"{mutation}: {self.path} was stopped, which is no catch",
+                    file=sys.stderr,
+                )
+        return re.findall(r"^test (\S+) \.\.\. FAILED$", output, re.MULTILINE)
+
+
+def load() -> list[Mutation]:
+    lists = sorted((ROOT / "testing/mutations").glob("*.toml"))
+    tables = [
+        table for path in lists for table in tomllib.loads(path.read_text()).items()
+    ]
+    return [Mutation(name, **fields) for name, fields in tables]
+
+
+def rust_files(root: Path) -> list[Path]:
+    folders = ("crates/*/src", "crates/*/tests", "testing/*/src", "testing/*/tests")
+    return [path for it in folders for path in root.glob(f"{it}/**/*.rs")]
+
+
+def check(mutations: list[Mutation]) -> list[str]:
+    """What is out of date. It builds nothing."""
+    sources = {path: path.read_text() for path in rust_files(ROOT)}
+    functions = {
+        name for text in sources.values() for name in re.findall(r"fn (\w+)", text)
+    }
+    marks = [
+        (f"{path.relative_to(ROOT)}:{number}", line)
+        for path, text in sources.items()
+        for number, line in enumerate(text.splitlines(), 1)
+        if "†" in line and "marked †" not in line
+    ]
+    problems = misplaced(mutations)
+    problems += [
+        f"{place}: no mutation removes this † rule; add one in testing/mutations/"
+        for place, line in marks
+        if not any(it.mark and it.mark in line for it in mutations)
+    ]
+    for it in mutations:
+        if it.mark and not any(it.mark in line for _, line in marks):
+            problems.append(f"{it.name}: no † comment says {it.mark!r}")
+        if bool(it.caught_by) == bool(it.survives):
+            problems.append(f"{it.name}: give either caught_by or survives")
+        if it.caught_by and re.split("[ :]", it.caught_by)[-1] not in functions:
+            problems.append(f"{it.name}: there is no test {it.caught_by}")
+    return problems
+
+
+def misplaced(mutations: list[Mutation]) -> list[str]:
+    return [
+        f"{it.name}: its old text is in {it.file} {count} times, not once; update it in testing/mutations/"
+        for it in mutations
+        if (count := len(it.spans())) != 1
+    ]
+
+
+def mutate(file: str, mutations: list[Mutation]) -> str:
+    """The file with each mutation's expression behind its switch. Expressions may nest."""
+    insertions = []
+    for it in mutations:
+        [(start, end)] = it.spans()
+        is_on = (
+            "{ static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| "
+            f'std::env::var("{SWITCH}").is_ok_and(|name| name == "{it.name}")); *ON }}'
+        )
+        insertions.append((start, -end, f"(if {is_on} {{ {it.new} }} else {{ "))
+        insertions.append((end, 0, " })"))
+    text = (ROOT / file).read_text()
+    for place, _, inserted in sorted(insertions, reverse=True):
+        text = text[:place] + inserted + text[place:]
+    return text
+
+
+def build(
+    mutations: list[Mutation], scratch: Path, packages: set[str]
+) -> dict[str, Binary]:
+    by_file = defaultdict(list)
+    for it in mutations:
+        by_file[it.file].append(it)
+    listing = ["git", "ls-files", "-z", "--cached", "--others", "--exclude-standard"]
+    files = subprocess.check_output(listing, cwd=ROOT, text=True).split("\0")
+    for file in (file for file in files if (ROOT / file).is_file()):
+        wanted = (ROOT / file).read_bytes()
+        if file in by_file:
+            wanted = mutate(file, by_file[file]).encode()
+        copy = scratch / file
+        # An untouched file keeps its time, so the next build is incremental.
+        if not copy.exists() or copy.read_bytes() != wanted:
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            copy.write_bytes(wanted)
+            copy.chmod((ROOT / file).stat().st_mode)
+    for stale in rust_files(scratch):
+        if not (ROOT / stale.relative_to(scratch)).exists():
+            stale.unlink()
+    command = ["cargo", "nextest", "list", "--message-format=json", "--cargo-quiet"]
+    command += [f"--package={package}" for package in sorted(packages)]
+    # Never the repository's own target folder: these executables have the switches.
+    command.append(f"--target-dir={scratch / 'target'}")
+    built = subprocess.run(
+        command, cwd=scratch, text=True, capture_output=True, check=False
+    )
+    if built.returncode != 0:
+        sys.exit(f"{built.stderr}\nthe mutated copy in {scratch} does not build")
+    return {
+        name: Binary(suite["binary-path"], suite["cwd"], list(suite["testcases"]))
+        for name, suite in json.loads(built.stdout)["rust-suites"].items()
+    }
+
+
+def run(chosen: list[Mutation], binaries: dict[str, Binary], jobs: int) -> list[str]:
+    def fails(catcher: str, mutation: str) -> bool:
+        binary, test = catcher.split()
+        return bool(binaries[binary].failures(["--exact", test], mutation))
+
+    catchers = sorted({it.caught_by for it in chosen})
+    with ThreadPoolExecutor(jobs) as pool:
+        broken = pool.map(lambda catcher: fails(catcher, ""), catchers)
+        caught = pool.map(lambda it: fails(it.caught_by, it.name), chosen)
+        problems = [
+            f"{catcher} fails with no mutation"
+            for catcher, is_broken in zip(catchers, broken, strict=True)
+            if is_broken
+        ]
+        for it, is_caught in zip(chosen, caught, strict=True):
+            print(f"{'caught  ' if is_caught else 'SURVIVED'} {it.name}", flush=True)
+            if not is_caught:
+                problems.append(f"{it.name}: {it.caught_by} passes without this rule")
+    return problems
+
+
+def search(chosen: list[Mutation], binaries: dict[str, Binary], jobs: int) -> None:
+    def report(it: Mutation) -> None:
+        found = [
+            f"{name} {test}"
+            for name, binary in binaries.items()
+            for test in binary.failures([], it.name)
+        ]
+        print(f"{it.name}: {', '.join(found) or 'SURVIVED'}", flush=True)
+
+    with ThreadPoolExecutor(jobs) as pool:
+        list(pool.map(report, chosen))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("command", choices=["run", "search", "check"])
+    parser.add_argument(
+        "names", nargs="*", help="only the mutations whose names start so"
+    )
+    parser.add_argument(
+        "--in", dest="packages", action="append", help="search this package"
+    )
+    parser.add_argument("--jobs", type=int, default=min(8, os.cpu_count() or 1))
+    parser.add_argument("--scratch", type=Path, default=ROOT / "target/mutations")
+    options = parser.parse_args()
+    mutations = load()
+    chosen = [it for it in mutations if it.name.startswith(tuple(options.names) or "")]
+    if not chosen:
+        parser.error("no mutation has such a name; see testing/mutations/*.toml")
+    if options.command == "search" and not options.packages:
+        parser.error("search needs --in PACKAGE")
+
+    problems = check(mutations) if options.command == "check" else misplaced(mutations)
+    scratch = options.scratch.resolve()
+    if options.command == "search" and not problems:
+        search(chosen, build(mutations, scratch, set(options.packages)), options.jobs)
+    elif options.command == "run" and not problems:
+        chosen = [it for it in chosen if it.caught_by]
+        packages = {re.split("[ :]", it.caught_by)[0] for it in chosen}
+        problems = run(chosen, build(mutations, scratch, packages), options.jobs)
+    if problems:
+        sys.exit("\n".join(problems))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,29 @@
+//! A seeded simulator that drives the production key node, registry and store on one thread.
+//!
+//! A `world` is machines, a network and a queue of events. `clients` and `admin` use it, `faults`
+//! and `mistakes` attack it, and the `oracle` checks each [`Promise`] as it goes. `scenario` makes one run of a
+//! seed from those, and [`scale`] measures large clusters. See `docs/evidence/simulator.md`.
+
+mod admin;
+mod clients;
+#[cfg(test)]
+mod cuts;
+mod disasters;
+mod faults;
+mod mistakes;
+mod oracle;
+mod progress;
+#[cfg(test)]
+mod regressions;
+pub mod scale;
+mod scenario;
+#[cfg(test)]
+mod shocks;
+mod trace;
+#[cfg(test)]
+mod waits;
+mod world;
+
+pub use oracle::{Promise, Violation};
+pub use scenario::{Report, run, run_many};
+pub use trace::with_trace;

@@ -1,0 +1,187 @@
+"""Runs a cluster under load and faults, records what its clients see, and checks that against the promises."""
+
+import argparse
+import asyncio
+import base64
+import gc
+import random
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+from time import monotonic
+
+from . import revocations, shocks  # noqa: F401 (they add their faults)
+from .audit import Archive
+from .check import EXPIRY_PATIENCE, check
+from .cluster import NODE_REGIONS, ROOT, Cluster, Stuck
+from .crowd import grow
+from .faults import FAULTS, SINCE_2, Hosts
+from .kept import Keeper
+from .load import LONGEST_TTL, MARK, Load
+from .record import Record
+from .upgrade import Upgrade
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python3 -m testing.witness", description=__doc__)
+    add = parser.add_argument
+    add(
+        "--kedge",
+        type=Path,
+        default=ROOT / "target/release/kedge",
+        help="the executable",
+    )
+    add(
+        "--seconds",
+        type=float,
+        default=0,
+        help="repeat all the faults until this long has passed",
+    )
+    add(
+        "--faults",
+        nargs="*",
+        choices=FAULTS,
+        default=list(FAULTS),
+        metavar="NAME",
+        help=", ".join(FAULTS),
+    )
+    add(
+        "--crowd",
+        nargs="*",
+        type=int,
+        default=[15, 50],
+        metavar="NODES",
+        help="after the faults, grow to each of these sizes (up to 200) at once, and measure the traffic",
+    )
+    add(
+        "--rate",
+        type=float,
+        default=300,
+        help="requests a second, without repeats and read-backs",
+    )
+    add(
+        "--seed",
+        type=int,
+        default=random.randrange(10**6),
+        help="decides the faults' order and targets",
+    )
+    add(
+        "--upgrade-from",
+        type=Path,
+        metavar="KEDGE",
+        help="begin with this executable of 0.1.0, and cause the faults first while half upgraded",
+    )
+    add("--one-region", action="store_true", help="no distance between the servers")
+    add("--out", type=Path, help="use and keep this new folder")
+    add("--recheck", type=Path, metavar="RECORD", help="only check a record.json")
+    options = parser.parse_args()
+    if options.recheck:
+        verdict = check(Record.load(options.recheck))
+        print(verdict)
+        return verdict.exit_code()
+    if not options.kedge.is_file():
+        parser.error(
+            f"{options.kedge} is missing; run `cargo build --release -p kedge`"
+        )
+    sizes = [len(NODE_REGIONS), *options.crowd]
+    if sizes != sorted(set(sizes)) or sizes[-1] > 200:
+        parser.error(f"--crowd takes rising sizes from {sizes[0] + 1} to 200")
+    if options.out and options.out.exists():
+        parser.error(f"{options.out} exists; name a new folder")
+
+    folder = (options.out or Path(tempfile.mkdtemp(prefix="witness-"))).absolute()
+    folder.mkdir(parents=True, exist_ok=True)
+    print(f"seed {options.seed}, in {folder}", flush=True)
+    record = Record()
+    # A copy, since a build during the run would change the servers' measurement.
+    kedge = Path(shutil.copy(options.kedge, folder / "kedge"))
+    cluster = Cluster(kedge, folder, record, options.one_region)
+    asyncio.run(run(cluster, record, options))
+    record.leaks += leaks(folder / "cluster", record)
+    record.save(folder / "record.json")
+    verdict = check(record)
+    print(verdict)
+    if verdict.exit_code() == 0 and not options.out:
+        shutil.rmtree(folder)
+    return verdict.exit_code()
+
+
+async def run(cluster: Cluster, record: Record, options: argparse.Namespace) -> None:
+    # Full collections of a growing record would stall the clients.
+    gc.set_threshold(10_000, 10, 10**9)
+    load = Load(cluster, record, random.Random(options.seed + 1), options.rate)
+    hosts = Hosts(cluster, load, record, random.Random(options.seed))
+    archive = Archive(cluster)
+    upgrade = options.upgrade_from and Upgrade(hosts, options.upgrade_from.absolute())
+
+    async def deal(names: list[str]) -> None:
+        await hosts.save_disks()
+        await asyncio.sleep(2)
+        for name in hosts.rng.sample(names, len(names)):
+            if cluster.format == 1:
+                await upgrade.shuffle()
+            await hosts.strike(name)
+            await archive.collect()
+            await asyncio.sleep(hosts.rng.uniform(0.5, 2))
+
+    try:
+        await cluster.start()
+        await load.start()
+        if upgrade:
+            await upgrade.begin()
+            await deal([name for name in options.faults if name not in SINCE_2])
+            await upgrade.finish()
+        raised = monotonic()
+        await Keeper(load).start()
+        await asyncio.sleep(2)
+        end = monotonic() + options.seconds
+        while options.faults:
+            await deal(options.faults)
+            if monotonic() >= end:
+                break
+        for size in options.crowd:
+            await grow(cluster, load, record, size)
+        await load.finish_requests()
+        await asyncio.sleep(LONGEST_TTL + EXPIRY_PATIENCE)
+        before = len(record.calls)
+        await load.read_back()
+        if any(call.status not in (200, 404) for call in record.calls[before:]):
+            record.troubles.append("the calm cluster refused a read")
+        record.trails.append(await archive.search(raised))
+    except Stuck as stuck:
+        record.troubles.append(str(stuck))
+    finally:
+        tasks = load.background | load.steady | load.requests
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        cluster.stop()
+    record.troubles += [f"a client failed: {failure!r}" for failure in load.failures]
+
+
+def leaks(folder: Path, record: Record) -> list[str]:
+    """The files that show a name, a value or one of some derived keys: disks, their old copies, and logs."""
+    answered = (call for call in record.calls if call.keys and call.status == 200)
+    keys = [bytes.fromhex(call.keys[0][3])[:15] for call, _ in zip(answered, range(10))]
+    # Three offsets, since base64 encodes the same text in three ways.
+    plain = [
+        *keys,
+        *(MARK.encode()[skip : skip + 9] for skip in range(2)),
+        MARK.encode()[2:8],
+    ]
+    needles = [
+        form for each in plain for form in (base64.b64encode(each), each.hex().encode())
+    ]
+    needles += [*keys, MARK.encode()]
+    files = (path for path in folder.rglob("*") if path.is_file())
+    return [
+        str(path)
+        for path in files
+        for content in [path.read_bytes()]
+        if any(needle in content for needle in needles)
+    ]
+
+
+if __name__ == "__main__":
+    sys.exit(main())

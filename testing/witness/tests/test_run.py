@@ -1,0 +1,55 @@
+"""A short run on a real cluster."""
+
+import os
+import subprocess
+import sys
+
+from testing.witness.check import check
+from testing.witness.cluster import ROOT
+from testing.witness.record import Record
+from testing.witness.verdict import PROMISES
+
+KEDGE = os.environ.get("KEDGE_BINARY", str(ROOT / "target/debug/kedge"))
+FAULTS = [
+    "cut_off_and_freeze_the_old_leaders",
+    "strand_writes_on_a_minority",
+    "revoke_clients_in_bulk_and_restore_them",
+    "lose_a_region_and_then_restart_replicas",
+    "revoke_a_frozen_node_and_its_clients",
+    "deliver_old_confirms",
+    "damage_a_few_values",
+    "keep_breaking_the_leaders_links",
+    "kill_the_authority",
+]
+
+
+def test_no_answer_is_wrong_and_service_returns(tmp_path_factory):
+    out = tmp_path_factory.mktemp("witness") / "run"
+    options = [
+        "--rate",
+        "100",
+        "--seed",
+        "1",
+        "--crowd",
+        "12",
+        "24",
+        "--faults",
+        *FAULTS,
+    ]
+    command = [
+        sys.executable,
+        "-m",
+        "testing.witness",
+        "--kedge",
+        KEDGE,
+        "--out",
+        out,
+        *options,
+    ]
+    subprocess.run(command, cwd=ROOT, check=False, timeout=540)
+    record = Record.load(out / "record.json")
+    verdict = check(record)
+    # On two busy cores an answer may be late, but never wrong.
+    assert verdict.exit_code() != 1, str(verdict)
+    assert not record.troubles
+    assert all(verdict.checked[promise] for promise in PROMISES), str(verdict)
