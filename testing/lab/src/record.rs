@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::value::Content;
 
-const FORMAT: &[u8] = b"kedge-lab record 2\n";
+const FORMAT: &[u8] = b"kedge-lab record 3\n";
 
 /// Microseconds since the Unix epoch, on the clients' clock.
 pub type Micros = u64;
@@ -26,6 +26,7 @@ pub struct Record {
     /// Microseconds from `due` until the answer, or until the client gave up.
     pub wait: u32,
     pub stage: Stage,
+    pub client: ClientKind,
     pub app: u32,
     /// The position of the client's region in the workload's list.
     pub region: u8,
@@ -33,6 +34,13 @@ pub struct Record {
     pub node: u32,
     pub request: Request,
     pub answer: Answer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClientKind {
+    Library,
+    Plain,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -207,6 +215,7 @@ mod tests {
             lag: 100,
             wait: 900,
             stage: Stage::Measured,
+            client: ClientKind::Library,
             app: 1500,
             region: 2,
             node: node_tag(NodeId([200; 16])),

@@ -1,6 +1,5 @@
 //! What was done to the servers during a run, and what their hosts saw. The checker reads it beside the records.
 
-use anyhow::{Result, ensure};
 use kedge_core::ids::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -91,6 +90,9 @@ pub struct ServerUsage {
     pub peer_bytes: u64,
 }
 
+/// Each machine strikes whom it takes for the leader, so the fault may have hit two servers, or none.
+const DISPUTED: &str = " (machines disagreed on the target)";
+
 impl Timeline {
     pub fn region(&self, position: u8) -> String {
         let name = self.regions.get(usize::from(position)).cloned();
@@ -98,13 +100,11 @@ impl Timeline {
     }
 
     /// Adds what another machine did and saw. A fault lasts from the first machine's start to the last one's end.
-    pub fn merge(&mut self, other: Self) -> Result<()> {
+    pub fn merge(&mut self, other: Self) {
         for (own, theirs) in self.faults.iter_mut().zip(other.faults) {
-            ensure!(
-                own.victims == theirs.victims,
-                "it saw other targets for {}",
-                own.what
-            );
+            if own.victims != theirs.victims && !own.what.ends_with(DISPUTED) {
+                own.what += DISPUTED;
+            }
             (own.from, own.to) = (own.from.min(theirs.from), own.to.max(theirs.to));
             own.served.extend(theirs.served);
         }
@@ -124,7 +124,6 @@ impl Timeline {
         self.recoveries.extend(other.recoveries);
         self.crashes.extend(other.crashes);
         self.servers.extend(other.servers);
-        Ok(())
     }
 
     /// Every time in it, to move them to another clock.

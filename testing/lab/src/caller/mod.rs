@@ -13,6 +13,7 @@ use kedge_core::ids::NodeId;
 
 pub use self::http::{Connection, Protocol, dial};
 pub use self::plain::{NOT_SENT, Plain};
+use crate::record::ClientKind;
 
 #[derive(Clone)]
 pub enum Caller {
@@ -31,6 +32,13 @@ pub struct Derived {
 pub const KEY_BYTES: usize = 32;
 
 impl Caller {
+    pub fn kind(&self) -> ClientKind {
+        match self {
+            Self::Library(_) => ClientKind::Library,
+            Self::Plain(_) => ClientKind::Plain,
+        }
+    }
+
     pub async fn derive(&self, path: &str, context: &str) -> Result<Derived, Error> {
         match self {
             Self::Library(client) => {

@@ -59,6 +59,11 @@ const QUIET: Micros = 5 * SECOND;
 const CSV_ROWS: usize = 100_000;
 
 impl Late {
+    /// A thread that sends this late is as late to read the answers, and to shake hands.
+    pub fn had_lagging_load(&self) -> bool {
+        Micros::from(self.lag) > self.class.deadline() / 5
+    }
+
     /// False only if the promises allowed no answer when it was made.
     pub fn is_avoidable(&self, timeline: &Timeline) -> bool {
         let within = |spans: &[Span], grace: Micros| {

@@ -173,6 +173,13 @@ impl Checker {
                     )
                 })
                 .collect(),
+            clients: waits
+                .by_client
+                .iter()
+                .map(|(&(kind, class), tally)| (kind, ClassSummary::new(class.name(), tally)))
+                .collect(),
+            late_with_lagging_load: waits.late.iter().filter(|it| it.had_lagging_load()).count()
+                as u64,
             late: all.requests - all.on_time,
             avoidable_late,
             faults,

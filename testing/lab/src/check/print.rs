@@ -41,6 +41,18 @@ impl fmt::Display for Report {
             write!(f, "\nClients in {}", rows[0].0)?;
             write_classes(f, rows.iter().map(|(_, row)| row))?;
         }
+        let kinds = self.clients.chunk_by(|a, b| a.0 == b.0);
+        for rows in kinds.filter(|rows| rows.len() < self.clients.len()) {
+            let sum = |of: fn(&ClassSummary) -> u64| rows.iter().map(|it| of(&it.1)).sum::<u64>();
+            let share = sum(|it| it.on_time) as f64 / sum(|it| it.requests) as f64;
+            write!(
+                f,
+                "\n{:?} clients: {:.5}% on time",
+                rows[0].0,
+                share * 100.0
+            )?;
+            write_classes(f, rows.iter().map(|(_, row)| row))?;
+        }
         write!(f, "\nAll requests")?;
         write_classes(f, &self.classes)?;
         writeln!(
@@ -62,6 +74,13 @@ impl fmt::Display for Report {
                 f,
                 "The check allowed at most {:.1} ms for the clocks.",
                 self.clock_error_ms
+            )?;
+        }
+        if self.late_with_lagging_load * 10 > self.late {
+            writeln!(
+                f,
+                "THE LOAD'S OWN LAG DECIDED {} of the late requests. Give it more threads or machines.",
+                self.late_with_lagging_load
             )?;
         }
         writeln!(

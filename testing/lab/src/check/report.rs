@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use super::late::FaultSummary;
 use super::waits::Tally;
+use crate::record::ClientKind;
 use crate::timeline::ServerUsage;
 
 #[derive(Clone, Debug, Serialize)]
@@ -21,7 +22,11 @@ pub struct Report {
     pub classes: Vec<ClassSummary>,
     /// The same by the client's region.
     pub regions: Vec<(String, ClassSummary)>,
+    /// The same by the kind of client.
+    pub clients: Vec<(ClientKind, ClassSummary)>,
     pub late: u64,
+    /// The late requests that the load itself sent over a fifth of their deadline late.
+    pub late_with_lagging_load: u64,
     /// The late requests that were made while the promises allowed an answer.
     pub avoidable_late: u64,
     pub faults: Vec<FaultSummary>,

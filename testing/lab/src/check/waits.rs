@@ -7,7 +7,7 @@ use hdrhistogram::Histogram;
 use rayon::prelude::*;
 
 use super::late::Late;
-use crate::record::{Micros, Record, Request, SECOND, Stage, seconds};
+use crate::record::{ClientKind, Micros, Record, Request, SECOND, Stage, seconds};
 use crate::timeline::Span;
 
 /// No answer by then is a refusal.
@@ -44,6 +44,7 @@ pub struct Waits {
     by_second: BTreeMap<(u64, Class), Tally>,
     /// By the position of the client's region.
     pub by_region: BTreeMap<(u8, Class), Tally>,
+    pub by_client: BTreeMap<(ClientKind, Class), Tally>,
     pub late: Vec<Late>,
     writes: Vec<Write>,
     write_answers: Vec<Micros>,
@@ -66,6 +67,13 @@ impl Class {
         Self::Connect,
     ];
 
+    pub fn deadline(self) -> Micros {
+        match self {
+            Self::Derive => DERIVE_DEADLINE,
+            _ => DEADLINE,
+        }
+    }
+
     pub fn name(self) -> &'static str {
         ["derive", "get", "put", "list", "connect"][self as usize]
     }
@@ -87,11 +95,7 @@ impl Waits {
         };
         let wait = Some(u64::from(record.wait))
             .filter(|&wait| record.answer.is_answer() && wait <= DEADLINE);
-        let deadline = if class == Class::Derive {
-            DERIVE_DEADLINE
-        } else {
-            DEADLINE
-        };
+        let deadline = class.deadline();
         let is_late = wait.is_none_or(|wait| wait > deadline);
         let starting = record.stage == Stage::Starting;
         for tally in [
@@ -99,6 +103,7 @@ impl Waits {
                 .entry((record.due / SECOND, class))
                 .or_default(),
             self.by_region.entry((record.region, class)).or_default(),
+            self.by_client.entry((record.client, class)).or_default(),
         ] {
             tally.add(wait, deadline);
             tally.late_starting += u64::from(is_late && starting);
@@ -132,6 +137,9 @@ impl Waits {
         }
         for (key, tally) in other.by_region {
             self.by_region.entry(key).or_default().merge(&tally);
+        }
+        for (key, tally) in other.by_client {
+            self.by_client.entry(key).or_default().merge(&tally);
         }
         self.late.append(&mut other.late);
         for (node, at) in other.last_answer {

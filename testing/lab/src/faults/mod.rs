@@ -4,8 +4,9 @@ mod abuse;
 mod majority;
 mod plan;
 mod strike;
+mod upgrade;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -16,6 +17,7 @@ use tokio::task::JoinHandle;
 use self::majority::Outages;
 pub use self::plan::{Strike, plan};
 use self::strike::Undo;
+use self::upgrade::Upgrade;
 use crate::cluster::{Cluster, Id};
 use crate::record::{self, Micros, SECOND, seconds};
 use crate::timeline::{Event, Span, Struck, Timeline};
@@ -28,6 +30,8 @@ pub struct Injector<'a> {
     start: Micros,
     /// The faults in force, by their position in `strikes`.
     active: BTreeMap<usize, Active>,
+    /// With their positions in `strikes`, and their victims. One goes on at a time.
+    upgrades: VecDeque<(usize, Vec<Id>, Upgrade)>,
     /// Nodes whose files are ready for a later `add`.
     spares: BTreeSet<Id>,
     watches: Vec<Watch>,
@@ -70,6 +74,7 @@ enum DamageKind {
 const START_DISK: &str = "start";
 /// Machines each look up who leads this long before they strike, so that none sees another's blow.
 const LOOK_AHEAD: Micros = 2 * SECOND;
+const UPGRADE_STEP: Micros = SECOND / 50;
 
 impl<'a> Injector<'a> {
     /// Does the slow work ahead: saves the disks that will go back, and makes the files of nodes to be added.
@@ -91,6 +96,7 @@ impl<'a> Injector<'a> {
             strikes,
             start: 0,
             active: BTreeMap::new(),
+            upgrades: VecDeque::new(),
             spares: spares.into_iter().collect(),
             watches: Vec::new(),
             events: Vec::new(),
@@ -117,8 +123,7 @@ impl<'a> Injector<'a> {
             let done = if begins {
                 self.begin(index, due)
             } else {
-                sleep_until(due);
-                self.end(index)
+                self.wait_until(due).and_then(|()| self.end(index))
             };
             done.with_context(|| {
                 format!(
@@ -126,6 +131,34 @@ impl<'a> Injector<'a> {
                     self.strikes[index].fault.action
                 )
             })?;
+        }
+        let end = start + (length_s * SECOND as f64) as Micros;
+        while !self.upgrades.is_empty() && record::now() < end {
+            self.wait_until(record::now() + UPGRADE_STEP)?;
+        }
+        Ok(())
+    }
+
+    /// Upgrades go on meanwhile.
+    fn wait_until(&mut self, due: Micros) -> Result<()> {
+        while record::now() < due
+            && let Some((_, _, upgrade)) = self.upgrades.front_mut()
+        {
+            let struck = self.active.values().flat_map(|it| &it.victims).copied();
+            if upgrade.advance(self.cluster, &Vec::from_iter(struck))?
+                && let Some((index, victims, _)) = self.upgrades.pop_front()
+            {
+                self.watch(index, &victims)?;
+            }
+            sleep_until(due.min(record::now() + UPGRADE_STEP));
+        }
+        sleep_until(due);
+        Ok(())
+    }
+
+    fn finish_upgrades(&mut self) -> Result<()> {
+        while !self.upgrades.is_empty() {
+            self.wait_until(record::now() + UPGRADE_STEP)?;
         }
         Ok(())
     }
@@ -135,6 +168,7 @@ impl<'a> Injector<'a> {
         while let Some(&index) = self.active.keys().next_back() {
             self.end(index)?;
         }
+        self.finish_upgrades()?;
         let (mut joins, mut recoveries) = (Vec::new(), Vec::new());
         let give_up = Instant::now() + wait::PATIENCE;
         for Watch {
@@ -178,16 +212,13 @@ impl<'a> Injector<'a> {
     }
 
     fn begin(&mut self, index: usize, due: Micros) -> Result<()> {
-        sleep_until(
-            due - if self.cluster.spans_machines() {
-                LOOK_AHEAD
-            } else {
-                0
-            },
-        );
+        self.wait_until(due - LOOK_AHEAD * u64::from(self.cluster.spans_machines()))?;
         let victims = self.victims(&self.strikes[index])?;
-        sleep_until(due);
+        self.wait_until(due)?;
         let fault = self.strikes[index].fault.clone();
+        if fault.action == Action::RaiseFormat && self.active.is_empty() {
+            self.finish_upgrades()?;
+        }
         self.spares.retain(|id| !victims.contains(id));
         let names: Vec<_> = victims.iter().map(Id::to_string).collect();
         self.note(match fault.target {
@@ -214,6 +245,12 @@ impl<'a> Injector<'a> {
                 served: Vec::new(),
             },
         );
+        if fault.action == Action::Upgrade {
+            self.active.remove(&index);
+            let upgrade = Upgrade::begin(self.cluster, &victims, fault.for_s.unwrap_or(0.0))?;
+            self.upgrades.push_back((index, victims, upgrade));
+            return Ok(());
+        }
         // A stream for each strike, so that every machine draws the same, whatever it drew for its own disks.
         let mut rng = ChaCha8Rng::seed_from_u64(self.cluster.spec.seed);
         rng.set_stream(index as u64);

@@ -6,11 +6,11 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::abuse::Abuser;
-use super::{Damage, DamageKind, START_DISK, damage, sleep_until};
+use super::{Damage, DamageKind, START_DISK, damage};
 use crate::cluster::{Cluster, Harmed, Id};
 use crate::host::disk;
 use crate::host::network::{Harm, Rule};
-use crate::record::{self, Micros, SECOND};
+use crate::record;
 use crate::workload::{Action, Direction, Fault};
 
 /// What ends a fault.
@@ -68,7 +68,6 @@ pub fn strike(
     match action {
         Action::Remove => cluster.remove(victims)?,
         Action::Revoke => victims.iter().try_for_each(|&id| cluster.revoke(id))?,
-        Action::Upgrade => upgrade(cluster, victims, fault.for_s.unwrap_or(0.0))?,
         Action::RaiseFormat => cluster.order(&["format", "raise"])?,
         _ => {}
     }
@@ -103,7 +102,7 @@ pub fn strike(
         Action::Pause | Action::Slow => Undo::Resume,
         Action::Clone => Undo::EndClones(clones),
         Action::FillDisk => Undo::FreeDisk,
-        Action::Revoke | Action::Remove | Action::Upgrade | Action::RaiseFormat => Undo::Nothing,
+        Action::Revoke | Action::Remove | Action::RaiseFormat => Undo::Nothing,
         _ => Undo::MendClocks,
     })
 }
@@ -142,37 +141,6 @@ impl Undo {
         }
         cluster.start_servers(victims)
     }
-}
-
-/// Restarts them on the new executable, evenly over `seconds`. The authorities go with the replicas.
-fn upgrade(cluster: &mut Cluster, victims: &[Id], seconds: f64) -> Result<()> {
-    let new = cluster
-        .spec
-        .upgrade_to
-        .clone()
-        .context("there is nothing to upgrade to")?;
-    let has_replicas = victims.iter().any(|id| matches!(id, Id::Replica(_)));
-    let mut servers = cluster.servers();
-    servers.retain(|id| victims.contains(id) || has_replicas && matches!(id, Id::Authority(_)));
-    let began = record::now();
-    let turn = |number| began + (seconds * SECOND as f64) as Micros * number / servers.len() as u64;
-    for (number, &id) in (0..).zip(&servers) {
-        if cluster[id].is_here {
-            sleep_until(turn(number));
-            cluster[id].stop()?;
-            cluster[id].kedge = new.clone();
-            cluster[id].start()?;
-            cluster.wait_ready(&[id])?;
-        }
-    }
-    sleep_until(turn(servers.len() as u64));
-    for id in cluster.servers() {
-        if !cluster[id].is_running() {
-            cluster[id].kedge = new.clone();
-        }
-    }
-    cluster.operator.kedge = new;
-    Ok(())
 }
 
 fn rules(

@@ -78,18 +78,26 @@ impl Recorder {
             }
             (answer, error.node)
         });
-        self.note(ask, sent, answer.clone(), node);
+        self.note(caller, ask, sent, answer.clone(), node);
         answer
     }
 
     /// Records a request that ended just now.
-    pub fn note(&self, ask: Ask, sent: Micros, answer: Answer, node: Option<NodeId>) {
+    pub fn note(
+        &self,
+        caller: &Caller,
+        ask: Ask,
+        sent: Micros,
+        answer: Answer,
+        node: Option<NodeId>,
+    ) {
         let since_due = |time: Micros| time.saturating_sub(ask.due).min(u32::MAX.into()) as u32;
         let record = Record {
             due: ask.due,
             lag: since_due(sent),
             wait: since_due(record::now()),
             stage: ask.stage,
+            client: caller.kind(),
             app: ask.app,
             region: ask.region,
             node: node.map_or(0, record::node_tag),

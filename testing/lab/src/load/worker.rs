@@ -241,7 +241,7 @@ impl Worker {
                     Answer::NotFound => Condition::Absent,
                     _ => {
                         let never_sent = ask(recorder.put(key, Condition::Absent), bytes);
-                        return recorder.note(never_sent, due, Answer::Refused, None);
+                        return recorder.note(caller, never_sent, due, Answer::Refused, None);
                     }
                 };
                 Ask {

@@ -235,10 +235,7 @@ impl Player<'_> {
         let machines = &self.out.join(MACHINES);
         let mut timeline = timeline_in(&machines.join(self.me))?;
         for machine in self.cast.machines().into_iter().filter(|&it| it != self.me) {
-            let theirs = timeline_in(&machines.join(machine))?;
-            timeline
-                .merge(theirs)
-                .with_context(|| format!("{machine} did not play along"))?;
+            timeline.merge(timeline_in(&machines.join(machine))?);
         }
         fs::write(
             self.out.join(TIMELINE),

@@ -195,3 +195,47 @@ fn a_late_derive_is_answered_but_not_on_time() {
     );
     assert_eq!(report.exit_code(), 2);
 }
+
+#[test]
+fn a_report_tells_kinds_of_client_apart_and_says_when_the_load_lagged() {
+    use crate::record::ClientKind::{Library, Plain};
+    let derive = |(client, lag_ms, wait_ms): (_, u32, _)| {
+        let (path, context) = (0, 0);
+        let record = at(
+            0,
+            wait_ms,
+            Request::Derive { path, context },
+            Answer::Key([0; 8]),
+        );
+        Record {
+            client,
+            lag: lag_ms * 1000,
+            ..record
+        }
+    };
+    let text =
+        |requests: [_; 2]| report(requests.map(derive), &Timeline::default(), &[]).to_string();
+    let slow_server = text([(Library, 100, 200), (Plain, 1, 300)]);
+    assert!(slow_server.contains("Library clients: 100.00000% on time"));
+    assert!(slow_server.contains("Plain clients: 0.00000% on time"));
+    assert!(!slow_server.contains("LAG"));
+    assert!(text([(Library, 100, 300), (Plain, 1, 300)]).contains("LAG DECIDED 1 of"));
+}
+
+#[test]
+fn machines_that_disagree_on_a_target_still_give_a_report() {
+    let seen = |victim: &str| Timeline {
+        faults: vec![crate::timeline::Struck {
+            what: "kill sequencer".into(),
+            victims: vec![victim.into()],
+            from: START,
+            to: START + SECOND,
+            served: Vec::new(),
+        }],
+        ..Timeline::default()
+    };
+    let mut timeline = seen("node-1");
+    timeline.merge(seen("node-2"));
+    let report = report([at(0, 50, put(0), written(1))], &timeline, &[]);
+    assert!(report.faults[0].what.contains("disagreed"));
+}

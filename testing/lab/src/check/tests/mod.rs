@@ -63,6 +63,7 @@ fn at(ms: u64, wait_ms: u32, request: Request, answer: Answer) -> Record {
         lag: 0,
         wait: wait_ms * 1000,
         stage: Stage::Measured,
+        client: crate::record::ClientKind::Library,
         app: 0,
         region: 0,
         node: 0,
