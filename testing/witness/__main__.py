@@ -24,7 +24,9 @@ from .upgrade import Upgrade
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="python3 -m testing.witness", description=__doc__)
+    parser = argparse.ArgumentParser(
+        prog="python3 -m testing.witness", description=__doc__
+    )
     add = parser.add_argument
     add(
         "--kedge",
