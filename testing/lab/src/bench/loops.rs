@@ -17,6 +17,11 @@ use crate::check::{DEADLINE, Tally};
 
 /// One closed loop: it has one request in flight.
 pub trait Lane: Send + 'static {
+    /// From one request's start to the next's, if it keeps a schedule. A wait then counts from the schedule.
+    fn period(&self) -> Option<Duration> {
+        None
+    }
+
     /// True if it was answered, and false if it was refused. A wrong answer is an error.
     fn perform(&mut self) -> impl Future<Output = Result<bool>> + Send;
 
@@ -30,6 +35,7 @@ pub trait Lane: Send + 'static {
 pub struct Loops {
     pub threads: NonZeroUsize,
     pub length: Duration,
+    pub warm_up: Duration,
     /// Where the clients run; anywhere by default.
     pub cores: Option<CpuSet>,
 }
@@ -56,7 +62,7 @@ struct Counts {
 
 /// Handshakes at a time on each thread. A server drops the oldest of too many.
 const CONNECTING: usize = 32;
-const WARM_UP: Duration = Duration::from_secs(1);
+pub const WARM_UP: Duration = Duration::from_secs(1);
 
 impl Loops {
     /// `connect` makes one client's lanes, on the thread that will run them. `cpu_s` sums all servers' CPU time.
@@ -70,7 +76,7 @@ impl Loops {
         let (connected, from) = (Barrier::new(threads + 1), OnceLock::new());
         let timed = || {
             connected.wait();
-            let from = *from.get_or_init(|| Instant::now() + WARM_UP);
+            let from = *from.get_or_init(|| Instant::now() + self.warm_up);
             from..from + self.length
         };
         let work = |thread| {
@@ -155,8 +161,12 @@ async fn drive<L: Lane>(clients: Vec<Vec<L>>, timed: Range<Instant>) -> Result<C
         for mut lane in lanes {
             let (counts, timed) = (counts.clone(), timed.clone());
             running.spawn(async move {
-                let mut began = Instant::now();
+                let period = lane.period();
+                let mut began = Instant::now() + period.unwrap_or_default().mul_f64(rand::random());
                 while began < timed.end {
+                    if period.is_some() {
+                        tokio::time::sleep_until(began.into()).await;
+                    }
                     let answered = lane.perform().await?;
                     let ended = Instant::now();
                     if timed.contains(&ended) {
@@ -168,7 +178,7 @@ async fn drive<L: Lane>(clients: Vec<Vec<L>>, timed: Range<Instant>) -> Result<C
                         };
                         tally.add(Some((ended - began).as_micros() as u64), DEADLINE);
                     }
-                    began = ended;
+                    began = period.map_or(ended, |period| began + period);
                 }
                 anyhow::Ok(lane)
             });

@@ -1,8 +1,9 @@
 //! `kedge-lab bench`: how fast a healthy cluster answers each operation, and what that costs its servers.
 //!
-//! The loops are closed, and nothing stands between the processes. Builds are compared by this command's output, so
+//! The loops are closed, except the fleet's, and nothing stands between the processes. Builds are compared by this command's output, so
 //! its options, operations and lines must keep their meaning.
 
+mod fleet;
 pub(crate) mod loops;
 pub(crate) mod operation;
 
@@ -21,11 +22,12 @@ pub use self::operation::Operation;
 use self::operation::{APP, Derives, Lane, SECRETS, Secrets, VALUE_BYTES};
 use crate::caller::Caller;
 use crate::cluster::{Cluster, Spec};
+use crate::host::process::raise_file_limit;
 use crate::value;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
-    /// The operations to time [default: all].
+    /// The operations to time [default: all but fleet].
     #[arg(long, value_name = "OP,..", value_delimiter = ',')]
     pub only: Vec<Operation>,
     /// Key nodes.
@@ -37,7 +39,7 @@ pub struct Options {
     /// How long to time each operation, after a second's warming up.
     #[arg(long, value_name = "S", default_value = "5", value_parser = clap::value_parser!(u64).range(1..=3600))]
     pub seconds: u64,
-    /// Clients, each with its own identity and connection [default: 256 plain ones, or 24 that use the library].
+    /// Clients, each with its own identity and connection [default: 256 plain ones, 24 that use the library, or a fleet of 6,000].
     #[arg(long, value_name = "N")]
     pub clients: Option<NonZeroUsize>,
     /// Requests in flight for each library client [default: 64 derives or gets, 16 puts, 2 batches or lists].
@@ -75,23 +77,28 @@ const PRELOAD_BYTES: u32 = 16 << 20;
 
 /// Calls `print` with each figure's name, such as `derive.per_cpu_s`, and its value. A wrong answer is an error.
 pub fn run(options: &Options, mut print: impl FnMut(&str, f64)) -> Result<()> {
-    let mut bench = Bench::start(Spec {
-        replicas: options.registries.get(),
-        threads: Some(options.server_threads),
-        kedge: options.kedge.clone(),
-        ..Spec::new(options.nodes.get())
-    })?;
+    let start = || {
+        Bench::start(Spec {
+            replicas: options.registries.get(),
+            threads: Some(options.server_threads),
+            kedge: options.kedge.clone(),
+            ..Spec::new(options.nodes.get())
+        })
+    };
+    raise_file_limit();
+    let mut bench = start()?;
     let loops = Loops {
         threads: options.client_threads,
         length: Duration::from_secs(options.seconds),
+        warm_up: loops::WARM_UP,
         cores: None,
     };
-    let operations = if options.only.is_empty() {
-        Operation::value_variants()
-    } else {
-        &options.only
-    };
-    for &operation in operations {
+    let mut operations = options.only.clone();
+    if operations.is_empty() {
+        operations.extend(Operation::value_variants());
+        operations.retain(|&operation| operation != Operation::Fleet);
+    }
+    for operation in operations {
         let name = operation
             .to_possible_value()
             .context("an operation has a name")?;
@@ -115,6 +122,13 @@ pub fn run(options: &Options, mut print: impl FnMut(&str, f64)) -> Result<()> {
             ("refused", figures.refused as f64),
         ] {
             print(&format!("{}.{figure}", name.get_name()), value);
+        }
+        if operation == Operation::Fleet {
+            print("fleet.cpu_us", (1e7 / figures.per_cpu_s).round() / 10.0);
+            let idle = start()?.idle(shape.clients, loops.length)?;
+            print("fleet.idle_files", (idle.files * 100.0).round() / 100.0);
+            print("fleet.idle_bytes", idle.bytes.round());
+            print("fleet.idle_cpu_us_per_s", idle.cpu_us_per_s.round());
         }
     }
     Ok(())
@@ -192,6 +206,10 @@ impl Bench {
             };
             Ok(shape.lanes(client).map(lane).collect())
         };
+        let mut loops = *loops;
+        if operation == Operation::Fleet {
+            loops.warm_up = fleet::SETTLING;
+        }
         let figures = loops.measure(shape.clients, connect, || self.cpu_s());
         Ok(figures
             .with_context(|| format!("cannot time {operation:?}"))?

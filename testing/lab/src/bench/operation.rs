@@ -1,6 +1,7 @@
 //! The operations that the benchmark times. Each call checks its answer.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use kedge_client::{Code, Condition, Error, Which};
@@ -30,6 +31,8 @@ pub enum Operation {
     List,
     /// A full TLS handshake, then one plain derive.
     Connect,
+    /// Many library clients, each with three derives a second, and as many reads and writes as Harborline's.
+    Fleet,
 }
 
 /// Requests and their keys, worked out beforehand so that checking costs the clients little.
@@ -61,6 +64,8 @@ pub const VALUE_BYTES: u32 = 1000;
 const REQUESTS: usize = 16_384;
 const BATCH: usize = 1000;
 const PAGE: usize = 100;
+/// A fleet's client makes 3.33 requests a second. Of 133, 12 are reads and one is a write.
+const FLEET_PERIOD: Duration = Duration::from_millis(300);
 
 impl Operation {
     pub fn is_plain(self) -> bool {
@@ -71,7 +76,7 @@ impl Operation {
     }
 
     pub fn reads(self) -> bool {
-        matches!(self, Self::GetPlain | Self::Get | Self::List)
+        matches!(self, Self::GetPlain | Self::Get | Self::List | Self::Fleet)
     }
 
     pub(crate) const fn shape(self) -> Shape {
@@ -79,6 +84,7 @@ impl Operation {
             Self::Derive | Self::Get => Shape::new(24, 64),
             Self::Put => Shape::new(24, 16),
             Self::Batch | Self::List => Shape::new(24, 2),
+            Self::Fleet => Shape::new(6000, 1),
             _ => Shape::new(256, 1),
         }
     }
@@ -108,8 +114,19 @@ impl Derives {
 }
 
 impl loops::Lane for Lane {
+    fn period(&self) -> Option<Duration> {
+        (self.operation == Operation::Fleet).then_some(FLEET_PERIOD)
+    }
+
     async fn perform(&mut self) -> Result<bool> {
-        let operation = self.operation;
+        let operation = match self.operation {
+            Operation::Fleet => match self.rng.random_range(0..133) {
+                0 => Operation::Put,
+                1..=12 => Operation::Get,
+                _ => Operation::Derive,
+            },
+            operation => operation,
+        };
         match self.request(operation).await {
             Ok(true) => Ok(true),
             Ok(false) => bail!("{operation:?} got a wrong answer"),
@@ -146,7 +163,7 @@ impl Lane {
         let (Derives { requests, keys }, secrets) = (&*self.derives, &*self.secrets);
         let keys = |first: usize, count: usize| &keys[first * KEY_BYTES..][..count * KEY_BYTES];
         Ok(match operation {
-            Operation::DerivePlain | Operation::Derive | Operation::Connect => {
+            Operation::DerivePlain | Operation::Derive | Operation::Connect | Operation::Fleet => {
                 if let (Operation::Connect, Caller::Plain(plain)) = (operation, &self.caller) {
                     self.caller = plain.afresh().into();
                 }

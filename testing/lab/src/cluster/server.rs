@@ -15,7 +15,7 @@ use rustix::process::Signal;
 use super::{Machine, Spec};
 use crate::host::disk;
 use crate::host::network::Rule;
-use crate::host::process::{Group, Helper, Process, Usage, find_program};
+use crate::host::process::{Footprint, Group, Helper, Process, Usage, find_program};
 use crate::host::proxy::{self, Links};
 use crate::host::shim::Shim;
 use crate::layout::{CONFIG, KeyNode};
@@ -336,6 +336,10 @@ impl Server {
             cpu_s: self.past.cpu_s + now.cpu_s,
             peak_resident_bytes: self.past.peak_resident_bytes.max(now.peak_resident_bytes),
         }
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        self.process.iter().map(Process::footprint).sum()
     }
 
     /// The CPU time of its host's proxy so far.

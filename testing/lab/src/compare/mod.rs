@@ -22,7 +22,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use self::table::{Kind, Row, SYSTEMS, TARGETS, Work};
 use crate::bench::Shape;
-use crate::bench::loops::{Figures, Loops};
+use crate::bench::loops::{Figures, Loops, WARM_UP};
 use crate::host::process::raise_file_limit;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -136,6 +136,7 @@ fn share_cores(length: Duration) -> Result<Loops> {
     Ok(Loops {
         threads: wanted.try_into()?,
         length,
+        warm_up: WARM_UP,
         cores: Some(load),
     })
 }

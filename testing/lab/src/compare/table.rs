@@ -88,6 +88,7 @@ pub const SYSTEMS: &[(Kind, &[Row])] = &[
             row("agent", Work::Agent, 64, 1),
             row("command", Work::Command, 1, 1),
             CONNECT,
+            usual("fleet", Operation::Fleet),
         ],
     ),
     (Kind::Etcd(5), &[GET_ONE, PUT_ONE, GET, PUT, PUT_MANY]),

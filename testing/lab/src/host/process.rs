@@ -36,6 +36,13 @@ pub struct Usage {
     pub peak_resident_bytes: u64,
 }
 
+/// What a process holds now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Footprint {
+    pub files: usize,
+    pub resident_bytes: u64,
+}
+
 /// How long a slowed process runs between stops.
 const SLICE: Duration = Duration::from_millis(1);
 
@@ -143,6 +150,14 @@ impl Process {
         usage_of(self.id())
     }
 
+    pub fn footprint(&self) -> Footprint {
+        let files = std::fs::read_dir(format!("/proc/{}/fd", self.id()));
+        Footprint {
+            files: files.map_or(0, Iterator::count),
+            resident_bytes: memory_bytes(self.id(), "VmRSS:"),
+        }
+    }
+
     fn stop_slowing(&mut self) {
         if let Some((stop, thread)) = self.slower.take() {
             drop(stop);
@@ -197,8 +212,7 @@ pub fn tell_lab(message: &impl Serialize) -> Result<()> {
 }
 
 pub fn usage_of(pid: u32) -> Usage {
-    let read = |file| std::fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default();
-    let (stat, status) = (read("stat"), read("status"));
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
     // User and system time are fields 14 and 15; the name, field 2, may hold spaces.
     let after_name = stat
         .rsplit(')')
@@ -210,16 +224,25 @@ pub fn usage_of(pid: u32) -> Usage {
         .take(2)
         .filter_map(|field| field.parse::<u64>().ok())
         .sum();
-    let peak = status.lines().find_map(|line| {
-        line.strip_prefix("VmHWM:")?
-            .split_whitespace()
-            .next()?
-            .parse()
-            .ok()
-    });
     Usage {
         cpu_s: ticks as f64 / rustix::param::clock_ticks_per_second() as f64,
-        peak_resident_bytes: peak.unwrap_or(0_u64) * 1024,
+        peak_resident_bytes: memory_bytes(pid, "VmHWM:"),
+    }
+}
+
+fn memory_bytes(pid: u32, field: &str) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let line = status.lines().find_map(|line| line.strip_prefix(field));
+    let kib = line.and_then(|line| line.split_whitespace().next()?.parse().ok());
+    kib.unwrap_or(0_u64) * 1024
+}
+
+impl std::iter::Sum for Footprint {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, one| Self {
+            files: sum.files + one.files,
+            resident_bytes: sum.resident_bytes + one.resident_bytes,
+        })
     }
 }
 
