@@ -3,6 +3,7 @@
 mod clients;
 mod roles;
 mod shared;
+mod sight;
 mod standing;
 
 use std::{
@@ -15,6 +16,7 @@ pub use clients::{ClientId, Expiry, RevokedClients, Scope};
 pub use roles::{Access, Grant, Place, Right, Role, RoleName};
 use serde::{Deserialize, Serialize};
 pub use shared::{Shared, digest};
+pub use sight::Sight;
 pub use standing::{Moment, Standing, Subject};
 
 use crate::{

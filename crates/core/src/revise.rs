@@ -21,6 +21,13 @@ pub fn copy_name(name: &str, version: u64) -> String {
     format!("{COPIES_FOLDER}{name}/{version}")
 }
 
+/// The reverse of [`copy_name`].
+pub fn copied_from(copy: &str) -> Option<(&str, u64)> {
+    let (name, version) = copy.strip_prefix(COPIES_FOLDER)?.rsplit_once('/')?;
+    let version = version.parse().ok()?;
+    (copy_name(name, version) == copy).then_some((name, version))
+}
+
 /// Revisions are named by their numbers. A number that is not kept is passed over, and a write
 /// that changes nothing is done with version 0.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

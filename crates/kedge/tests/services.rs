@@ -127,7 +127,7 @@ fn read_prints_all_that_is_asked_for_or_nothing_and_no_deleted_copy_to_a_reader(
     let all = kedge(&reader).args(["read", "--prefix", ""]).run().ok();
     assert_eq!(all.lines().count(), 3, "{all}");
     let named = kedge(&reader).args(["read", names[3]]).run();
-    named.fails(3, "no secret has");
+    named.fails(7, "deleted value");
 }
 
 #[test]

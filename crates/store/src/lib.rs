@@ -41,6 +41,7 @@ use kedge_core::log::{Record, Space};
 pub use log::{SyncDone, SyncJob};
 pub use maintenance::{Maintained, MaintenanceJob};
 pub use past::{PastBlocks, Run};
+pub use queries::Wanted;
 pub use reader::{Page, Reader};
 pub use sealed::{read_sealed, write_sealed};
 pub use store::Store;

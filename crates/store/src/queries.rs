@@ -7,76 +7,150 @@ use kedge_core::{
     frames::{self, Listed},
     ids::AppId,
     limits,
-    log::{Key, Record, Revision, Space, ValueRef},
-    query::{Found, History, Kept, MAX_ANSWER_BYTES, Named, Query, Secrets, Selection, Values},
+    log::{Key, Record, Revision, Settings, Space, ValueRef},
+    policy::Sight,
+    query::{History, Kept, MAX_ANSWER_BYTES, Named, Secrets, Values},
 };
 
 use crate::{
     ReadError, Reader,
     file::Source,
-    index::{Entry, NAME_START, pack, pack_parts},
+    index::{Entry, NAME_START, PackedKey, pack, pack_parts},
     reader::MAX_HIDDEN,
-    state::Located,
+    state::{Located, State},
 };
 
 const QUICK_READS: usize = 64;
 
+/// What one read of many secrets asks of one app, by the names that they are stored under.
+pub struct Wanted<'a> {
+    pub sight: Sight<'a>,
+    pub names: Vec<&'a str>,
+    pub prefixes: Vec<&'a str>,
+}
+
+/// A secret whose value is yet to be read.
+struct Picked {
+    name: String,
+    version: u64,
+    key: PackedKey,
+    located: Located,
+}
+
 impl Reader {
-    pub fn query(&self, app: AppId, query: &Query) -> Result<Found, ReadError> {
-        Ok(match query {
-            Query::History { name, values } => {
-                Found::History(self.history(&Key::secret(app, name), *values)?)
-            }
-            Query::Names { prefix, after } => {
-                let version = |record: &Record<()>| (!record.expired).then_some(record.version);
-                let page =
-                    self.list_by(app, prefix, after.as_deref(), limits::MAX_PAGE, version)?;
-                let listed = |(name, version)| Listed { name, version };
-                Found::Names(frames::Page {
-                    secrets: page.secrets.into_iter().map(listed).collect(),
-                    next: page.next,
-                    version: page.version,
-                })
-            }
-            Query::Secrets(selection) => Found::Secrets(self.secrets(app, selection)?),
-            Query::Settings => {
-                let entry = self.verified()?.index.get(&pack(&Key::settings(app)));
-                let details = entry.and_then(|entry| entry.held.details);
-                Found::Settings(Some(details.map(|it| it.settings).unwrap_or_default()))
-            }
+    /// Like [`Self::list`], but with the names that have only a history.
+    pub fn names(
+        &self,
+        sight: Sight<'_>,
+        prefix: &str,
+        after: Option<&str>,
+    ) -> Result<frames::Page, ReadError> {
+        let version = |record: &Record<()>| (!record.expired).then_some(record.version);
+        let page = self.list_by(sight, prefix, after, limits::MAX_PAGE, version)?;
+        let listed = |(name, version)| Listed { name, version };
+        Ok(frames::Page {
+            secrets: page.secrets.into_iter().map(listed).collect(),
+            next: page.next,
+            version: page.version,
         })
     }
 
-    fn secrets(&self, app: AppId, selection: &Selection) -> Result<Secrets, ReadError> {
+    pub fn settings(&self, app: AppId) -> Result<Settings, ReadError> {
+        let entry = self.verified()?.index.get(&pack(&Key::settings(app)));
+        let details = entry.and_then(|entry| entry.held.details);
+        Ok(details.map(|it| it.settings).unwrap_or_default())
+    }
+
+    /// One page. `after` and the page's names have their sights' mounts.
+    pub fn secrets(
+        &self,
+        wanted: &[Wanted<'_>],
+        after: Option<&str>,
+    ) -> Result<Secrets, ReadError> {
         // A thread that may not wait for the disk may not work for long either.
         let most = match self.2 {
             Source::Cache => QUICK_READS,
             Source::Disk => limits::MAX_PAGE,
         };
-        if selection.names.len() + selection.prefixes.len() > most {
+        let asked = wanted.iter().map(|it| it.names.len() + it.prefixes.len());
+        if asked.sum::<usize>() > most {
             return Err(ReadError::NotCached);
         }
+        // Every app's part is picked under this one lock, so the page is of one moment.
         let state = self.verified()?;
-        let (mut found, mut room) = (Vec::new(), MAX_ANSWER_BYTES);
-        let (mut last, mut hidden, mut is_full) = (Vec::new(), 0, false);
-        let after = selection.after.as_deref();
-        // The least key above the last page's.
-        let least = after.map(|name| [pack_parts(app, Space::Secret, name), vec![0]].concat());
-        let least = least.unwrap_or_default();
-        for (part, is_prefix) in parts(selection) {
-            let part = pack_parts(app, Space::Secret, part);
+        let version = state.applied.version;
+        let mut picked = Vec::new();
+        let pick = |wanted| self.pick(&state, wanted, after, most, &mut picked);
+        let mut next = wanted.iter().filter_map(pick).min();
+        drop(state);
+
+        picked.sort_by(|a, b| a.name.cmp(&b.name));
+        let mut bytes = 0;
+        let fitting = picked.iter().take(most).take_while(|it| {
+            bytes += it.located.slot.value.len as usize;
+            bytes <= MAX_ANSWER_BYTES
+        });
+        let fitting = fitting.count();
+        let last = (fitting < picked.len()).then(|| picked[fitting - 1].name.clone());
+        next = next.into_iter().chain(last).min();
+        if next.is_some() && most == QUICK_READS {
+            return Err(ReadError::NotCached);
+        }
+
+        let is_on_page = |name: &String| {
+            Some(name.as_str()) > after && next.as_ref().is_none_or(|next| name <= next)
+        };
+        let read = |it: Picked| {
+            Ok(Named {
+                value: self.value(&it.key, &it.located)?,
+                name: it.name,
+                version: it.version,
+            })
+        };
+        let picked = picked.into_iter().filter(|it| is_on_page(&it.name));
+        let secrets: Vec<_> = picked.map(read).collect::<Result<_, _>>()?;
+        let names = wanted.iter().flat_map(|wanted| {
+            (wanted.names.iter()).map(|name| wanted.sight.name(name.as_bytes()))
+        });
+        let is_missing = |name: &String| secrets.binary_search_by(|it| it.name.cmp(name)).is_err();
+        let missing = BTreeSet::from_iter(names.filter(is_on_page).filter(is_missing));
+        Ok(Secrets {
+            missing: missing.into_iter().collect(),
+            secrets,
+            next,
+            version,
+        })
+    }
+
+    /// Adds up to a page of one app's secrets. If there may be more, returns the last name that it passed.
+    fn pick(
+        &self,
+        state: &State,
+        wanted: &Wanted<'_>,
+        after: Option<&str>,
+        most: usize,
+        picked: &mut Vec<Picked>,
+    ) -> Option<String> {
+        let (sight, full) = (wanted.sight, picked.len() + most);
+        let (mut last, mut hidden, mut room) = (Vec::new(), 0, MAX_ANSWER_BYTES);
+        let mut is_full = false;
+        for (part, is_prefix) in parts(wanted) {
             let mut visit = |key: &[u8], entry: Entry| {
-                let entry = self.as_seen(entry);
                 let current = entry.held.current();
                 match current.and_then(|it| Some((it.version, entry.slot(it.readable()?)?))) {
                     Some((version, slot)) => {
                         let len = slot.value.len as usize;
-                        is_full = found.len() == most || len > room;
+                        is_full = picked.len() == full || len > room;
                         if is_full {
                             return false;
                         }
                         room -= len;
-                        found.push((key.to_vec(), version, state.locate(slot)));
+                        picked.push(Picked {
+                            name: sight.name(&key[NAME_START..]),
+                            version,
+                            key: key.to_vec(),
+                            located: state.locate(slot),
+                        });
                     }
                     None => hidden += 1,
                 }
@@ -85,46 +159,21 @@ impl Reader {
                 !is_full
             };
             if is_prefix {
-                let start = (&part).max(&least);
-                (state.index).scan(start, |key, it| key.starts_with(&part) && visit(key, it));
-            } else if let Some(entry) = state.index.get(&part).filter(|_| part >= least) {
-                visit(&part, entry);
+                self.scan(state, sight, part, after, visit);
+            } else if Some(part) > sight.unmount(after) {
+                let key = pack_parts(sight.app, Space::Secret, part);
+                if let Some(entry) = state.index.get(&key) {
+                    visit(&key, self.as_seen(entry));
+                }
             }
             if is_full {
-                break;
+                return Some(sight.name(&last[NAME_START..]));
             }
         }
-        let version = state.applied.version;
-        drop(state);
-        if is_full && most == QUICK_READS {
-            return Err(ReadError::NotCached);
-        }
-
-        let name = |key: &[u8]| String::from_utf8_lossy(&key[NAME_START..]).into_owned();
-        let read = |(key, version, located): (Vec<u8>, _, _)| {
-            Ok(Named {
-                value: self.value(&key, &located)?,
-                name: name(&key),
-                version,
-            })
-        };
-        let secrets: Vec<_> = found.into_iter().map(read).collect::<Result<_, _>>()?;
-        let next = is_full.then(|| name(&last));
-        let is_missing = |name: &&String| {
-            Some(name.as_str()) > after
-                && next.as_ref().is_none_or(|next| *name <= next)
-                && secrets.binary_search_by(|it| it.name.cmp(name)).is_err()
-        };
-        let missing = BTreeSet::from_iter(selection.names.iter().filter(is_missing));
-        Ok(Secrets {
-            missing: missing.into_iter().cloned().collect(),
-            secrets,
-            next,
-            version,
-        })
+        None
     }
 
-    fn history(&self, key: &Key, values: Values) -> Result<Option<History>, ReadError> {
+    pub fn history(&self, key: &Key, values: Values) -> Result<Option<History>, ReadError> {
         let (key, state) = (pack(key), self.verified()?);
         let entry = state.index.get(&key).map(|entry| self.as_seen(entry));
         let Some(entry) = entry.filter(|entry| !entry.held.expired) else {
@@ -177,9 +226,9 @@ impl Reader {
 }
 
 /// The names and prefixes in order, without those that a prefix covers. Each says whether it is a prefix.
-fn parts(selection: &Selection) -> Vec<(&str, bool)> {
-    let names = selection.names.iter().map(|it| (it.as_str(), false));
-    let prefixes = selection.prefixes.iter().map(|it| (it.as_str(), true));
+fn parts<'a>(wanted: &Wanted<'a>) -> Vec<(&'a str, bool)> {
+    let names = wanted.names.iter().map(|it| (*it, false));
+    let prefixes = wanted.prefixes.iter().map(|it| (*it, true));
     let mut parts: Vec<_> = names.chain(prefixes).collect();
     parts.sort_unstable_by_key(|&(part, is_prefix)| (part, !is_prefix));
     parts.dedup_by(|(part, _), (kept, is_prefix)| {

@@ -5,8 +5,8 @@ use std::{fmt, sync::Arc};
 use bytes::Bytes;
 use kedge_core::{
     frames::Which,
-    ids::AppId,
     log::{Key, Record, Space},
+    policy::Sight,
 };
 use parking_lot::RwLockReadGuard;
 
@@ -70,15 +70,16 @@ impl Reader {
         let state = self.verified()?;
         let found = state.index.get(&key).and_then(|entry| {
             let entry = self.as_seen(entry);
-            let (current, previous) = (entry.held.current(), entry.held.previous());
             let revision = match which {
-                Which::Current => current,
-                Which::Previous => previous,
-                Which::Version(version) => {
-                    (current.into_iter().chain(previous)).find(|it| it.version == version)
-                }
+                Which::Current => entry.held.current(),
+                Which::Previous => entry.held.previous(),
+                Which::Version(version) => entry.held.at_version(version),
             }?;
-            Some((revision.version, entry.slot(revision.readable()?)?))
+            let version = match which {
+                Which::Version(version) => version,
+                _ => revision.version,
+            };
+            Some((version, entry.slot(revision.readable()?)?))
         });
         let Some((version, slot)) = found else {
             return Ok(None);
@@ -89,30 +90,28 @@ impl Reader {
         Ok(Some((version, value)))
     }
 
-    /// Up to `limit` of an app's secrets, in the order of their names' bytes.
-    pub fn list(
+    /// Up to `limit` of an app's secrets, in the order of their names' bytes. `prefix` is as the app stores
+    /// it. `after` and the page's names have the sight's mount.
+    pub fn list<'a>(
         &self,
-        app: AppId,
+        sight: impl Into<Sight<'a>>,
         prefix: &str,
         after: Option<&str>,
         limit: usize,
     ) -> Result<Page, ReadError> {
         let version = |record: &Record<()>| Some(record.current()?.version);
-        self.list_by(app, prefix, after, limit, version)
+        self.list_by(sight.into(), prefix, after, limit, version)
     }
 
     /// Lists the secrets to which `version` gives one.
     pub(crate) fn list_by(
         &self,
-        app: AppId,
+        sight: Sight<'_>,
         prefix: &str,
         after: Option<&str>,
         limit: usize,
         version: impl Fn(&Record<()>) -> Option<u64>,
     ) -> Result<Page, ReadError> {
-        let prefix = pack_parts(app, Space::Secret, prefix);
-        let next_name = after.map(|name| [pack_parts(app, Space::Secret, name), vec![0]].concat());
-        let start = next_name.as_ref().map_or(&prefix, |name| name.max(&prefix));
         let state = self.verified()?;
         let mut page = Page {
             secrets: Vec::new(),
@@ -120,12 +119,9 @@ impl Reader {
             version: state.applied.version,
         };
         let mut hidden = 0;
-        state.index.scan(start, |key, entry| {
-            if !key.starts_with(&prefix) {
-                return false;
-            }
-            let name = || String::from_utf8_lossy(&key[NAME_START..]).into_owned();
-            match version(&self.as_seen(entry).held) {
+        self.scan(&state, sight, prefix, after, |key, entry| {
+            let name = || sight.name(&key[NAME_START..]);
+            match version(&entry.held) {
                 Some(_) if page.secrets.len() == limit => {
                     page.next = page.secrets.last().map(|(name, _)| name.clone());
                     return false;
@@ -137,6 +133,31 @@ impl Reader {
             page.next.is_none()
         });
         Ok(page)
+    }
+
+    /// Visits the secrets under `prefix` and above `after` that the client may learn of, while `visit` says so.
+    pub(crate) fn scan(
+        &self,
+        state: &State,
+        sight: Sight<'_>,
+        prefix: &str,
+        after: Option<&str>,
+        mut visit: impl FnMut(&[u8], Entry) -> bool,
+    ) {
+        let key = |name: &str| pack_parts(sight.app, Space::Secret, name);
+        let above = (sight.unmount(after)).map(|name| [key(name), vec![0]].concat());
+        let prefix = key(prefix);
+        let mut start = above.max(Some(prefix.clone()));
+        while let Some(from) = start.take() {
+            state.index.scan(&from, |found, mut entry| {
+                if !found.starts_with(&prefix) {
+                    return false;
+                }
+                start = sight.skip(&found[NAME_START..]).map(|name| key(&name));
+                entry.held.expired |= !sight.fits(&found[NAME_START..]);
+                start.is_none() && visit(found, self.as_seen(entry))
+            });
+        }
     }
 
     /// Reads a few MiB from disk: run it as a job. A store with damaged values still serves the others.

@@ -9,7 +9,7 @@ use std::{
 use kedge_client::{Action, Code, Condition, Error, Write};
 use kedge_core::{
     limits,
-    revise::{COPIES_FOLDER, Revise, copy_name},
+    revise::{COPIES_FOLDER, Revise, copied_from, copy_name},
 };
 
 use crate::backend::Backend;
@@ -126,11 +126,7 @@ async fn list(backend: &Backend, prefix: &str) -> Result<Vec<(String, u64)>, Err
     if prefix.len() > limits::MAX_NAME_BYTES {
         return Ok(Vec::new());
     }
-    let parse = |copy: &str| {
-        let (name, version) = copy.strip_prefix(COPIES_FOLDER)?.rsplit_once('/')?;
-        let version = version.parse().ok()?;
-        (copy_name(name, version) == copy).then(|| (name.into(), version))
-    };
+    let parse = |copy: &str| copied_from(copy).map(|(name, version)| (name.into(), version));
     let listed = match backend.client.list(&prefix).await {
         // A role seldom reaches this folder.
         Err(error) if error.code == Code::Forbidden => return Ok(Vec::new()),

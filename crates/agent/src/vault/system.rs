@@ -32,7 +32,9 @@ pub(super) async fn answer(backend: &Backend, head: &Parts, method: &str, path: 
         ("GET", "sys/leader") => render::json(&json!({"ha_enabled": false})),
         ("GET", "sys/health" | "sys/seal-status") => {
             // An agent that the cluster does not serve is of as much use as a sealed Vault.
-            let is_sealed = backend.client.ready().await.is_err();
+            // Nodes of release 0.1.0 give it a lease, but can't read the queries that a Vault read needs.
+            let (ready, asked) = tokio::join!(backend.client.ready(), backend.keeps_histories());
+            let is_sealed = ready.is_err() || asked.is_err();
             let response = render::json(&json!({
                 "initialized": true,
                 "sealed": is_sealed,

@@ -132,6 +132,13 @@ impl<K> Record<K> {
         before.filter(|revision| revision.is_live())
     }
 
+    /// The kept revision that a put or an undelete gave this version, even if it is deleted since.
+    pub fn at_version(&self, version: u64) -> Option<&Revision> {
+        let was_put_at = |it: &Revision| it.value.is_some_and(|value| value.version == version);
+        let mut kept = self.revisions.iter().filter(|_| !self.expired);
+        kept.rfind(|it| it.version == version || was_put_at(it))
+    }
+
     /// Every value that a store must hold for this record.
     pub fn values(&self) -> impl Iterator<Item = ValueRef> {
         let labels = self.details.as_ref().and_then(|details| details.labels);

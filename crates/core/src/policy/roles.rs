@@ -1,6 +1,6 @@
 //! What a client may do with which name. [`Policy::allow`] is the one rule, for every request.
 
-use std::{fmt, str::FromStr, sync::Arc};
+use std::{collections::BTreeSet, fmt, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +77,7 @@ impl Policy {
         right: Right,
         name: &'a str,
     ) -> Result<Place<'a>, Error> {
+        let role = app.role_of(caller)?;
         let own = Place {
             app: app.id,
             mount: "",
@@ -91,7 +92,7 @@ impl Policy {
             return Err(forbid(DELETED));
         }
         let right = if is_deleted { Right::Write } else { right };
-        match app.role_of(caller)? {
+        match role {
             Some(role) => role.allow(right, name)?,
             None if right == Right::Write && !caller.may_write => {
                 return Err(forbid(if is_deleted { DELETED } else { READ_ONLY }));
@@ -108,9 +109,8 @@ impl Policy {
         right: Right,
         asked: &'a str,
     ) -> Option<Result<Place<'a>, Error>> {
-        let (owner_name, name) = asked.strip_prefix('@')?.split_once('/')?;
-        let owner = self.apps.get(owner_name)?;
-        let prefixes = owner.shares.get(&caller.app)?;
+        let (mount, owner, prefixes) = self.mount_of(caller.app.as_str(), asked)?;
+        let (owner_name, name) = (mount.trim_matches(['@', '/']), &asked[mount.len()..]);
         // † Only what lies wholly within a shared prefix, and only to read.
         let is_shared = prefixes.iter().any(|prefix| name.starts_with(prefix));
         Some(if right == Right::Write {
@@ -120,10 +120,27 @@ impl Policy {
         } else if owner.revoked || !is_shared {
             let why = format!("app {owner_name} does not share all of this with this app");
             Err(forbid(why))
+        } else if let Some((inner, ..)) = self.mount_of(owner_name, name) {
+            Err(forbid(format!(
+                "in app {owner_name}, {inner} means another app's secrets, which it cannot pass on"
+            )))
         } else {
-            let (app, mount) = (owner.id, &asked[..asked.len() - name.len()]);
+            let app = owner.id;
             Ok(Place { app, mount, name })
         })
+    }
+
+    /// The `@OWNER/` that starts `name`, if in `app` it means that owner's secrets. With it come the
+    /// owner, and the prefixes that it shares now.
+    pub fn mount_of<'n>(
+        &self,
+        app: &str,
+        name: &'n str,
+    ) -> Option<(&'n str, &App, &BTreeSet<String>)> {
+        let (owner_name, rest) = name.strip_prefix('@')?.split_once('/')?;
+        let owner = self.apps.get(owner_name)?;
+        let mount = &name[..name.len() - rest.len()];
+        Some((mount, owner, owner.shares.get(app)?))
     }
 }
 

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use kedge_audit::{Chain, Entry, Event, Folder, Record, Writes};
-use kedge_core::{audit::Verb, error::Code, ids::NodeId};
+use kedge_core::{audit::Verb, error::Code, ids::NodeId, policy::Policy};
 use kedge_registry::admin::Trail;
 use serde_json::{Value, json};
 
@@ -40,10 +40,10 @@ pub struct Trails {
 
 #[derive(Args)]
 pub struct Filter {
-    /// Only records of this secret
+    /// Only records of this secret, also by the apps that it is shared with
     #[arg(long)]
     name: Option<String>,
-    /// Only this app's
+    /// Only records of this app's clients, or of its secrets
     #[arg(long)]
     app: Option<String>,
     /// Only this client's
@@ -78,16 +78,20 @@ struct Newest {
 impl Command {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
         match self {
-            Self::Verify(trails) => Ok(verdict(&trails.read(operator, |_| {})?)),
+            Self::Verify(trails) => Ok(verdict(&trails.read(operator, |_, _| {})?)),
             Self::Find { filter, trails } => find(operator, &filter, &trails),
         }
     }
 }
 
 impl Trails {
-    fn read(&self, operator: &mut Operator, mut each: impl FnMut(Entry<'_>)) -> Result<Checked> {
+    fn read(
+        &self,
+        operator: &mut Operator,
+        mut each: impl FnMut(Entry<'_>, &Policy),
+    ) -> Result<Checked> {
         let registry = Registry::connect(operator)?;
-        registry.status(operator)?;
+        let policy = registry.status(operator)?.view.policy.clone();
         let named = self
             .files()?
             .nodes()
@@ -101,7 +105,7 @@ impl Trails {
         for Trail { node, keys, heads } in trails {
             let read = files.read(node, &keys, &heads, |entry| {
                 writes.note(&entry.record);
-                each(entry);
+                each(entry, &policy);
             });
             chains.extend(read.with_context(|| format!("cannot read the trail of node {node}"))?);
         }
@@ -123,11 +127,20 @@ impl Trails {
 }
 
 impl Filter {
-    fn allows(&self, record: &Record<'_>) -> bool {
+    fn allows(&self, record: &Record<'_>, policy: &Policy) -> bool {
         let is = |wanted: &Option<String>, found| wanted.is_none() || wanted.as_deref() == found;
+        let asked = match record.event {
+            Event::List { prefix } | Event::Watch { prefix } => Some(prefix),
+            // A write that was done is to the writer's own app, whatever its name.
+            _ => record.event.name().filter(|_| record.write().is_none()),
+        };
+        // A mount stays in the policy after its share has ended.
+        let mount = asked.and_then(|name| Some(policy.mount_of(record.app, name)?.0));
+        let owner = mount.map(|it| it.trim_matches(['@', '/']));
+        let stored = mount.and_then(|mount| record.event.name()?.strip_prefix(mount));
         !matches!(record.event, Event::Applied { write: None, .. })
-            && is(&self.name, record.event.name())
-            && is(&self.app, Some(record.app))
+            && (is(&self.name, record.event.name()) || is(&self.name, stored))
+            && (is(&self.app, Some(record.app)) || is(&self.app, owner))
             && is(&self.instance, Some(record.instance))
     }
 }
@@ -220,8 +233,8 @@ fn find(operator: &mut Operator, filter: &Filter, trails: &Trails) -> Result<Rep
         limit: filter.limit,
         ..Newest::default()
     };
-    let checked = trails.read(operator, |entry| {
-        if filter.allows(&entry.record) {
+    let checked = trails.read(operator, |entry, policy| {
+        if filter.allows(&entry.record, policy) {
             newest.add(&entry);
         }
     })?;

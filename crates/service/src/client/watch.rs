@@ -98,18 +98,17 @@ impl Watch {
             }
             turns::pause().await;
             changed.mark_unchanged();
-            let (mount, prefix) = self.prefix.split_at(self.mount_bytes);
-            let found = service.history.since(self.app, prefix, self.after);
+            let stored = &self.prefix[self.mount_bytes..];
+            let mut found = service.history.since(self.app, stored, self.after);
+            let mut none = Vec::new();
+            let changes = found.as_mut().map_or(&mut none, |it| &mut it.changes);
             // † After the history was read, so by a view no older than the floor of these changes.
-            let place = service
-                .gate
-                .allow(&client.caller, Right::Watch, &self.prefix)?;
-            if place.app != self.app {
+            let app = (service.gate).show_changes(&client.caller, &self.prefix, changes)?;
+            if app != self.app {
                 let why = "these names are now another app's; list them, and watch again";
                 return Err(Error::new(Code::TooOld, why));
             }
-            let mut found = found?;
-            (found.changes.iter_mut()).for_each(|it| it.name.insert_str(0, mount));
+            let found = found?;
             self.after = found.through;
             if !found.changes.is_empty() || (self.owes_heartbeat && !found.more) {
                 self.owes_heartbeat &= found.more;

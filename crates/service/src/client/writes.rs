@@ -3,8 +3,10 @@
 use kedge_audit::Event;
 use kedge_core::{
     audit::Verb,
-    error::Error,
+    error::{Code, Error},
     policy::Right,
+    query::{Found, Query, Values},
+    revise::copied_from,
     write::{Outcome, Write, WriteId},
 };
 
@@ -45,12 +47,30 @@ impl Client {
         call.check_lease(floor)?;
         let refused = |error: &Error| self.record(Event::of_write(verb, name, Err(error.code)));
         (self.gate().allow(&self.caller, Right::Write, name)).inspect_err(refused)?;
+        if let (Verb::Put, Some((name, _))) = (verb, copied_from(name)) {
+            (Box::pin(self.spare_history(name, call)).await).inspect_err(refused)?;
+        }
         (self.app.account).spend(Rate::Writes, 1, Step::current().began)?;
         Ok(Writing {
             client: self,
             call,
             floor,
         })
+    }
+
+    /// To delete softly, an agent of release 0.1.0 copies two values and then erases the secret. It
+    /// stops if a copy is refused.
+    async fn spare_history(&self, name: &str, call: Call) -> Result<(), Error> {
+        let (name, values) = (name.into(), Values::None);
+        match self.query(&Query::History { name, values }, call).await {
+            Ok(Found::History(Some(it))) if it.settings.is_some() || it.revisions.len() > 2 => {
+                let why = "an agent of release 0.1.0 would erase this secret's history; upgrade the agent";
+                Err(Error::new(Code::Invalid, why))
+            }
+            // A client that may not read the secret may not delete it either.
+            Err(error) if error.code != Code::Forbidden => Err(error),
+            _ => Ok(()),
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use kedge_core::{
     crypto::SecretKey,
     ids::AppId,
     log::{Block, DigestKey, Effect, Header, Key, Record, Revision, ValueRef},
-    query::{Found, Query, Values as Wanted},
+    query::Values as Wanted,
     wire,
 };
 use kedge_store::{CopyReply, CopyRequest, Disk, MemDisk, Store, Tuning, Which};
@@ -299,12 +299,8 @@ impl Node {
         }
         let (state, mut failed) = (truth.state_at(height), 0);
         for (key, record) in &state {
-            let history = Query::History {
-                name: key.name.to_string(),
-                values: Wanted::All,
-            };
-            match reader.query(key.app, &history) {
-                Ok(Found::History(Some(history))) => {
+            match reader.history(key, Wanted::All) {
+                Ok(Some(history)) => {
                     let found = history.revisions.into_iter();
                     let found = found.map(|it| (it.number, Some(it.version).zip(it.value)));
                     assert!(found.eq(record.revisions.iter().map(|it| (it.number, visible(it)))));

@@ -1,26 +1,22 @@
 //! Reads under a [`Permit`]: each name is judged, and found in the app that stores it.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, LazyLock},
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use kedge_core::{
     error::{Code, Error},
     format::Format,
+    frames::Change,
     ids::AppId,
     limits,
     log::Key,
-    policy::{App, Caller, Place, Policy, Right},
-    query::{Found, MAX_ANSWER_BYTES, Query, Secrets, Selection},
-    revise::COPIES_FOLDER,
+    policy::{App, Caller, Policy, Right, Sight},
+    query::{Found, Query, Selection, Values},
     session::MAX_LIFETIME_LAG_MS,
-    view::View,
 };
-use kedge_store::{Page, ReadError, Reader, Which};
+use kedge_store::{Page, ReadError, Reader, Wanted, Which};
 
-use super::Permit;
+use super::{Gate, Permit};
 
 /// Each costs a page of its own.
 const MAX_APPS_A_READ: usize = 8;
@@ -29,26 +25,25 @@ struct Judge<'a> {
     policy: &'a Policy,
     app: &'a App,
     caller: &'a Caller,
+    format: Format,
 }
 
-/// The part of a selection for each app, by its mount.
-type Parts<'a> = BTreeMap<&'a str, (AppId, Selection)>;
+/// Why a read has no answer.
+enum Failure {
+    Refused(Error),
+    Store(ReadError),
+}
 
 impl Permit {
     /// Returns the version and the value.
     pub fn get(&self, caller: &Caller, name: &str, which: Which) -> Result<(u64, Bytes), Error> {
         limits::check_name(name)?;
-        let found = self.read(
-            caller,
-            |judge| judge.allow(Right::Read, name),
-            |reader, place| reader.get(&Key::secret(place.app, place.name), which),
-        )?;
-        found.ok_or_else(|| match which {
-            Which::Current => Error::new(Code::NotFound, "no secret has this name"),
-            _ => Error::new(
-                Code::NotFound,
-                "this version does not exist, or is no longer kept",
-            ),
+        self.read(caller, |judge, reader| {
+            let key = judge.key(name)?;
+            match reader.get(&key, which)? {
+                Some(found) => Ok(found),
+                None => Err(Error::new(Code::NotFound, why_missing(reader, &key, which)?).into()),
+            }
         })
     }
 
@@ -59,195 +54,179 @@ impl Permit {
         after: Option<&str>,
         limit: usize,
     ) -> Result<Page, Error> {
-        let list = |reader: &Reader, Place { app, mount, name }| {
-            let mut page = reader.list(app, name, unmount(after, mount), limit)?;
-            let names = page.secrets.iter_mut().map(|(name, _)| name);
-            remount(names.chain(&mut page.next), mount);
-            Ok(page)
-        };
-        self.read(caller, |judge| judge.allow(Right::List, prefix), list)
+        self.read(caller, |judge, reader| {
+            let (sight, prefix) = judge.sight(Right::List, prefix)?;
+            Ok(reader.list(sight, prefix, after, limit)?)
+        })
     }
 
     /// The version from which a watch of `prefix` starts now.
     pub fn version_for_watch(&self, caller: &Caller, prefix: &str) -> Result<u64, Error> {
-        self.read(
-            caller,
-            |judge| judge.allow(Right::Watch, prefix),
-            |reader, place| Ok(reader.list(place.app, place.name, None, 1)?.version),
-        )
+        self.read(caller, |judge, reader| {
+            let (sight, prefix) = judge.sight(Right::Watch, prefix)?;
+            Ok(reader.list(sight, prefix, None, 1)?.version)
+        })
     }
 
     pub fn query(&self, caller: &Caller, query: &Query) -> Result<Found, Error> {
-        match query {
-            Query::History { name, values } => self.read(
-                caller,
-                |judge| judge.allow(Right::Read, name),
-                |reader, Place { app, name, .. }| {
-                    let (name, values) = (name.into(), *values);
-                    reader.query(app, &Query::History { name, values })
-                },
-            ),
-            Query::Names { prefix, after } => self.read(
-                caller,
-                |judge| judge.allow(Right::List, prefix),
-                |reader, Place { app, mount, name }| {
-                    let (prefix, after) = (name.into(), unmount(after.as_deref(), mount));
-                    let after = after.map(String::from);
-                    let mut found = reader.query(app, &Query::Names { prefix, after })?;
-                    if let Found::Names(page) = &mut found {
-                        let names = page.secrets.iter_mut().map(|it| &mut it.name);
-                        remount(names.chain(&mut page.next), mount);
-                    }
-                    Ok(found)
-                },
-            ),
-            Query::Settings => {
-                let settings = |reader: &Reader, app| reader.query(app, query);
-                let found = self.read(caller, |judge| Ok(judge.app.id), settings)?;
-                let view = self.gate.standing().view.clone();
-                let has_none = view.is_some_and(|view| view.format < Format::V2);
-                Ok(if has_none {
-                    Found::Settings(None)
-                } else {
-                    found
-                })
-            }
-            Query::Secrets(asked) => {
-                let mut page = self.read(caller, |judge| judge.split(asked), gather)?;
-                // A deleted value that the caller may not read counts as missing.
-                let hidden = page.secrets.extract_if(.., |it| {
-                    it.name.contains(COPIES_FOLDER)
-                        && self.gate.allow(caller, Right::Read, &it.name).is_err()
-                });
-                let hidden = hidden.map(|it| it.name);
-                page.missing
-                    .extend(hidden.filter(|it| asked.names.contains(it)));
-                Ok(Found::Secrets(page))
-            }
-        }
+        self.read(caller, |judge, reader| {
+            Ok(match query {
+                Query::History { name, values } => {
+                    Found::History(reader.history(&judge.key(name)?, *values)?)
+                }
+                Query::Names { prefix, after } => {
+                    let (sight, prefix) = judge.sight(Right::List, prefix)?;
+                    Found::Names(reader.names(sight, prefix, after.as_deref())?)
+                }
+                Query::Settings if judge.format < Format::V2 => Found::Settings(None),
+                Query::Settings => Found::Settings(Some(reader.settings(judge.app.id)?)),
+                Query::Secrets(asked) => {
+                    Found::Secrets(reader.secrets(&judge.split(asked)?, asked.after.as_deref())?)
+                }
+            })
+        })
     }
 
-    fn read<P, T>(
+    fn read<T>(
         &self,
         caller: &Caller,
-        judge: impl Fn(&Judge<'_>) -> Result<P, Error>,
-        read: impl FnOnce(&Reader, P) -> Result<T, ReadError>,
+        read: impl Fn(&Judge<'_>, &Reader) -> Result<T, Failure>,
     ) -> Result<T, Error> {
         assert!(self.read, "a read needs a permit that waited for the head");
-        let judge_by = |view: &View| {
-            let (policy, app) = (&view.policy, view.authorize(caller, self.gate.time_ms())?);
-            judge(&Judge {
-                policy,
+        let mut before = self.gate.standing();
+        loop {
+            let (right, view) = before.reading()?;
+            // No block that is anchored after this head treats those secrets as there.
+            let ended_before_ms = self.time_ms.saturating_sub(MAX_LIFETIME_LAG_MS);
+            let mut reader = right.reader.hiding_before(ended_before_ms);
+            if self.is_cached_only {
+                reader = reader.cached_only();
+            }
+            let app = view.authorize(caller, self.gate.time_ms())?;
+            app.role_of(caller)?;
+            let judge = Judge {
+                policy: &view.policy,
                 app,
                 caller,
-            })
-        };
-        let before = self.gate.standing();
-        let (right, view) = before.reading()?;
-        // No block that is anchored after this head treats those secrets as there.
-        let ended_before_ms = self.time_ms.saturating_sub(MAX_LIFETIME_LAG_MS);
-        let mut reader = right.reader.hiding_before(ended_before_ms);
-        if self.is_cached_only {
-            reader = reader.cached_only();
+                format: view.format,
+            };
+            let result = read(&judge, &reader);
+            // The data may be newer than the view, and a newer policy may give a name another meaning.
+            let after = self.gate.standing();
+            if Arc::ptr_eq(&before, &after) {
+                return Ok(result?);
+            }
+            let newer = after.reading()?.1;
+            newer.authorize(caller, self.gate.time_ms())?;
+            if newer.policy.apps == view.policy.apps {
+                return Ok(result?);
+            }
+            before = after;
         }
-        let result = read(&reader, judge_by(view)?);
-        let after = self.gate.standing();
-        if !Arc::ptr_eq(&before, &after) {
-            judge_by(after.reading()?.1)?;
-        }
-        result.map_err(|error| match error {
-            ReadError::NotCached => Error::new(Code::Overloaded, error.to_string()),
-            _ => Error::new(
-                Code::Unavailable,
-                format!("this node is repairing its data ({error}); try another node"),
-            ),
-        })
     }
 }
 
-impl Judge<'_> {
-    fn allow<'n>(&self, right: Right, name: &'n str) -> Result<Place<'n>, Error> {
-        self.policy.allow(self.app, self.caller, right, name)
+impl Gate {
+    /// Judges a watch of `prefix`. Of its changes it keeps those that the caller may learn of, under
+    /// the names by which the caller knows them. Returns the app that `prefix` now lies in.
+    pub fn show_changes(
+        &self,
+        caller: &Caller,
+        prefix: &str,
+        changes: &mut Vec<Change>,
+    ) -> Result<AppId, Error> {
+        let standing = self.standing();
+        let view = standing.reading()?.1;
+        let app = view.authorize(caller, self.time_ms())?;
+        let (sight, _) = view.policy.sight(app, caller, Right::Watch, prefix)?;
+        changes.retain(|it| sight.shows(&it.name));
+        (changes.iter_mut()).for_each(|it| it.name.insert_str(0, sight.mount));
+        Ok(sight.app)
+    }
+}
+
+impl<'a> Judge<'a> {
+    fn key(&self, name: &str) -> Result<Key, Error> {
+        let place = (self.policy).allow(self.app, self.caller, Right::Read, name)?;
+        Ok(Key::secret(place.app, place.name))
     }
 
-    fn split<'n>(&self, asked: &'n Selection) -> Result<Parts<'n>, Error> {
+    fn sight(&self, right: Right, name: &'a str) -> Result<(Sight<'a>, &'a str), Error> {
+        self.policy.sight(self.app, self.caller, right, name)
+    }
+
+    fn split(&self, asked: &'a Selection) -> Result<Vec<Wanted<'a>>, Error> {
         let names = asked.names.iter().map(|name| (Right::Read, name));
         let prefixes = asked.prefixes.iter().map(|prefix| (Right::List, prefix));
-        let mut parts = Parts::new();
+        let mut by_mount = BTreeMap::new();
         for (right, name) in names.chain(prefixes) {
-            let is_deleted = name.starts_with(COPIES_FOLDER);
-            let needed = if is_deleted { Right::List } else { right };
-            let Place { app, mount, name } = self.allow(needed, name)?;
-            let (_, part) = parts
-                .entry(mount)
-                .or_insert_with(|| (app, Selection::default()));
+            let (sight, name) = self.sight(right, name)?;
+            let wanted = by_mount.entry(sight.mount).or_insert_with(|| Wanted {
+                sight,
+                names: Vec::new(),
+                prefixes: Vec::new(),
+            });
             match right {
-                Right::Read => part.names.push(name.into()),
-                _ => part.prefixes.push(name.into()),
+                Right::Read => wanted.names.push(name),
+                _ => wanted.prefixes.push(name),
             }
         }
-        if parts.len() > MAX_APPS_A_READ {
+        if by_mount.len() > MAX_APPS_A_READ {
             let why = "one read takes the secrets of at most 8 apps; split it";
             return Err(Error::new(Code::TooLarge, why));
         }
-        if parts.is_empty() {
-            parts.insert("", (self.app.id, Selection::default()));
-        }
-        for (mount, (_, part)) in &mut parts {
-            part.after = unmount(asked.after.as_deref(), mount).map(String::from);
-        }
-        Ok(parts)
+        Ok(by_mount.into_values().collect())
     }
 }
 
-/// One page from each app's, which ends where the first of those does.
-fn gather(reader: &Reader, parts: Parts<'_>) -> Result<Secrets, ReadError> {
-    let (mut all, is_merged) = (None::<Secrets>, parts.len() > 1);
-    for (mount, (app, part)) in parts {
-        let Found::Secrets(mut page) = reader.query(app, &Query::Secrets(part))? else {
-            unreachable!("the store answers in kind");
-        };
-        let names = page.secrets.iter_mut().map(|it| &mut it.name);
-        remount(names.chain(&mut page.missing).chain(&mut page.next), mount);
-        if let Some(mut earlier) = all {
-            page.secrets.append(&mut earlier.secrets);
-            page.missing.append(&mut earlier.missing);
-            page.next = page.next.into_iter().chain(earlier.next).min();
-            page.version = page.version.min(earlier.version);
+fn why_missing(reader: &Reader, key: &Key, which: Which) -> Result<&'static str, ReadError> {
+    let history = match which {
+        Which::Current => None,
+        _ => reader.history(key, Values::None)?,
+    };
+    let Some(history) = history else {
+        return Ok("no secret has this name");
+    };
+    let mut kept = history.revisions.iter().rev();
+    let meant = match which {
+        Which::Version(version) => kept.find(|it| it.version == version),
+        _ => kept.nth(1),
+    };
+    let has_deleted =
+        (history.revisions.iter()).any(|it| it.deleted_s.is_some() && !it.is_destroyed);
+    Ok(match meant {
+        Some(it) if it.is_destroyed => "this version was destroyed",
+        // Hiding the newest gives it another version, so the one that was asked for may be that one.
+        _ if has_deleted => {
+            "no version that can be read is the one asked for, but Vault's undelete can bring some back"
         }
-        all = Some(page);
-    }
-    let mut page = all.unwrap_or_default();
-    if is_merged {
-        page.secrets.sort_unstable_by(|a, b| a.name.cmp(&b.name));
-        page.missing.sort_unstable();
-        let mut bytes = 0;
-        let fitting = page.secrets.iter().take(limits::MAX_PAGE).take_while(|it| {
-            bytes += it.value.len();
-            bytes <= MAX_ANSWER_BYTES
-        });
-        let fitting = fitting.count();
-        let last = (fitting < page.secrets.len()).then(|| page.secrets[fitting - 1].name.clone());
-        page.next = page.next.into_iter().chain(last).min();
-        if let Some(next) = &page.next {
-            page.secrets.retain(|it| it.name <= *next);
-            page.missing.retain(|name| name <= next);
-        }
-    }
-    Ok(page)
+        _ => "this version does not exist, or is no longer kept",
+    })
 }
 
-/// The same place in the order of names, as the app that stores them knows it.
-fn unmount<'a>(after: Option<&'a str>, mount: &str) -> Option<&'a str> {
-    /// Longer than a name, and of the last character there is.
-    static END: LazyLock<String> =
-        LazyLock::new(|| char::MAX.to_string().repeat(limits::MAX_NAME_BYTES / 4 + 1));
-    let after = after?;
-    (after.strip_prefix(mount)).or_else(|| (after > mount).then_some(END.as_str()))
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Refused(error)
+    }
 }
 
-fn remount<'a>(names: impl Iterator<Item = &'a mut String>, mount: &str) {
-    if !mount.is_empty() {
-        names.for_each(|name| name.insert_str(0, mount));
+impl From<ReadError> for Failure {
+    fn from(error: ReadError) -> Self {
+        Self::Store(error)
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Refused(error) => error,
+            Failure::Store(error @ ReadError::NotCached) => {
+                Self::new(Code::Overloaded, error.to_string())
+            }
+            Failure::Store(error) => Self::new(
+                Code::Unavailable,
+                format!("this node is repairing its data ({error}); try another node"),
+            ),
+        }
     }
 }

@@ -62,7 +62,8 @@ impl Draft {
         };
         edit.record.version = version;
         let verdict = match &write.action {
-            Action::Delete if current.is_none() => Verdict::Leave(Outcome::NotFound),
+            // It also erases a history whose newest value Vault's delete has hidden.
+            Action::Delete if seen.is_none() => Verdict::Leave(Outcome::NotFound),
             Action::Delete => Verdict::Erase,
             Action::Put { ttl_seconds, .. } => {
                 edit.record.expires_ms = match ttl_seconds {
