@@ -1,4 +1,4 @@
-//! The upgrade from the real release 0.1.0, under load from that release's own clients.
+//! The upgrade from each real release, under load from that release's own clients.
 
 mod common;
 
@@ -6,10 +6,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::Command,
-    sync::{
-        LazyLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
-    },
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     thread,
 };
 
@@ -17,25 +14,42 @@ use common::{Cluster, Curl, KEDGE, Ran, Run, Running, Server, wait_for, wait_unt
 use rustix::process::Signal;
 use serde_json::Value;
 
-static OLD: LazyLock<PathBuf> = LazyLock::new(|| {
-    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/build-release");
-    Command::new(script).arg("aac122a").run().ok().trim().into()
-});
-
-fn old(profile: &Path) -> Command {
-    let mut command = Command::new(&*OLD);
-    command.arg("--profile").arg(profile);
-    command
+/// An earlier release, built from its commit.
+struct Old {
+    executable: PathBuf,
+    format: u8,
 }
 
-fn old_admin(cluster: &Cluster, arguments: &[&str]) -> Ran {
-    old(&cluster.manifest.admin).args(arguments).run()
+impl Old {
+    fn build(commit: &str, format: u8) -> Self {
+        let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/build-release");
+        let executable = Command::new(script).arg(commit).run().ok().trim().into();
+        Self { executable, format }
+    }
+
+    fn first() -> Self {
+        Self::build("aac122a", 1)
+    }
+
+    fn last() -> Self {
+        Self::build("60f6308", 2)
+    }
+
+    fn command(&self, profile: &Path) -> Command {
+        let mut command = Command::new(&self.executable);
+        command.arg("--profile").arg(profile);
+        command
+    }
+
+    fn admin(&self, cluster: &Cluster, arguments: &[&str]) -> Ran {
+        self.command(&cluster.manifest.admin).args(arguments).run()
+    }
 }
 
 /// The old library, in a process that outlives every server.
-fn old_agent(cluster: &Cluster) -> (Running, Curl) {
+fn old_agent(old: &Old, cluster: &Cluster) -> (Running, Curl) {
     let socket = cluster.path("agent.sock");
-    let mut command = old(&cluster.manifest.apps["demo"].profile);
+    let mut command = old.command(&cluster.manifest.apps["demo"].profile);
     command.args(["agent", "--socket"]).arg(&socket);
     let agent = Running::start(&mut command, &cluster.path("agent.log"));
     let curl = Curl::through(&socket);
@@ -44,8 +58,8 @@ fn old_agent(cluster: &Cluster) -> (Running, Curl) {
 }
 
 /// A new client each time: writes on the condition of the last version, and reads it back.
-fn command_round(profile: &Path, round: u64, last: &mut u64) {
-    let (mut put, value) = (old(profile), round.to_string());
+fn command_round(old: &Old, profile: &Path, round: u64, last: &mut u64) {
+    let (mut put, value) = (old.command(profile), round.to_string());
     put.args(["put", "by-command", "--json"]);
     match *last {
         0 => put.arg("--create"),
@@ -55,7 +69,10 @@ fn command_round(profile: &Path, round: u64, last: &mut u64) {
     written.ok();
     let version = written.json()["version"].as_u64().unwrap();
     assert!(version > std::mem::replace(last, version));
-    assert_eq!(old(profile).args(["get", "by-command"]).run().ok(), value);
+    assert_eq!(
+        old.command(profile).args(["get", "by-command"]).run().ok(),
+        value
+    );
 }
 
 fn agent_round(agent: &Curl, round: u64, key: &str) {
@@ -76,8 +93,8 @@ fn agent_round(agent: &Curl, round: u64, key: &str) {
 
 /// Runs `steps` while old clients ask without pause. No request may fail. `steps` is given a
 /// function that waits for both clients to get further.
-fn under_load(cluster: &mut Cluster, steps: impl FnOnce(&mut Cluster, &dyn Fn())) {
-    let (_agent, agent) = old_agent(cluster);
+fn under_load(old: &Old, cluster: &mut Cluster, steps: impl FnOnce(&mut Cluster, &dyn Fn())) {
+    let (_agent, agent) = old_agent(old, cluster);
     let key = agent.derive("db/main").ok();
     let profile = cluster.manifest.apps["demo"].profile.clone();
     let (rounds, is_over) = (<[AtomicU64; 2]>::default(), AtomicBool::new(false));
@@ -93,7 +110,11 @@ fn under_load(cluster: &mut Cluster, steps: impl FnOnce(&mut Cluster, &dyn Fn())
         let [commands, calls] = &rounds;
         let (profile, repeat) = (&profile, &repeat);
         let clients = [
-            scope.spawn(move || repeat(commands, &mut |it| command_round(profile, it, &mut last))),
+            scope.spawn(move || {
+                repeat(commands, &mut |it| {
+                    command_round(old, profile, it, &mut last)
+                })
+            }),
             scope.spawn(|| repeat(calls, &mut |round| agent_round(&agent, round, &key))),
         ];
         let await_progress = || {
@@ -168,30 +189,42 @@ fn facts(cluster: &Cluster, node: usize) -> Vec<String> {
 
 #[test]
 fn a_cluster_rolls_from_the_first_release_and_back_and_then_raises_its_format() {
-    let (new, mut cluster) = (Path::new(KEDGE), Cluster::of_release(&OLD));
+    roll_back_and_forth_and_raise(&Old::first());
+}
+
+#[test]
+fn a_cluster_rolls_from_the_last_release_and_back_and_then_raises_its_format() {
+    roll_back_and_forth_and_raise(&Old::last());
+}
+
+fn roll_back_and_forth_and_raise(old: &Old) {
+    let (new, mut cluster) = (Path::new(KEDGE), Cluster::of_release(&old.executable));
     for (app, value) in [("demo", "1"), ("demo", "2"), ("other", "3"), ("other", "4")] {
         cluster.curl(app, 0).put("kept", value).ok();
     }
     let known = facts(&cluster, 0);
     let check_facts =
         |cluster: &Cluster| (0..3).for_each(|it| assert_eq!(facts(cluster, it), known));
-    let allowed: Value = old_admin(&cluster, &["release", "allow", KEDGE, "--json"]).json();
+    let allowed: Value = old
+        .admin(&cluster, &["release", "allow", KEDGE, "--json"])
+        .json();
     let endorsement = Path::new(allowed["file"].as_str().unwrap());
     for server in servers(&cluster) {
         let releases = server.data.with_file_name("releases");
         fs::copy(endorsement, releases.join(endorsement.file_name().unwrap())).unwrap();
     }
 
-    under_load(&mut cluster, |cluster, await_progress| {
+    under_load(old, &mut cluster, |cluster, await_progress| {
         let mut orders = 0;
         let mut roll = |cluster: &mut Cluster, indices: &[usize], executable: &Path| {
             for &index in indices {
                 restart_as(cluster, index, executable);
-                old_admin(cluster, &["status", "--wait", "2m"]).ok();
+                old.admin(cluster, &["status", "--wait", "2m"]).ok();
                 orders += 1;
                 let app = format!("app-{orders}");
                 cluster.admin(&["app", "create", &app]).ok();
-                old_admin(cluster, &["app", "revoke", &app, "--instance", "one"]).ok();
+                old.admin(cluster, &["app", "revoke", &app, "--instance", "one"])
+                    .ok();
                 await_progress();
             }
             check_facts(cluster);
@@ -200,20 +233,20 @@ fn a_cluster_rolls_from_the_first_release_and_back_and_then_raises_its_format() 
         roll(cluster, &[0, 1, 2, 3, 4], new);
         raise(cluster).fails(1, "registry slot 2");
         roll(cluster, &[5], new);
-        roll(cluster, &[5, 4, 3, 2, 1, 0], &OLD);
+        roll(cluster, &[5, 4, 3, 2, 1, 0], &old.executable);
         roll(cluster, &[1, 3, 5, 0, 2], new);
-        raise(cluster).fails(1, "not known to read format 2");
+        raise(cluster).fails(1, "not known to read format 3");
         roll(cluster, &[4], new);
-        assert_eq!(cluster.status()["format"], 1);
+        assert_eq!(cluster.status()["format"], old.format);
         wait_for("the raise", || {
             (raise(cluster).code == Some(0)).then_some(())
         });
-        assert_eq!(cluster.status()["format"], 2);
+        assert_eq!(cluster.status()["format"], 3);
         await_progress();
         check_facts(cluster);
 
-        for (index, saying) in [(0, "can't read this cluster's format"), (1, "has format 2")] {
-            await_log(&restart_as(cluster, index, &OLD), saying);
+        for (index, saying) in [(0, "can't read this cluster's format"), (1, "has format 3")] {
+            await_log(&restart_as(cluster, index, &old.executable), saying);
             await_progress();
             restart_as(cluster, index, new);
             cluster.await_safe();
@@ -226,15 +259,30 @@ fn a_cluster_rolls_from_the_first_release_and_back_and_then_raises_its_format() 
 
 #[test]
 fn the_first_releases_clients_work_with_a_new_cluster() {
+    use_a_new_cluster(&Old::first());
+}
+
+#[test]
+fn the_last_releases_clients_work_with_a_new_cluster() {
+    use_a_new_cluster(&Old::last());
+}
+
+fn use_a_new_cluster(old: &Old) {
     let mut cluster = Cluster::start();
-    assert_eq!(cluster.status()["format"], 2);
-    under_load(&mut cluster, |cluster, _| {
+    assert_eq!(cluster.status()["format"], 3);
+    under_load(old, &mut cluster, |cluster, _| {
         let derive = |mut kedge: Command| kedge.args(["derive", "db/main"]).run().ok();
         let profile = &cluster.manifest.apps["demo"].profile;
-        assert_eq!(derive(old(profile)), derive(cluster.kedge("demo")));
-        assert!(old(profile).arg("list").run().ok().contains("by-command"));
+        assert_eq!(derive(old.command(profile)), derive(cluster.kedge("demo")));
+        assert!(
+            old.command(profile)
+                .arg("list")
+                .run()
+                .ok()
+                .contains("by-command")
+        );
 
-        let mut watch = old(profile);
+        let mut watch = old.command(profile);
         let log = cluster.path("watch.log");
         let _watch = Running::start(watch.args(["watch", "passing"]), &log);
         wait_until("changes", || {

@@ -1,6 +1,6 @@
-//! Replicas of two releases share one log, so at format 1 each command must do what it did in 0.1.0.
+//! Replicas of two releases share one log, so at an old format each command must do what it did then.
 //!
-//! Each line of the file is from that release's simulator or tests: a name, a snapshot, a command,
+//! Each line of the files is from that release's simulator or tests: a name, a snapshot, a command,
 //! and the hash of the snapshot after it.
 
 use kedge_consensus::StateMachine;
@@ -9,9 +9,13 @@ use kedge_core::{ids::Hash, wire};
 use crate::state::State;
 
 #[test]
-fn each_command_of_the_first_release_does_what_it_did_there() {
+fn each_command_of_an_earlier_release_does_what_it_did_there() {
     let mut differing = Vec::new();
-    for line in include_str!("../tests/releases/0.1.0.txt").lines() {
+    let releases = [
+        include_str!("../tests/releases/0.1.0.txt"),
+        include_str!("../tests/releases/0.2.0.txt"),
+    ];
+    for line in releases.into_iter().flat_map(str::lines) {
         let [name, before, command, after] = Vec::from_iter(line.split(' '))[..] else {
             panic!("a line has four words");
         };

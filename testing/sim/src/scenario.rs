@@ -52,11 +52,11 @@ pub fn run(seed: u64) -> Report {
             false => Tuning::tiny(),
         },
     };
-    // As a cluster that came from the first release.
-    let format = if seed % 4 == 3 {
-        Format::V1
-    } else {
-        Format::NEWEST
+    // As a cluster that came from an earlier release.
+    let format = match seed % 8 {
+        3 | 7 => Format::V1,
+        5 => Format::V2,
+        _ => Format::NEWEST,
     };
     let mut world = World::at_format(layout, format, rng);
     let mut nemesis = Nemesis::new(&mut world);

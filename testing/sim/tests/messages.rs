@@ -1,4 +1,4 @@
-//! Format 1's layout is frozen: each kind of message that release 0.1.0 sent reads and writes the same.
+//! Released layouts are frozen: each kind of message that an earlier release sent reads and writes the same.
 
 use kedge_core::{
     session::{ToNode, ToRegistry},
@@ -16,8 +16,12 @@ fn written_again<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<Vec<u8
 }
 
 #[test]
-fn each_message_of_the_first_release_keeps_its_bytes() {
-    for line in include_str!("releases/0.1.0.txt").lines() {
+fn each_message_of_an_earlier_release_keeps_its_bytes() {
+    let releases = [
+        include_str!("releases/0.1.0.txt"),
+        include_str!("releases/0.2.0.txt"),
+    ];
+    for line in releases.into_iter().flat_map(str::lines) {
         let (kind, bytes) = line.split_once(' ').unwrap();
         let bytes = hex::decode(bytes).unwrap();
         let again = match kind {
