@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     audit::AuditHead,
     error::{Code, Error},
-    format::since_2,
+    format::{since_2, since_3},
     ids::AppName,
 };
 
@@ -168,6 +168,9 @@ pub struct Served {
     pub busiest: Option<(AppName, u8)>,
     /// With how many of its requests were turned away.
     pub most_refused: Option<(AppName, u64)>,
+    /// The share of the time in which the process did not run, so that requests waited unseen.
+    #[serde(with = "since_3")]
+    pub stalled_percent: u8,
 }
 
 /// What the parts of a request usually take at a node, in milliseconds.

@@ -68,6 +68,20 @@ fn await_advice(cluster: &Cluster, advice: &str) {
     });
 }
 
+/// Without a terminal, the command stops at the loss and prints its name.
+#[track_caller]
+fn shown_loss(cluster: &Cluster) -> String {
+    let stopped = cluster.admin(&["recover", "--accept-loss"]);
+    stopped.fails(1, "loses every write after version");
+    let said = stopped.stderr.split_once("--lose ").unwrap().1;
+    said.split('`').next().unwrap().into()
+}
+
+#[track_caller]
+fn lose(cluster: &Cluster, loss: &str) {
+    (cluster.admin(&["recover", "--accept-loss", "--lose", loss])).ok();
+}
+
 fn survives_a_rollback_of_the_whole_registry(nodes_restart: bool) {
     let mut cluster = Cluster::with(&["--nodes", "5"]);
     put(&cluster, "name", "old");
@@ -138,7 +152,16 @@ fn a_real_loss_is_accepted_only_when_told_to() {
     cluster.admin(&["recover"]).fails(6, "accept-loss");
     expect_refusal(&cluster);
 
-    cluster.admin(&["recover", "--accept-loss"]).ok();
+    let loss = shown_loss(&cluster);
+    expect_refusal(&cluster);
+    (cluster.admin(&["recover", "--accept-loss", "--lose", "all"])).fails(2, "names no loss");
+    // Its fourth byte is in the hash of the block to keep.
+    let mut other = loss.clone();
+    other.replace_range(8..10, if &loss[8..10] == "00" { "01" } else { "00" });
+    (cluster.admin(&["recover", "--accept-loss", "--lose", &other])).fails(1, &loss);
+    expect_refusal(&cluster);
+
+    lose(&cluster, &loss);
     (0..5).for_each(|node| expect(&cluster, node, "name", "old"));
     assert!(put(&cluster, "name", "later") > version);
 }
@@ -181,7 +204,7 @@ fn a_loss_is_shown_first_and_can_be_undone_from_what_a_node_has_set_aside() {
     roll_back(&nodes[1..]);
     restart(&mut cluster, &nodes[1..]);
 
-    (cluster.admin(&["recover", "--accept-loss"])).fails(0, "loses every write after version");
+    lose(&cluster, &shown_loss(&cluster));
     restart(&mut cluster, &nodes[..1]);
     expect(&cluster, 0, "name", "old");
 
@@ -194,7 +217,7 @@ fn a_loss_is_shown_first_and_can_be_undone_from_what_a_node_has_set_aside() {
     fs::rename(data, data.with_extension("recovered")).unwrap();
     fs::rename(data.with_extension("aside"), data).unwrap();
     restart(&mut cluster, &nodes[..1]);
-    cluster.admin(&["recover", "--accept-loss"]).ok();
+    lose(&cluster, &shown_loss(&cluster));
     restart(&mut cluster, &nodes[1..]);
     (0..3).for_each(|node| expect(&cluster, node, "name", "lost"));
 }

@@ -47,3 +47,17 @@ fn reads_that_their_callers_gave_up_on_are_late_and_the_verdict_says_so() {
     });
     cluster.await_safe();
 }
+
+#[test]
+fn a_node_that_is_stalled_again_and_again_is_a_finding() {
+    let cluster = Cluster::start();
+    let node = &cluster.manifest.nodes[2];
+    wait_until("a finding", || {
+        signal(node.pid, Signal::STOP);
+        std::thread::sleep(std::time::Duration::from_millis(600));
+        signal(node.pid, Signal::CONT);
+        let status = admin(&cluster, "status").text();
+        let names_it = |line: &str| line.contains(&node.id[..8]) && line.contains("is stalled for");
+        !status.starts_with("SAFE") && status.lines().any(names_it)
+    });
+}

@@ -29,6 +29,7 @@ use crate::{
     metrics::Meters,
     rounds::Rounds,
     shares::Share,
+    stalls,
     turns::{Line, Task},
 };
 
@@ -72,6 +73,9 @@ impl Lane {
             gate: service.gate.clone(),
             log: service.trail.log(index),
         });
+        if index == 0 {
+            tokio::spawn(stalls::watch(service.clone()));
+        }
         let turns = meters.turns.clone();
         let lane = Self {
             rounds: Rounds::start(index, service.clone(), audit.clone()),

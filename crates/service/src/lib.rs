@@ -18,6 +18,7 @@ mod recent;
 mod rounds;
 mod service;
 mod shares;
+mod stalls;
 pub mod turns;
 
 pub use client::{Call, Client, Grant, Order, Watch, Writer, Writing};

@@ -46,6 +46,7 @@ impl Recent {
             handshakes_shed: new.handshakes_shed - old.handshakes_shed,
             busiest: most(|it| it.0).map(percent).filter(|it| it.1 > 0),
             most_refused: most(|it| it.1).filter(|it| it.1 > 0),
+            ..Served::default()
         }
     }
 }

@@ -13,6 +13,7 @@ use std::{
 
 use kedge_audit::{Room, Trail};
 use kedge_core::{
+    format::Format,
     ids::AppName,
     log::{Block, Header},
     status::Refusal,
@@ -36,6 +37,7 @@ use crate::{
     recent::{Recent, Review},
     rounds::{self, Mailbox},
     shares::Pool,
+    stalls::Stalls,
 };
 
 const TRAIL_PATIENCE: Duration = Duration::from_secs(1);
@@ -65,6 +67,7 @@ pub struct Service {
     pub(crate) parser: Arc<Semaphore>,
     pub(crate) pace: Mutex<Pace>,
     pub(crate) timings: Timings,
+    pub(crate) stalls: Mutex<Stalls>,
     /// One of each for each lane.
     pub(crate) meters: Box<[Arc<Meters>]>,
     pub(crate) mailboxes: Box<[Mailbox]>,
@@ -85,6 +88,7 @@ impl Service {
             parser: Arc::new(Semaphore::new(aside::PARSE_THREADS)),
             pace: Mutex::new(Pace::new(Instant::now())),
             timings: Timings::default(),
+            stalls: Mutex::default(),
             meters: (0..lanes).map(|_| Arc::default()).collect(),
             mailboxes: (0..lanes).map(|_| Mailbox::default()).collect(),
             accounts: Mutex::default(),
@@ -171,7 +175,11 @@ impl Service {
         });
         let (at, totals) = (now, metrics::totals(&self.meters));
         let review = Review { at, totals, apps };
-        (self.gate).set_served(self.recent.lock().add(review, self.meters.len()));
+        let mut served = self.recent.lock().add(review, self.meters.len());
+        if (self.gate.standing().view.as_ref()).is_some_and(|view| view.format >= Format::V3) {
+            served.stalled_percent = self.stalls.lock().percent();
+        }
+        self.gate.set_served(served);
     }
 
     fn set_rates(&self, app: &Option<AppName>, account: &Account) {

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use kedge_core::{format::Format, trust::Endorsed};
+use kedge_core::{format::Format, trust::Endorsed, wire};
 use kedge_registry::admin::{self, Action, Loss, Order};
 use kedge_server::overview::{Overview, findings::Health};
 use serde_json::json;
@@ -29,6 +29,9 @@ pub struct Recover {
     /// Go on without silent key nodes. A loss that is certain is shown first, and needs its own signatures
     #[arg(long)]
     accept_loss: bool,
+    /// Agree to exactly the loss that `--accept-loss` has shown, by the name that it printed
+    #[arg(long, value_name = "LOSS", requires = "accept_loss", value_parser = named_loss)]
+    lose: Option<Loss>,
 }
 
 impl Recover {
@@ -48,7 +51,7 @@ impl Recover {
             accept_empty: self.accept_empty,
             accept_loss: self.accept_loss,
             secret: known.filter(|_| status.view.format >= Format::V2),
-            told: None,
+            told: self.lose,
         };
         propose(operator, recover, &status)
     }
@@ -95,17 +98,19 @@ fn agree(
     eprintln!(
         "kedge: going on loses {loss}. A key node that has any of that keeps it in its set-aside folder."
     );
+    let mut typed = String::new();
     if stdin().is_terminal() && stderr().is_terminal() {
         eprint!(
             "To agree, type `lose it`. Otherwise the recovery waits for a node with a current disk: "
         );
-        let mut typed = String::new();
         stdin().read_line(&mut typed)?;
-        ensure!(
-            typed.trim() == "lose it",
-            "nothing is lost, and the recovery waits"
-        );
     }
+    // † Only an admin who has seen this loss can agree to it.
+    ensure!(
+        typed.trim() == "lose it",
+        "nothing is lost yet, and the recovery waits for a node with a current disk; to agree to this loss, run `{}`",
+        agreeing_command(earlier, &loss)
+    );
     let status = registry.any_status()?;
     let recover = admin::Recover {
         challenge: status.challenge,
@@ -114,6 +119,24 @@ fn agree(
         ..earlier.clone()
     };
     propose(operator, recover, &status)
+}
+
+fn agreeing_command(earlier: &admin::Recover, loss: &Loss) -> String {
+    let dead = String::from_iter(earlier.dead.iter().map(|slot| format!(" --dead {slot}")));
+    let empty = if earlier.accept_empty {
+        " --accept-empty"
+    } else {
+        ""
+    };
+    let name = hex::encode(wire::encode(loss));
+    format!("kedge recover{dead}{empty} --accept-loss --lose {name}")
+}
+
+fn named_loss(name: &str) -> Result<Loss, &'static str> {
+    let bytes = hex::decode(name.trim()).ok();
+    (bytes.and_then(|bytes| wire::decode(&bytes).ok())).ok_or(
+        "that names no loss; run `kedge recover --accept-loss`, and copy the name that it prints",
+    )
 }
 
 fn propose(

@@ -103,6 +103,11 @@ impl Standing {
         self.view.as_ref().map_or(0, |view| view.epoch)
     }
 
+    /// Why the node gives no keys and no leases.
+    pub fn derive_refusal(&self) -> Option<&Refusal> {
+        self.to_derive.as_ref().err()
+    }
+
     /// Why the node does not serve everything. It may still derive.
     pub fn refusal(&self) -> Option<&Refusal> {
         self.to_read.as_ref().err()
@@ -200,6 +205,13 @@ impl Gate {
     pub fn authorize(&self, caller: &Caller) -> Result<AppId, Error> {
         let standing = self.standing();
         Ok(standing.reading()?.1.authorize(caller, self.time_ms())?.id)
+    }
+
+    /// Like [`Self::authorize`], but keys and leases need no data.
+    pub fn authorize_derives(&self, caller: &Caller) -> Result<(), Error> {
+        let standing = self.standing();
+        let view = standing.deriving()?.1;
+        view.authorize(caller, self.time_ms()).map(drop)
     }
 
     /// Like [`Self::authorize`], for one right over one name or prefix.

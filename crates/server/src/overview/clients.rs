@@ -24,6 +24,7 @@ const SLOW_SYNC_MS: u64 = 200;
 const STALLING_SYNC_MS: u64 = 500;
 const SLOW_CONFIRM_MS: u64 = 200;
 const HEAVY_PERCENT: u8 = 40;
+const HALTED_PERCENT: u8 = 10;
 
 /// The sum of the nodes' last few seconds.
 #[derive(Debug, Default, Serialize)]
@@ -44,6 +45,9 @@ pub struct Clients {
     nodes: Vec<NodeId>,
     #[serde(skip)]
     stalling: Vec<NodeId>,
+    /// Those that are stopped again and again, each with the share of its time.
+    #[serde(skip)]
+    halted: Vec<(NodeId, u8)>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, strum::IntoStaticStr)]
@@ -89,7 +93,15 @@ impl Clients {
             );
             finding(Health::Degraded, problem, "mend or replace the disks")
         });
-        self.lateness().or(disks).into_iter().chain(shed)
+        let halted = self.halted.iter().map(|it| it.1).max().map(|percent| {
+            let nodes = some_of(&Vec::from_iter(self.halted.iter().map(|it| it.0)));
+            let problem = format!("{nodes} is stalled for up to {percent}% of the time");
+            let remedy = "raise its CPU limit, and check its machine for swapping and other load";
+            finding(Health::Degraded, problem, remedy)
+        });
+        [halted, self.lateness().or(disks), shed]
+            .into_iter()
+            .flatten()
     }
 
     /// For an admin's eyes.
@@ -135,6 +147,8 @@ impl Clients {
         }
         let stalling = seen.iter().filter(|it| it.2.sync_ms >= STALLING_SYNC_MS);
         sum.stalling = stalling.map(|it| it.0).collect();
+        let halted = (seen.iter()).filter_map(|it| Some((it.0, it.1?.stalled_percent)));
+        sum.halted = halted.filter(|it| it.1 >= HALTED_PERCENT).collect();
         sum.most_refused = refused.into_iter().max_by_key(|(_, count)| *count);
         if (0..KINDS.len()).any(|kind| sum.is_late(kind)) {
             sum.blame(seen);

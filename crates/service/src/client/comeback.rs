@@ -14,7 +14,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(25);
 impl Client {
     pub(super) async fn await_comeback(&self) {
         for _ in 0..LOOKS {
-            match self.lane.service.refusal() {
+            let refusal = self.gate().standing().derive_refusal().cloned();
+            match refusal {
                 Some(NoRegistry | NoMajority | CatchingUp | Opening) => sleep(LOOK_EVERY).await,
                 _ => return,
             }

@@ -160,7 +160,7 @@ impl Client {
         let (gate, rounds) = (self.gate(), &self.lane.rounds);
         // A new client can do nothing until it has a lease, so it had better try elsewhere.
         if held.is_none() && gate.is_out_of_touch() {
-            let refusal = gate.standing().refusal().cloned();
+            let refusal = gate.standing().derive_refusal().cloned();
             return Err(refusal.unwrap_or(Refusal::NoRegistry).into());
         }
         if held.is_some() {
@@ -169,10 +169,10 @@ impl Client {
         let begun = begun.filter(|begun| begun.nonce == nonce);
         let leasing = begun.unwrap_or_else(|| rounds.begin_lease(nonce));
         let lease = rounds.lease(leasing, held).await?;
-        self.ping().map(|()| lease)
+        gate.authorize_derives(&self.caller).map(|()| lease)
     }
 
-    /// Whether the node would answer this client.
+    /// Whether the node would answer all that this client may ask.
     pub fn ping(&self) -> Result<(), Error> {
         self.gate().authorize(&self.caller).map(drop)
     }

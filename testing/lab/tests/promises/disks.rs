@@ -1,6 +1,7 @@
 //! Key nodes' disks go back in time, lose power and fill up.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use kedge_core::status::Refusal;
@@ -194,6 +195,34 @@ fn full_disks_acknowledge_nothing_and_service_returns_with_the_space() -> Result
     scene.cluster.start_servers(&[first, second])?;
     expect(&scene.plain(first)?, "one is full", Some("kept"))?;
     scene.cluster[last].start()?;
+    scene.finish().map(drop)
+}
+
+#[test]
+fn the_library_gets_leases_and_keys_while_every_disk_is_full() -> Result<()> {
+    let mut scene = Scene::start(Spec::new(3))?;
+    let nodes = scene.cluster.nodes();
+    for &node in &nodes {
+        scene.cluster[node].shim().set_disk_full(true)?;
+    }
+    let key = scene.cluster.reference()?.derive(APP, "db", "tenant");
+    // A node learns of its disk when it next writes, which takes a block.
+    let are_refusing = || nodes.iter().all(|&it| scene.cluster[it].ready().is_err());
+    wait::until("no node reads", are_refusing)?;
+    let newcomer = scene.cluster.library(&scene.app)?;
+    assert_eq!(
+        wait::for_ok("a lease", || Ok(newcomer.derive("db", "tenant")?))?,
+        key
+    );
+    // By then the lease and the anchor from before have both lapsed.
+    let end = Instant::now() + Duration::from_secs(10);
+    while Instant::now() < end {
+        assert_eq!(scene.library.derive("db", "tenant")?, key);
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    for &node in &nodes {
+        scene.cluster[node].shim().set_disk_full(false)?;
+    }
     scene.finish().map(drop)
 }
 
