@@ -181,3 +181,25 @@ fn a_claimant_that_no_peer_can_reach_does_not_win_again() -> Checked {
     }
     Ok(())
 }
+
+/// The bytes fall in checkpoints, blocks and values alike.
+#[test]
+fn an_altered_byte_on_every_disk_heals_by_itself() -> Checked {
+    for seed in 0..24 {
+        let mut world = cluster(3 + 2 * (seed as usize % 2), seed)?;
+        world.set_load(None);
+        world.run_for(SECOND)?;
+        let disks = copy_disks(&world, world.nodes());
+        let count = disks.len();
+        for (place, (machine, disk)) in disks.into_iter().enumerate() {
+            let files = disk.contents().into_iter();
+            let kind = ["index-", "log-"][seed as usize / 2 % 2];
+            let files = files.filter(|(name, _)| name.starts_with(kind));
+            let (name, bytes) = files.max_by_key(|(_, bytes)| bytes.len()).unwrap();
+            disk.corrupt(&name, (bytes.len() * (2 * place + 1) / (2 * count)) as u64);
+            restart_from(&mut world, machine, &disk);
+        }
+        world.demand_progress(PATIENCE)?;
+    }
+    Ok(())
+}

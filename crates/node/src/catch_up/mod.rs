@@ -6,6 +6,7 @@
 //! | A few blocks | The blocks after its tip | `fetcher` |
 //! | Many blocks that peers still have | Runs of heights, from many peers at once | `replay` |
 //! | More than that, or all, or damaged values | Pieces of the state, which the store chooses | `pieces` |
+//! | Records, and so does every peer | How theirs differ | `pooling` |
 //!
 //! `peers` picks whom to ask, and holds the one budget of bytes. `source` and `blocks` answer.
 //! Whatever reads the disk, or goes through a large answer, is a [`Task`] for another thread.
@@ -14,6 +15,7 @@ mod blocks;
 mod fetcher;
 mod peers;
 mod pieces;
+mod pooling;
 mod replay;
 mod source;
 
@@ -25,6 +27,7 @@ use kedge_core::{crypto::UnsealKey, ids::IncarnationId, seats::Seats, view::Slot
 use kedge_store::{CopyRequest, Reader, UnpackJob, Unpacked};
 use peers::{Asked, Peers};
 use pieces::Pieces;
+use pooling::Pooling;
 use replay::Replay;
 use source::Source;
 
@@ -42,6 +45,7 @@ pub(crate) struct CatchUp {
     fetcher: Fetcher,
     replay: Option<Replay>,
     pieces: Pieces,
+    pooling: Pooling,
     source: Source,
 }
 
@@ -113,7 +117,7 @@ impl CatchUp {
             }
         }
         self.pieces.reset(ledger);
-        self.replay = None;
+        (self.replay, self.pooling) = Default::default();
     }
 
     pub fn on_ask(
@@ -178,6 +182,14 @@ impl CatchUp {
                     replay.on_run(first, blocks);
                 }
             }
+            (Ask::Piece { request, .. }, answer, Some(ledger)) if request.is_pooling() => {
+                let reply = match answer {
+                    Answer::Piece(reply) => Some(reply),
+                    _ => None,
+                };
+                self.pooling.on_reply(request, reply, ledger);
+                return false;
+            }
             (Ask::Piece { request, .. }, Answer::Piece(reply), Some(ledger)) => {
                 cx.count(|counters| &counters.pieces_fetched, 1);
                 // A source that is itself copying must not pass for one that works.
@@ -234,6 +246,7 @@ impl CatchUp {
         if self.replay.as_ref().is_none_or(|it| it.is_stalled(cx)) {
             self.fetcher.fetch_blocks(ledger, &mut self.peers, cx);
         }
+        self.pooling.advance(ledger, &mut self.peers, cx);
         self.pieces.advance(ledger, &mut self.peers, cx);
         if !ledger.lacks_anchored() && ledger.store.is_whole() {
             self.peers.on_sated(ledger.has_gap());
@@ -242,6 +255,9 @@ impl CatchUp {
 
     fn give_up(&mut self, ask: Ask, retry_at: Duration, ledger: Option<&mut Ledger>) {
         match (ask, ledger) {
+            (Ask::Piece { request, .. }, Some(ledger)) if request.is_pooling() => {
+                self.pooling.on_reply(request, None, ledger)
+            }
             (Ask::Piece { request, .. }, Some(ledger)) => ledger.store.copy_failed(request),
             (Ask::Run { .. }, _) => {}
             _ => self.fetcher.ask_by(retry_at),

@@ -17,8 +17,8 @@ pub(super) struct Published {
     /// `None` while the node serves everything.
     pub refusal: Option<Refusal>,
     pub derive_refusal: Option<Refusal>,
-    /// The era and the first confirmed height with which this node last had the right to read.
-    read_from: Option<(u32, Option<u64>)>,
+    /// The era and the first confirmed height with which this node was last caught up.
+    caught_up_from: Option<(u32, Option<u64>)>,
     pub company: Company,
     epoch: u64,
     could_sequence: bool,
@@ -32,7 +32,7 @@ impl Default for Published {
         Self {
             refusal: Some(Refusal::Registering),
             derive_refusal: Some(Refusal::Registering),
-            read_from: None,
+            caught_up_from: None,
             company: Company::default(),
             epoch: 0,
             could_sequence: false,
@@ -157,11 +157,11 @@ impl Node {
         let apart = self.is_apart().then_some(Refusal::NoMajority);
         let to_read = data.or(company.clone()).or(apart);
         let start = Some((self.cx.view.era, self.knowledge.first_height));
-        if to_read.is_none() {
-            self.published.read_from = start;
+        if self.is_caught_up() {
+            self.published.caught_up_from = start;
         }
-        // † Keys need no data, so they outlast trouble with the disk, but only on a node that had caught up.
-        let to_derive = match self.published.read_from == start {
+        // † Keys need no data, so they outlast damage and trouble with the disk, but only on a node that had caught up.
+        let to_derive = match self.published.caught_up_from == start {
             true => company,
             false => to_read.clone(),
         };
@@ -194,7 +194,14 @@ impl Node {
         secret.deriver(&self.cx.view.secret).map(drop)
     }
 
+    /// † A disk is only a cache: this process must apply a head that it confirmed itself.
+    fn is_caught_up(&self) -> bool {
+        let height = self.ledger.as_ref().and_then(|ledger| ledger.height());
+        height.is_some() && height >= self.knowledge.first_height
+    }
+
     fn check_data(&mut self) -> Result<(), Refusal> {
+        let is_caught_up = self.is_caught_up();
         let failed = |error: &kedge_store::DiskError| Err(Refusal::Disk(error.to_string()));
         let secret = self.secret.as_ref().ok_or(Refusal::Registering)?;
         let ledger = match (&mut self.ledger, &self.opening) {
@@ -203,10 +210,6 @@ impl Node {
             (None, _) => return secret.disk_error().map_or(Err(Refusal::Opening), failed),
         };
         ledger.disk_error().map_or(Ok(()), failed)?;
-
-        // † A disk is only a cache: this process must apply a head that it confirmed itself.
-        let is_caught_up =
-            ledger.height().is_some() && ledger.height() >= self.knowledge.first_height;
         require(
             !self.catch_up.is_data_missing(self.cx.now),
             Refusal::DataMissing,

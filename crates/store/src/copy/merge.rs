@@ -13,7 +13,7 @@ use crate::{
     Store,
     file::{DataFile, FlushError, Kind},
     frame::{self, Change, Frame},
-    index::{END, PackedKey, Summary, pack},
+    index::{END, Index, PackedKey, Summary, pack},
 };
 
 /// A range is copied whole if the source has this many times our records there.
@@ -121,13 +121,17 @@ impl Store {
             };
             self.ask_again(left.unwrap_or_else(|| vec![question]));
         }
+        self.merge_changes(changes);
+        self.merge_values(values);
+        self.check_digest();
+    }
+
+    pub(super) fn merge_changes(&mut self, changes: Vec<Change>) {
         if !changes.is_empty() {
             frame::apply_changes(&mut self.shared.state.write().index, &changes, &[]);
             self.log.append(&Frame::Merged(changes), [].into_iter());
             self.copy.is_resting = false;
         }
-        self.merge_values(values);
-        self.check_digest();
     }
 
     /// Returns what is left of the range.
@@ -161,29 +165,17 @@ impl Store {
 
     /// Returns the parts that differ, or `None` if they don't make up the question's range.
     fn compare_parts(&mut self, question: &Question, parts: Vec<Summary>) -> Option<Vec<Question>> {
-        if !(2..=FAN_OUT).contains(&parts.len()) || parts.last()?.end != question.end {
-            return None;
-        }
-        let state = self.shared.state.read();
-        let (mut differing, mut start, mut total) = (Vec::new(), question.start.clone(), 0u64);
-        for theirs in parts {
-            if theirs.end <= start {
-                return None;
+        let total = (parts.iter()).fold(0u64, |sum, it| sum.saturating_add(it.count));
+        let differing = question.differing(&self.shared.state.read().index, parts)?;
+        let with_method = |(part, ours): (Question, u64)| {
+            let (list, above) = self.method(ours, part.count);
+            Question {
+                list,
+                above,
+                ..part
             }
-            let ours = state.index.summarize(&start, &theirs.end);
-            total = total.saturating_add(theirs.count);
-            if ours.digest != theirs.digest {
-                let (list, above) = self.method(ours.count, theirs.count);
-                differing.push(Question {
-                    start,
-                    end: ours.end,
-                    count: theirs.count,
-                    list,
-                    above,
-                });
-            }
-            start = theirs.end;
-        }
+        };
+        let mut differing: Vec<_> = differing.into_iter().map(with_method).collect();
         let comparison = self.copy.comparison.as_mut()?;
         comparison.total = comparison.total.max(total);
         differing.reverse();
@@ -204,14 +196,7 @@ impl Store {
         mut end: PackedKey,
         changes: &mut Vec<Change>,
     ) -> Option<Vec<Question>> {
-        let mut theirs: BTreeMap<_, _> = records
-            .into_iter()
-            .map(|record| (pack(&record.key), record))
-            .collect();
-        let is_inside = |key: &PackedKey| (&question.start..&end).contains(&key);
-        if end <= question.start || end > question.end || !theirs.keys().all(is_inside) {
-            return None;
-        }
+        let mut theirs = question.listed(records, &end)?;
         let recent = &self.copy.comparison.as_ref()?.recent;
         let count = theirs.len();
         self.shared
@@ -268,8 +253,55 @@ impl Store {
 }
 
 impl Question {
+    pub(super) fn everything() -> Self {
+        Self {
+            start: Vec::new(),
+            end: END.to_vec(),
+            count: 0,
+            list: false,
+            above: None,
+        }
+    }
+
+    /// The parts that differ from ours, each with how many records we have there. `None` if they
+    /// don't make up the range.
+    pub(super) fn differing(&self, index: &Index, parts: Vec<Summary>) -> Option<Vec<(Self, u64)>> {
+        if !(2..=FAN_OUT).contains(&parts.len()) || parts.last()?.end != self.end {
+            return None;
+        }
+        let (mut differing, mut start) = (Vec::new(), self.start.clone());
+        for theirs in parts {
+            if theirs.end <= start {
+                return None;
+            }
+            let ours = index.summarize(&start, &theirs.end);
+            if ours.digest != theirs.digest {
+                let part = Self {
+                    start,
+                    end: ours.end,
+                    count: theirs.count,
+                    ..Self::everything()
+                };
+                differing.push((part, ours.count));
+            }
+            start = theirs.end;
+        }
+        Some(differing)
+    }
+
+    /// A peer's records up to `end`, or `None` if they don't lie in the range.
+    pub(super) fn listed(
+        &self,
+        records: Vec<Record>,
+        end: &PackedKey,
+    ) -> Option<BTreeMap<PackedKey, Record>> {
+        let listed = BTreeMap::from_iter(records.into_iter().map(|it| (pack(&it.key), it)));
+        let is_inside = |key: &PackedKey| (&self.start..end).contains(&key);
+        (*end > self.start && *end <= self.end && listed.keys().all(is_inside)).then_some(listed)
+    }
+
     /// What is left once `count` records up to `end` have come.
-    fn rest(&self, end: PackedKey, count: usize) -> Vec<Self> {
+    pub(super) fn rest(&self, end: PackedKey, count: usize) -> Vec<Self> {
         let rest = (end < self.end).then(|| Self {
             start: end,
             count: self.count.saturating_sub(count as u64),

@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use kedge_core::{
-    format::since_2,
+    format::{since_2, since_3},
     log::{Head, Record, ValueRef},
 };
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,9 @@ pub struct CopyRequest {
     /// Set at a source that is still copying, and has these ranges already.
     #[serde(skip)]
     pub(super) is_covered: bool,
+    /// For a [`Pool`](super::Pool), which wants the source's records even if it lacks some.
+    #[serde(with = "since_3")]
+    pub(super) is_pooling: bool,
 }
 
 impl CopyRequest {
@@ -26,7 +29,12 @@ impl CopyRequest {
             id,
             wanted,
             is_covered: false,
+            is_pooling: false,
         }
+    }
+
+    pub fn is_pooling(&self) -> bool {
+        self.is_pooling
     }
 
     /// Whether it is only for whole ranges, which a peer that is still copying may have too.

@@ -7,6 +7,7 @@
 
 mod merge;
 mod messages;
+mod pool;
 mod recent;
 mod serve;
 mod span;
@@ -19,6 +20,7 @@ use std::{
 
 pub use messages::{CopyReply, CopyRequest};
 use messages::{Question, Wanted};
+pub use pool::Pool;
 use recent::RecentKeys;
 pub use serve::serve;
 pub use unpack::{UnpackJob, Unpacked};
@@ -27,7 +29,7 @@ use crate::{
     Store,
     file::DataFile,
     frame::Change,
-    index::{END, PackedKey, pack},
+    index::{PackedKey, pack},
 };
 
 /// Into how many parts a source cuts a range.
@@ -148,8 +150,8 @@ impl Store {
 
     /// Whether it can answer a peer. Call it just before [`Reader::serve_copy`](crate::Reader::serve_copy).
     pub fn can_serve(&self, request: &mut CopyRequest) -> bool {
-        let (Some(comparison), Wanted::Ranges(questions)) =
-            (&self.copy.comparison, &request.wanted)
+        let (Some(comparison), Wanted::Ranges(questions), false) =
+            (&self.copy.comparison, &request.wanted, request.is_pooling)
         else {
             return true;
         };
@@ -233,13 +235,7 @@ impl Store {
             if std::mem::replace(&mut comparison.has_begun, true) {
                 comparison.above = None;
             }
-            self.ask_again([Question {
-                start: Vec::new(),
-                end: END.to_vec(),
-                count: 0,
-                list: false,
-                above: None,
-            }]);
+            self.ask_again([Question::everything()]);
         }
         let open = &mut self.copy.comparison.as_mut()?.open;
         let (mut questions, mut cost, mut count) = (Vec::new(), 0, 0u64);

@@ -19,6 +19,9 @@ use crate::{
 /// A record's bytes on the wire for each two revisions, roughly, but for its key.
 pub(super) const RECORD_BYTES: usize = 80;
 
+/// The state, for as long as it is good enough for the request.
+type Readable<'a, 's> = &'a dyn Fn() -> Option<RwLockReadGuard<'s, State>>;
+
 pub fn serve(shared: &Shared, request: &CopyRequest) -> Result<CopyReply, ReadError> {
     let mut room = shared.tuning.batch();
     let reply = |state: &State, given| CopyReply {
@@ -29,14 +32,14 @@ pub fn serve(shared: &Shared, request: &CopyRequest) -> Result<CopyReply, ReadEr
     };
     match &request.wanted {
         Wanted::Ranges(questions) => {
-            let readable =
-                || Some(shared.state.read()).filter(|it| request.is_covered || it.is_verified());
+            let takes_any = request.is_covered || request.is_pooling;
+            let readable = || Some(shared.state.read()).filter(|it| takes_any || it.is_verified());
             let answer = |question: &Question| match question.above {
                 _ if question.start >= question.end || room.is_used_up() => None,
                 Some(above) => {
                     span::read(shared, &readable, question, above, &mut room).map(Answer::Span)
                 }
-                None => answer(shared, question, &mut room),
+                None => answer(shared, &readable, question, &mut room),
             };
             let answers = questions.iter().map_while(answer).collect();
             // Blocks may have come in between. The asker will have applied them, and skips their keys.
@@ -55,10 +58,10 @@ pub fn serve(shared: &Shared, request: &CopyRequest) -> Result<CopyReply, ReadEr
 }
 
 /// Cuts a range into parts, or leaves it as one. No block waits for more than one stride of the walk.
-fn split(shared: &Shared, start: &[u8], end: &[u8]) -> Option<Vec<Summary>> {
+fn split(shared: &Shared, readable: Readable, start: &[u8], end: &[u8]) -> Option<Vec<Summary>> {
     let (mut pieces, mut from) = (Vec::new(), start.to_vec());
     while from != end {
-        let index = &verified(shared)?.index;
+        let index = &readable()?.index;
         let to = index.stride(&from, end, shared.tuning.batch_items);
         let cut = index.split(&from, &to, FAN_OUT);
         pieces.extend(cut.unwrap_or_else(|| vec![index.summarize(&from, &to)]));
@@ -78,11 +81,16 @@ fn split(shared: &Shared, start: &[u8], end: &[u8]) -> Option<Vec<Summary>> {
         .collect()
 }
 
-fn answer(shared: &Shared, question: &Question, room: &mut Room) -> Option<Answer> {
+fn answer(
+    shared: &Shared,
+    readable: Readable,
+    question: &Question,
+    room: &mut Room,
+) -> Option<Answer> {
     let Question {
         start, end, list, ..
     } = question;
-    if !list && let parts @ [_, _, ..] = &split(shared, start, end)?[..] {
+    if !list && let parts @ [_, _, ..] = &split(shared, readable, start, end)?[..] {
         room.take(
             SPLIT_COST,
             parts.iter().map(|part| part.end.len() + RECORD_BYTES).sum(),
@@ -90,7 +98,7 @@ fn answer(shared: &Shared, question: &Question, room: &mut Room) -> Option<Answe
         return Some(Answer::Parts(parts.to_vec()));
     }
     let (mut records, mut listed_to) = (Vec::new(), end.clone());
-    verified(shared)?.index.scan(start, |key, entry| {
+    readable()?.index.scan(start, |key, entry| {
         if key >= end.as_slice() {
             return false;
         }
@@ -117,8 +125,4 @@ impl Shared {
         drop(state);
         self.read(key, &located)
     }
-}
-
-fn verified(shared: &Shared) -> Option<RwLockReadGuard<'_, State>> {
-    Some(shared.state.read()).filter(|state| state.is_verified())
 }

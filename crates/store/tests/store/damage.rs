@@ -1,6 +1,6 @@
 //! Hosts that alter the disk, before a start and under a running store.
 
-use kedge_store::Disk;
+use kedge_store::{Disk, Pool, Tuning};
 
 use crate::support::*;
 
@@ -170,6 +170,83 @@ fn a_sync_into_a_removed_or_truncated_file_is_not_reported_as_durable() {
         assert!(!node.sync() && !node.store.is_whole());
         node.copy_from(&Node::with(1, &truth));
         node.crash();
+        node.assert_holds(&truth);
+    }
+}
+
+/// Returns whether the node then has all its records.
+fn pool(node: &mut Node, peers: &[Node]) -> bool {
+    let mut pool = Pool::new(&node.store);
+    peers.iter().any(|peer| {
+        pool.turn_to_next_peer();
+        while let Some(request) = pool.next_request(&node.store) {
+            let (reply, _) = peer.answer(&request).unwrap();
+            assert!(pool.take(&node.store, request, reply));
+        }
+        node.store.mend(&pool)
+    })
+}
+
+/// A node whose log has lost the frame of this block.
+fn without_block(id: u8, truth: &Truth, lost: usize) -> Node {
+    let mut node = Node::tuned(id, Tuning::default());
+    node.follow(truth);
+    node.sync();
+    let (name, log) = node.disk.contents().into_iter().next().unwrap();
+    let field = |at: usize| u32::from_le_bytes(log[at..][..4].try_into().unwrap()) as usize;
+    // Each block is followed by the frame that says that it is applied.
+    let place = (0..2 * lost).fold(0, |at, _| at + 16 + field(at + 8) + field(at + 12));
+    node.disk.corrupt(&name, place as u64 + 20);
+    node.reopen();
+    node.follow(truth);
+    assert!(!node.store.has_all_records());
+    node
+}
+
+#[test]
+fn nodes_that_have_each_lost_another_block_pool_their_records() {
+    let mut truth = history(300, 1);
+    let first = truth.blocks.len();
+    let deletes = |keys: std::ops::Range<u32>| Vec::from_iter(keys.map(Write::Delete));
+    // Each brings many new keys, new values for old ones, and many deletes.
+    for step in 0..3 {
+        let keys = |from: u32| from + 50 * step..from + 50 * (step + 1);
+        truth.block(&[puts(keys(1000)), puts(keys(0)), deletes(keys(150))].concat());
+    }
+    truth.block(&puts([0]));
+    truth.block(&[]);
+    let [mut a, b, c] = [0, 1, 2].map(|at| without_block(1 + at, &truth, first + usize::from(at)));
+    let peers = [b, c];
+    assert!(
+        !pool(&mut a, &peers[..1]),
+        "one peer can't tell so many deletes from losses"
+    );
+    a.check(&truth);
+    assert!(pool(&mut a, &peers));
+    a.copy_from(&peers[0]);
+    a.crash();
+    a.follow(&truth);
+    a.assert_holds(&truth);
+}
+
+#[test]
+fn two_nodes_tell_a_few_deletes_from_losses_and_change_nothing_if_both_lack_a_block() {
+    let mut truth = history(100, 1);
+    let first = truth.blocks.len();
+    truth.block(&[Write::Put(500, 9), Write::Delete(1), Write::Delete(2)]);
+    truth.block(&[Write::Put(501, 9), Write::Put(2, 9), Write::Delete(3)]);
+    truth.block(&puts([0]));
+    truth.block(&[]);
+    let mut a = without_block(1, &truth, first);
+    let before = a.store.stats().secrets;
+    let mut worse = without_block(2, &truth, first);
+    assert!(!pool(&mut a, std::slice::from_ref(&worse)));
+    assert_eq!(a.store.stats().secrets, before);
+
+    let b = [without_block(3, &truth, first + 1)];
+    for node in [&mut a, &mut worse] {
+        assert!(pool(node, &b));
+        node.copy_from(&b[0]);
         node.assert_holds(&truth);
     }
 }
