@@ -12,7 +12,7 @@ use hyper::{
     },
 };
 use kedge_core::{
-    error::{Code, Error},
+    error::{Code, Error, retry_after},
     frames::Change,
 };
 use serde::Serialize;
@@ -84,7 +84,11 @@ pub fn json(value: &impl Serialize) -> Response {
 
 /// A watch's response. Each chunk comes from [`events`], and a last one from [`error_event`].
 pub fn event_stream(chunks: mpsc::Receiver<Bytes>) -> Response {
-    response("text/event-stream", Body::Stream(chunks))
+    let mut response = response("text/event-stream", Body::Stream(chunks));
+    // Or nginx holds the events until a buffer is full.
+    let no = HeaderValue::from_static("no");
+    response.headers_mut().insert("x-accel-buffering", no);
+    response
 }
 
 /// An event for each change, then a heartbeat unless the last change is at `through`.
@@ -108,10 +112,15 @@ pub fn error_event(error: &Error) -> Bytes {
 }
 
 pub fn error(error: &Error) -> Response {
+    as_failure(error, json(error))
+}
+
+/// Gives a response the error's status and headers.
+pub fn as_failure(error: &Error, response: Response) -> Response {
     let status = StatusCode::from_u16(error.code.http_status());
-    let mut response = with_status(status.expect("each code has a status"), json(error));
-    if error.code == Code::Overloaded {
-        response.headers_mut().insert(RETRY_AFTER, 1.into());
+    let mut response = with_status(status.expect("each code has a status"), response);
+    if let Some(wait) = retry_after(error.code, &error.message) {
+        (response.headers_mut()).insert(RETRY_AFTER, wait.as_secs().into());
     }
     response
 }

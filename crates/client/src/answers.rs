@@ -21,6 +21,11 @@ impl Error {
         kedge_core::error::Error::new(code, message).into()
     }
 
+    /// How long to wait before asking again, after [`Code::Overloaded`].
+    pub fn retry_after(&self) -> Option<std::time::Duration> {
+        kedge_core::error::retry_after(self.code, &self.message)
+    }
+
     pub(crate) fn by(mut self, node: NodeId) -> Self {
         self.node = Some(node);
         self

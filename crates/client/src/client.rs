@@ -138,12 +138,12 @@ impl Client {
     }
 
     /// Many secrets at once. Up to 1,000 of them and 1 MiB of values take one round trip, and are
-    /// all as of one moment. Further pages are read at later moments.
+    /// all as of one moment. Further pages are read at later moments, as the app's rate allows.
     pub async fn read(&self, mut selection: Selection) -> Result<Secrets, Error> {
         let mut all = self.read_page(selection.clone()).await?;
         while let Some(after) = all.next.take() {
             selection.after = Some(after);
-            let page = self.read_page(selection.clone()).await?;
+            let page = patiently(|| self.read_page(selection.clone())).await?;
             all.secrets.extend(page.secrets);
             all.missing.extend(page.missing);
             all.next = page.next;
@@ -194,8 +194,8 @@ impl Client {
     pub async fn list(&self, prefix: &str) -> Result<Listing, Error> {
         let mut all = self.list_page(prefix, None, limits::MAX_PAGE).await?;
         while let Some(after) = all.next.take() {
-            let page = self.list_page(prefix, Some(&after), limits::MAX_LONG_PAGE);
-            let Listing { secrets, next, .. } = page.await?;
+            let page = || self.list_page(prefix, Some(&after), limits::MAX_LONG_PAGE);
+            let Listing { secrets, next, .. } = patiently(page).await?;
             all.secrets.extend(secrets);
             all.next = next;
         }
@@ -250,8 +250,7 @@ impl Client {
 
     async fn query(&self, query: Query) -> Result<Found, Error> {
         query.check()?;
-        let answer = self.call(Operation::Query(Box::new(query))).await;
-        match answer.map_err(or_too_old)? {
+        match self.call(Operation::Query(Box::new(query))).await? {
             Answer::Found(found) => Ok(*found),
             _ => unreachable!("the driver matches answers to operations"),
         }
@@ -283,12 +282,20 @@ impl Client {
     }
 }
 
-/// A node hangs up on a request that it can't read, and its answers to others don't name its release.
-fn or_too_old(mut error: Error) -> Error {
-    if error.code == Code::Unavailable && error.message.contains("closed the connection") {
-        error.message += ". A key node of an older release than this client's does that to a request that it lacks, so upgrade the key nodes first";
+/// For one step of a long job, such as a page: when it is refused as overloaded, waits as long as
+/// the error says and asks again, a few times.
+pub async fn patiently<T, F>(mut ask: impl FnMut() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    const WAITS: usize = 8;
+    for _ in 0..WAITS {
+        match ask().await {
+            Err(error) => tokio::time::sleep(error.retry_after().ok_or(error)?).await,
+            answer => return answer,
+        }
     }
-    error
+    ask().await
 }
 
 fn stopped(code: Code) -> Error {

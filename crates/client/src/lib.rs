@@ -26,7 +26,7 @@ mod tls;
 mod watch;
 
 pub use answers::{Error, Key, Keys, Listing, Secret, Status, Written};
-pub use client::{Client, Config};
+pub use client::{Client, Config, patiently};
 pub use kedge_core::{
     derive::DeriveRequest,
     error::Code,

@@ -1,5 +1,7 @@
 //! The errors that clients see, through every interface.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -36,6 +38,25 @@ impl Error {
             message: message.into(),
         }
     }
+
+    /// For an app that is past a rate for this long.
+    pub fn past_rate(why: &str, wait: Duration) -> Self {
+        let message = format!("{why}{TRY_IN}{} s", wait.as_secs() + 1);
+        Self::new(Code::Overloaded, message)
+    }
+}
+
+// The wait travels in the message, where people read it and clients of any release can decode it.
+const TRY_IN: &str = ", or try again in ";
+
+/// How long to wait after this error, if it is [`Code::Overloaded`].
+pub fn retry_after(code: Code, message: &str) -> Option<Duration> {
+    if code != Code::Overloaded {
+        return None;
+    }
+    let stated = message.rsplit_once(TRY_IN);
+    let stated = stated.and_then(|(_, wait)| wait.strip_suffix(" s")?.parse::<u32>().ok());
+    Some(Duration::from_secs(stated.unwrap_or(1).into()))
 }
 
 impl Code {

@@ -8,10 +8,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{
-    error::{Code, Error},
-    policy::Rates,
-};
+use kedge_core::{error::Error, policy::Rates};
 use kedge_node::{ANSWER_BUDGET, Budget};
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::Instant};
@@ -130,9 +127,10 @@ impl Spending {
         if limit == 0 || paid_at >= now + BURST {
             let kind = ["derives", "reads", "writes"][rate as usize];
             let why = format!(
-                "this app may make {limit} {kind} a second at each node; slow down, or ask an admin for `kedge app rates`"
+                "this app may make {limit} {kind} a second at each node; ask an admin for `kedge app rates`"
             );
-            return Err(Error::new(Code::Overloaded, why));
+            let wait = paid_at.saturating_duration_since(now + BURST);
+            return Err(Error::past_rate(&why, wait));
         }
         self.paid_at[rate as usize] = paid_at.max(now) + self.cost(rate, count);
         Ok(())
@@ -170,6 +168,25 @@ mod tests {
         (0..4).for_each(|_| _ = take_all(&account(), &mut budget));
         assert!(take_all(&account(), &mut budget) >= 20_000);
         assert_eq!(take_all(&first, &mut Budget { refills: 2, left }), taken);
+    }
+
+    #[test]
+    fn a_refusal_states_a_wait_that_is_just_long_enough() {
+        let wait = |error: Error| kedge_core::error::retry_after(error.code, &error.message);
+        for (rate, batch) in [(1, 1), (7, 1000), (100, 300), (999, 1000)] {
+            let account = account();
+            account.set_rates(Rates {
+                derives: Some(rate),
+                reads: None,
+                writes: None,
+            });
+            let now = Instant::now();
+            let spend = |count, after| account.spend(Rate::Derives, count, now + after);
+            spend(batch, Duration::ZERO).unwrap();
+            let stated = wait(spend(1, Duration::ZERO).unwrap_err()).unwrap();
+            assert!(spend(1, stated - Duration::from_secs(1)).is_err());
+            assert_eq!(spend(1, stated), Ok(()));
+        }
     }
 
     #[test]

@@ -93,16 +93,15 @@ impl From<kedge_client::Error> for Failure {
 
 impl From<Failure> for Response {
     fn from(Failure(error): Failure) -> Self {
-        let (status, errors) = match error.code {
-            Code::NotFound => (404, vec![]),
+        let errors = |errors: &[&str]| render::json(&json!({"errors": errors}));
+        match error.code {
+            Code::NotFound => render::as_failure(&error, errors(&[])),
             // Programs look for these words.
             Code::VersionMismatch => {
                 let why = "check-and-set parameter did not match the current version";
-                (400, vec![why.into()])
+                render::with_status(StatusCode::BAD_REQUEST, errors(&[why]))
             }
-            code => (code.http_status(), vec![error.message]),
-        };
-        let status = StatusCode::from_u16(status).expect("each code has a status");
-        render::with_status(status, render::json(&json!({"errors": errors})))
+            _ => render::as_failure(&error, errors(&[&error.message])),
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use kedge_client::Code;
+use kedge_client::{Code, patiently};
 use kedge_core::{
     limits,
     query::{History, Kept, Values},
@@ -45,9 +45,8 @@ pub(super) async fn read(backend: &Backend, name: &str) -> Answer {
 }
 
 pub(super) async fn write(backend: &Backend, name: &str, mut fields: Fields) -> Answer {
-    let given = fields.object("custom_metadata")?;
-    let labels = given
-        .map(|given| merge(Labels::new(), &given))
+    let labels = given_labels(&mut fields)?
+        .map(|given| merge(Labels::new(), &given.unwrap_or_default()))
         .transpose()?;
     let change = settings(fields)?;
     if labels.is_some() || change != SettingsChange::default() {
@@ -62,9 +61,7 @@ pub(super) async fn write(backend: &Backend, name: &str, mut fields: Fields) -> 
 }
 
 pub(super) async fn patch(backend: &Backend, name: &str, mut fields: Fields) -> Answer {
-    let given = fields.take("custom_metadata");
-    let given = given.map(|it| serde_json::from_str::<Option<Document>>(it.get()));
-    let given = (given.transpose()).map_err(|_| invalid("`custom_metadata` must be an object"))?;
+    let given = given_labels(&mut fields)?;
     let change = settings(fields)?;
     for _ in 0..PATCH_ATTEMPTS {
         let history = backend.client.history(name, Values::None).await?;
@@ -111,7 +108,11 @@ pub(super) async fn list(backend: &Backend, folder: &str) -> Answer {
     };
     let (mut keys, mut after) = (Vec::<String>::new(), None::<String>);
     loop {
-        let page = backend.client.names(&prefix, after.as_deref()).await?;
+        let ask = || backend.client.names(&prefix, after.as_deref());
+        let page = match after {
+            None => ask().await?,
+            Some(_) => patiently(ask).await?,
+        };
         for secret in &page.secrets {
             let rest = secret.name.strip_prefix(&prefix).unwrap_or_default();
             let key = rest.split_inclusive('/').next().unwrap_or_default();
@@ -143,6 +144,13 @@ pub(super) fn of_revision(revision: &Kept) -> Value {
 
 pub(super) fn labels(history: &History) -> Value {
     serde_json::from_slice(&history.labels).unwrap_or_default()
+}
+
+/// `Some(None)` is `null`, which removes them all.
+fn given_labels(fields: &mut Fields) -> Result<Option<Option<Document>>, Failure> {
+    let given = fields.take("custom_metadata");
+    let given = given.map(|it| serde_json::from_str(it.get()));
+    (given.transpose()).map_err(|_| invalid("`custom_metadata` must be an object"))
 }
 
 /// A misspelt setting is refused, since its author would otherwise count on it.
