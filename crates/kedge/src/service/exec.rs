@@ -156,11 +156,17 @@ impl Exec {
 }
 
 fn field_of(value: &[u8], field: &str) -> Result<String> {
-    let fields: BTreeMap<String, &RawValue> = serde_json::from_slice(value)
-        .map_err(|_| invalid("the secret is not a JSON object; use --secret for all of it"))?;
+    let fields: BTreeMap<String, &RawValue> =
+        serde_json::from_slice(value.strip_prefix("\u{feff}".as_bytes()).unwrap_or(value))
+            .map_err(|_| invalid("the secret is not a JSON object; use --secret for all of it"))?;
     let missing = || Error::new(Code::NotFound, format!("the secret has no field {field:?}"));
     let value = fields.get(field).ok_or_else(missing)?.get();
-    Ok(serde_json::from_str(value).unwrap_or_else(|_| value.into()))
+    match value.as_bytes()[0] {
+        b'n' => Err(Error::new(Code::NotFound, format!("the field {field:?} is null")).into()),
+        b'"' => serde_json::from_str(value)
+            .map_err(|_| invalid(format!("the field {field:?} has a broken \\u escape"))),
+        _ => Ok(value.into()),
+    }
 }
 
 fn parse_variable(text: &str) -> Result<String, &'static str> {
@@ -181,4 +187,17 @@ fn parse_field(text: &str) -> Result<(String, String, String), &'static str> {
     let (variable, target) = parse_assignment(text)?;
     let (name, field) = (target.rsplit_once('#')).ok_or("--field takes VAR=NAME#FIELD")?;
     Ok((variable, name.into(), field.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_field_is_its_text_and_never_a_word_for_its_absence() {
+        let secret = "\u{feff}{\"a\": \"null\", \"b\": 1.50, \"c\": null, \"d\": \"\\ud800\"}";
+        let values = ["a", "b", "c", "d", "e"].map(|it| field_of(secret.as_bytes(), it).ok());
+        let expected = [Some("null"), Some("1.50"), None, None, None];
+        assert_eq!(values.each_ref().map(Option::as_deref), expected);
+    }
 }

@@ -1,18 +1,23 @@
-//! Writing checked entries, thousands at a time. Each write is conditional, so any can be repeated.
+//! Writing checked entries, thousands at a time. They are compared first, in pages, so that only what
+//! differs is written. Each write is conditional, so any can be repeated.
 
-use std::{fmt, time::Duration};
+use std::{cell::Cell, collections::HashMap, fmt, time::Duration};
 
 use anyhow::{Context, Result};
-use futures_util::{StreamExt, stream::FuturesUnordered};
-use kedge_client::{Client, Code, Condition, Error};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kedge_client::{Client, Code, Condition, Error, Selection};
+use kedge_core::limits::MAX_PAGE;
 use serde::Serialize;
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 
 use super::{Entry, progress_bar};
 
 /// Each entry counts as at least 1 KiB. It keeps 20,000 a second going over a 150 ms path.
-const WINDOW_BYTES: usize = 3 << 20;
-/// Outlasts the loss of a region.
+const WINDOW_KIB: usize = 3 << 10;
+const PAGES_AT_ONCE: usize = 4;
+const MAX_RACES: usize = 16;
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// How long nothing may succeed, besides the waits that nodes ask for. Outlasts the loss of a region.
 const PERSISTENCE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy)]
@@ -38,92 +43,142 @@ enum Fate {
     Conflict,
 }
 
+/// What the cluster holds under an entry's name.
+#[derive(Clone, Copy)]
+enum Stored {
+    Nothing,
+    Same,
+    Other { version: u64 },
+}
+
+struct Loader<'a> {
+    client: &'a Client,
+    policy: Policy,
+    window: Semaphore,
+    /// When a request last succeeded, or the first wait asked for since then ends.
+    hopeful_at: Cell<Instant>,
+    has_waited: Cell<bool>,
+}
+
 pub(super) async fn load(client: &Client, entries: &[Entry], policy: Policy) -> Result<Report> {
     client.ready().await?;
-    let bar = progress_bar(
-        if policy.dry_run {
-            "Comparing"
-        } else {
-            "Importing"
-        },
-        entries.len(),
-    );
-    let weight = |entry: &Entry| entry.value.len().max(1024);
+    let doing = if policy.dry_run {
+        "Comparing"
+    } else {
+        "Importing"
+    };
+    let bar = progress_bar(doing, entries.len());
+    let loader = &Loader {
+        client,
+        policy,
+        window: Semaphore::new(WINDOW_KIB),
+        hopeful_at: Cell::new(Instant::now()),
+        has_waited: Cell::new(false),
+    };
     let mut report = Report {
         dry_run: policy.dry_run,
         ..Report::default()
     };
-    let (mut waiting, mut running, mut bytes) = (entries.iter(), FuturesUnordered::new(), 0);
-    loop {
-        while let Some(entry) = (bytes < WINDOW_BYTES).then(|| waiting.next()).flatten() {
-            bytes += weight(entry);
-            running.push(async move { (entry, persist(client, entry, policy).await) });
-        }
-        let Some((entry, fate)) = running.next().await else {
-            report.conflicts.sort();
-            return Ok(report);
-        };
-        let stopped = || {
-            let (done, all) = (bar.position(), entries.len());
-            format!("stopped after {done} of {all}; the same command goes on from there")
-        };
-        match fate.with_context(stopped)? {
+    let pages = stream::iter(entries.chunks(MAX_PAGE)).map(async |page| {
+        let stored = loader.compare(page).await?;
+        Ok::<_, Error>(stream::iter(page.iter().zip(stored).map(Ok)))
+    });
+    let compared = pages.buffered(PAGES_AT_ONCE).try_flatten();
+    let settle =
+        async |(entry, stored)| Ok::<_, Error>((entry, loader.settle(entry, stored).await?));
+    let mut fates = std::pin::pin!(compared.map_ok(settle).try_buffer_unordered(WINDOW_KIB));
+    let stopped = || {
+        let (done, all) = (bar.position(), entries.len());
+        format!("stopped after {done} of {all}; the same command goes on from there")
+    };
+    while let Some((entry, fate)) = fates.try_next().await.with_context(stopped)? {
+        match fate {
             Fate::Created => report.created += 1,
             Fate::Replaced => report.replaced += 1,
             Fate::Unchanged => report.unchanged += 1,
             Fate::Conflict => report.conflicts.push(entry.name.clone()),
         }
-        bytes -= weight(entry);
         bar.inc(1);
     }
+    report.conflicts.sort();
+    Ok(report)
 }
 
-async fn persist(client: &Client, entry: &Entry, policy: Policy) -> Result<Fate, Error> {
-    let (started, mut pause) = (Instant::now(), Duration::from_millis(20));
-    loop {
-        match settle(client, entry, policy).await {
-            Err(error) if may_pass(error.code) && started.elapsed() < PERSISTENCE => {
-                tokio::time::sleep(pause).await;
-                pause = (2 * pause).min(Duration::from_secs(1));
+impl Loader<'_> {
+    async fn compare(&self, entries: &[Entry]) -> Result<Vec<Stored>, Error> {
+        let names = Selection::names(entries.iter().map(|entry| &entry.name));
+        let read = self.persist(|| self.client.read(names.clone())).await?;
+        let found: HashMap<_, _> = read.secrets.iter().map(|it| (&it.name, it)).collect();
+        let stored = |entry: &Entry| match found.get(&entry.name) {
+            None => Stored::Nothing,
+            Some(it) if it.value == entry.value => Stored::Same,
+            Some(it) => Stored::Other {
+                version: it.version,
+            },
+        };
+        Ok(entries.iter().map(stored).collect())
+    }
+
+    async fn settle(&self, entry: &Entry, mut stored: Stored) -> Result<Fate, Error> {
+        let Entry { name, value } = entry;
+        let mut races = 0;
+        loop {
+            let (condition, fate) = match stored {
+                Stored::Nothing => (Condition::Absent, Fate::Created),
+                Stored::Same => return Ok(Fate::Unchanged),
+                Stored::Other { .. } if !self.policy.overwrite => return Ok(Fate::Conflict),
+                Stored::Other { version } => (Condition::Version(version), Fate::Replaced),
+            };
+            if self.policy.dry_run {
+                return Ok(fate);
             }
-            settled => return settled,
+            let _room = self
+                .window
+                .acquire_many((value.len() as u32 >> 10).max(1))
+                .await;
+            let put = || self.client.put_if(name, value.clone(), condition);
+            match self.persist(put).await {
+                // Someone else wrote meanwhile, or an attempt of unknown outcome did.
+                Err(error) if error.code == Code::VersionMismatch && races < MAX_RACES => {
+                    races += 1
+                }
+                written => return written.map(|_| fate),
+            }
+            stored = self.compare(std::slice::from_ref(entry)).await?[0];
         }
     }
-}
 
-/// The last two mean that someone else wrote meanwhile.
-fn may_pass(code: Code) -> bool {
-    use Code::*;
-    matches!(
-        code,
-        Overloaded | Unavailable | OutcomeUnknown | VersionMismatch | NotFound
-    )
-}
-
-async fn settle(
-    client: &Client,
-    Entry { name, value }: &Entry,
-    policy: Policy,
-) -> Result<Fate, Error> {
-    if !policy.dry_run {
-        match client.put_if(name, value.clone(), Condition::Absent).await {
-            Err(error) if error.code == Code::VersionMismatch => {}
-            created => return created.map(|_| Fate::Created),
+    /// A request that waits behind others, as under a low rate, does not fail while they succeed.
+    async fn persist<T, F>(&self, ask: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let mut pause = Duration::from_millis(20);
+        loop {
+            let error = match ask().await {
+                Ok(answer) => {
+                    self.hopeful_at.set(Instant::now());
+                    self.has_waited.set(false);
+                    return Ok(answer);
+                }
+                Err(error) => error,
+            };
+            let asked = error.retry_after();
+            if let Some(wait) = asked.filter(|wait| *wait > LONGEST_PAUSE) {
+                if !self.has_waited.replace(true) {
+                    self.hopeful_at.set(Instant::now() + wait);
+                }
+                pause = wait;
+            }
+            let may_pass =
+                asked.is_some() || matches!(error.code, Code::Unavailable | Code::OutcomeUnknown);
+            if !may_pass || self.hopeful_at.get().elapsed() > PERSISTENCE {
+                return Err(error);
+            }
+            tokio::time::sleep(pause).await;
+            pause = (2 * pause).min(LONGEST_PAUSE);
         }
     }
-    let current = match client.get(name).await {
-        Err(error) if error.code == Code::NotFound && policy.dry_run => return Ok(Fate::Created),
-        current => current?,
-    };
-    if current.value == value {
-        return Ok(Fate::Unchanged);
-    } else if !policy.overwrite {
-        return Ok(Fate::Conflict);
-    } else if !policy.dry_run {
-        let unchanged = Condition::Version(current.version);
-        client.put_if(name, value.clone(), unchanged).await?;
-    }
-    Ok(Fate::Replaced)
 }
 
 impl fmt::Display for Report {

@@ -1,13 +1,18 @@
 //! Reading the current secrets of a Vault KV mount, version 1 or 2. Each keeps its path in the mount.
 
-use std::{env, net::IpAddr, time::Duration};
+use std::{
+    cell::Cell,
+    env,
+    net::IpAddr,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::{Code, Error, files};
 use reqwest::{
-    Certificate, StatusCode, Url,
-    header::{HeaderMap, HeaderValue},
+    Certificate, Response, StatusCode, Url,
+    header::{HeaderMap, HeaderValue, RETRY_AFTER},
     redirect,
 };
 use serde::{Deserialize, de::DeserializeOwned};
@@ -17,11 +22,14 @@ use super::{Entry, invalid, progress_bar};
 
 /// Gentle on a Vault that is still in service.
 const REQUESTS_AT_ONCE: usize = 32;
-const ATTEMPTS: u32 = 6;
+const ATTEMPTS: u32 = 8;
+const LONGEST_WAIT: Duration = Duration::from_secs(300);
 
 struct Vault {
     http: reqwest::Client,
     address: Url,
+    /// How many requests have had their last answer.
+    answered: Cell<u64>,
 }
 
 #[derive(Deserialize)]
@@ -62,31 +70,56 @@ pub(super) async fn read(path: &str) -> Result<Vec<Entry>> {
     let under = |section: &str| format!("{}{}", mount.path, if versioned { section } else { "" });
     let start = path.strip_prefix(&mount.path).unwrap_or_default();
 
-    let mut names = vault.walk(&under("metadata/"), start).await?;
-    let listed = names.len();
-    // A path can be a secret as well as a folder.
-    names.extend((!start.is_empty()).then(|| start.into()));
-    let (bar, root) = (&progress_bar("Reading Vault", names.len()), &under("data/"));
-    let reads = stream::iter(names).map(|name| async move {
+    let root = &under("data/");
+    let read = async |name: String| {
         let path = format!("{root}{name}");
         let value: Option<Box<RawValue>> = match versioned {
             true => vault.get(&path, false).await?.map(|Data { data }| data),
             false => vault.get(&path, false).await?,
         };
-        bar.inc(1);
         let value = value.map(|value| value.get().to_owned().into());
         anyhow::Ok(value.map(|value| Entry { name, value }))
-    });
-    let entries: Vec<_> = reads.buffered(REQUESTS_AT_ONCE).try_collect().await?;
+    };
+    // A path can be a secret as well as a folder, and a policy may name only one of the two.
+    let itself = match start {
+        "" => Ok(None),
+        name => read(name.into()).await,
+    };
+    let names = match vault.list(&under("metadata/"), &as_folder(start)).await {
+        Err(error) if is_denial(&error) && matches!(itself, Ok(Some(_))) => {
+            eprintln!("The token may not list {path:?}, so only that secret is read.");
+            Vec::new()
+        }
+        listed => vault.walk(&under("metadata/"), listed?).await?,
+    };
+    let itself = match itself {
+        Err(error) if is_denial(&error) && !names.is_empty() => {
+            eprintln!("The token may not read {path:?} itself, so only what is under it is read.");
+            None
+        }
+        itself => itself?,
+    };
+    let bar = &progress_bar("Reading Vault", names.len());
+    let reads = stream::iter(names).map(read);
+    let reads = reads.buffered(REQUESTS_AT_ONCE).inspect(|_| bar.inc(1));
+    let entries: Vec<_> = reads.try_collect().await?;
     bar.finish_and_clear();
-    let deleted = entries[..listed]
-        .iter()
-        .filter(|entry| entry.is_none())
-        .count();
+    let deleted = entries.iter().filter(|entry| entry.is_none()).count();
     if deleted > 0 {
         eprintln!("Left out {deleted} whose newest version is deleted in Vault.");
     }
-    Ok(entries.into_iter().flatten().collect())
+    Ok(entries.into_iter().flatten().chain(itself).collect())
+}
+
+fn as_folder(path: &str) -> String {
+    match path {
+        "" => String::new(),
+        path => format!("{path}/"),
+    }
+}
+
+fn is_denial(error: &anyhow::Error) -> bool {
+    (error.downcast_ref::<Error>()).is_some_and(|it| it.code == Code::Forbidden)
 }
 
 impl Vault {
@@ -136,38 +169,73 @@ impl Vault {
             )?);
         }
         let http = http.build()?;
-        Ok(Self { http, address })
+        Ok(Self {
+            http,
+            address,
+            answered: Cell::new(0),
+        })
     }
 
-    async fn walk(&self, root: &str, start: &str) -> Result<Vec<String>> {
-        let start = if start.is_empty() {
-            String::new()
-        } else {
-            format!("{start}/")
-        };
-        let (mut folders, mut names) = (vec![start], Vec::new());
-        while !folders.is_empty() {
-            let lists = stream::iter(std::mem::take(&mut folders)).map(|folder| async move {
-                let keys: Option<Keys> = self.get(&format!("{root}{folder}"), true).await?;
-                anyhow::Ok((folder, keys.map(|keys| keys.keys).unwrap_or_default()))
-            });
-            let mut lists = lists.buffer_unordered(REQUESTS_AT_ONCE);
-            while let Some((folder, keys)) = lists.try_next().await? {
-                for key in keys {
-                    let name = format!("{folder}{key}");
-                    // The URL would drop such a segment, and so read another path or go round for ever.
-                    kedge_core::limits::check_name(name.strip_suffix('/').unwrap_or(&name))
-                        .with_context(|| format!("cannot import {name:?}"))?;
-                    if key.ends_with('/') {
-                        &mut folders
-                    } else {
-                        &mut names
-                    }
-                    .push(name);
-                }
-            }
+    /// The secrets among `found`, and those under its folders.
+    async fn walk(&self, root: &str, mut found: Vec<String>) -> Result<Vec<String>> {
+        let mut names = Vec::new();
+        while !found.is_empty() {
+            let folders: Vec<_> = found.extract_if(.., |name| name.ends_with('/')).collect();
+            names.append(&mut found);
+            let lists = stream::iter(&folders).map(|folder| self.list(root, folder));
+            found = lists
+                .buffer_unordered(REQUESTS_AT_ONCE)
+                .try_concat()
+                .await?;
         }
         Ok(names)
+    }
+
+    /// Full names. Those of folders end with a slash.
+    async fn list(&self, root: &str, folder: &str) -> Result<Vec<String>> {
+        let keys: Option<Keys> = self.get(&format!("{root}{folder}"), true).await?;
+        let full = |key| {
+            let name = format!("{folder}{key}");
+            // The URL would drop such a segment, and so read another path or go round for ever.
+            kedge_core::limits::check_name(name.strip_suffix('/').unwrap_or(&name))
+                .with_context(|| format!("cannot import {name:?}"))?;
+            Ok(name)
+        };
+        keys.into_iter().flat_map(|it| it.keys).map(full).collect()
+    }
+
+    /// A rate limit is waited out for as long as other requests get through it.
+    async fn send(&self, url: Url) -> Result<Response> {
+        let mut failures = 0;
+        loop {
+            let (answered, sent) = (self.answered.get(), self.http.get(url.clone()).send().await);
+            let status = sent.as_ref().ok().map(Response::status);
+            let is_limited = status == Some(StatusCode::TOO_MANY_REQUESTS);
+            let may_pass = match status {
+                // 412 is a standby that is behind.
+                Some(status) => is_limited || status.is_server_error() || status == 412,
+                None => answered > 0,
+            };
+            failures += 1;
+            self.answered
+                .set(self.answered.get() + u64::from(!may_pass));
+            if !may_pass || failures == ATTEMPTS {
+                return sent.context("cannot reach Vault; check VAULT_ADDR and VAULT_CACERT");
+            }
+            let asked = sent.ok().and_then(|it| retry_after(it.headers()));
+            if let Some(wait) = asked.filter(|wait| *wait > LONGEST_WAIT) {
+                let seconds = wait.as_secs();
+                bail!(
+                    "Vault asks for a wait of {seconds} s; raise its rate limit, or import later"
+                );
+            }
+            let pause = Duration::from_millis(100 << failures);
+            // Vault rounds its wait down.
+            tokio::time::sleep(asked.unwrap_or_default() + pause).await;
+            if is_limited && self.answered.get() > answered {
+                failures = 0;
+            }
+        }
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str, list: bool) -> Result<Option<T>> {
@@ -179,20 +247,7 @@ impl Vault {
             .push("v1"))
         .extend(path.split('/'));
         url.set_query(list.then_some("list=true"));
-        let mut attempt = 0;
-        let response = loop {
-            let response = self.http.get(url.clone()).send().await;
-            let response =
-                response.context("cannot reach Vault; check VAULT_ADDR and VAULT_CACERT")?;
-            let status = response.status();
-            attempt += 1;
-            if attempt == ATTEMPTS
-                || !(status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS)
-            {
-                break response;
-            }
-            tokio::time::sleep(Duration::from_millis(100 << attempt)).await;
-        };
+        let response = self.send(url).await?;
         match response.status() {
             StatusCode::OK => {
                 let parsed = serde_json::from_slice(&response.bytes().await?).ok();
@@ -211,6 +266,18 @@ impl Vault {
             status => bail!("Vault answered {status} for {path:?}; check `vault status`"),
         }
     }
+}
+
+/// It is seconds, or a date.
+fn retry_after(headers: &HeaderMap) -> Option<Duration> {
+    let text = headers.get(RETRY_AFTER)?.to_str().ok()?;
+    let until = || {
+        httpdate::parse_http_date(text)
+            .ok()?
+            .duration_since(SystemTime::now())
+            .ok()
+    };
+    text.parse().ok().map(Duration::from_secs).or_else(until)
 }
 
 fn is_loopback(url: &Url) -> bool {

@@ -8,7 +8,7 @@ use super::{
 };
 
 /// The fields by which a wrapper is known, and what it is.
-const REFUSED: [(&[&str], &str); 14] = [
+const REFUSED: &[(&[&str], &str)] = &[
     (
         &["sops"],
         "still encrypted, by sops; import the output of `sops decrypt`",
@@ -65,9 +65,45 @@ const REFUSED: [(&[&str], &str); 14] = [
         &["vault", "category", "fields"],
         "an item from 1Password; convert it to one object of names and values",
     ),
+    (
+        &["header", "kvs"],
+        r#"from etcd, in base64; convert it with `jq '.kvs | map({(.key | @base64d | ltrimstr("/")): (.value // "" | @base64d)}) | add'` if all values are text"#,
+    ),
+    (
+        &["action", "node"],
+        "from etcd's old interface; convert it to one object of names and values",
+    ),
+    (
+        &["Namespace", "Path", "Items"],
+        "a variable from Nomad; convert it with `jq .Items`",
+    ),
+    (
+        &["IsEncrypted", "Values"],
+        "Azure Functions' settings; convert them with `jq .Values`",
+    ),
+    (
+        &["_postman_variable_scope", "values"],
+        "an environment from Postman; convert it with `jq '.values | from_entries'`",
+    ),
+    (
+        &["version", "deployment"],
+        "Pulumi's state; convert `pulumi config --show-secrets --json` with `jq 'map_values(.value)'`",
+    ),
+    (
+        &["data", "metadata"],
+        "an answer from Vault; import with --vault",
+    ),
+    (
+        &["version", "secrets"],
+        "from `kedge read` or `list`; convert `read --json` with `jq '.secrets | map({(.name): (.value | @base64d)}) | add'` if all values are text",
+    ),
 ];
 /// Wrappers around each value.
-const REFUSED_EACH: [(&[&str], &str); 2] = [
+const REFUSED_EACH: &[(&[&str], &str)] = &[
+    (
+        &["secret", "value"],
+        "Pulumi's configuration; convert `pulumi config --show-secrets --json` with `jq 'map_values(.value)'`",
+    ),
     (
         &["sensitive", "type", "value"],
         "Terraform's output; convert it with `jq 'map_values(.value)'`",
@@ -90,13 +126,20 @@ pub(super) fn parse(text: &str) -> Result<Vec<Entry>, String> {
     if let Some(text) = string("SecretString") {
         return aws(string("Name").as_deref(), &text);
     }
-    let is_known = |names: &[&str]| match names {
-        // One ordinary word must hold an object or a list, to be more than a secret's name.
-        [name] | [_, name @ "payload"] => {
-            has(&fields, names) && field(&fields, name).is_some_and(|it| it.starts_with(['{', '[']))
-        }
-        _ => has(&fields, names),
+    // Where the words are few and ordinary, the last must hold an object or a list to be more than a secret's name.
+    let is_known = |names: &[&str]| {
+        let nests = |name| field(&fields, name).is_some_and(|it| it.starts_with(['{', '[']));
+        has(&fields, names)
+            && match names {
+                ["apiVersion" | "ARN" | "encrypted", _] | ["terraform_version"] => true,
+                [name] | [_, name] => nests(name),
+                _ => true,
+            }
     };
+    let header = field(&fields, "header").and_then(|it| json::fields(it).ok());
+    if header.is_some_and(|it| has(&it, &["cluster_id"])) && !has(&fields, &["kvs"]) {
+        return Err(refusal("an answer from etcd that holds no keys"));
+    }
     let wraps_each = |names: &[&str]| {
         let wraps =
             |(_, value): &Field| json::fields(value.get()).is_ok_and(|inner| has(&inner, names));
@@ -200,6 +243,11 @@ mod tests {
                 r#"{"request_id": "", "lease_id": "", "data": {}, "warnings": null}"#,
                 "Vault",
             ),
+            (r#"{"header": {}, "kvs": [{"key": "YQ=="}]}"#, "etcd"),
+            (r#"{"header": {"cluster_id": 1}, "count": 4}"#, "etcd"),
+            (r#"{"data": {"a": "b"}, "metadata": {}}"#, "Vault"),
+            (r#"{"secrets": [], "version": 9}"#, "kedge read"),
+            (r#"{"terraform_version": "1.9.0"}"#, "Terraform"),
             (
                 r#"{"a": {"sensitive": true, "type": "string", "value": "v"}}"#,
                 "Terraform",

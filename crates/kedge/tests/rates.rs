@@ -1,0 +1,109 @@
+//! Long jobs under a rate: the app's own, and that of a Vault from which it imports.
+
+mod common;
+
+use std::{
+    fs,
+    io::{BufRead as _, BufReader, Write as _},
+    net::TcpListener,
+    thread,
+    time::{Duration, Instant},
+};
+
+use common::{Cluster, Ran, Run, wait_until};
+use serde_json::{Value, json};
+
+fn import(cluster: &Cluster, count: usize) -> Value {
+    let lines: String = (0..count).map(|it| format!("N{it}=v{it}\n")).collect();
+    fs::write(cluster.path("many.env"), lines).unwrap();
+    let mut command = cluster.kedge("demo");
+    command
+        .args(["import", "--json"])
+        .arg(cluster.path("many.env"));
+    command.run().json()
+}
+
+#[test]
+fn an_import_writes_only_what_is_left_and_a_long_read_waits_between_pages() {
+    let cluster = Cluster::start();
+    assert_eq!(import(&cluster, 3400)["created"], 3400);
+    let rates = [
+        "app",
+        "rates",
+        "demo",
+        "--reads",
+        "600",
+        "--writes",
+        "1",
+        "--derives",
+        "1",
+    ];
+    cluster.admin(&rates).ok();
+    for node in 0..3 {
+        wait_until("the rates", || {
+            cluster.curl("demo", node).derive("a").status == 429
+        });
+    }
+    let read = cluster.kedge("demo").args(["read", "--prefix", "N"]).run();
+    assert_eq!(read.ok().lines().count(), 3400);
+    let report = import(&cluster, 3405);
+    assert_eq!([&report["created"], &report["unchanged"]], [5, 3400]);
+}
+
+/// Imports `path` from a KV mount of version 1. `answer` gives the rest of a status line, and data.
+fn from_vault(
+    cluster: &Cluster,
+    path: &str,
+    mut answer: impl FnMut(&str) -> (&'static str, Value) + Send + 'static,
+) -> Ran {
+    let vault = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = format!("http://{}", vault.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut caller in vault.incoming().flatten() {
+            let lines = BufReader::new(&caller).lines().map_while(Result::ok);
+            let head: String = lines.take_while(|line| !line.is_empty()).collect();
+            let (status, data) = match head.split(' ').nth(1).unwrap_or_default() {
+                target if target.starts_with("/v1/sys/") => {
+                    ("200 OK", json!({"path": "old/", "type": "kv"}))
+                }
+                target => answer(target.trim_start_matches("/v1/old/")),
+            };
+            let body = json!({"data": data});
+            let _ = write!(
+                caller,
+                "HTTP/1.1 {status}\r\nConnection: close\r\n\r\n{body}"
+            );
+        }
+    });
+    let mut command = cluster.kedge("demo");
+    command.env("VAULT_ADDR", address).env("VAULT_TOKEN", "t");
+    command.args(["import", "--vault", path]).run()
+}
+
+#[test]
+fn an_import_keeps_to_vaults_rate_and_to_what_its_token_may_read() {
+    let cluster = Cluster::start();
+    let mut refused_at = None;
+    let team = from_vault(&cluster, "old/team", move |target| match target {
+        "team/?list=true" => ("200 OK", json!({"keys": ["db"]})),
+        "team/db" => match refused_at.replace(Instant::now()).map(|it| it.elapsed()) {
+            None => ("429 Slow\r\nRetry-After: 2", json!(null)),
+            Some(waited) if waited < Duration::from_secs(2) => ("400 Early", json!(null)),
+            Some(_) => ("200 OK", json!({"a": 1})),
+        },
+        _ => ("403 Denied", json!(null)),
+    });
+    team.fails(0, "only what is under it");
+    let one = from_vault(&cluster, "old/one", |target| match target {
+        "one" => ("200 OK", json!({"b": 2})),
+        _ => ("403 Denied", json!(null)),
+    });
+    one.fails(0, "only that secret");
+    from_vault(&cluster, "old/none", |_| ("403 Denied", json!(null))).fails(7, "Vault denies");
+    let for_a_day = |_: &str| ("429 Slow\r\nRetry-After: 86400", json!(null));
+    from_vault(&cluster, "old", for_a_day).fails(1, "86400 s");
+    assert_eq!(
+        cluster.kedge("demo").arg("list").run().ok(),
+        "one\nteam/db\n"
+    );
+}
