@@ -29,6 +29,8 @@ const EAGER_FOR: Duration = Duration::from_millis(1500);
 const PAUSE: Duration = Duration::from_secs(1);
 /// Covers the longest round trip at the eager pace.
 const OPEN_ROUNDS: usize = 8;
+/// Of one replica's name.
+const MAX_ADDRESSES: usize = 4;
 
 pub(super) enum News {
     Directions(Vec<String>),
@@ -146,18 +148,37 @@ async fn count(
 }
 
 /// Each replica has a task, so that a name that is slow to resolve holds up no other.
+///
+/// It is asked at each of its addresses: a datagram to one on which it does not listen just vanishes.
 async fn talk(
     replica: String,
     source: Option<IpAddr>,
-    mut queries: watch::Receiver<Vec<u8>>,
+    queries: watch::Receiver<Vec<u8>>,
     heard: mpsc::Sender<Answer>,
 ) {
-    let (socket, target) = loop {
-        match open(&replica, source).await {
-            Some(opened) => break opened,
-            None => tokio::time::sleep(jittered(PAUSE)).await,
+    loop {
+        let mut talks = JoinSet::new();
+        let targets = lookup_host(&replica).await.into_iter().flatten();
+        for target in targets.take(MAX_ADDRESSES) {
+            talks.spawn(talk_at(target, source, queries.clone(), heard.clone()));
         }
+        talks.join_all().await;
+        tokio::time::sleep(jittered(PAUSE)).await;
+    }
+}
+
+async fn talk_at(
+    target: SocketAddr,
+    source: Option<IpAddr>,
+    mut queries: watch::Receiver<Vec<u8>>,
+    heard: mpsc::Sender<Answer>,
+) -> Option<()> {
+    let any = match target {
+        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
     };
+    let local = Some(source.unwrap_or(any)).filter(|it| it.is_ipv4() == target.is_ipv4())?;
+    let socket = UdpSocket::bind((local, 0)).await.ok()?;
     let mut datagram = vec![0; DATAGRAM_BYTES];
     loop {
         tokio::select! {
@@ -165,29 +186,37 @@ async fn talk(
                 let query = queries.borrow_and_update().clone();
                 let _ = socket.send_to(&query, target).await;
             }
-            // Not connected, since a replica with several addresses may answer from another.
+            // Not connected, since a replica of release 0.2.0 may answer from another of its addresses.
             Ok((length, _)) = socket.recv_from(&mut datagram) => {
                 if let Ok(answer) = wire::decode(&datagram[..length]) {
                     let _ = heard.try_send(answer);
                 }
             }
-            else => return,
+            else => return None,
         }
     }
 }
 
-async fn open(replica: &str, source: Option<IpAddr>) -> Option<(UdpSocket, SocketAddr)> {
-    for target in lookup_host(replica).await.ok()? {
-        let any = match target {
-            SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-            SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-        };
-        let local = source.unwrap_or(any);
-        if local.is_ipv4() == target.is_ipv4()
-            && let Ok(socket) = UdpSocket::bind((local, 0)).await
-        {
-            return Some((socket, target));
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_replica_is_asked_at_every_address_of_its_name() {
+        for address in lookup_host("localhost:0").await.unwrap() {
+            let Ok(replica) = UdpSocket::bind(address).await else {
+                continue;
+            };
+            let name = format!("localhost:{}", replica.local_addr().unwrap().port());
+            let (query, queries) = watch::channel(Vec::new());
+            query.send_replace(vec![7]);
+            let mut datagram = [0];
+            tokio::select! {
+                () = talk(name, None, queries, mpsc::channel(1).0) => {}
+                _ = replica.recv(&mut datagram) => {}
+                () = tokio::time::sleep(Duration::from_secs(60)) => {}
+            }
+            assert_eq!(datagram, [7], "{address}");
         }
     }
-    None
 }

@@ -1,7 +1,11 @@
 //! The beacon's socket, on a background thread. A flood of queries costs the replica's own thread
 //! one message a millisecond.
 
-use std::{io::ErrorKind, net::SocketAddr, time::Duration};
+use std::{
+    io::{ErrorKind, IoSliceMut},
+    net::SocketAddr,
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use kedge_core::{
@@ -9,7 +13,9 @@ use kedge_core::{
     ids::ClusterId,
 };
 use kedge_registry::MAX_BEACON_BATCH;
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use tokio::{
+    io::Interest,
     net::UdpSocket,
     sync::{mpsc, oneshot},
 };
@@ -32,28 +38,45 @@ pub(super) async fn serve(
 ) -> Option<()> {
     socket.set_nonblocking(true).ok()?;
     let socket = UdpSocket::from_std(socket).ok()?;
-    let mut datagram = [0; DATAGRAM_BYTES];
+    let state = UdpSocketState::new((&socket).into()).ok()?;
+    // The kernel may join one sender's datagrams.
+    let mut joined = vec![0; DATAGRAM_BYTES * state.gro_segments()];
     loop {
         socket.readable().await.ok()?;
         let (mut senders, mut queries) = (Vec::new(), Vec::new());
         for _ in 0..MAX_BEACON_BATCH {
-            let Ok((length, sender)) = socket.try_recv_from(&mut datagram) else {
-                break;
-            };
-            if let Some(query) =
-                Query::decode(&datagram[..length]).filter(|it| it.cluster == cluster)
+            let mut about = [RecvMeta::default()];
+            let buffers = &mut [IoSliceMut::new(&mut joined)];
+            let receive = || state.recv((&socket).into(), buffers, &mut about);
+            if queries.len() == MAX_BEACON_BATCH
+                || socket.try_io(Interest::READABLE, receive).is_err()
             {
-                senders.push(sender);
-                queries.push(query);
+                break;
             }
+            let [about] = about;
+            let datagrams = joined[..about.len].chunks(about.stride.max(1));
+            let ours = datagrams
+                .filter_map(Query::decode)
+                .filter(|it| it.cluster == cluster);
+            queries.extend(ours.take(MAX_BEACON_BATCH - queries.len()));
+            senders.resize(queries.len(), about);
         }
         if !queries.is_empty() {
             let (reply, bearing) = oneshot::channel();
             inputs.send(Input::Bearing(reply)).await.ok()?;
             let answers = bearing.await.ok()?.answer(&queries, &mut rand::rng());
             for (answer, sender) in answers.iter().zip(senders) {
-                // The client asks again.
-                let _ = socket.send_to(answer, sender).await;
+                let answer = Transmit {
+                    destination: sender.addr,
+                    // A stateful firewall lets in only what comes from the address that was asked.
+                    src_ip: sender.dst_ip,
+                    contents: answer,
+                    ecn: None,
+                    segment_size: None,
+                };
+                // If it fails, the client asks again.
+                let send = || state.try_send((&socket).into(), &answer);
+                let _ = socket.async_io(Interest::WRITABLE, send).await;
             }
         }
         tokio::time::sleep(SPACING).await;
