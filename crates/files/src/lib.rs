@@ -21,7 +21,7 @@ pub enum FileError {
     #[error("{0:?} is not UTF-8 text; save it as UTF-8")]
     NotText(PathBuf),
     #[error(
-        "{0:?} holds a secret, but other users may read or change it; run `chmod 600` on it, or mount it with mode 0440"
+        "{0:?} holds a secret, but other users may read or change it; run `chmod 600` on it, or `chmod 640` to share it with its group"
     )]
     NotPrivate(PathBuf),
 }
@@ -53,11 +53,11 @@ pub fn read_private(path: &Path) -> Result<Zeroizing<String>, FileError> {
 pub fn check_private(path: &Path) -> Result<(), FileError> {
     let unreadable = |error| FileError::Unreadable(path.into(), error);
     let mode = path.metadata().map_err(unreadable)?.permissions().mode() & 0o777;
-    // Kubernetes adds the group's bit to a mounted key, and the pod can't take it away.
-    if mode & 0o077 == 0 || mode == 0o440 {
+    // Its group may read it: that is how a service's account, or a pod, is given a key.
+    if mode & 0o027 == 0 {
         return Ok(());
     }
-    // Its default mode is 0644, in a folder named `..TIME` that only the pod can reach.
+    // Kubernetes mounts keys with mode 0644, in a folder named `..TIME` that only the pod can reach.
     let real = path.canonicalize().map_err(unreadable)?;
     let is_volume = real
         .iter()
@@ -115,14 +115,14 @@ mod tests {
             fs::set_permissions(path(name), fs::Permissions::from_mode(0o600)).unwrap();
             is_taken
         };
-        let modes = [0o600, 0o440, 0o640, 0o644, 0o666];
+        let modes = [0o600, 0o440, 0o640, 0o660, 0o644, 0o666];
         assert_eq!(
             modes.map(|mode| takes("plain", mode)),
-            [true, true, false, false, false]
+            [true, true, true, false, false, false]
         );
         assert_eq!(
             modes.map(|mode| takes("mounted", mode)),
-            [true, true, true, true, false]
+            [true, true, true, false, true, false]
         );
     }
 

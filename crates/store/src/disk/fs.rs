@@ -80,11 +80,9 @@ impl Disk for FsDisk {
         let aside = self.folder.join(ASIDE).join(label);
         make_folder(&aside)?;
         for name in names {
-            if let Err(error) = fs::hard_link(self.folder.join(name), aside.join(name))
-                && ![io::ErrorKind::NotFound, io::ErrorKind::AlreadyExists].contains(&error.kind())
-            {
-                return Err(error);
-            }
+            keep_as(&self.folder.join(name), &aside.join(name), |a, b| {
+                fs::hard_link(a, b)
+            })?;
         }
         fs::File::open(aside)?.sync_all()
     }
@@ -99,6 +97,17 @@ impl Disk for FsDisk {
     fn remove_aside(&self, label: &str) -> io::Result<()> {
         fs::remove_dir_all(self.folder.join(ASIDE).join(label))
     }
+}
+
+/// Copies the file where it can't be linked, as on SMB shares, FAT and many FUSE mounts.
+fn keep_as(file: &Path, kept: &Path, link: fn(&Path, &Path) -> io::Result<()>) -> io::Result<()> {
+    if link(file, kept).is_ok() || kept.try_exists()? || !file.try_exists()? {
+        return Ok(());
+    }
+    let part = kept.with_file_name("part");
+    fs::copy(file, &part)?;
+    fs::File::open(&part)?.sync_all()?;
+    fs::rename(part, kept)
 }
 
 fn names_in(folder: &Path) -> io::Result<Vec<String>> {
@@ -157,4 +166,27 @@ pub fn make_folder(folder: &Path) -> io::Result<()> {
         .mode(0o700)
         .create(&folder)?;
     fs::File::open(parent)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_cannot_be_linked_is_copied_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let [file, kept] = ["file", "kept"].map(|name| folder.path().join(name));
+        let keep = || {
+            keep_as(&file, &kept, |_, _| {
+                Err(io::ErrorKind::PermissionDenied.into())
+            })
+        };
+        keep().unwrap();
+        for content in ["first", "second"] {
+            fs::write(&file, content).unwrap();
+            keep().unwrap();
+            assert_eq!(fs::read(&kept).unwrap(), b"first");
+        }
+        assert_eq!(names_in(folder.path()).unwrap(), ["file", "kept"]);
+    }
 }
