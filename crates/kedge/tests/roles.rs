@@ -147,3 +147,14 @@ fn library(cluster: &Cluster) -> Client {
             .unwrap(),
     )
 }
+
+#[test]
+fn a_prefix_that_no_name_has_is_refused() {
+    let cluster = Cluster::start();
+    for prefix in ["/db/", "db//", "./db", "db/../x"] {
+        for order in ["role demo api --read", "share demo --with other"] {
+            admin(&cluster, &format!("app {order} {prefix}")).fails(2, "no name starts with");
+        }
+    }
+    admin(&cluster, "app role demo api --read db/. --derive /db//").ok();
+}

@@ -31,16 +31,16 @@ pub struct SetRole {
     #[arg(requires = "grants")]
     role: Option<RoleName>,
     /// Read the secrets whose names start so. Repeat any of these for several; '' is every name
-    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_prefix)]
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_name_prefix)]
     read: Vec<String>,
     /// Write and read them
-    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_prefix)]
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_name_prefix)]
     write: Vec<String>,
     /// List and read them
-    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_prefix)]
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_name_prefix)]
     list: Vec<String>,
     /// Watch and read them
-    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_prefix)]
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_name_prefix)]
     watch: Vec<String>,
     /// Derive the keys whose paths start so
     #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_prefix)]
@@ -56,7 +56,7 @@ pub struct Share {
     #[arg(value_name = "NAME")]
     app: AppName,
     /// All that the other app may read, list and watch, as @NAME/PREFIX...
-    #[arg(required_unless_present = "stop", value_name = "PREFIX", value_parser = parse_prefix)]
+    #[arg(required_unless_present = "stop", value_name = "PREFIX", value_parser = parse_name_prefix)]
     prefixes: Vec<String>,
     #[arg(long, value_name = "APP")]
     with: AppName,
@@ -180,6 +180,16 @@ impl Can {
             owner => format!("app {owner} shares it, and {own}"),
         }
     }
+}
+
+/// A key's path has no such rules.
+fn parse_name_prefix(text: &str) -> Result<String> {
+    let prefix = parse_prefix(text)?;
+    let folders = prefix.rsplit_once('/').map_or("_", |(folders, _)| folders);
+    (kedge_core::limits::check_name(folders))
+        .and(kedge_core::limits::check_name_part(&prefix))
+        .map_err(|why| anyhow::anyhow!("no name starts with {text:?}: {why}"))?;
+    Ok(prefix)
 }
 
 /// What looks like a pattern would match nothing, or not what was meant.
