@@ -5,6 +5,7 @@ use std::{
     io,
     pin::Pin,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use bytes::{Buf as _, Bytes, BytesMut};
@@ -23,6 +24,8 @@ use crate::{
 /// What a connection keeps of its input buffer between requests.
 const IDLE_BUFFER_BYTES: usize = 2 << 10;
 const ANSWER_BUFFER_BYTES: usize = 512;
+/// Longer than the gap between a watch's heartbeats.
+const PROBE_PAUSE: Duration = Duration::from_millis(1500);
 const CLOSE: &str = "connection: close\r\n";
 
 /// As a [`hyper::body::Body`], it is the body of the request in progress.
@@ -136,6 +139,9 @@ impl<S: AsyncBufRead + AsyncWrite + Unpin> Connection<S> {
                     head.status,
                     StatusCode::NOT_MODIFIED | StatusCode::NO_CONTENT
                 );
+            if !has_length {
+                body.clear();
+            }
             let mut out = Vec::with_capacity(ANSWER_BUFFER_BYTES);
             http1::push_head(
                 &mut out,
@@ -178,7 +184,12 @@ impl<S: AsyncBufRead + AsyncWrite + Unpin> Connection<S> {
         loop {
             self.stream.write_all(&std::mem::take(&mut out)).await?;
             self.stream.flush().await?;
-            match chunks.recv().await {
+            let chunk = tokio::select! {
+                biased;
+                chunk = chunks.recv() => chunk,
+                probe = self.probe() => Some(probe?),
+            };
+            match chunk {
                 Some(chunk) if is_chunked => http1::push_chunk(&mut out, &chunk),
                 Some(chunk) => out = chunk.into(),
                 None => break,
@@ -188,6 +199,16 @@ impl<S: AsyncBufRead + AsyncWrite + Unpin> Connection<S> {
             self.stream.write_all(http1::LAST_CHUNK).await?;
         }
         self.stream.flush().await
+    }
+
+    /// A caller that has hung up looks like one that has only finished sending, and only a write
+    /// tells them apart. So a silent stream sends such a caller comments.
+    async fn probe(&mut self) -> io::Result<Bytes> {
+        if self.input.is_empty() {
+            poll_fn(|cx| self.poll_more(cx)).await?;
+        }
+        tokio::time::sleep(PROBE_PAUSE).await;
+        Ok(Bytes::from_static(b":\n\n"))
     }
 
     /// Adds one buffer of the stream at most to the input. False at its end.
@@ -238,5 +259,43 @@ impl<S: AsyncBufRead + AsyncWrite + Unpin> hyper::body::Body for Connection<S> {
             Framing::Length(left) => SizeHint::with_exact(left),
             _ => SizeHint::default(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{
+        io::{AsyncReadExt as _, BufReader, duplex},
+        sync::mpsc,
+    };
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_watch_outlasts_its_callers_last_byte_and_ends_when_the_caller_goes() {
+        let (mut caller, ours) = duplex(4096);
+        let (events, stream) = mpsc::channel(1);
+        let serving = tokio::spawn(async move {
+            let mut connection = Connection::new(BufReader::new(ours));
+            let never = std::pin::pin!(std::future::pending::<()>());
+            let head = connection.next_head(Headers::OfAll, never).await?.unwrap();
+            (connection.answer(&head, render::event_stream(stream), false)).await
+        });
+        caller.write_all(b"GET / HTTP/1.0\r\n\r\n").await.unwrap();
+        caller.shutdown().await.unwrap();
+        tokio::time::sleep(3 * PROBE_PAUSE).await;
+        events.send("data: 1\n\n".into()).await.unwrap();
+        let mut heard = Vec::new();
+        while !heard.ends_with(b"data: 1\n\n") {
+            assert!(caller.read_buf(&mut heard).await.unwrap() > 0);
+        }
+        assert!(
+            String::from_utf8(heard)
+                .unwrap()
+                .contains("x-accel-buffering: no")
+        );
+        drop(caller);
+        let ended = tokio::time::timeout(2 * PROBE_PAUSE, serving).await;
+        assert!(ended.unwrap().unwrap().is_err() && events.is_closed());
     }
 }

@@ -73,7 +73,7 @@ impl Head {
     fn of(request: &httparse::Request<'_, '_>, wanted: Headers) -> Option<Self> {
         let is_1_0 = request.version? == 0;
         let (mut length, mut is_chunked, mut expects_continue) = (None, None, false);
-        let (mut closes, mut keeps) = (false, false);
+        let (mut closes, mut keeps, mut hosts) = (false, false, 0);
         for httparse::Header { name, value } in &*request.headers {
             let tokens = || value.split(|byte| *byte == b',').map(<[u8]>::trim_ascii);
             let has = |token: &[u8]| tokens().any(|it| it.eq_ignore_ascii_case(token));
@@ -83,13 +83,20 @@ impl Head {
                     (*length.get_or_insert(given) == given).then_some(())?;
                 }
             } else if name.eq_ignore_ascii_case("transfer-encoding") {
-                is_chunked = Some(tokens().next_back()?.eq_ignore_ascii_case(b"chunked"));
+                for coding in tokens() {
+                    // Nothing may follow `chunked`, not even itself.
+                    (is_chunked != Some(true)).then_some(())?;
+                    is_chunked = Some(coding.eq_ignore_ascii_case(b"chunked"));
+                }
+            } else if name.eq_ignore_ascii_case("host") {
+                hosts += 1;
             } else if name.eq_ignore_ascii_case("connection") {
                 (closes, keeps) = (closes || has(b"close"), keeps || has(b"keep-alive"));
             } else if name.eq_ignore_ascii_case("expect") {
                 expects_continue = has(b"100-continue") && !is_1_0;
             }
         }
+        (hosts == 1 || (hosts == 0 && is_1_0)).then_some(())?;
         let body = match (is_chunked, length) {
             (None, length) => Framing::Length(length.unwrap_or(0)),
             (Some(true), None) if !is_1_0 => Framing::ChunkSize,
@@ -263,8 +270,9 @@ mod tests {
 
     #[test]
     fn a_body_whose_length_is_in_doubt_is_refused() {
-        let body =
-            |headers| head(&format!("PUT /a HTTP/1.1\r\n{headers}\r\n\r\n")).map(|it| it.body);
+        let body = |headers| {
+            head(&format!("PUT /a HTTP/1.1\r\nHost: k\r\n{headers}\r\n\r\n")).map(|it| it.body)
+        };
         assert_eq!(body("Content-Length: 5, 5"), Ok(Framing::Length(5)));
         assert_eq!(body("Transfer-Encoding: Chunked"), Ok(Framing::ChunkSize));
         for headers in [
@@ -275,6 +283,8 @@ mod tests {
             "Content-Length: 5\r\nContent-Length: 6",
             "Content-Length: 5\r\nTransfer-Encoding: chunked",
             "Transfer-Encoding: chunked, gzip",
+            "Transfer-Encoding: chunked, chunked",
+            "Transfer-Encoding: chunked\r\nTransfer-Encoding: chunked",
             "Transfer-Encoding: chunked\r\nTransfer-Encoding: identity",
             "A: b\r\n Content-Length: 5",
         ] {
@@ -290,12 +300,19 @@ mod tests {
     #[test]
     fn a_connection_is_kept_as_its_version_and_headers_say() {
         let keeps = |rest| {
-            head(&format!("GET / HTTP/{rest}\r\n\r\n"))
+            head(&format!("GET / HTTP/{rest}\r\nHost: k\r\n\r\n"))
                 .unwrap()
                 .keeps_alive
         };
         assert!(keeps("1.1") && keeps("1.0\r\nConnection: Keep-Alive"));
         assert!(!keeps("1.0") && !keeps("1.1\r\nConnection: TE, close"));
+    }
+
+    #[test]
+    fn a_request_names_one_host_unless_it_is_older_than_that_rule() {
+        let is_taken = |rest| head(&format!("GET / HTTP/{rest}\r\n\r\n")).is_ok();
+        assert!(is_taken("1.0") && is_taken("1.1\r\nhost:"));
+        assert!(!is_taken("1.1") && !is_taken("1.1\r\nHost: a\r\nHost: a"));
     }
 
     #[test]

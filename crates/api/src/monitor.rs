@@ -82,8 +82,9 @@ impl Monitor {
 
     fn answer(&self, request: &Request<Incoming>) -> Response {
         match (self.routes.get(request.uri().path()), request.method()) {
-            (Some(handler), &Method::GET | &Method::HEAD) => handler(),
-            (Some(_), _) => render::rejection(&Rejection::Method("GET, HEAD")),
+            // HAProxy's checks ask with OPTIONS, unless they are told otherwise.
+            (Some(handler), &Method::GET | &Method::HEAD | &Method::OPTIONS) => handler(),
+            (Some(_), _) => render::rejection(&Rejection::Method("GET, HEAD, OPTIONS")),
             (None, _) => {
                 let paths: Vec<_> = self.routes.keys().copied().collect();
                 let hint = format!("no such page; try {}\n", paths.join(", "));

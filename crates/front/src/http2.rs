@@ -4,7 +4,10 @@
 use std::{
     future::poll_fn,
     pin::{Pin, pin},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -16,7 +19,7 @@ use http_body_util::BodyExt as _;
 use hyper::{
     StatusCode,
     body::{Body as _, Frame, SizeHint},
-    header::{CONTENT_LENGTH, DATE, HeaderValue},
+    header::{CONTENT_LENGTH, DATE, EXPECT, HeaderValue},
     http::request::Parts,
 };
 use kedge_api::{Body, DeriveJson, MAX_DERIVE_BODY_BYTES, Response, http1, listen, render};
@@ -41,6 +44,8 @@ struct Received {
     declared: Option<u64>,
     /// Read, and not yet given out.
     first: Option<Result<Bytes, h2::Error>>,
+    /// If the client waits for `100 Continue`. It is set, once, when the body is waited for.
+    go_ahead: Option<Arc<AtomicBool>>,
 }
 
 /// The derives that came whole in one read.
@@ -152,11 +157,25 @@ async fn respond(
     mut body: Received,
     mut sender: SendResponse<Unsent>,
 ) {
-    let response = tokio::select! {
-        biased;
-        _ = poll_fn(|cx| sender.poll_reset(cx)) => return,
-        response = exchange.respond(&mut body) => response,
+    let go_ahead = body.go_ahead.clone();
+    let response = {
+        let mut responding = pin!(exchange.respond(&mut body));
+        poll_fn(|cx| {
+            if sender.poll_reset(cx).is_ready() {
+                return Poll::Ready(None);
+            }
+            let response = responding.poll_unpin(cx);
+            let is_wanted = |it: &Arc<AtomicBool>| it.swap(false, Relaxed);
+            if response.is_pending() && go_ahead.as_ref().is_some_and(is_wanted) {
+                let mut head = hyper::Response::new(());
+                *head.status_mut() = StatusCode::CONTINUE;
+                let _ = sender.send_informational(head);
+            }
+            response.map(Some)
+        })
+        .await
     };
+    let Some(response) = response else { return };
     if let Ok(Some((stream, chunks))) = send(client, &mut sender, response) {
         Box::pin(send_chunks(stream, chunks)).await;
     } else if !body.is_end_stream() {
@@ -226,7 +245,10 @@ async fn send_chunks(
 impl Received {
     fn new(head: &Parts, stream: RecvStream) -> Self {
         let declared = head.headers.get(CONTENT_LENGTH);
+        let expects = head.headers.get(EXPECT).map(HeaderValue::as_bytes);
+        let expects = expects.filter(|it| it.eq_ignore_ascii_case(b"100-continue"));
         Self {
+            go_ahead: expects.map(|_| Arc::default()),
             stream,
             declared: declared.and_then(|it| it.to_str().ok()?.parse().ok()),
             first: None,
@@ -266,6 +288,9 @@ impl hyper::body::Body for Received {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
+        if let Some(go_ahead) = self.go_ahead.take() {
+            go_ahead.store(true, Relaxed);
+        }
         let data = match self.first.take() {
             None => ready!(self.poll_data(cx)),
             first => first,

@@ -132,11 +132,12 @@ impl Tls {
     }
 
     /// rustls takes the strongest group that both have. Given P-384, it would send most clients back
-    /// for a second hello, and then spend more on that than on the rest of the handshake.
+    /// for a second hello, and then spend more on that than on the rest of the handshake. A
+    /// client sends a key share for the group that it lists first, so that is the one to offer.
     fn provider_for(&self, hello: &ClientHello<'_>) -> &Arc<CryptoProvider> {
-        let offered = hello.named_groups().unwrap_or_default();
-        let is_offered = |it: &&Arc<CryptoProvider>| offered.contains(&it.kx_groups[0].name());
-        (self.providers.iter().find(is_offered)).unwrap_or(&self.providers[0])
+        let provider = |group| (self.providers.iter()).find(|it| it.kx_groups[0].name() == group);
+        let mut offered = hello.named_groups().unwrap_or_default().iter().copied();
+        offered.find_map(provider).unwrap_or(&self.providers[0])
     }
 }
 

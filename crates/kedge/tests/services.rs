@@ -421,7 +421,8 @@ fn connections_without_the_token_cannot_keep_a_service_from_the_agent() {
 
     let connect = || BufReader::new(TcpStream::connect(&address).unwrap());
     let status = |stream: &mut BufReader<TcpStream>, token: &str| {
-        let request = format!("HEAD /v1/status HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+        let request =
+            format!("HEAD /v1/status HTTP/1.1\r\nHost: k\r\nAuthorization: Bearer {token}\r\n\r\n");
         stream.get_mut().write_all(request.as_bytes()).unwrap();
         let head = stream.lines().map(Result::unwrap);
         Vec::from_iter(head.take_while(|line| !line.is_empty())).remove(0)

@@ -18,8 +18,8 @@ pub fn http_framing(input: &[u8]) {
 
 pub fn framing_seeds() -> Vec<Vec<u8>> {
     texts(&[
-        "POST /v1/derive HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}GET / HTTP/1.0\r\n\r\n",
-        "PUT /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2;a\r\nhi\r\n0\r\nA: b\r\n\r\n",
+        "POST /v1/derive HTTP/1.1\r\nHost: k\r\nContent-Length: 2\r\n\r\n{}GET / HTTP/1.0\r\n\r\n",
+        "PUT /a HTTP/1.1\r\nHost: k\r\nTransfer-Encoding: chunked\r\n\r\n2;a\r\nhi\r\n0\r\nA: b\r\n\r\n",
     ])
 }
 

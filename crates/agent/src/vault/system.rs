@@ -1,21 +1,25 @@
 //! What Vault's clients ask before they use the mount.
 
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use hyper::{StatusCode, http::request::Parts};
 use kedge_api::render;
 use serde_json::json;
+use tokio::time::timeout;
 
-use super::answer::{self, Answer, unsupported};
+use super::answer::{self, Answer, Failure, invalid, unsupported};
 use crate::backend::Backend;
 
 /// Clients choose their requests by it. From this release on, Vault's KV v2 has patches and subkeys.
 const VERSION: &str = "1.10.0+kedge";
 
+/// Longer than a new agent's first lease takes, and within the second for which probes wait.
+const HEALTH_PATIENCE: Duration = Duration::from_millis(600);
+
 /// As in Vault, these need no token.
 pub(crate) fn is_public(head: &Parts) -> bool {
     matches!(
-        head.uri.path(),
+        head.uri.path().trim_end_matches('/'),
         "/v1/sys/health" | "/v1/sys/seal-status" | "/v1/sys/init" | "/v1/sys/leader"
     )
 }
@@ -33,8 +37,9 @@ pub(super) async fn answer(backend: &Backend, head: &Parts, method: &str, path: 
         ("GET", "sys/health" | "sys/seal-status") => {
             // An agent that the cluster does not serve is of as much use as a sealed Vault.
             // Nodes of release 0.1.0 give it a lease, but can't read the queries that a Vault read needs.
-            let (ready, asked) = tokio::join!(backend.client.ready(), backend.keeps_histories());
-            let is_sealed = ready.is_err() || asked.is_err();
+            let asked =
+                async { tokio::try_join!(backend.client.ready(), backend.keeps_histories()) };
+            let is_sealed = !matches!(timeout(HEALTH_PATIENCE, asked).await, Ok(Ok(_)));
             let response = render::json(&json!({
                 "initialized": true,
                 "sealed": is_sealed,
@@ -46,8 +51,8 @@ pub(super) async fn answer(backend: &Backend, head: &Parts, method: &str, path: 
                 "n": 1,
                 "progress": 0,
             }));
-            match is_sealed && path.starts_with("sys/health") {
-                true => render::with_status(StatusCode::SERVICE_UNAVAILABLE, response),
+            match path.starts_with("sys/health") {
+                true => render::with_status(health_status(head, is_sealed)?, response),
                 false => response,
             }
         }
@@ -65,4 +70,21 @@ pub(super) async fn answer(backend: &Backend, head: &Parts, method: &str, path: 
             ));
         }
     })
+}
+
+/// A probe may choose the status of each state. The other states that Vault has never occur.
+fn health_status(head: &Parts, is_sealed: bool) -> Result<StatusCode, Failure> {
+    let (name, usual) = match is_sealed {
+        true => ("sealedcode", StatusCode::SERVICE_UNAVAILABLE),
+        false => ("activecode", StatusCode::OK),
+    };
+    let mut pairs = head.uri.query().unwrap_or_default().split('&');
+    let Some(chosen) = pairs.find_map(|it| it.strip_prefix(name)?.strip_prefix('=')) else {
+        return Ok(usual);
+    };
+    let chosen = chosen
+        .parse()
+        .ok()
+        .filter(|it: &StatusCode| !it.is_informational());
+    chosen.ok_or_else(|| invalid(format!("`{name}` is a status from 200 to 999")))
 }

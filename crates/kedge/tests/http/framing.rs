@@ -1,6 +1,6 @@
 //! Requests that share a connection, and answers that come early or are never read.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, process::Command};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt as _, Full};
@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use crate::{
-    common::{Cluster, wait_until},
+    common::{Cluster, Run as _, wait_until},
     plain::{self, HTTP_1, HTTP_2, Plain, block_on, metric},
 };
 
@@ -103,15 +103,14 @@ fn derives_that_arrive_together_over_http_2_each_get_their_own_answer() {
 fn pipelined_requests_are_answered_in_order_and_a_refused_body_is_no_request() {
     let cluster = Cluster::start();
     let mut stream = plain::raw(&cluster, HTTP_1);
-    let smuggled = "DELETE /v1/secrets/a HTTP/1.1\r\n\r\n";
+    let smuggled = "DELETE /v1/secrets/a HTTP/1.1\r\nHost: k\r\n\r\n";
     let rest = format!(
-        "onePUT /v1/secrets/a//b HTTP/1.1\r\nContent-Length: {}\r\n\r\n{smuggled}\
-         HEAD /v1/secrets/a HTTP/1.1\r\n\r\nGET /v1/secrets/a HTTP/1.1\r\nConnection: close\r\n\r\n",
+        "onePUT /v1/secrets/a//b HTTP/1.1\r\nHost: k\r\nContent-Length: {}\r\n\r\n{smuggled}\
+         HEAD /v1/secrets/a HTTP/1.1\r\nHost: k\r\n\r\nGET /v1/secrets/a HTTP/1.1\r\nHost: k\r\nConnection: close\r\n\r\n",
         smuggled.len()
     );
     let answers = block_on(async {
-        let head =
-            "PUT /v1/secrets/a HTTP/1.1\r\nContent-Length: 3\r\nExpect: 100-continue\r\n\r\n";
+        let head = "PUT /v1/secrets/a HTTP/1.1\r\nHost: k\r\nContent-Length: 3\r\nExpect: 100-continue\r\n\r\n";
         stream.write_all(head.as_bytes()).await.unwrap();
         let mut answers = String::from(char::from(stream.read_u8().await.unwrap()));
         stream.write_all(rest.as_bytes()).await.unwrap();
@@ -133,7 +132,7 @@ fn answers_that_are_never_read_count_in_their_apps_memory_until_it_is_cut_off() 
     let requests = vec![json!({"path": "a", "length": 1024}); 1000];
     let body = json!({"requests": requests}).to_string();
     let request = format!(
-        "POST /v1/derive/batch HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}",
+        "POST /v1/derive/batch HTTP/1.1\r\nHost: k\r\nContent-Length: {}\r\n\r\n{body}",
         body.len()
     );
     let mut unread = Vec::new();
@@ -152,4 +151,38 @@ fn answers_that_are_never_read_count_in_their_apps_memory_until_it_is_cut_off() 
     wait_until("their memory to come back", || {
         metric(&cluster, 0, "kedge_request_memory_bytes") == 0.0
     });
+}
+
+#[test]
+fn a_client_that_waits_for_leave_to_send_its_body_gets_it_in_both_versions() {
+    let cluster = Cluster::start();
+    let (ca, pem) = (&cluster.manifest.ca, &cluster.manifest.apps["demo"].pem);
+    for version in ["--http1.1", "--http2"] {
+        for (method, path) in [("PUT", "secrets/a"), ("POST", "derive")] {
+            let mut curl = Command::new("curl");
+            curl.args(["-si", "--noproxy", "*", version, "-X", method]);
+            curl.args(["-H", "Expect: 100-continue", "--expect100-timeout", "60"]);
+            curl.arg("--cacert").arg(ca).arg("--cert").arg(pem);
+            curl.arg(format!("{}/v1/{path}", cluster.manifest.nodes[0].url));
+            let answer = curl.args(["-d", r#"{"path": "a"}"#]).run().ok();
+            let heads = answer.lines().filter(|it| it.starts_with("HTTP/"));
+            let statuses: Vec<_> = heads.flat_map(|it| it.split(' ').nth(1)).collect();
+            assert_eq!(statuses, ["100", "200"], "{version} {path}");
+        }
+    }
+}
+
+#[test]
+fn a_handshake_takes_one_hello_whichever_group_the_client_starts_with() {
+    let cluster = Cluster::start();
+    let node = cluster.manifest.nodes[0].url.trim_start_matches("https://");
+    for groups in ["X25519:P-384", "P-256:X25519", "P-384:P-256:X25519"] {
+        let mut openssl = Command::new("openssl");
+        openssl.args([
+            "s_client", "-msg", "-groups", groups, "-connect", node, "-cert",
+        ]);
+        let said = openssl.arg(&cluster.manifest.apps["demo"].pem).run().text();
+        assert!(said.contains("Finished"), "{groups}: {said}");
+        assert_eq!(said.matches("ClientHello").count(), 1, "{groups}");
+    }
 }
