@@ -1,6 +1,7 @@
 //! The admins' rules: who administers, which code runs, and which clients may ask.
 
 mod clients;
+mod identity;
 mod roles;
 mod shared;
 mod sight;
@@ -13,6 +14,7 @@ use std::{
 };
 
 pub use clients::{ClientId, Expiry, RevokedClients, Scope};
+pub use identity::{Chain, ClientUri};
 pub use roles::{Access, Grant, Place, Right, Role, RoleName};
 use serde::{Deserialize, Serialize};
 pub use shared::{Shared, digest};
@@ -64,6 +66,8 @@ pub enum ReleaseState {
 pub struct ClientCa {
     pub der: Vec<u8>,
     pub uris: UriScheme,
+    #[serde(skip)]
+    key: identity::KeyId,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -194,6 +198,7 @@ pub struct Caller {
     /// The hash of the master secret that the certificate names. The first node checks it, so it stays there.
     #[serde(skip)]
     pub secret: Option<Hash>,
+    pub chain: Chain,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -243,10 +248,7 @@ impl Policy {
             revoked_clients: BTreeMap::new(),
             standings: Shared::default(),
         };
-        let ca = ClientCa {
-            der: root.client_ca.clone(),
-            uris: UriScheme::Native,
-        };
+        let ca = ClientCa::new(root.client_ca.clone(), UriScheme::Native);
         policy.apply(PolicyChange::AddClientCa(ca));
         policy
     }
@@ -271,9 +273,14 @@ impl Policy {
                 "this instance has been revoked; ask for a certificate under a new instance name",
             );
         }
-        if !self.client_cas.contains_key(&caller.ca) {
+        let serials = || self.revoked_clients.get(&Scope::App(app.id));
+        if (caller.chain.serial).is_some_and(|id| serials().is_some_and(|it| it.contains(id))) {
+            return forbid("this certificate has been revoked; ask for a new one");
+        }
+        if !self.client_cas.contains_key(&caller.ca) || self.has_revoked_issuer(caller) {
             return forbid("this certificate's CA is no longer trusted; ask for a new certificate");
         }
+        self.remapped(caller)?;
         if time_ms > caller.expires_ms
             || revoked.is_some_and(|it| it.has_outlived(caller.expires_ms))
         {

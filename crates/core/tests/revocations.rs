@@ -61,6 +61,7 @@ fn caller(name: &str, instance: &str) -> Caller {
         ca: Hash::of_bytes(&[]),
         expires_ms: u64::MAX,
         secret: None,
+        chain: Default::default(),
     }
 }
 

@@ -61,6 +61,7 @@ fn rights(policy: &Policy, role: Option<&str>, asked: &str) -> String {
         ca: Hash::of_bytes(&[]),
         expires_ms: u64::MAX,
         secret: None,
+        chain: Default::default(),
     };
     let app = policy.authorize(&caller, 0).unwrap();
     let allowed = RIGHTS.into_iter().zip(["r", "w", "l", "t", "d"]);

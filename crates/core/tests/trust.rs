@@ -147,6 +147,7 @@ fn a_caller_is_refused_once_it_has_expired_or_it_its_app_or_its_ca_is_revoked() 
         ca: Hash::of_bytes(&root().client_ca),
         expires_ms: 5,
         secret: None,
+        chain: Default::default(),
     };
     let mut policy = Policy::first(&root());
     policy.apply(PolicyChange::App(caller.app.clone(), Quota::default()));

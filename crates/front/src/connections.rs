@@ -24,7 +24,7 @@ use tokio::{
 
 use crate::{
     door::Door,
-    framed, http1, http2, identity,
+    framed, http1, http2,
     tls::{Accepted, Tls},
 };
 
@@ -184,11 +184,8 @@ impl Connections {
             if (now + id).is_multiple_of(DERIVE_SUM_SECONDS) {
                 client.record_derives();
             }
-            let must_go = expelled
-                || client.idle_seconds() > IDLE_TIMEOUT.as_secs()
-                || !client.may_stay()
-                || (standing.view.iter())
-                    .any(|it| identity::is_remapped(&it.policy, &client.caller));
+            let must_go =
+                expelled || client.idle_seconds() > IDLE_TIMEOUT.as_secs() || !client.may_stay();
             match entry.closing_since {
                 Some(since) if now >= since + PARTING_SECONDS => overdue.push(*id),
                 None if must_go && now >= entry.born + PARTING_SECONDS => {

@@ -2,11 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_core::{
-    genesis::split_uri,
-    ids::AppName,
-    policy::{Access, Caller, Policy, UriMapping, UriScheme},
-};
+use kedge_core::policy::{Caller, ClientId, ClientUri, Policy};
 use rustls::{
     CertificateError,
     pki_types::{CertificateDer, SignatureVerificationAlgorithm, UnixTime},
@@ -30,7 +26,11 @@ pub fn identify(
         .clamp(time_ms, time_ms.saturating_add(EARLY_USE_MS));
     let time = UnixTime::since_unix_epoch(Duration::from_millis(time_ms));
     let leaf = EndEntityCert::try_from(leaf).map_err(|_| CertificateError::BadEncoding)?;
-    let mut failure = CertificateError::UnknownIssuer;
+    // With several URIs it would be unclear which one a revocation names.
+    let mut uris = leaf.valid_uri_names();
+    let uri = uris.next().filter(|_| uris.next().is_none());
+    let uri = uri.and_then(|uri| ClientUri::parse(uri).ok());
+    let (mut admitted, mut failure) = (Vec::new(), CertificateError::UnknownIssuer);
     for (&hash, ca) in &policy.client_cas {
         let ca_der = CertificateDer::from(&ca.der[..]);
         let Ok(anchor) = anchor_from_trusted_cert(&ca_der) else {
@@ -67,65 +67,28 @@ pub fn identify(
             failure = CertificateError::InvalidPurpose;
             continue;
         }
-        // With several URIs it would be unclear which one a revocation names.
-        let mut uris = leaf.valid_uri_names();
-        let uri = uris.next().filter(|_| uris.next().is_none());
-        let (uri, secret) = uri.and_then(split_uri).unzip();
-        match uri.and_then(|uri| name(&ca.uris, uri)) {
-            Some(_) if expires_ms < time_ms => failure = CertificateError::Expired,
-            Some((app, instance, access)) => {
-                let instance = instance.into();
-                return Ok(Caller {
-                    app,
-                    instance,
-                    may_write: access == Access::Write,
-                    role: access.role(),
-                    ca: hash,
-                    expires_ms,
-                    secret: secret.flatten(),
-                });
-            }
-            None => failure = CertificateError::ApplicationVerificationFailure,
+        let Some(mut caller) = uri.and_then(|uri| Caller::of(hash, ca, uri)) else {
+            failure = CertificateError::ApplicationVerificationFailure;
+            continue;
+        };
+        if expires_ms < time_ms {
+            failure = CertificateError::Expired;
+            continue;
         }
+        let issuers = path.intermediate_certificates();
+        caller.chain.issuers = issuers
+            .filter_map(|it| ClientId::of_ca(&it.der()))
+            .collect();
+        caller.chain.serial = Some(ClientId::of(&ClientId::serial_name(leaf.serial())));
+        caller.expires_ms = expires_ms;
+        if caller.chain.issuers.is_empty() {
+            return Ok(caller);
+        }
+        admitted.push(caller);
     }
-    Err(failure)
-}
-
-/// Whether the caller's CA has been given other mappings, under which it is not who it was.
-pub fn is_remapped(policy: &Policy, caller: &Caller) -> bool {
-    let uris = policy.client_cas.get(&caller.ca).map(|ca| &ca.uris);
-    let Some(uris @ UriScheme::Mapped(_)) = uris else {
-        return false;
-    };
-    let had = Access::of(caller.may_write, caller.role.as_ref());
-    name(uris, &caller.instance).is_none_or(|(app, _, access)| app != caller.app || access != had)
-}
-
-/// The app, the instance, and what it may do.
-pub fn name<'a>(scheme: &UriScheme, uri: &'a str) -> Option<(AppName, &'a str, Access)> {
-    let native = Access::split_uri(uri);
-    let UriScheme::Mapped(mappings) = scheme else {
-        return native;
-    };
-    let mapping = mappings.iter().find(|mapping| matches(mapping, uri))?;
-    let named = segments(mapping, uri).find(|(pattern, _)| *pattern == "{app}");
-    let app = named.map_or(mapping.app.clone(), |(_, app)| app.parse().ok())?;
-    // No mapping frees a certificate from the role that it names.
-    let role = native.and_then(|(.., access)| access.role());
-    let role = role.as_ref().or(mapping.role.as_ref());
-    Some((app, uri, Access::of(mapping.may_write, role)))
-}
-
-fn matches(mapping: &UriMapping, uri: &str) -> bool {
-    mapping.pattern.split('/').count() == uri.split('/').count()
-        && segments(mapping, uri).all(|(pattern, segment)| match pattern {
-            "*" | "{app}" => !segment.is_empty(),
-            _ => pattern == segment,
-        })
-}
-
-fn segments<'a>(mapping: &'a UriMapping, uri: &'a str) -> impl Iterator<Item = (&'a str, &'a str)> {
-    mapping.pattern.split('/').zip(uri.split('/'))
+    // The nearest CA's mappings decide.
+    let nearest = admitted.into_iter().min_by_key(|it| it.chain.issuers.len());
+    nearest.ok_or(failure)
 }
 
 /// When a certificate is valid, and for what.
@@ -231,51 +194,5 @@ mod tests {
             |it| it[2].extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth],
         ];
         assert_eq!(faults.map(is_accepted), [false; 7]);
-    }
-
-    #[test]
-    fn a_native_uri_has_exactly_three_parts() {
-        let named = name(&UriScheme::Native, "kedge://pay/web-1/write");
-        assert_eq!(
-            named,
-            Some(("pay".parse().unwrap(), "web-1", Access::Write))
-        );
-        for uri in [
-            "kedge://pay/web-1",
-            "kedge://pay//read",
-            "kedge://pay/a/role=",
-            "kedge://pay/a/b/write",
-            "kedge://Pay/a/read",
-            "spiffe://pay/a/read",
-        ] {
-            assert_eq!(name(&UriScheme::Native, uri), None, "{uri}");
-        }
-    }
-
-    #[test]
-    fn the_first_mapping_that_matches_whole_segments_decides() {
-        let mapping = |pattern: &str, app: Option<&str>, may_write| UriMapping {
-            pattern: pattern.into(),
-            app: app.map(|app| app.parse().unwrap()),
-            may_write,
-            role: None,
-        };
-        let scheme = UriScheme::Mapped(vec![
-            mapping("spiffe://corp/ns/ops/sa/rotator", Some("pay"), true),
-            mapping("spiffe://corp/ns/{app}/sa/*", None, false),
-        ]);
-        let cases = [
-            ("spiffe://corp/ns/ops/sa/rotator", Some(("pay", true))),
-            ("spiffe://corp/ns/ops/sa/rotator2", Some(("ops", false))),
-            ("spiffe://corp/ns/ops/sa/a/b", None),
-            ("spiffe://corp/ns/ops/sa/", None),
-            ("spiffe://corp/ns/OPS/sa/a", None),
-            ("spiffe://corp.example/ns/ops/sa/a", None),
-        ];
-        for (uri, expected) in cases {
-            let expected = expected
-                .map(|(app, may_write)| (app.parse().unwrap(), uri, Access::of(may_write, None)));
-            assert_eq!(name(&scheme, uri), expected);
-        }
     }
 }

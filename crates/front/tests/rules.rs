@@ -230,10 +230,8 @@ struct Port {
 impl Port {
     fn start() -> Self {
         let (mut script, ca) = (Script::serving(), new_ca("known"));
-        script.change_policy(PolicyChange::AddClientCa(ClientCa {
-            der: ca.der().to_vec(),
-            uris: UriScheme::Native,
-        }));
+        let listed = ClientCa::new(ca.der().to_vec(), UriScheme::Native);
+        script.change_policy(PolicyChange::AddClientCa(listed));
         script.confirm();
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, audit) = (listener.local_addr().unwrap(), TempDir::new().unwrap());

@@ -315,8 +315,8 @@ fn a_revocation_that_would_match_nothing_is_refused() {
         ("api-1\r", 2, "line ends"),
         ("api-1 ", 2, "no spaces"),
         ("demo/api-1", 1, "an instance's name"),
-        ("kedge://demo/api-1/write", 1, "only INSTANCE"),
-        ("spiffe://example.org/ns/*/sa/api", 1, "not a pattern"),
+        ("kedge://demo/api-1", 1, "no CA's mapping"),
+        ("spiffe://example.org/ns/*/sa/api", 1, "no pattern"),
     ] {
         cluster
             .admin(&["app", "revoke", "demo", "--instance", instance])

@@ -3,7 +3,7 @@
 //! A request may be lost. Repeat it, unchanged, until the answer is not [`Answer::Pending`].
 
 mod loss;
-
+mod outlook;
 mod revocations;
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
@@ -11,7 +11,7 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 use kedge_core::{
     audit::{AuditHead, AuditKey},
     crypto::{Signature, SigningKey, Statement},
-    format::{Format, since_2},
+    format::{Format, since_2, since_3},
     ids::{AppName, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::{Caller, ClientCa, Quota, Rates, Role, RoleName},
     session::Stamp,
@@ -20,11 +20,15 @@ use kedge_core::{
     view::View,
 };
 pub use loss::Loss;
+pub use outlook::Outlook;
+pub(crate) use revocations::Target;
 pub use revocations::{Destruction, Instances, Revocation};
 use serde::{Deserialize, Serialize};
 
 /// What an order is pending for when [`Call::Insist`] can help.
 pub const NOT_TAKEN_UP: &str = "the sequencer has not yet taken it up";
+pub const CHANGED_SINCE: &str = "what this proposal would change has changed since it was made: \
+                                 see `kedge admin log`, and make it again if it is still wanted";
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Request {
@@ -82,6 +86,8 @@ pub enum Call {
     Insist(Box<Endorsed<Order>>),
     /// Answered by [`Answer::Barred`].
     Admits(Box<Caller>),
+    /// Answered by [`Answer::Foreseen`], from format 3 on.
+    Foresee(Box<Action>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -107,6 +113,7 @@ pub enum Answer {
     WouldLose(Loss),
     /// Why the policy turns the client away, if it does.
     Barred(Option<String>),
+    Foreseen(Outlook),
 }
 
 /// What it takes to read one key node's audit trail, and to see that none of it is missing.
@@ -127,6 +134,9 @@ pub struct Order {
     pub era: u32,
     pub after: u64,
     pub action: Action,
+    /// From [`Call::Foresee`]. With it, the order lapses once what it would replace has changed.
+    #[serde(with = "since_3")]
+    pub basis: Option<Hash>,
 }
 
 impl Statement for Order {
@@ -140,6 +150,7 @@ impl Order {
             era: status.view.era,
             after: status.actions,
             action,
+            basis: None,
         }
     }
 
@@ -180,6 +191,12 @@ pub enum Action {
     SetRole(AppName, RoleName, Option<Role>),
     /// The owner, the other app, and all the prefixes that it may read from now on.
     Share(AppName, AppName, BTreeSet<String>),
+    /// Ends the order with this hash, if it has the same admin's signature.
+    Withdraw(Hash),
+    /// Drops the revoked clients whose certificates had all expired by this Unix time of the admin's.
+    Prune {
+        clock_ms: u64,
+    },
 }
 
 impl Action {
@@ -187,7 +204,14 @@ impl Action {
     pub fn needs_one_admin(&self) -> bool {
         matches!(
             self,
-            Self::Revoke(_) | Self::Destroy(_, Destruction::CallOff)
+            Self::Revoke(_) | Self::Destroy(_, Destruction::CallOff) | Self::Withdraw(_)
+        )
+    }
+
+    pub fn revokes_clients(&self) -> bool {
+        matches!(
+            self,
+            Self::Revoke(Revocation::Instance(..) | Revocation::Instances(..))
         )
     }
 
@@ -222,6 +246,7 @@ impl Action {
             | Self::Recover(_)
             | Self::RaiseFormat(_) => Format::needed_by(self),
             Self::SetTime(_) => Format::V2,
+            Self::Withdraw(_) | Self::Prune { .. } => Format::V3,
         }
     }
 }
@@ -269,6 +294,9 @@ pub struct ActionRecord {
     pub epoch: u64,
     /// Why it changed nothing, if so.
     pub refusal: Option<String>,
+    /// Stands for the setting that it replaced.
+    #[serde(with = "since_3")]
+    pub topic: Option<Hash>,
 }
 
 impl ActionRecord {
@@ -446,6 +474,12 @@ impl fmt::Display for Action {
             Self::Share(owner, with, prefixes) => {
                 write!(f, "let app {with} read {prefixes:?} of app {owner}")
             }
+            Self::Withdraw(order) => write!(f, "withdraw the proposal {order}"),
+            Self::Prune { clock_ms } => write!(
+                f,
+                "drop the revoked clients that had expired by Unix time {}",
+                clock_ms / 1000
+            ),
             Self::Destroy(app, step) => step.describe(app, f),
             Self::SetRates(app, rates) => write!(f, "limit app {app} at each node to {rates}"),
             Self::Recover(recover) => {

@@ -65,6 +65,7 @@ enum Wish {
     Actions(u64),
     Audit(Vec<NodeId>),
     Admits(Box<Caller>),
+    Foresee(Box<Action>),
     Order(Box<Pending>),
 }
 
@@ -142,6 +143,7 @@ impl Registry {
             Call::Actions => return Ok(Wish::Actions(u64::MAX)),
             Call::ActionsThrough(last) => return Ok(Wish::Actions(last)),
             Call::Admits(caller) => return Ok(Wish::Admits(caller)),
+            Call::Foresee(action) => return Ok(Wish::Foresee(action)),
             Call::Audit(nodes) if nodes.len() <= MAX_SLOTS => return Ok(Wish::Audit(nodes)),
             Call::Audit(_) => return Err("name at most 5,000 nodes at a time".into()),
             Call::Order(endorsed) | Call::Insist(endorsed) => endorsed,
@@ -247,6 +249,9 @@ impl Registry {
             Wish::Admits(caller) if is_confirmed => {
                 let barred = self.state().view.policy.authorize(caller, 0).err();
                 Some(Answer::Barred(barred.map(|error| error.message)))
+            }
+            Wish::Foresee(action) if is_confirmed => {
+                Some(Answer::Foreseen(action.outlook(&self.state().view)))
             }
             // Keys go only to one who is an admin in the confirmed state.
             Wish::Audit(_) if is_confirmed && !self.is_admin(call.from, &call.session) => {

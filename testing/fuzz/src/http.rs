@@ -6,8 +6,10 @@ use kedge_api::{
     http1::{Head, Headers},
     render,
 };
-use kedge_core::policy::{Access, UriMapping, UriScheme};
-use kedge_front::identity;
+use kedge_core::{
+    ids::Hash,
+    policy::{Caller, ClientCa, ClientUri, UriMapping, UriScheme},
+};
 
 use crate::texts;
 
@@ -100,8 +102,23 @@ pub fn client_uri(input: &[u8]) {
     let Some((pattern, uri)) = str::from_utf8(input).ok().and_then(|it| it.split_once(' ')) else {
         return;
     };
-    if let Some((app, instance, access)) = identity::name(&UriScheme::Native, uri) {
-        assert_eq!(uri, format!("kedge://{app}/{instance}/{access}"));
+    let Ok(parsed) = ClientUri::parse(uri) else {
+        return;
+    };
+    let uri = parsed.name;
+    assert_eq!(ClientUri::parse(uri).map(|it| it.name), Ok(uri));
+    let caller = |uris| {
+        Caller::of(
+            Hash::default(),
+            &ClientCa::new(Vec::new(), uris).into(),
+            parsed,
+        )
+    };
+    if let Some(it) = caller(UriScheme::Native) {
+        assert_eq!(
+            uri,
+            format!("kedge://{}/{}/{}", it.app, it.instance, it.access())
+        );
     }
     let scheme = UriScheme::Mapped(vec![UriMapping {
         pattern: pattern.into(),
@@ -109,9 +126,9 @@ pub fn client_uri(input: &[u8]) {
         may_write: false,
         role: None,
     }]);
-    if let Some((app, instance, access)) = identity::name(&scheme, uri) {
-        assert!(instance == uri && access != Access::Write);
-        assert!(uri.split('/').any(|segment| segment == app.as_str()));
+    if let Some(it) = caller(scheme) {
+        assert!(it.instance == uri && !it.may_write);
+        assert!(uri.split('/').any(|segment| segment == it.app.as_str()));
     }
 }
 

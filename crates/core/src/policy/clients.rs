@@ -118,6 +118,28 @@ impl RevokedClients {
         self.next_lapse <= by
     }
 
+    pub fn is_outline(&self) -> bool {
+        self.leaves.is_empty() && self.count > 0
+    }
+
+    pub fn bars_until(&self, id: ClientId, expiry: Expiry) -> bool {
+        self.get(id).is_some_and(|entry| entry.expiry >= expiry)
+    }
+
+    /// Changes whenever one of these is revoked or restored. An outline's does so for any client.
+    pub fn digest_of(&self, ids: &[ClientId]) -> Hash {
+        let entries = ids.iter().filter_map(|&id| self.get(id));
+        let outline = self.is_outline().then_some((self.count, self.restored_at));
+        let entries = Vec::from_iter(entries.map(Entry::pack));
+        Hash::of("kedge revoked clients", &(outline, entries))
+    }
+
+    /// `now`, unless one of these was revoked then or later.
+    pub fn moment_after(&self, ids: &[ClientId], now: Moment) -> Moment {
+        let entries = ids.iter().filter_map(|&id| self.get(id));
+        entries.fold(now, |at, entry| at.after(entry.at))
+    }
+
     /// Only the count remains.
     pub(super) fn outline(&mut self) {
         self.leaves = Shared::default();

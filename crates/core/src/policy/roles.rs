@@ -77,7 +77,7 @@ impl Policy {
         right: Right,
         name: &'a str,
     ) -> Result<Place<'a>, Error> {
-        let role = app.role_of(caller)?;
+        let role = self.role_of(app, caller)?;
         let own = Place {
             app: app.id,
             mount: "",
@@ -94,7 +94,7 @@ impl Policy {
         let right = if is_deleted { Right::Write } else { right };
         match role {
             Some(role) => role.allow(right, name)?,
-            None if right == Right::Write && !caller.may_write => {
+            None if right == Right::Write && !self.may_write(caller)? => {
                 return Err(forbid(if is_deleted { DELETED } else { READ_ONLY }));
             }
             None => {}
@@ -148,10 +148,15 @@ const DELETED: &str = "this is a deleted value, which only a certificate that ma
 const READ_ONLY: &str =
     "this certificate may only read and derive; ask for one issued with --write";
 
-impl App {
-    /// `None` if the caller's certificate names no role.
-    pub fn role_of(&self, caller: &Caller) -> Result<Option<&Role>, Error> {
-        let Some(name) = &caller.role else {
+impl Policy {
+    pub(super) fn may_write(&self, caller: &Caller) -> Result<bool, Error> {
+        Ok((self.remapped(caller)?).map_or(caller.may_write, |it| it == Access::Write))
+    }
+
+    /// `None` if neither the caller's certificate nor its CA's mappings name a role.
+    pub fn role_of<'a>(&self, app: &'a App, caller: &Caller) -> Result<Option<&'a Role>, Error> {
+        let remapped = self.remapped(caller)?.map(|it| it.role());
+        let Some(name) = remapped.as_ref().unwrap_or(&caller.role) else {
             return Ok(None);
         };
         // † A role that is missing gives nothing, and not the rights of a certificate without one.
@@ -160,7 +165,7 @@ impl App {
                 "this app has no role {name}; an admin can run `kedge app role`"
             ))
         };
-        self.roles.get(name).ok_or_else(missing).map(Some)
+        app.roles.get(name).ok_or_else(missing).map(Some)
     }
 }
 

@@ -42,9 +42,9 @@ impl Policy {
         name: &'a str,
     ) -> Result<(Sight<'a>, &'a str), Error> {
         let place @ Place { mount, name, .. } = self.allow(app, caller, right, name)?;
-        let (owner, copies) = match (mount.trim_matches(['@', '/']), app.role_of(caller)?) {
+        let (owner, copies) = match (mount.trim_matches(['@', '/']), self.role_of(app, caller)?) {
             ("", Some(role)) => (caller.app.as_str(), Copies::WritableBy(&role.0)),
-            ("", None) if caller.may_write => (caller.app.as_str(), Copies::All),
+            ("", None) if self.may_write(caller)? => (caller.app.as_str(), Copies::All),
             ("", None) => (caller.app.as_str(), Copies::WritableBy(&[])),
             (owner, _) => (owner, Copies::WritableBy(&[])),
         };

@@ -48,6 +48,10 @@ impl Policy {
         self.standings.get(subject).is_some_and(|it| it.revoked)
     }
 
+    pub fn has_lapses(&self, by: Expiry) -> bool {
+        self.revoked_clients.values().any(|it| it.has_lapses(by))
+    }
+
     /// The changes that revoke these clients until `expiry`, or with `None` restore them.
     pub fn client_changes<'a>(
         app: AppId,

@@ -15,10 +15,11 @@ use serde_json::json;
 
 use super::{
     Operator, Registry,
+    can::Can,
     issue::Issue,
     proposal,
-    revocation::{Destroy, Revoke, Target},
-    roles::{Can, SetRole, Share},
+    revocation::{self, Destroy, Revoke, Target},
+    roles::{SetRole, Share},
 };
 use crate::report::{Report, table};
 
@@ -37,6 +38,8 @@ pub enum Command {
     Revoke(Revoke),
     /// Undo a revocation
     Restore(Target),
+    /// Drop the revoked clients whose --expires-within has passed
+    Prune,
     /// Erase a revoked app's secrets and end its keys, for good, after a wait
     Destroy(Destroy),
     /// Change how many requests a second an app may make at each node
@@ -95,6 +98,7 @@ impl Command {
             Self::Issue(issue) => issue.run(operator),
             Self::Revoke(revoke) => revoke.run(operator),
             Self::Restore(target) => target.restore(operator),
+            Self::Prune => revocation::prune(operator),
             Self::Destroy(destroy) => destroy.run(operator),
             Self::Role(role) => role.run(operator),
             Self::Share(share) => share.run(operator),

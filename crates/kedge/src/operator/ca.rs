@@ -2,17 +2,19 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
-use kedge_client::files::read_text;
 use kedge_core::{
+    format::Format,
     ids::Hash,
     policy::{ClientCa, Policy, UriMapping, UriScheme},
+    view::View,
 };
 use kedge_registry::admin::{Action, Revocation, Status};
+use kedge_server::{files, genesis::Memory};
 use serde_json::json;
 
-use super::{Operator, Registry, proposal};
+use super::{Operator, Registry, naming, proposal};
 use crate::report::{Report, table};
 
 #[derive(Subcommand)]
@@ -35,6 +37,9 @@ pub enum Command {
     Revoke {
         /// As `ca list` prints it
         id: Hash,
+        /// Even though another listed CA goes on admitting some of its clients
+        #[arg(long)]
+        only: bool,
     },
     /// Trust a revoked CA again, with the mappings that it had
     Restore {
@@ -55,14 +60,24 @@ impl Command {
                 let der = read_ca(&certificate)
                     .with_context(|| format!("cannot use {} as a CA", certificate.display()))?;
                 let uris = UriScheme::Mapped(mappings);
-                let (ca, registry) = (ClientCa { der, uris }, Registry::connect(operator)?);
+                let (ca, registry) = (ClientCa::new(der, uris), Registry::connect(operator)?);
                 let status = registry.status(operator)?;
                 let is_own = ca.der == operator.trust().client_ca;
                 check_revives_none(&ca, is_own, &status.view.policy)?;
+                operator.check_genesis(&status.view)?;
+                remember_genesis(operator, &certificate, &status.view)?;
                 proposal::order_at(operator, Action::AddClientCa(ca), &status)
             }
-            Self::Revoke { id } => {
-                proposal::order(operator, Action::Revoke(Revocation::ClientCa(id)))
+            Self::Revoke { id, only } => {
+                let status = Registry::connect(operator)?.status(operator)?;
+                let action = Action::Revoke(Revocation::ClientCa(id));
+                if let Some(why) = other_way_in(&status.view, &id).filter(|_| !only) {
+                    bail!(
+                        "nothing was revoked, since clients of this CA would still be served: {why}. \
+                         Revoke both, the first with --only"
+                    );
+                }
+                proposal::order_at(operator, action, &status)
             }
             Self::Restore { id } => {
                 proposal::order(operator, Action::Restore(Revocation::ClientCa(id)))
@@ -72,13 +87,65 @@ impl Command {
     }
 }
 
+/// Another trusted CA through which some clients of CA `id` would come in after its revocation.
+fn other_way_in(view: &View, id: &Hash) -> Option<String> {
+    let cas = &view.policy.client_cas;
+    let ca = cas.get(id)?;
+    let has_issued = |issuer: &ClientCa, issued: &ClientCa| {
+        let parsed = [issuer, issued].map(|it| x509_parser::parse_x509_certificate(&it.der));
+        matches!(parsed, [Ok((_, issuer)), Ok((_, issued))]
+            if issued.verify_signature(Some(issuer.public_key())).is_ok())
+    };
+    cas.iter().filter(|it| it.0 != id).find_map(|(id, other)| {
+        let relation = if other.key() == ca.key() {
+            "has the same key"
+        } else if has_issued(ca, other) {
+            "is an intermediate under it"
+        } else if view.format < Format::V3 && has_issued(other, ca) {
+            "is its root, and the cluster is not yet at format 3"
+        } else {
+            return None;
+        };
+        Some(format!("the listed CA {id} {relation}"))
+    })
+}
+
+/// † These clients' certificates name no master secret, and after a restore of all of Kedge's folders
+/// only their CA's folder remembers the one from which they have keys.
+fn remember_genesis(operator: &Operator, certificate: &Path, view: &View) -> Result<()> {
+    ensure!(
+        view.secret.is_anchored(),
+        "the cluster has no master secret yet, to which this CA's clients could be bound; start its key nodes"
+    );
+    let recall = || Memory::of(files::folder_of(certificate), operator.trust());
+    let mut memory = recall()?;
+    let known = memory.memo().map(|it| it.secret);
+    if let Some(known) = known.filter(|it| view.secret.anchored_hash() != Some(*it)) {
+        bail!(
+            "this CA's clients have keys from the master secret {known}, and would get others: the \
+             cluster was restored from before its genesis; see \"Two master secrets\" in docs/recovery.md"
+        );
+    }
+    // A pipe has no folder of its own.
+    if certificate.is_file() && !certificate.starts_with("/dev") {
+        memory.note(view);
+    }
+    if recall()?.memo().is_none() {
+        eprintln!(
+            "kedge: cannot note the master secret's hash beside the certificate, so nothing guards \
+             these clients' keys against a restore; add it again from a folder that you keep"
+        );
+    }
+    Ok(())
+}
+
 /// In format 1 a revocation holds only for the app and the name that the client had at the time.
 fn check_revives_none(ca: &ClientCa, is_own: bool, policy: &Policy) -> Result<()> {
     for (app, rules) in policy.apps.iter() {
         for instance in &rules.revoked_instances {
             let own = ["read", "write"].map(|it| format!("kedge://{app}/{instance}/{it}"));
             for uri in own.iter().filter(|_| is_own).chain([instance]) {
-                let named = kedge_front::identity::name(&ca.uris, uri);
+                let named = ca.uris.grant(uri);
                 let now = named.and_then(|(app, ..)| policy.apps.get(&app));
                 ensure!(
                     now.is_none_or(|it| it.revoked || it.revoked_instances.contains(uri)),
@@ -92,24 +159,19 @@ fn check_revives_none(ca: &ClientCa, is_own: bool, policy: &Policy) -> Result<()
 }
 
 fn read_ca(path: &Path) -> Result<Vec<u8>> {
-    let blocks = pem::parse_many(&*read_text(path)?).map_err(|_| anyhow!("it is not PEM"))?;
-    let certificates: Vec<_> = blocks
-        .iter()
-        .filter(|it| it.tag() == "CERTIFICATE")
-        .collect();
-    ensure!(!certificates.is_empty(), "it has no CERTIFICATE block");
-    let [block] = certificates[..] else {
+    let certificates = naming::certificates_in(path)?;
+    let [der] = &certificates[..] else {
         bail!(
             "it holds {} certificates; give one at a time",
             certificates.len()
         );
     };
-    let (_, certificate) = x509_parser::parse_x509_certificate(block.contents())?;
+    let (_, certificate) = x509_parser::parse_x509_certificate(der)?;
     ensure!(
         certificate.is_ca(),
         "it is not a CA's certificate; give its issuer's"
     );
-    Ok(block.contents().into())
+    Ok(der.clone())
 }
 
 fn parse_mapping(text: &str) -> Result<UriMapping> {

@@ -12,7 +12,7 @@ use kedge_core::beacon::SEED_PREFIX;
 use kedge_core::{
     format::Format,
     ids::{AppName, Nonce},
-    policy::RoleName,
+    policy::{Access, RoleName},
 };
 use kedge_server::{
     files::{self, ClientCaKey, Stored},
@@ -21,7 +21,7 @@ use kedge_server::{
 };
 use serde_json::json;
 
-use super::{Operator, Registry};
+use super::{Operator, Registry, naming};
 use crate::report::{Report, quoted};
 
 /// Without the registry, a profile gets the seeds that the admin has.
@@ -63,6 +63,9 @@ impl Issue {
     pub fn run(self, operator: &Operator) -> Result<Report> {
         let random = || format!("{:.12}", Nonce::random(&mut rand::rng()));
         let app = &self.app;
+        if let (Some(instance), false) = (&self.instance, self.renew) {
+            naming::check_instance(instance)?;
+        }
         let instance = self.instance.clone().unwrap_or_else(random);
         let out = self
             .out
@@ -150,6 +153,8 @@ impl Issue {
             files::write_private(&pem, &both)?;
             text += &format!(" Keep {} beside its profile. Try:", pem.display());
         }
+        let access = Access::of(grant.may_write, grant.role.as_ref());
+        naming::note_issued(operator, app, instance, &access);
         if !profile.exists() {
             write_profile(operator, &profile, &pem)?;
         }

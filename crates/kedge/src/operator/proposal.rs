@@ -8,21 +8,24 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use kedge_core::{
     attest::{Issuer, Platform, PlatformCertificate, PlatformCredential, Release, Role},
     crypto::{SecretKey, SigningKey, Statement},
-    ids::{ClusterId, NodeId, Nonce},
+    format::Format,
+    ids::{ClusterId, Hash, NodeId, Nonce, PublicKey},
     trust::{AdminSet, Endorsed, Succession},
 };
-use kedge_registry::admin::{Action, Order, Status};
-use kedge_server::files::{IssuerCredential, Stored};
+use kedge_registry::admin::{Action, Order, Revocation, Status};
+use kedge_server::files::{self, IssuerCredential, Stored};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use zeroize::Zeroizing;
 
 use super::{
     Operator, Registry, admins, machine,
+    origin::{self, Origin},
     platform::{self, NodeOptions},
     release, replica, revocation,
 };
@@ -33,7 +36,7 @@ use crate::{
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Say what a proposal would do
+    /// Say who made a proposal and when, what it would do, and what it would take away
     Show { file: PathBuf },
     /// Add your signature. The last one needed also carries the proposal out
     Sign {
@@ -42,6 +45,8 @@ pub enum Command {
         #[arg(long, value_name = "FOLDER")]
         out: Option<PathBuf>,
     },
+    /// End a proposal that you have signed, so that no copy of it can be carried out
+    Withdraw { file: PathBuf },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,6 +65,9 @@ pub enum Change {
 struct Proposal {
     cluster: ClusterId,
     change: Change,
+    /// A PEM block of its own in the file, which release 0.2.0 leaves out.
+    #[serde(skip)]
+    origin: Option<Origin>,
 }
 
 impl Stored for Proposal {
@@ -67,10 +75,18 @@ impl Stored for Proposal {
 }
 
 /// Signs a change, and carries it out if that is enough. `out` is the folder that it makes.
-pub fn propose(operator: &mut Operator, change: Change, out: Option<&Path>) -> Result<Report> {
+pub fn propose(operator: &mut Operator, mut change: Change, out: Option<&Path>) -> Result<Report> {
     let cluster = operator.trust().cluster();
+    let order = change.order_mut().map(|it| &mut it.statement);
+    let basis = order.map(|it| origin::bind(operator, it)).transpose()?;
+    let origin = Some(Origin::new(operator, change.hash(), basis.flatten())?);
     let name = format!("kedge-{:.8}.proposal", Nonce::random(&mut rand::rng()));
-    Proposal { cluster, change }.sign(operator, Path::new(&name), out)
+    Proposal {
+        cluster,
+        change,
+        origin,
+    }
+    .sign(operator, Path::new(&name), out)
 }
 
 /// Proposes an action that only the registry has to carry out.
@@ -98,14 +114,16 @@ pub fn draft(action: Action, status: &Status) -> Endorsed<Order> {
 
 impl Command {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
-        let (Self::Show { file } | Self::Sign { file, .. }) = &self;
+        let (Self::Show { file } | Self::Sign { file, .. } | Self::Withdraw { file }) = &self;
         let mut proposal = Proposal::read(file)?;
         ensure!(
             proposal.cluster == operator.trust().cluster(),
             "this proposal is for another cluster; check the profile"
         );
+        proposal.origin = Origin::read(file, &proposal.cluster, proposal.change.hash())?;
         match &self {
             Self::Show { .. } => Ok(proposal.summary(operator)),
+            Self::Withdraw { .. } => proposal.withdraw(operator),
             Self::Sign { out, .. } => {
                 let report = proposal.sign(operator, file, out.as_deref())?;
                 if report.exit == 0 && proposal.change.makes_folder() {
@@ -119,6 +137,33 @@ impl Command {
 }
 
 impl Proposal {
+    fn withdraw(&mut self, operator: &mut Operator) -> Result<Report> {
+        let key = operator.key()?.signer().public();
+        ensure!(
+            self.change
+                .parts()
+                .iter()
+                .all(|it| it.has_signature_of(&key)),
+            "only an admin who has signed a proposal can withdraw it; give the file that has your signature"
+        );
+        let action = match (&self.change.order(), &self.change) {
+            (Some(order), _) => Action::Withdraw(order.statement.hash()),
+            (_, Change::Node(_, platform, _)) => Action::Revoke(Revocation::Node(
+                NodeId::of_platform(&platform.statement.key),
+            )),
+            (_, Change::Issuer(_, issuer)) => {
+                Action::Revoke(Revocation::Issuer(issuer.statement.key))
+            }
+            (_, Change::Admins(_)) => {
+                bail!(
+                    "this proposal ends with the next `kedge admin set`, which may name the present admins"
+                )
+            }
+            _ => bail!("this proposal needs no registry; `kedge release revoke` bars its release"),
+        };
+        order(operator, action)
+    }
+
     fn sign(&mut self, operator: &mut Operator, file: &Path, out: Option<&Path>) -> Result<Report> {
         let key = operator.key()?.signer();
         out.map(machine::check_unused).transpose()?;
@@ -134,9 +179,14 @@ impl Proposal {
             part.sign(&key, &self.cluster);
         }
         if self.missing(operator) == 0 {
+            if let Some(order) = self.change.order() {
+                origin::check(operator, &order.statement, self.origin.as_ref())?;
+            }
             return self.change.carry_out(operator, out);
         }
-        self.write(file)?;
+        let origin = self.origin.as_ref().map(Origin::to_text);
+        let text = Zeroizing::new(self.to_text() + &origin.unwrap_or_default());
+        files::write_private(file, text.as_bytes())?;
         let mut report = self.summary(operator);
         let out = if self.change.makes_folder() {
             " --out FOLDER"
@@ -176,9 +226,13 @@ impl Proposal {
             count(missing, "more signature"),
             effects.join("\n  ")
         );
-        Report::new(
-            text,
-            json!({"effects": effects, "missing_signatures": missing}),
+        let json = json!({"effects": effects, "missing_signatures": missing});
+        let order = self.change.order().map(|it| &it.statement);
+        origin::describe(
+            operator,
+            order,
+            self.origin.as_ref(),
+            Report::new(text, json),
         )
     }
 }
@@ -194,6 +248,28 @@ impl Change {
             Self::Issuer(_, issuer) => vec![issuer],
             Self::Admins(admins) => vec![admins],
         }
+    }
+
+    fn order(&self) -> Option<&Endorsed<Order>> {
+        match self {
+            Self::Order(order) | Self::Replica(.., order) => Some(order),
+            Self::Release(_, order) => order.as_ref(),
+            _ => None,
+        }
+    }
+
+    fn order_mut(&mut self) -> Option<&mut Endorsed<Order>> {
+        match self {
+            Self::Order(order) | Self::Replica(.., order) => Some(order),
+            Self::Release(_, order) => order.as_mut(),
+            _ => None,
+        }
+    }
+
+    /// Of its statements, whoever has signed them.
+    fn hash(&mut self) -> Hash {
+        let parts = Vec::from_iter(self.parts().iter().map(|it| it.hash()));
+        Hash::of("kedge proposal", &parts)
     }
 
     fn makes_folder(&self) -> bool {
@@ -231,16 +307,33 @@ impl Change {
 }
 
 pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report> {
-    if let Action::Recover(recover) = &order.statement.action {
+    let action = &order.statement.action;
+    if let Action::Recover(recover) = action {
         return super::recover::submit(operator, order, recover);
     }
     let registry = Registry::connect(operator)?;
+    let status = registry.status(operator)?;
+    let before = registry.foresee(action, &status)?;
+    // Even an order that changes nothing waits here until what it asks for holds.
     let epoch = registry.carry_out(order)?;
-    let action = &order.statement.action;
     if let Action::Remove(nodes) = action {
         super::node::await_removal(&registry, operator, nodes)?;
     }
-    let json = json!({"done": action.to_string(), "epoch": epoch});
+    ensure!(
+        epoch >= status.view.epoch || !before.changes,
+        "nothing changed: this proposal was carried out earlier, and is not carried out twice"
+    );
+    let is_repeat = || {
+        let after = registry.any_status().map(|it| action.outlook(&it.view));
+        after.is_ok_and(|after| after.basis == before.basis)
+    };
+    let is_blind = status.view.format < Format::V3 && action.revokes_clients();
+    if !before.changes || (is_blind && is_repeat()) {
+        let json = json!({"changed": false, "unchanged": action.to_string(), "epoch": epoch});
+        let text = format!("Nothing changed, since this was so already: {action}");
+        return Ok(Report::new(text, json));
+    }
+    let json = json!({"changed": true, "done": action.to_string(), "epoch": epoch});
     let next = revocation::next_step(action).map(|step| format!("\n{step}"));
     let text = format!("Done: {action}{}", next.unwrap_or_default());
     Ok(Report::new(text, json))
@@ -253,6 +346,8 @@ trait Part {
     fn signers(&self, admins: &AdminSet, cluster: &ClusterId) -> usize;
     fn needed(&self, admins: &AdminSet) -> usize;
     fn effect(&self) -> String;
+    fn hash(&self) -> Hash;
+    fn has_signature_of(&self, key: &PublicKey) -> bool;
 }
 
 impl<T: Effect> Part for Endorsed<T> {
@@ -278,6 +373,14 @@ impl<T: Effect> Part for Endorsed<T> {
 
     fn effect(&self) -> String {
         self.statement.effect()
+    }
+
+    fn hash(&self) -> Hash {
+        Hash::of(T::LABEL, &self.statement)
+    }
+
+    fn has_signature_of(&self, key: &PublicKey) -> bool {
+        self.signatures.contains_key(key)
     }
 }
 

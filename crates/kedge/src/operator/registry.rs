@@ -9,12 +9,13 @@ use std::{
 use anyhow::{Result, bail};
 use kedge_core::{
     error::{Code, Error},
+    format::Format,
     ids::{NodeId, Nonce},
     policy::Caller,
     trust::Endorsed,
 };
 use kedge_registry::admin::{
-    Action, ActionRecord, Answer, Call, NOT_TAKEN_UP, Order, Status, Trail,
+    Action, ActionRecord, Answer, Call, NOT_TAKEN_UP, Order, Outlook, Status, Trail,
 };
 use kedge_server::admin::Admin;
 use tokio::runtime::{self, Runtime};
@@ -92,6 +93,23 @@ impl Registry {
         match self.call(None, Call::Admits(Box::new(caller.clone())))? {
             Answer::Barred(why) => Ok(why),
             other => Err(unexpected(other)),
+        }
+    }
+
+    /// What `action` would do now. Before format 3 only `status` can tell, which lists no clients.
+    pub fn foresee(&self, action: &Action, status: &Status) -> Result<Outlook> {
+        if status.view.format < Format::V3 {
+            return Ok(action.outlook(&status.view));
+        }
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            match self.call(None, Call::Foresee(Box::new(action.clone()))) {
+                Ok(Answer::Foreseen(outlook)) => return Ok(outlook),
+                Ok(Answer::Pending(_)) | Err(_) if Instant::now() < deadline => {
+                    thread::sleep(PAUSE)
+                }
+                other => return Err(unexpected(other?)),
+            }
         }
     }
 

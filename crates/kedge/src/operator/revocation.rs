@@ -11,13 +11,17 @@ use clap::Args;
 use kedge_core::{
     format::Format,
     ids::AppName,
-    policy::{Expiry, Fate, UriScheme},
+    policy::{ClientId, Expiry, Fate, UriScheme},
     view::View,
 };
 use kedge_registry::admin::{Action, Destruction, Instances, Revocation};
-use kedge_server::x509;
 
-use super::{Operator, app::change};
+use super::{
+    Operator,
+    app::change,
+    naming::{self, Presented},
+    proposal,
+};
 use crate::report::{Report, timestamp};
 
 /// As hashes, they fit in one order.
@@ -32,6 +36,12 @@ pub struct Target {
     /// Only this client: its instance name, or its whole URI if it is from your own CA. Repeat for several
     #[arg(long = "instance", group = "clients", value_parser = parse_instance)]
     instances: Vec<String>,
+    /// Only the client that has this certificate, with all its others. Repeat for several
+    #[arg(long = "certificate", group = "clients", value_name = "FILE")]
+    certificates: Vec<PathBuf>,
+    /// Only the certificate with this serial number, in hexadecimal. Repeat for several
+    #[arg(long = "serial", group = "clients", value_name = "HEX", value_parser = parse_serial)]
+    serials: Vec<String>,
     /// Only the clients in this file, one on each line
     #[arg(long, group = "clients", value_name = "FILE")]
     from_file: Option<PathBuf>,
@@ -41,7 +51,7 @@ pub struct Target {
 pub struct Revoke {
     #[command(flatten)]
     target: Target,
-    /// Their last certificate expires within this time, such as 90d, and they get no new one. The entries go then [default: they stay]
+    /// Their last certificate expires within this time, such as 90d, and they get no new one. `app prune` then drops the entries [default: they stay]
     #[arg(long, requires = "clients", value_name = "TIME", value_parser = humantime::parse_duration)]
     expires_within: Option<Duration>,
 }
@@ -64,38 +74,62 @@ pub struct Destroy {
 impl Revoke {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
         let Self { target, .. } = &self;
-        let names = target.names()?;
+        let (app, given) = (&target.app, target.names()?);
+        (target.instances.iter()).try_for_each(|it| naming::check_not_a_credential(it))?;
         let expiry = (self.expires_within).map_or(Expiry::NEVER, |it| Expiry::after(unix_ms(it)));
-        change(operator, &target.app, |view, _| {
-            if names.is_empty() && stdin().is_terminal() && stderr().is_terminal() {
-                confirm_revocation(&target.app, view.format, stdin().lock())?;
+        let mut may_miss = false;
+        let mut report = change(operator, app, |view, _| {
+            let is_whole = given.is_empty() && target.serials.is_empty();
+            if is_whole && stdin().is_terminal() && stderr().is_terminal() {
+                confirm_revocation(app, view.format, stdin().lock())?;
             }
+            let mut names = Vec::new();
+            for name in &given {
+                let named = naming::to_revoke(view, app, name);
+                names.extend(named.with_context(|| format!("cannot use {name:.200}"))?);
+            }
+            let is_mapped =
+                (view.policy.client_cas.values()).any(|it| it.uris != UriScheme::Native);
+            may_miss = is_mapped && given.iter().any(|it| !it.contains("://"));
             Ok(Action::Revoke(target.revocation(view, names, expiry)?))
-        })
+        })?;
+        if may_miss {
+            report.text += "\nA bare name is that of a client of `app issue`. Any other goes by its whole URI.";
+        }
+        Ok(report)
     }
 }
 
 impl Target {
     pub fn restore(self, operator: &mut Operator) -> Result<Report> {
         let names = self.names()?;
+        let names = names.iter().map(|it| naming::to_restore(&self.app, it));
         change(operator, &self.app, |view, _| {
-            let revocation = self.revocation(view, names, Expiry::NEVER)?;
+            let revocation = self.revocation(view, names.collect(), Expiry::NEVER)?;
             Ok(Action::Restore(revocation))
         })
     }
 
-    /// None stands for the whole app.
     fn names(&self) -> Result<Vec<String>> {
-        match &self.from_file {
-            Some(path) => read_list(path).with_context(|| format!("in {}", path.display())),
-            None => Ok(self.instances.clone()),
+        if let Some(path) = &self.from_file {
+            return read_list(path).with_context(|| format!("in {}", path.display()));
         }
+        let uris = (self.certificates.iter()).map(|path| Ok(Presented::read(path)?.uri));
+        self.instances.iter().cloned().map(Ok).chain(uris).collect()
     }
 
-    fn revocation(&self, view: &View, names: Vec<String>, expiry: Expiry) -> Result<Revocation> {
-        for name in &names {
-            check_instance(view, name).with_context(|| format!("cannot use {name:?}"))?;
-        }
+    /// With neither names nor serial numbers, it is of the whole app.
+    fn revocation(
+        &self,
+        view: &View,
+        mut names: Vec<String>,
+        expiry: Expiry,
+    ) -> Result<Revocation> {
+        ensure!(
+            self.serials.is_empty() || view.format >= Format::V3,
+            "--serial needs format 3: upgrade every server, then run `kedge format raise`"
+        );
+        names.extend(self.serials.iter().cloned());
         let app = self.app.clone();
         Ok(match &names[..] {
             [] => Revocation::App(app),
@@ -103,6 +137,11 @@ impl Target {
             _ => Revocation::Instances(app, Instances::new(&self.app, names), expiry),
         })
     }
+}
+
+pub fn prune(operator: &mut Operator) -> Result<Report> {
+    let clock_ms = unix_ms(Duration::ZERO);
+    proposal::order(operator, Action::Prune { clock_ms })
 }
 
 impl Destroy {
@@ -186,44 +225,24 @@ fn parse_list(text: &str) -> Result<Vec<String>> {
     Ok(names)
 }
 
-/// A revocation that no certificate could match must fail, or the thief would seem to be cut off.
 fn parse_instance(text: &str) -> Result<String> {
     let shown: String = text.chars().take(200).collect();
     ensure!(
         !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic()),
-        "an instance is printable ASCII with no spaces or line ends, and this is {shown:?}"
+        "an instance stands alone, in printable ASCII with no spaces or line ends, and this is {shown:?}"
     );
     Ok(text.into())
 }
 
-/// Kedge's own certificates go by the instance in their URI, and other CAs' by the whole URI.
-fn check_instance(view: &View, instance: &str) -> Result<()> {
-    let Some((scheme, _)) = instance.split_once("://") else {
-        return x509::check_instance_name(instance);
-    };
-    let is_mapped = |uris: &UriScheme| match uris {
-        UriScheme::Mapped(mappings) => mappings.iter().any(|it| it.pattern.starts_with("kedge://")),
-        UriScheme::Native => false,
-    };
-    ensure!(
-        scheme != "kedge"
-            || view
-                .policy
-                .client_cas
-                .values()
-                .any(|ca| is_mapped(&ca.uris)),
-        "of the URI kedge://APP/INSTANCE/ACCESS, give only INSTANCE"
-    );
-    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"+-.".contains(&byte);
-    ensure!(
-        scheme.bytes().all(is_plain) && !instance.contains('"') && !instance.ends_with([',', ';']),
-        "give the URI alone, with no quotes, commas or other columns"
-    );
-    ensure!(
-        !instance.split('/').any(|it| it == "*" || it == "{app}"),
-        "give one client's whole URI, not a pattern; `kedge ca add` replaces a CA's mappings"
-    );
-    Ok(())
+/// In hexadecimal, as `openssl x509` prints it with `-serial` or `-text`.
+fn parse_serial(text: &str) -> Result<String> {
+    let digits = text.trim().trim_start_matches("serial=").replace(':', "");
+    let serial = hex::decode(&digits)
+        .ok()
+        .filter(|it| (1..=21).contains(&it.len()));
+    let why =
+        "a serial number is pairs of hexadecimal digits, as `openssl x509 -serial` prints them";
+    Ok(ClientId::serial_name(&serial.context(why)?))
 }
 
 #[cfg(test)]

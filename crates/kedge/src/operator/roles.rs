@@ -1,14 +1,12 @@
-//! `kedge app role`, `share` and `can`: who may do what with which names.
+//! `kedge app role` and `share`: who may do what with which names.
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::{ArgGroup, Args};
 use kedge_core::{
-    error::{Code, Error},
-    format::Format,
     ids::AppName,
-    policy::{App, Caller, Grant, Policy, Right, Role, RoleName},
+    policy::{App, Grant, Policy, Right, Role, RoleName},
 };
 use kedge_registry::admin::Action;
 use serde_json::json;
@@ -17,10 +15,7 @@ use super::{
     Operator, Registry,
     app::{change, find},
 };
-use crate::{
-    exit,
-    report::{Report, one_line},
-};
+use crate::report::Report;
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("grants").multiple(true).requires("role")))]
@@ -65,25 +60,6 @@ pub struct Share {
     stop: bool,
 }
 
-#[derive(Args)]
-pub struct Can {
-    #[arg(value_name = "APP")]
-    app: AppName,
-    /// read, write, list, watch or derive
-    right: Right,
-    /// A secret's name, a listing's or a watch's prefix, or a key's path
-    name: String,
-    /// For a certificate with this role
-    #[arg(long)]
-    role: Option<RoleName>,
-    /// For one issued with --write
-    #[arg(long, conflicts_with = "role")]
-    write: bool,
-    /// Also see whether this instance is revoked
-    #[arg(long)]
-    instance: Option<String>,
-}
-
 impl SetRole {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
         let Some(name) = self.role else {
@@ -118,67 +94,6 @@ impl Share {
             find(view, &self.with)?;
             Ok(Action::Share(self.app.clone(), self.with, prefixes))
         })
-    }
-}
-
-impl Can {
-    /// Asks the very rule that the key nodes use.
-    pub fn run(self, operator: &mut Operator) -> Result<Report> {
-        let registry = Registry::connect(operator)?;
-        let view = registry.status(operator)?.view;
-        let (app, policy) = (find(&view, &self.app)?, &view.policy);
-        let caller = Caller {
-            app: self.app.clone(),
-            instance: self.instance.clone().unwrap_or_default(),
-            may_write: self.write,
-            role: self.role.clone(),
-            ca: *policy
-                .client_cas
-                .keys()
-                .next()
-                .context("no CA is trusted")?,
-            expires_ms: u64::MAX,
-            secret: None,
-        };
-        let admitted = match view.format {
-            Format::V1 => policy.authorize(&caller, 0).map(drop),
-            // Only the registry has the whole list of revoked instances.
-            _ => (registry.bar_to(&caller)?)
-                .map_or(Ok(()), |why| Err(Error::new(Code::Forbidden, why))),
-        };
-        let place = admitted.and_then(|()| policy.allow(app, &caller, self.right, &self.name));
-        let why = match &place {
-            Ok(place) => self.reason(app, place.mount),
-            Err(error) => error.message.clone(),
-        };
-        let text = format!(
-            "{}: {}",
-            if place.is_ok() { "Yes" } else { "No" },
-            one_line(&why)
-        );
-        let mut report = Report::new(text, json!({"allowed": place.is_ok(), "why": why}));
-        report.exit = if place.is_ok() { 0 } else { exit::FORBIDDEN };
-        Ok(report)
-    }
-
-    fn reason(&self, app: &App, mount: &str) -> String {
-        let grant = |name| {
-            Some((
-                name,
-                app.roles.get(name)?.grant_for(self.right, &self.name)?,
-            ))
-        };
-        let own = match self.role.as_ref().and_then(grant) {
-            Some((name, grant)) => format!("role {name} may {grant}"),
-            None => format!(
-                "a certificate without a role may {} all that its app may",
-                self.right
-            ),
-        };
-        match mount.trim_matches(['@', '/']) {
-            "" => own,
-            owner => format!("app {owner} shares it, and {own}"),
-        }
     }
 }
 

@@ -10,7 +10,14 @@ mod standing;
 
 use std::{sync::Arc, time::Duration};
 
-use kedge_core::{genesis::Genesis, log::Head, session::ToRegistry, status::Refusal};
+use kedge_core::{
+    format::Format,
+    genesis::Genesis,
+    log::Head,
+    policy::{Caller, Chain},
+    session::ToRegistry,
+    status::Refusal,
+};
 use kedge_store::{DiskError, Tuning};
 
 use self::{
@@ -270,7 +277,10 @@ impl Node {
     }
 
     /// The sequencer judges the caller, by a view no older than the floor.
-    fn forward(&mut self, new: NewWrite) {
+    fn forward(&mut self, mut new: NewWrite) {
+        if self.cx.view.format < Format::V3 && new.caller.chain != Chain::default() {
+            new.caller = Arc::new(Caller::clone(&new.caller).for_format(self.cx.view.format));
+        }
         if new.floor > self.cx.view.epoch {
             self.rounds.want();
         }

@@ -259,8 +259,9 @@ impl Gate {
 
     fn keys<'a>(&self, caller: &'a Caller, count: usize) -> Result<Keys<'a>, Error> {
         let standing = self.standing();
-        let app = standing.deriving()?.1.authorize(caller, self.time_ms())?;
-        let role = app.role_of(caller)?.cloned();
+        let view = standing.deriving()?.1;
+        let app = view.authorize(caller, self.time_ms())?;
+        let role = view.policy.role_of(app, caller)?.cloned();
         if self.budget.fetch_sub(count as i64, SeqCst) < count as i64 {
             let why = "this node has answered all that it may without news from the registry; try another node";
             return Err(Error::new(Code::Unavailable, why));

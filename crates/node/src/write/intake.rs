@@ -211,6 +211,7 @@ mod tests {
             ca: Default::default(),
             expires_ms: 0,
             secret: None,
+            chain: Default::default(),
         };
         std::iter::from_fn(|| intake.reserve(&caller, bytes, 60).ok()).collect()
     }

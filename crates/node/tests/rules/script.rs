@@ -77,6 +77,7 @@ pub fn caller() -> Caller {
         ca: Hash::of_bytes(&root().client_ca),
         expires_ms: u64::MAX,
         secret: None,
+        chain: Default::default(),
     }
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use kedge_core::{
     ids::{AppName, Hash, NodeId, PublicKey},
-    policy::{ClientId, Expiry, Scope},
+    policy::{ClientId, Expiry, Scope, Subject},
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,27 @@ pub enum Destruction {
     Confirm { order: Hash, clock_ms: u64 },
     /// Needs one admin, whatever the threshold.
     CallOff,
+}
+
+pub(crate) enum Target {
+    Subject(Subject),
+    Clients(AppName, BTreeMap<Scope, Vec<ClientId>>, Expiry),
+}
+
+impl Target {
+    pub fn of(revocation: Revocation) -> Self {
+        let (app, instances, expiry) = match revocation {
+            Revocation::App(name) => return Self::Subject(Subject::App(name)),
+            Revocation::Node(node) => return Self::Subject(Subject::Node(node)),
+            Revocation::Issuer(key) => return Self::Subject(Subject::Issuer(key)),
+            Revocation::Release(hash) => return Self::Subject(Subject::Release(hash)),
+            Revocation::ClientCa(hash) => return Self::Subject(Subject::ClientCa(hash)),
+            Revocation::Instance(app, name) => (app, Instances::Named(vec![name]), Expiry::NEVER),
+            Revocation::Instances(app, instances, expiry) => (app, instances, expiry),
+        };
+        let ids = instances.into_ids(&app);
+        Self::Clients(app, ids, expiry)
+    }
 }
 
 impl Instances {

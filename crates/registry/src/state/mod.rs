@@ -11,6 +11,7 @@ mod history;
 mod judging;
 mod log;
 mod orders;
+mod proposals;
 mod records;
 mod recovery;
 mod revocations;
@@ -28,7 +29,7 @@ use kedge_consensus::{BadSnapshot, StateMachine};
 use kedge_core::{
     audit::AuditHead,
     carry::CarriedBlock,
-    format::since_2,
+    format::{Format, since_2, since_3},
     ids::{Hash, IncarnationId, NodeId},
     log::{Head, Header},
     policy::{Expiry, PolicyChange},
@@ -86,6 +87,8 @@ pub(crate) struct State {
     /// Revocations and restorations since a recovery fell due. They outrank any view that it adopts.
     #[serde(with = "since_2")]
     said_meanwhile: Vec<PolicyChange>,
+    #[serde(with = "since_3")]
+    withdrawals: proposals::Withdrawals,
     #[serde(skip)]
     record_index: RecordIndex,
     #[serde(skip)]
@@ -167,6 +170,7 @@ impl State {
             judged: 0,
             volumes: Volumes::default(),
             said_meanwhile: Vec::new(),
+            withdrawals: proposals::Withdrawals::new(),
             record_index: RecordIndex::new(),
             history: History::default(),
             batch: Vec::new(),
@@ -260,8 +264,9 @@ impl StateMachine for State {
         self.broken |= command.is_err();
         let hour = Expiry::before(self.time_ms);
         let decided = self.execute(command.ok().filter(|_| !self.broken)?);
-        if Expiry::before(self.time_ms) > hour {
-            self.lapse_clients();
+        // † Wrong clocks would bar every certificate that ends before their time, so only admins prune.
+        if self.view.format < Format::V3 && Expiry::before(self.time_ms) > hour {
+            self.lapse_clients(self.time_ms);
         }
         self.close_batch();
         decided

@@ -99,13 +99,17 @@ impl State {
         signed.check_signers(&self.view.policy)?;
         let order = &signed.order;
         order.action.check_format(self.view.format)?;
+        require(
+            order.basis.is_none() || self.view.format >= Format::V3,
+            "this order was made for a newer format: make it again",
+        )?;
         let may_lapse = match &order.action {
             Action::Recover(_) => return Ok(()),
             Action::Revoke(revocation) => {
                 matches!(revocation, Revocation::ClientCa(_)) && self.view.format == Format::V1
             }
             // A recovery may be waiting for the very nodes that one admin has revoked.
-            Action::Restore(_) => true,
+            Action::Restore(_) | Action::Withdraw(_) => true,
             _ if !self.is_open() => {
                 return Err("the registry is being recovered: finish `kedge recover` first".into());
             }
@@ -114,7 +118,8 @@ impl State {
         require(
             self.is_fresh(order) || !may_lapse,
             "this order has lapsed: make and sign it again",
-        )
+        )?;
+        self.check_proposal(order, &signed.signers)
     }
 
     pub(super) fn obey(&mut self, signed: SignedOrder) {
@@ -135,6 +140,7 @@ impl State {
         };
         description.truncate(description.floor_char_boundary(most));
         let (is_weighty, cuts_clients) = (!signed.needs_one_admin(), action.cuts_clients());
+        let topic = action.topic().filter(|_| self.view.format >= Format::V3);
         let refusal = self.act(signed, order).err();
         self.close_batch();
         if cuts_clients && !is_format_1 {
@@ -148,6 +154,7 @@ impl State {
             description,
             time_ms: self.time_ms,
             epoch: self.view.epoch,
+            topic: topic.filter(|_| refusal.is_none()),
             refusal,
         };
         self.record(record, is_weighty);
@@ -229,6 +236,8 @@ impl State {
                 app_is_revoked(&policy, &name)?;
                 self.set(PolicyChange::Rates(name, rates));
             }
+            Action::Withdraw(order) => self.withdraw(order, &signed.signers)?,
+            Action::Prune { clock_ms } => self.lapse_clients(clock_ms),
             Action::Recover(recover) => self.begin_recovery(signed, recover.accept_loss),
         }
         Ok(())

@@ -79,6 +79,11 @@ impl State {
         order.era == self.view.era && (oldest..=self.action_count()).contains(&order.after)
     }
 
+    pub(super) fn has_set_since(&self, topic: Hash, number: u64) -> bool {
+        let newest_first = self.volumes.weighty.iter().rev();
+        (newest_first.take_while(|it| it.number > number)).any(|it| it.topic == Some(topic))
+    }
+
     pub(super) fn record(&mut self, record: ActionRecord, is_weighty: bool) {
         self.record_index.insert(record.order, record.number);
         self.actions.push_back(record);

@@ -15,18 +15,13 @@ use kedge_core::{
 };
 
 use super::{State, orders::require};
-use crate::admin::{Instances, Revocation};
+use crate::admin::{Instances, Revocation, Target};
 
 const MAX_INSTANCE_BYTES: usize = 2048;
 /// At 16 bytes each, a whole view stays within half of the largest message.
 const MAX_REVOKED_CLIENTS: usize = 2_000_000;
 /// Of each kind. One admin must not be able to swell the view with things that never existed.
 const MAX_STRANGERS: usize = 4096;
-
-enum Target {
-    Subject(Subject),
-    Clients(AppName, BTreeMap<Scope, Vec<ClientId>>, Expiry),
-}
 
 impl State {
     pub(super) fn revoke(&mut self, revocation: Revocation) -> Result<(), String> {
@@ -95,10 +90,10 @@ impl State {
         self.say(PolicyChange::Standing(subject, Standing { at, revoked }));
     }
 
-    /// Drops the revoked clients whose certificates have all expired.
-    pub(super) fn lapse_clients(&mut self) {
-        let by = Expiry::before(self.time_ms);
-        if (self.view.policy.revoked_clients.values()).any(|it| it.has_lapses(by)) {
+    /// Drops the revoked clients whose certificates have all expired, by cluster time and by `clock_ms`.
+    pub(super) fn lapse_clients(&mut self, clock_ms: u64) {
+        let by = Expiry::before(self.time_ms.min(clock_ms));
+        if self.view.policy.has_lapses(by) {
             self.set(PolicyChange::Lapse(by));
         }
     }
@@ -144,12 +139,13 @@ impl State {
 
     fn pronounce_on_clients(&mut self, ids: BTreeMap<Scope, Vec<ClientId>>, until: Option<Expiry>) {
         for (scope, ids) in ids {
-            self.say(PolicyChange::Clients(
-                scope,
-                ids,
-                Moment::of(self.time_ms),
-                until,
-            ));
+            let (now, tables) = (Moment::of(self.time_ms), &self.view.policy.revoked_clients);
+            // Revoking again within the second must still end a proposal to restore.
+            let table = tables
+                .get(&scope)
+                .filter(|_| self.view.format >= Format::V3);
+            let at = table.map_or(now, |it| it.moment_after(&ids, now));
+            self.say(PolicyChange::Clients(scope, ids, at, until));
         }
     }
 
@@ -259,21 +255,5 @@ impl State {
 impl Revocation {
     pub(crate) fn cuts_clients(&self) -> bool {
         !matches!(self, Self::Node(_) | Self::Issuer(_) | Self::Release(_))
-    }
-}
-
-impl Target {
-    fn of(revocation: Revocation) -> Self {
-        let (app, instances, expiry) = match revocation {
-            Revocation::App(name) => return Self::Subject(Subject::App(name)),
-            Revocation::Node(node) => return Self::Subject(Subject::Node(node)),
-            Revocation::Issuer(key) => return Self::Subject(Subject::Issuer(key)),
-            Revocation::Release(hash) => return Self::Subject(Subject::Release(hash)),
-            Revocation::ClientCa(hash) => return Self::Subject(Subject::ClientCa(hash)),
-            Revocation::Instance(app, name) => (app, Instances::Named(vec![name]), Expiry::NEVER),
-            Revocation::Instances(app, instances, expiry) => (app, instances, expiry),
-        };
-        let ids = instances.into_ids(&app);
-        Self::Clients(app, ids, expiry)
     }
 }

@@ -7,6 +7,7 @@ mod confirms;
 mod formats;
 mod joining;
 mod orders;
+mod proposals;
 mod recovery;
 mod registration;
 mod revocations;

@@ -34,6 +34,7 @@ fn node(world: &World, number: usize) -> Revocation {
 fn admits(world: &World, instance: &str) -> bool {
     let caller = Caller {
         secret: None,
+        chain: Default::default(),
         app: pay(),
         instance: instance.into(),
         may_write: true,

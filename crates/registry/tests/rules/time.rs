@@ -7,12 +7,12 @@ use crate::world::World;
 const MINUTE: i64 = 60_000;
 const MONTH: i64 = 31 * 24 * 60 * MINUTE;
 
-fn set_clocks(world: &mut World, monotonic: i64, wall: i64) {
+pub fn set_clocks(world: &mut World, monotonic: i64, wall: i64) {
     world.nodes_shift = wall;
     (world.replicas.iter_mut()).for_each(|it| it.shift = (monotonic as u64, wall));
 }
 
-fn restart(world: &mut World) {
+pub fn restart(world: &mut World) {
     (0..world.replicas.len()).for_each(|slot| world.start_replica(slot));
     world.until(10_000, |it| it.leader().is_some());
     world.run(3000);

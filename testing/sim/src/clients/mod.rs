@@ -130,6 +130,7 @@ impl Clients {
         let client = |index: usize| Client {
             caller: Arc::new(Caller {
                 secret: None,
+                chain: Default::default(),
                 app: app(usize::from(index >= CLIENTS - 2)),
                 instance: format!("instance-{index}"),
                 may_write: true,

@@ -103,7 +103,7 @@ impl Permit {
                 reader = reader.cached_only();
             }
             let app = view.authorize(caller, self.gate.time_ms())?;
-            app.role_of(caller)?;
+            view.policy.role_of(app, caller)?;
             let judge = Judge {
                 policy: &view.policy,
                 app,

@@ -1,0 +1,210 @@
+//! Who a client is. Admitting, revoking and explaining all go through [`Caller::of`], so a name that
+//! one of them takes means the same client to the others.
+
+use std::sync::{Arc, OnceLock};
+
+use rustls_pki_types::CertificateDer;
+use serde::{Deserialize, Serialize};
+
+use super::{Access, Caller, ClientCa, ClientId, Policy, UriMapping, UriScheme};
+use crate::{
+    error::{Code, Error},
+    format::{Format, since_3},
+    genesis::split_uri,
+    ids::{AppName, Hash},
+};
+
+const MAX_URI_BYTES: usize = 2048;
+
+/// The one URI of a client's certificate.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ClientUri<'a> {
+    /// Without `?secret=HASH`.
+    pub name: &'a str,
+    pub secret: Option<Hash>,
+}
+
+/// What a client's certificates say besides its name, by which it can be cut off too.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chain {
+    /// The keys of the intermediates between it and its CA. By key, since a CA can have many certificates.
+    #[serde(with = "since_3")]
+    pub issuers: Vec<ClientId>,
+    #[serde(with = "since_3")]
+    pub serial: Option<ClientId>,
+    /// The CA as it was at the handshake. While it is the same, no mapping is matched again.
+    #[serde(skip)]
+    admitted_by: Aside<Option<Arc<ClientCa>>>,
+}
+
+/// A shortcut that is no part of a value's meaning.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Aside<T>(T);
+
+impl<T> PartialEq for Aside<T> {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl<T> Eq for Aside<T> {}
+
+pub(super) type KeyId = Aside<OnceLock<Option<ClientId>>>;
+
+impl<'a> ClientUri<'a> {
+    /// † A node admits only what an admin can name, in an argument or on a line of a list.
+    pub fn parse(text: &'a str) -> Result<Self, &'static str> {
+        let (name, secret) = split_uri(text).ok_or("its ?secret= is no master secret's hash")?;
+        let is_scheme = |byte: u8| byte.is_ascii_alphanumeric() || b"+-.".contains(&byte);
+        let scheme = name.split_once("://").map(|(scheme, _)| scheme);
+        Err(if name.len() > MAX_URI_BYTES {
+            "a client's URI is at most 2,048 bytes"
+        } else if !name.bytes().all(|byte| byte.is_ascii_graphic()) {
+            "a client's URI is printable ASCII, with no spaces or line ends"
+        } else if name.contains(['*', '{', '}']) {
+            "a client's URI is no pattern; `kedge ca add` replaces a CA's mappings"
+        } else if name.contains([',', ';', '|', '"', '\'', '<', '>', '\\', '`'])
+            || !scheme.is_some_and(|it| !it.is_empty() && it.bytes().all(is_scheme))
+        {
+            "a client's URI stands alone, with no quotes, commas or other columns"
+        } else {
+            return Ok(Self { name, secret });
+        })
+    }
+}
+
+impl Caller {
+    /// Who has `uri` in a certificate from this CA, if its mappings admit it. It has no end yet.
+    pub fn of(hash: Hash, ca: &Arc<ClientCa>, uri: ClientUri<'_>) -> Option<Self> {
+        let (app, instance, access) = ca.uris.name(uri.name)?;
+        Some(Self {
+            app,
+            instance: instance.into(),
+            may_write: access == Access::Write,
+            role: access.role(),
+            ca: hash,
+            expires_ms: u64::MAX,
+            secret: uri.secret,
+            chain: Chain {
+                admitted_by: Aside(Some(ca.clone())),
+                ..Chain::default()
+            },
+        })
+    }
+
+    /// Without what servers of an older format can't read.
+    pub fn for_format(mut self, format: Format) -> Self {
+        if format < Format::V3 {
+            self.chain = Chain::default();
+        }
+        self
+    }
+
+    /// As it was at the handshake. Its CA's mappings may have changed since.
+    pub fn access(&self) -> Access {
+        Access::of(self.may_write, self.role.as_ref())
+    }
+}
+
+impl Policy {
+    /// Whom each listed CA, revoked or not, would make of `uri`.
+    pub fn callers_with(&self, uri: ClientUri<'_>) -> impl Iterator<Item = Caller> {
+        let cas = self.client_cas.iter().chain(&self.revoked_cas);
+        cas.filter_map(move |(&hash, ca)| Caller::of(hash, ca, uri))
+    }
+
+    /// What its CA's mappings give the caller now, unless they are those of its handshake.
+    pub(super) fn remapped(&self, caller: &Caller) -> Result<Option<Access>, Error> {
+        let Some(ca) = self.client_cas.get(&caller.ca) else {
+            return Ok(None);
+        };
+        let is_same = (caller.chain.admitted_by.0.as_ref()).is_some_and(|it| Arc::ptr_eq(it, ca));
+        if is_same || ca.uris == UriScheme::Native {
+            return Ok(None);
+        }
+        // † Hosts control the timer that closes connections, so each request meets today's mappings.
+        let named = match caller.instance.contains("://") {
+            true => ca.uris.grant(&caller.instance),
+            false => {
+                let Caller { app, instance, .. } = caller;
+                (ca.uris).grant(&format!("kedge://{app}/{instance}/{}", caller.access()))
+            }
+        };
+        let access = named.filter(|(app, _)| *app == caller.app);
+        let unmapped = "its CA's mappings no longer give this certificate this app; connect again";
+        let unmapped = || Error::new(Code::Forbidden, unmapped);
+        Ok(Some(access.ok_or_else(unmapped)?.1))
+    }
+
+    /// † A revoked intermediate's clients must not come in by way of its root.
+    pub(super) fn has_revoked_issuer(&self, caller: &Caller) -> bool {
+        let issuers = &caller.chain.issuers;
+        let is_issuer = |ca: &Arc<ClientCa>| ca.key().is_some_and(|key| issuers.contains(&key));
+        !issuers.is_empty() && self.revoked_cas.values().any(is_issuer)
+    }
+}
+
+impl ClientCa {
+    pub fn new(der: Vec<u8>, uris: UriScheme) -> Self {
+        let key = KeyId::default();
+        Self { der, uris, key }
+    }
+
+    pub fn key(&self) -> Option<ClientId> {
+        *self.key.0.get_or_init(|| ClientId::of_ca(&self.der))
+    }
+}
+
+impl ClientId {
+    /// Stands for the key in a CA's certificate.
+    pub fn of_ca(der: &[u8]) -> Option<Self> {
+        let der = CertificateDer::from(der);
+        let key = webpki::anchor_from_trusted_cert(&der).ok()?;
+        Some(Self::of(&hex::encode(key.subject_public_key_info)))
+    }
+
+    /// The name under which a serial number is revoked, among its app's instances.
+    pub fn serial_name(serial: &[u8]) -> String {
+        let digits = hex::encode(serial);
+        format!("serial:{}", digits.trim_start_matches('0'))
+    }
+}
+
+impl UriScheme {
+    /// The app, the instance, and what it may do.
+    fn name<'a>(&self, uri: &'a str) -> Option<(AppName, &'a str, Access)> {
+        let native = Access::split_uri(uri);
+        let Self::Mapped(mappings) = self else {
+            return native;
+        };
+        let mapping = mappings.iter().find(|mapping| mapping.matches(uri))?;
+        let named = (mapping.segments(uri)).find(|(pattern, _)| *pattern == "{app}");
+        let app = named.map_or(mapping.app.clone(), |(_, app)| app.parse().ok())?;
+        // No mapping frees a certificate from the role that it names.
+        let role = native.and_then(|(.., access)| access.role());
+        let role = role.as_ref().or(mapping.role.as_ref());
+        Some((app, uri, Access::of(mapping.may_write, role)))
+    }
+
+    pub fn grant(&self, uri: &str) -> Option<(AppName, Access)> {
+        self.name(uri).map(|(app, _, access)| (app, access))
+    }
+}
+
+impl UriMapping {
+    fn matches(&self, uri: &str) -> bool {
+        const HOST: usize = 2;
+        let is_match = |(at, (pattern, segment)): (usize, (&str, &str))| match pattern {
+            // A host in capitals looks like the same client, and would be another.
+            "*" if at == HOST && segment.contains(char::is_uppercase) => false,
+            "*" | "{app}" => !segment.is_empty(),
+            _ => pattern == segment,
+        };
+        self.segments(uri).enumerate().all(is_match)
+            && self.pattern.split('/').count() == uri.split('/').count()
+    }
+
+    fn segments<'a>(&'a self, uri: &'a str) -> impl Iterator<Item = (&'a str, &'a str)> {
+        self.pattern.split('/').zip(uri.split('/'))
+    }
+}

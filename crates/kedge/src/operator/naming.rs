@@ -1,0 +1,157 @@
+//! From what an admin types, or a certificate's file, to the client that is meant.
+//!
+//! A name that no client can have is refused, or a thief would seem to be cut off.
+
+use std::{
+    fs::OpenOptions,
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use kedge_client::files::{read_text, read_text_within};
+use kedge_core::{
+    format::Format,
+    ids::AppName,
+    policy::{Access, Caller, ClientUri, Policy},
+    view::View,
+};
+use kedge_server::x509;
+use x509_parser::extensions::GeneralName;
+
+use super::Operator;
+
+const FILE_ENDINGS: [&str; 9] = [
+    "pem", "crt", "cer", "der", "key", "csr", "toml", "txt", "csv",
+];
+const MAX_ISSUED_MEBIBYTES: u64 = 1024;
+
+/// What a client's certificate file says.
+pub struct Presented {
+    pub uri: String,
+    /// The client's own first.
+    pub chain: Vec<Vec<u8>>,
+}
+
+impl Presented {
+    pub fn read(path: &Path) -> Result<Self> {
+        let read = || {
+            let chain = certificates_in(path)?;
+            let (_, leaf) = x509_parser::parse_x509_certificate(&chain[0])?;
+            let names = leaf.subject_alternative_name()?;
+            let names = names.iter().flat_map(|it| &it.value.general_names);
+            let uris = names.filter_map(|name| match name {
+                GeneralName::URI(uri) => Some(uri.to_string()),
+                _ => None,
+            });
+            let Ok([uri]) = <[_; 1]>::try_from(Vec::from_iter(uris)) else {
+                bail!("a client's certificate has exactly one URI");
+            };
+            Ok(Self {
+                uri,
+                chain: chain.clone(),
+            })
+        };
+        read().with_context(|| format!("cannot use {}", path.display()))
+    }
+}
+
+/// At least one.
+pub fn certificates_in(path: &Path) -> Result<Vec<Vec<u8>>> {
+    let text = kedge_client::files::tidy_pem(&read_text(path)?);
+    let blocks = pem::parse_many(&*text).map_err(|_| anyhow!("it is not PEM"))?;
+    let blocks = blocks.into_iter().filter(|it| it.tag() == "CERTIFICATE");
+    let certificates = Vec::from_iter(blocks.map(pem::Pem::into_contents));
+    ensure!(!certificates.is_empty(), "it has no CERTIFICATE block");
+    Ok(certificates)
+}
+
+/// Whom each listed CA would make of `uri`: at least one.
+pub fn callers(policy: &Policy, uri: &str) -> Result<Vec<Caller>> {
+    let uri = ClientUri::parse(uri).map_err(anyhow::Error::msg)?;
+    let exists = |caller: &Caller| policy.apps.contains_key(&caller.app);
+    let callers = Vec::from_iter(policy.callers_with(uri).filter(exists));
+    ensure!(
+        !callers.is_empty(),
+        "no CA's mapping matches it and gives an app, so no client has it; slashes and capitals \
+         count, `kedge ca list` shows the mappings, and --certificate reads a URI from its file"
+    );
+    Ok(callers)
+}
+
+/// The names under which this client of `app` must be revoked.
+pub fn to_revoke(view: &View, app: &AppName, given: &str) -> Result<Vec<String>> {
+    if !given.contains("://") {
+        return check_instance(given).map(|()| vec![given.into()]);
+    }
+    let callers = callers(&view.policy, given)?;
+    if view.format > Format::V1 {
+        return Ok(vec![to_restore(app, given)]);
+    }
+    if let Some(other) = callers.iter().find(|it| it.app != *app) {
+        bail!("it is a client of app {}; name that app", other.app);
+    }
+    Ok(callers.into_iter().map(|it| it.instance).collect())
+}
+
+/// Whatever was revoked can be restored, even if no client can have that name any more.
+pub fn to_restore(app: &AppName, given: &str) -> String {
+    let name = ClientUri::parse(given).map_or(given, |uri| uri.name);
+    let own = Access::split_uri(name).filter(|it| it.0 == *app);
+    let instance = own.map(|it| it.1).filter(|it| check_instance(it).is_ok());
+    instance.unwrap_or(name).into()
+}
+
+/// The name of a client of `app issue`.
+pub fn check_instance(name: &str) -> Result<()> {
+    ensure!(
+        !name.contains([',', ';', '|', '"', '\'']),
+        "give the name alone, with no quotes, commas or other columns"
+    );
+    let ending = name.rsplit_once('.').map(|it| it.1.to_ascii_lowercase());
+    ensure!(
+        ending.is_none_or(|it| !FILE_ENDINGS.contains(&it.as_str())),
+        "that is a file's name, not an instance's; for a certificate's file there is --certificate"
+    );
+    x509::check_instance_name(name)
+}
+
+/// A credential's file is often named otherwise than its instance.
+pub fn check_not_a_credential(name: &str) -> Result<()> {
+    let path = PathBuf::from(format!("{name}.pem"));
+    if x509::check_instance_name(name).is_ok()
+        && let Ok(Presented { uri, .. }) = Presented::read(&path)
+    {
+        let native = ClientUri::parse(&uri).ok();
+        let instance = native.and_then(|it| Some(Access::split_uri(it.name)?.1));
+        ensure!(
+            instance == Some(name),
+            "the certificate in {name}.pem is for {:?}; give --certificate {name}.pem, or if you \
+             mean the instance {name}, its URI kedge://APP/{name}/read",
+            instance.unwrap_or(&uri)
+        );
+    }
+    Ok(())
+}
+
+/// `app issue` needs no network, so only the profile's folder knows which rights it gave.
+pub fn note_issued(operator: &Operator, app: &AppName, instance: &str, access: &Access) {
+    let line = format!("kedge://{app}/{instance}/{access}\n");
+    let file =
+        (OpenOptions::new().create(true).append(true).mode(0o600)).open(issued_path(operator));
+    // A profile that is mounted read-only goes without.
+    let _ = file.and_then(|mut file| file.write_all(line.as_bytes()));
+}
+
+/// The access in the last certificate that was issued to this instance from the profile's folder.
+pub fn last_issued(operator: &Operator, app: &AppName, instance: &str) -> Option<Access> {
+    let text = read_text_within(&issued_path(operator), MAX_ISSUED_MEBIBYTES).ok()?;
+    let mut issued = text.lines().filter_map(Access::split_uri);
+    Some(issued.rfind(|it| it.0 == *app && it.1 == instance)?.2)
+}
+
+fn issued_path(operator: &Operator) -> PathBuf {
+    let name = format!("issued-{:.8}.txt", operator.trust().cluster());
+    operator.resolve(name.as_ref())
+}

@@ -1,0 +1,102 @@
+//! Orders that wait for signatures while the cluster moves on.
+
+use kedge_core::{
+    ids::AppName,
+    policy::{Expiry, Quota, Scope},
+    trust::Endorsed,
+};
+use kedge_registry::admin::*;
+
+use crate::{
+    orders::create,
+    time::{restart, set_clocks},
+    world::World,
+};
+
+const DAY_MS: u64 = 86_400_000;
+
+fn pay() -> AppName {
+    "pay".parse().unwrap()
+}
+
+fn with_app() -> World {
+    let mut world = World::serving(3);
+    world.must(create(&["pay"]));
+    world
+}
+
+fn propose(world: &mut World, action: Action) -> Endorsed<Order> {
+    let mut order = world.draft(action.clone());
+    let Answer::Foreseen(outlook) = world.call(Call::Foresee(action.into())) else {
+        panic!("no outlook");
+    };
+    order.basis = Some(outlook.basis);
+    world.keys.endorse(order)
+}
+
+fn refusal(world: &mut World, order: &Endorsed<Order>) -> Option<String> {
+    match world.submit(order, 5) {
+        Answer::Done { .. } => None,
+        Answer::Refused(why) => Some(why),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_proposal_to_restore_lapses_with_the_next_word_on_its_subject_and_no_other() {
+    let mut world = with_app();
+    let instance = |name: &str| Revocation::Instance(pay(), name.into());
+    for what in [instance("a"), Revocation::App(pay())] {
+        world.must(Action::Revoke(what.clone()));
+        let stale = propose(&mut world, Action::Restore(what.clone()));
+        world.must(Action::Revoke(what.clone()));
+        assert_eq!(refusal(&mut world, &stale).unwrap(), CHANGED_SINCE);
+
+        let fresh = propose(&mut world, Action::Restore(what));
+        world.must(Action::Revoke(instance("bystander")));
+        assert_eq!(refusal(&mut world, &fresh), None);
+    }
+}
+
+#[test]
+fn a_proposal_lapses_though_its_setting_has_come_back_to_what_it_was() {
+    let mut world = with_app();
+    let quota = |secrets| Action::SetQuota(pay(), Quota { secrets, bytes: 9 });
+    world.must(quota(1));
+    let stale = propose(&mut world, quota(2));
+    world.must(quota(2));
+    world.must(quota(1));
+    assert_eq!(refusal(&mut world, &stale).unwrap(), CHANGED_SINCE);
+}
+
+#[test]
+fn only_a_signer_can_withdraw_a_proposal() {
+    let mut world = with_app();
+    for (withdrawer, is_withdrawn) in [(2, false), (0, true)] {
+        let order = world.draft(Action::SetMinNodes(1));
+        let order = world.keys.sign(order, &world.keys.admins[..2]);
+        let withdrawal = world.draft(Action::Withdraw(order.statement.hash()));
+        let withdrawal = (world.keys).sign(withdrawal, &world.keys.admins[withdrawer..][..1]);
+        assert_eq!(refusal(&mut world, &withdrawal), None);
+        assert_eq!(refusal(&mut world, &order).is_some(), is_withdrawn);
+    }
+}
+
+#[test]
+fn revoked_clients_go_only_when_an_admins_clock_agrees() {
+    let mut world = with_app();
+    let count =
+        |world: &World| world.view().policy.revoked_clients[&Scope::App(pay().id())].count();
+    let (names, now_ms) = (Instances::Named(vec!["a".into()]), world.unix_ms());
+    let expiry = Expiry::after(now_ms + DAY_MS);
+    world.must(Action::Revoke(Revocation::Instances(pay(), names, expiry)));
+    let later_ms = now_ms + 9 * DAY_MS;
+    world.must(Action::Prune { clock_ms: later_ms });
+    set_clocks(&mut world, 0, 10 * DAY_MS as i64);
+    restart(&mut world);
+    world.until(30_000, |it| it.stamp().time_ms > later_ms);
+    world.must(Action::Prune { clock_ms: now_ms });
+    assert_eq!(count(&world), 1);
+    world.must(Action::Prune { clock_ms: later_ms });
+    assert_eq!(count(&world), 0);
+}
