@@ -45,3 +45,28 @@ storms begin by losing two, lost nothing. One simulated restart of the leader to
   quorum. Now they wait. No rule gives both: the survivors' pairs must be quorums, and must meet every other quorum.
 - A replica whose disk holds a promise from a cold start that was called off can't be the third slot.
 - Three slots would have to shrink to one voter, whose own restart would be fatal, so they don't.
+
+## A cut that moves
+The first cost above turned out to be easy to meet. Cut off two replicas for 3 s, and then two others in their place: writes stopped
+for as long as the second cut lasted, with three of five connected. Without demotion the gap was 0.6 s.
+
+No rule within the registry serves both. Call the survivors A, B and C, and the demoted D and E. A restart of C needs A, B and a new
+process of slot C to be a quorum. The moving cut needs C, D and E to be one. If the new process is a clone, both sides go on at once.
+`kedge-models shrunk/without-DemotedHaveNoSay` finds that split.
+
+| Option | A cut of up to 10 s moves | A third replica restarts | |
+|---|---|---|---|
+| Never demote | An election | Down until the two return, or an admin acts | 0.1.0 |
+| Demote after 1 s | Down until the second cut ends | Survived after 1 s | 0.2.0 |
+| **1 s if a link was closed, at once for a planned stop, and otherwise 10 s** | An election | Survived, but for a crash in the first 10 s of a silent loss | Chosen |
+| Key nodes cast a one-time vote between the two sides | Both | Both | Not built |
+
+The two cases differ in what the survivors see. A killed process closes its links, and its identity can never vote again, so demoting it gives up
+nothing. A planned stop can ask for the demotion first. What is left is silence, where the question is which comes sooner: the next move of an
+unsteady network, or an unrelated crash of one of three machines. In the first seconds it is the move by far, and the longer the silence lasts the
+less so. Ten seconds is a judgement, not a measurement; it is also when a silent link is closed.
+
+The last option looks safe on paper, since a node's boot can't be cloned and so can keep a promise in memory. But both sides would have to ask, the
+side of C, D and E would have to change Raft's configuration without a quorum of it, and the registry would come to depend on the nodes. We did not model it.
+
+`a_cut_that_moves_from_two_replicas_to_two_others_costs_an_election` tries all 30 pairs of pairs, and a leader is there within 1.2 s in each.

@@ -175,7 +175,7 @@ async def lose_two_replicas(hosts: Hosts) -> tuple[list[Host], list[Host]]:
         for host in side:
             host.freeze()
     await cluster.isolate(side)
-    await sleep(4)
+    await sleep(13)
     lost = [each for each in cluster.replicas if each in side]
     return lost, [each for each in cluster.replicas if each not in side]
 

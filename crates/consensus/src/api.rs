@@ -92,6 +92,9 @@ pub enum Event<Output> {
     Abandoned(ProposalId),
     /// Answers every confirm up to and including `id`.
     Confirmed(Confirmed),
+    /// This replica has won an election, and its state may still be behind. What it proposes now commits with its
+    /// term's first entry, a round trip sooner.
+    Elected,
     /// This replica leads, and has applied everything that was committed before.
     StartedLeading { term: u64 },
     /// Follows each `StartedLeading`, after the `Abandoned` events of that term.

@@ -24,7 +24,11 @@ const SAMPLES: usize = 16;
 
 /// The other processes that answered a ping lately.
 #[derive(Default)]
-pub(crate) struct Peers(BTreeMap<Peer, Heard>);
+pub(crate) struct Peers {
+    heard: BTreeMap<Peer, Heard>,
+    /// For each slot, an identity whose links were closed while it still answered, as a killed process's are.
+    ended: [Option<NodeId>; MAX_SLOTS],
+}
 
 struct Heard {
     report: Report,
@@ -37,15 +41,16 @@ impl Peers {
     /// Records the answer to the ping sent at `asked_at`.
     pub fn record(&mut self, now: Duration, peer: Peer, asked_at: Duration, report: Report) {
         let is_crowded = self.is_crowded(peer);
-        let mut round_trips = match self.0.get_mut(&peer) {
+        let mut round_trips = match self.heard.get_mut(&peer) {
             Some(heard) if heard.asked_at > asked_at => return,
             Some(heard) => std::mem::take(&mut heard.round_trips),
             None if is_crowded => return,
             None => VecDeque::new(),
         };
+        self.ended[usize::from(peer.slot)].take_if(|id| *id == report.id);
         round_trips.truncate(SAMPLES - 1);
         round_trips.push_front(now.saturating_sub(asked_at));
-        self.0.insert(
+        self.heard.insert(
             peer,
             Heard {
                 report,
@@ -57,20 +62,39 @@ impl Peers {
     }
 
     pub fn forget_silent(&mut self, now: Duration) {
-        self.0
+        self.heard
             .retain(|_, heard| now < heard.heard_at + SILENT_AFTER);
     }
 
+    pub fn unlinked(&mut self, peer: Peer) {
+        if let Some(heard) = self.heard.get(&peer) {
+            self.ended[usize::from(peer.slot)] = Some(heard.report.id);
+        }
+    }
+
+    /// Whether it has probably died, rather than been cut off.
+    pub fn has_ended(&self, id: NodeId) -> bool {
+        self.ended.contains(&Some(id))
+    }
+
+    /// Whether it has answered the last ping that it had the time to.
+    pub fn is_prompt(&self, id: NodeId, now: Duration) -> bool {
+        let is_recent = |it: &Heard| now < it.heard_at + PING_INTERVAL + PING_INTERVAL / 2;
+        !self.has_ended(id) && (self.heard.values()).any(|it| it.report.id == id && is_recent(it))
+    }
+
     pub fn forget(&mut self, peer: Peer) {
-        self.0.remove(&peer);
+        self.heard.remove(&peer);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Peer, &Report)> {
-        self.0.iter().map(|(&peer, heard)| (peer, &heard.report))
+        self.heard
+            .iter()
+            .map(|(&peer, heard)| (peer, &heard.report))
     }
 
     pub fn get(&self, peer: Peer) -> Option<&Report> {
-        self.0.get(&peer).map(|heard| &heard.report)
+        self.heard.get(&peer).map(|heard| &heard.report)
     }
 
     pub fn with_id(&self, id: NodeId) -> Option<(Peer, &Report)> {
@@ -78,19 +102,22 @@ impl Peers {
     }
 
     pub fn round_trip(&self, peer: Peer) -> Option<Duration> {
-        self.0.get(&peer)?.round_trips.iter().copied().min()
+        self.heard.get(&peer)?.round_trips.iter().copied().min()
     }
 
     /// The round trip to each slot's nearest process.
     pub fn round_trips(&self) -> [Option<Duration>; MAX_SLOTS] {
         std::array::from_fn(|slot| {
-            let of_slot = self.0.keys().filter(|peer| usize::from(peer.slot) == slot);
+            let of_slot = self
+                .heard
+                .keys()
+                .filter(|peer| usize::from(peer.slot) == slot);
             of_slot.filter_map(|&peer| self.round_trip(peer)).min()
         })
     }
 
     fn is_crowded(&self, peer: Peer) -> bool {
-        self.0
+        self.heard
             .keys()
             .filter(|known| known.slot == peer.slot)
             .count()

@@ -194,6 +194,7 @@ impl<M: StateMachine> Replica<M> {
 
     /// The last link to a process has broken. Only a hint.
     pub fn unlinked(&mut self, peer: Peer) {
+        self.cx.peers.unlinked(peer);
         if let Some(group) = &mut self.group
             && group.leader(self.cx.me) == Some(peer)
         {
@@ -225,7 +226,7 @@ impl<M: StateMachine> Replica<M> {
         self.group.as_ref().map(Group::number)
     }
 
-    /// Whether `propose` can succeed.
+    /// Whether it leads, and has applied all that was committed before.
     pub fn is_leading(&self) -> bool {
         self.group.as_ref().is_some_and(Group::is_leading)
     }
@@ -233,6 +234,12 @@ impl<M: StateMachine> Replica<M> {
     /// Whether this process holds its slot's vote, so that the group can spare another.
     pub fn is_voting(&self) -> bool {
         self.group.as_ref().is_some_and(Group::has_settled_vote)
+    }
+
+    /// Whether the group would lose its quorum with this process, and will not once it has demoted the silent voters.
+    /// After `hand_over` it does that at once.
+    pub fn is_needed(&self) -> bool {
+        (self.group.as_ref()).is_some_and(|group| group.is_needed(&self.cx))
     }
 
     /// The likely leader, perhaps this process.
@@ -281,6 +288,11 @@ impl<M: StateMachine> Replica<M> {
             blocked,
             processes,
         }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn voters(&self) -> usize {
+        self.report().membership.voters.len()
     }
 
     fn advance(&mut self) {

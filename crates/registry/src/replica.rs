@@ -247,6 +247,11 @@ impl Registry {
         self.group.is_voting()
     }
 
+    /// Whether a planned stop should wait, until the group can do without this replica.
+    pub fn is_needed(&self) -> bool {
+        self.group.is_needed()
+    }
+
     /// Whether a quorum round succeeded lately.
     pub fn is_ready(&self) -> bool {
         self.confirmed_at
@@ -353,6 +358,7 @@ impl Registry {
                 }
             }
             Event::Confirmed(confirmed) => self.rounds.confirmed(&confirmed),
+            Event::Elected => Leader::on_elected(&mut self.context()),
             Event::StartedLeading { term } => {
                 tracing::info!(term, "leading the registry");
                 let time = std::mem::take(&mut self.time);

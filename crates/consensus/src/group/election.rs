@@ -11,19 +11,22 @@ use super::Group;
 use crate::{
     Slot, StateMachine,
     context::Context,
-    membership::{MAX_SLOTS, NodeId, slot_of},
+    membership::{NodeId, slot_of},
     message::{RaftKind, RaftMessage},
 };
 
-/// The first successor campaigns after missing six heartbeats. It is also longer than two of the longest round trips,
-/// which a campaign needs.
+/// A leader is deposed once it has missed six heartbeats. It is also longer than two of the longest round trips, which a
+/// campaign needs.
 const TIME_OUT: Duration = Duration::from_millis(300);
+
+/// A pre-vote deposes nobody, so it starts sooner by its own round trip, but by no more than this.
+const MAX_HEAD_START: Duration = Duration::from_millis(100);
 
 /// Each further successor waits this much longer, so that the one before has reached it.
 const STAGGER: Duration = Duration::from_millis(100);
 
 /// A member that heard its leader this recently ignores pre-votes, so that one bad link or clock deposes nobody.
-const LOYAL_FOR: Duration = Duration::from_millis(200);
+const LOYAL_FOR: Duration = Duration::from_millis(150);
 
 /// After the leader's link breaks: time for the others to notice the same, so that they are no longer loyal.
 const UNLINKED_TIME_OUT: Duration = Duration::from_millis(20);
@@ -37,8 +40,10 @@ const CALM_AFTER: Duration = Duration::from_secs(3);
 pub(super) struct Election {
     campaign_at: Duration,
     loyal_until: Duration,
-    /// This member's place among the last leader's successors.
-    place: u32,
+    /// The last leader's successors that come before this member.
+    ahead: Vec<NodeId>,
+    /// Those for whom it has yet to wait its turn.
+    waits_for: Vec<NodeId>,
     /// Since a leader was last heard: campaigns made, and whether this member has stood back for another's.
     campaigns: u32,
     has_yielded: bool,
@@ -49,11 +54,11 @@ pub(super) struct Election {
 
 impl Election {
     pub fn new(now: Duration, slot: Slot) -> Self {
-        let place = u32::from(slot);
         Self {
-            campaign_at: now + TIME_OUT + STAGGER * place,
+            campaign_at: now + TIME_OUT + STAGGER * u32::from(slot),
             loyal_until: Duration::ZERO,
-            place,
+            ahead: Vec::new(),
+            waits_for: Vec::new(),
             campaigns: 0,
             has_yielded: false,
             unrest: 0,
@@ -69,24 +74,29 @@ impl Election {
 
     pub fn heard_leader<M: StateMachine>(&mut self, cx: &Context<M>, leader: NodeId) {
         let now = cx.now();
-        if let Some((_, report)) = cx
-            .peers
-            .with_id(leader)
-            .filter(|(_, report)| !report.successors.is_empty())
-        {
-            let place = report
-                .successors
+        let named = cx.peers.with_id(leader).map(|(_, it)| &it.successors);
+        if let Some(successors) = named.filter(|it| !it.is_empty()) {
+            let ahead = successors
                 .iter()
-                .position(|&id| slot_of(id) == cx.me.slot);
-            self.place = place.unwrap_or(MAX_SLOTS - 1) as u32;
+                .take_while(|&&id| slot_of(id) != cx.me.slot);
+            self.ahead = ahead.copied().collect();
+        } else if self.ahead.is_empty() {
+            let lower = cx.peers.iter().filter(|(peer, _)| peer.slot < cx.me.slot);
+            self.ahead = lower
+                .map(|(_, it)| it.id)
+                .filter(|&id| id != leader)
+                .collect();
         }
+        self.waits_for.clone_from(&self.ahead);
         if now >= self.calm_at {
             self.unrest = self.unrest.saturating_sub(1);
             self.calm_at = now + CALM_AFTER;
         }
         (self.campaigns, self.has_yielded) = (0, false);
         self.loyal_until = now + LOYAL_FOR;
-        self.campaign_at = now + TIME_OUT * self.patience() + STAGGER * self.place;
+        let farthest = cx.peers.round_trips().into_iter().flatten().max();
+        let head_start = farthest.unwrap_or_default().min(MAX_HEAD_START);
+        self.campaign_at = now + TIME_OUT * self.patience() - head_start;
     }
 
     pub fn started_term<M: StateMachine>(&mut self, cx: &mut Context<M>, term: u64) {
@@ -98,6 +108,7 @@ impl Election {
     }
 
     fn postpone<M: StateMachine>(&mut self, cx: &mut Context<M>) {
+        self.waits_for.clear();
         self.campaign_at = cx.now() + (TIME_OUT + cx.jitter(TIME_OUT / 2)) * self.patience();
     }
 }
@@ -116,12 +127,18 @@ impl Group {
     /// A dead process's links close at once. If only this link broke, the others' loyalty keeps the leader.
     pub fn lost_link_to_leader(&mut self, now: Duration) {
         let election = &mut self.election;
-        let soon = now + UNLINKED_TIME_OUT + STAGGER * election.place;
+        let soon = now + UNLINKED_TIME_OUT;
         (election.loyal_until, election.campaign_at) = (now, election.campaign_at.min(soon));
     }
 
     pub(super) fn campaign_if_due<M: StateMachine>(&mut self, cx: &mut Context<M>) {
         if self.raft.state == StateRole::Leader || cx.now() < self.election.campaign_at {
+            return;
+        }
+        // The best placed successor is near the leader, and so has often been lost with it.
+        let mut turns = std::iter::from_fn(|| self.election.waits_for.pop());
+        if turns.any(|id| cx.peers.is_prompt(id, cx.now())) {
+            self.election.campaign_at = cx.now() + STAGGER;
             return;
         }
         self.election.postpone(cx);
@@ -155,6 +172,15 @@ impl Group {
                 !loyal && !goes_first
             }
             _ => true,
+        }
+    }
+
+    /// A candidate whose log is shorter may not be able to win without this member, which then need not wait its turn.
+    pub(super) fn refused_pre_vote(&mut self, now: Duration) {
+        let election = &mut self.election;
+        if election.campaigns == 0 && !election.has_yielded {
+            election.waits_for.clear();
+            election.campaign_at = election.campaign_at.min(now);
         }
     }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use raft::{
-    ProgressState, StateRole,
+    ProgressState, StateRole, Storage as _,
     eraftpb::{Message, MessageType},
 };
 
@@ -22,9 +22,6 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A leader that hears from no quorum for this long stands down, so that its heartbeats hold no one's loyalty.
 const QUORUM_TIME_OUT: Duration = Duration::from_secs(1);
-
-/// A voter that is silent for this long may be demoted. Getting its vote back takes four commits.
-const LOST_AFTER: Duration = Duration::from_secs(1);
 
 /// Long enough to commit what is in flight and hold a vote. Proposals are refused meanwhile.
 const HAND_OVER_TIME_OUT: Duration = Duration::from_millis(600);
@@ -125,11 +122,7 @@ impl Group {
     }
 
     pub fn propose(&mut self, id: ProposalId, command: Vec<u8>) -> Result<(), ProposeError> {
-        let leader = self
-            .leader
-            .as_mut()
-            .filter(|leader| leader.announced)
-            .ok_or(ProposeError::NotLeader)?;
+        let leader = self.leader.as_mut().ok_or(ProposeError::NotLeader)?;
         if leader.hand_over.is_some() || leader.proposals.len() >= MAX_UNCOMMITTED {
             return Err(ProposeError::Busy);
         }
@@ -152,6 +145,27 @@ impl Group {
         }
         if let (None, Some(term)) = (&self.leader, term) {
             self.leader = Some(Leader::new(term, cx.now()));
+            self.probe_from_reports(cx);
+            cx.events.push_back(Event::Elected);
+        }
+    }
+
+    /// The library first assumes that each follower has all of its log, and a wrong guess costs a round trip.
+    fn probe_from_reports<M: StateMachine>(&mut self, cx: &Context<M>) {
+        for (_, report) in cx.peers.iter() {
+            let is_shared = |it: &Position| self.raft.store().term(it.index) == Ok(it.term);
+            let shared = report
+                .stored
+                .into_iter()
+                .chain([report.applied])
+                .find(is_shared);
+            if let Some((shared, progress)) = shared.zip(self.raft.mut_prs().get_mut(report.id))
+                && shared.index + 1 < progress.next_idx
+            {
+                progress.next_idx = shared.index + 1;
+                progress.resume();
+                self.raft.send_append(report.id);
+            }
         }
     }
 
@@ -159,6 +173,10 @@ impl Group {
         let Some(mut leader) = self.leader.take() else {
             return;
         };
+        if !leader.announced && !leader.queued.is_empty() {
+            // The library would first wait for each follower to take the term's empty entry.
+            (self.raft.mut_prs().iter_mut()).for_each(|(_, progress)| progress.resume());
+        }
         self.append(std::mem::take(&mut leader.queued));
         if std::mem::take(&mut leader.is_hurried) {
             let (term, index) = (leader.term, self.raft.raft_log.last_index());
@@ -197,9 +215,7 @@ impl Group {
                 ask_at: now,
             });
         } else if !self.raft.has_pending_conf()
-            && let Some(change) = roster::next_change(self, &cx.peers, |id| {
-                cx.is_format_2 && leader.silence(id, now) >= LOST_AFTER
-            })
+            && let Some(change) = roster::next_change(self, cx, |id| leader.silence(id, now))
         {
             self.append(vec![Payload::Change(change)]);
             self.raft.pending_conf_index = self.raft.raft_log.last_index();

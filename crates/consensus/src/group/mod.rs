@@ -423,6 +423,7 @@ impl Group {
                 RaftKind::Vote {
                     pre, granted: true, ..
                 } => self.voted(cx, pre),
+                RaftKind::Vote { pre: true, .. } => self.refused_pre_vote(cx.now()),
                 RaftKind::AskVote { pre: false, .. } => {
                     self.election.started_term(cx, message.term)
                 }

@@ -1,20 +1,45 @@
 //! How a leader replaces dead processes: a newcomer learns, then takes over the vote of its slot.
 //! When only a bare majority is left, the silent voters are demoted, so that one more can restart.
+//!
+//! That has a price, which no rule can avoid: if the demoted return just as two others are cut off, they and the fifth
+//! are no quorum. So voters that may only be cut off keep their votes for longer than most cuts last.
+
+use std::time::Duration;
 
 use super::Group;
 use crate::{
+    StateMachine,
+    context::Context,
     membership::{Change, MAX_SLOTS, NodeId, slot_of},
-    peers::Peers,
 };
+
+/// How long a voter is silent before it may be demoted, if it has died and if it may not have. Getting its vote back
+/// takes four commits.
+const DEAD_AFTER: Duration = Duration::from_secs(1);
+const LOST_AFTER: Duration = Duration::from_secs(10);
+
+const BARE_MAJORITY: usize = MAX_SLOTS / 2 + 1;
+
+impl Group {
+    pub fn is_needed<M: StateMachine>(&self, cx: &Context<M>) -> bool {
+        let (membership, me) = (&self.membership, self.raft.id);
+        let is_left = |id: &&NodeId| **id == me || cx.peers.with_id(**id).is_some();
+        let voters = membership.voters.len().max(membership.outgoing.len());
+        cx.is_format_2
+            && membership.votes(me)
+            && voters > BARE_MAJORITY
+            && membership.voters.iter().filter(is_left).count() == BARE_MAJORITY
+    }
+}
 
 /// The next step towards one live voter for each slot. A voter that still answers keeps its vote, so its clone stays
 /// a learner, and two clones never take turns.
-pub(super) fn next_change(
+pub(super) fn next_change<M: StateMachine>(
     group: &Group,
-    peers: &Peers,
-    is_lost: impl Fn(NodeId) -> bool,
+    cx: &Context<M>,
+    silence: impl Fn(NodeId) -> Duration,
 ) -> Option<Change> {
-    let membership = &group.membership;
+    let (membership, peers) = (&group.membership, &cx.peers);
     if !membership.outgoing.is_empty() {
         return Some(Change::EndSwap);
     }
@@ -40,9 +65,18 @@ pub(super) fn next_change(
     let swap = learners.filter(|&new| is_ready(new)).find_map(give_vote);
     let demote = || {
         let voters = membership.voters.iter().copied();
-        let (lost, left): (Vec<_>, Vec<_>) = voters.partition(|&id| is_silent(id) && is_lost(id));
+        let (lost, left): (Vec<_>, Vec<_>) = voters.partition(|&id| is_silent(id));
+        let may_go_next = |&id: &NodeId| {
+            (peers.with_id(id)).map_or(!cx.fit_to_lead(), |(_, report)| !report.fit_to_lead)
+        };
+        let patience = match lost.iter().any(|&id| peers.has_ended(id)) {
+            _ if left.iter().any(may_go_next) => Duration::ZERO,
+            true => DEAD_AFTER,
+            false => LOST_AFTER,
+        };
+        let is_due = cx.is_format_2 && lost.iter().all(|&id| silence(id) >= patience);
         let change = Change::BeginDemotion(*lost.first()?, lost.get(1).copied());
-        (left.len() == MAX_SLOTS / 2 + 1).then_some(change)
+        (is_due && left.len() == BARE_MAJORITY).then_some(change)
     };
     let add = || {
         peers.iter().find_map(|(peer, report)| {

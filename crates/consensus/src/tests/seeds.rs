@@ -92,9 +92,13 @@ impl Run {
     fn lose_two_slots(&mut self) {
         let world = &mut self.world;
         let lost = (0..5).sample(&mut world.rng, 2);
-        match world.rng.random() {
-            true => world.isolate(&lost),
-            false => lost.into_iter().for_each(|host| world.kill(host)),
+        match world.rng.random_range(0..3) {
+            0 => world.isolate(&lost),
+            1 => lost.iter().for_each(|&host| world.kill(host)),
+            _ => lost.iter().for_each(|&host| world.kill_and_close(host)),
+        }
+        if world.live().contains(&lost[0]) || world.rng.random() {
+            world.run(ms(9000));
         }
         let end = world.now + ms(1000) + world.random_wait(ms(2500));
         while self.world.now < end {

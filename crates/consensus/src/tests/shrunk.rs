@@ -14,9 +14,14 @@ const LOST: [usize; 2] = [0, 1];
 /// Slot 2 or 3 leads.
 fn shrunk(seed: u64) -> World {
     let mut world = World::running(5, seed);
-    LOST.into_iter().for_each(|host| world.kill(host));
+    LOST.into_iter().for_each(|host| world.kill_and_close(host));
     world.run(ms(3000));
     world
+}
+
+fn voters(world: &mut World) -> usize {
+    let leader = world.leader().unwrap();
+    world.replica(leader).voters()
 }
 
 fn confirm_time(world: &mut World, host: usize) -> std::time::Duration {
@@ -111,9 +116,53 @@ fn a_learner_that_has_promised_a_later_group_is_no_third_slot() {
 fn voters_that_were_only_cut_off_get_their_votes_back() {
     let mut world = World::running(5, 0);
     world.isolate(&LOST);
-    world.run(ms(3000));
+    world.run(ms(12_000));
+    assert_eq!(voters(&mut world), 3);
     world.weather.cuts.clear();
     world.run(ms(3000));
     [2, 3].into_iter().for_each(|host| world.kill(host));
     world.commit();
+}
+
+#[test]
+fn a_cut_that_moves_from_two_replicas_to_two_others_costs_an_election() {
+    let pairs = || (0..5).flat_map(|one| (0..one).map(move |other| [one, other]));
+    for (seed, first) in (0..).zip(pairs()) {
+        for second in pairs().filter(|it| !it.iter().any(|host| first.contains(host))) {
+            let mut world = World::running(5, seed);
+            world.isolate(&first);
+            world.run(ms([3000, 9000][seed as usize % 2]));
+            world.weather.cuts.clear();
+            world.isolate(&second);
+            let is_connected = |host: usize| !second.contains(&host);
+            let took = world.until(|world| {
+                (0..5).any(|host| is_connected(host) && world.replica(host).is_leading())
+            });
+            assert!(took < ms(1200), "{first:?}, then {second:?}: {took:?}");
+            let last = (0..5).find(|&it| is_connected(it) && !first.contains(&it));
+            assert!(confirm_time(&mut world, last.unwrap()) < ms(1200));
+        }
+    }
+}
+
+#[test]
+fn a_survivor_of_a_cut_can_stop_in_good_order_at_once_and_crash_ten_seconds_in() {
+    for (host, is_planned) in [2, 3, 4]
+        .into_iter()
+        .flat_map(|it| [(it, true), (it, false)])
+    {
+        let mut world = World::running(5, 0);
+        let group = world.replica(2).group();
+        world.isolate(&LOST);
+        world.run(ms(if is_planned { 1000 } else { 11_000 }));
+        assert_eq!(world.replica(host).is_needed(), is_planned);
+        if is_planned {
+            world.replica(host).hand_over();
+            let took = world.until(|world| !world.replica(host).is_needed());
+            assert!(took < ms(1500), "{took:?}");
+        }
+        world.restart(host);
+        assert!(world.commit() < ms(2000));
+        assert_eq!(world.replica(host).group(), group);
+    }
 }

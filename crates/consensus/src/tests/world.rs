@@ -152,6 +152,16 @@ impl World {
         }
     }
 
+    /// Unlike a machine that loses power, it leaves its links closed.
+    pub fn kill_and_close(&mut self, host: usize) {
+        let peer = self.hosts[host].process.as_ref().map(|it| it.peer);
+        self.kill(host);
+        for other in self.live() {
+            peer.into_iter()
+                .for_each(|it| self.replica(other).unlinked(it));
+        }
+    }
+
     pub fn restart(&mut self, host: usize) {
         self.kill(host);
         let (slot, incarnation) = (self.hosts[host].slot, self.rng.random());
@@ -406,7 +416,8 @@ impl World {
         }
         self.history.check(*process.replica.machine());
         assert_eq!(process.leading, process.replica.is_leading());
-        assert!(process.leading || process.proposals.is_empty());
+        let is_elected = process.replica.leader() == Some(process.peer);
+        assert!(is_elected || process.proposals.is_empty());
         self.hosts[host].process = Some(process);
     }
 
@@ -465,7 +476,7 @@ impl World {
             }
             Event::StartedLeading { .. } => assert!(!std::mem::replace(&mut process.leading, true)),
             Event::StoppedLeading => assert!(std::mem::take(&mut process.leading)),
-            Event::Restored { .. } => {}
+            Event::Restored { .. } | Event::Elected => {}
         }
     }
 

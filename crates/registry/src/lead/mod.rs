@@ -96,7 +96,7 @@ impl Registry {
         }
     }
 
-    fn context(&mut self) -> Context<'_> {
+    pub(crate) fn context(&mut self) -> Context<'_> {
         Context {
             group: &mut self.group,
             census: &self.census,
@@ -138,6 +138,13 @@ impl Leader {
             holding: BTreeMap::new(),
             leaving: BTreeSet::new(),
             in_flight: BTreeMap::new(),
+        }
+    }
+
+    /// Before it leads, while its state may be behind.
+    pub fn on_elected(cx: &mut Context) {
+        if let Some(command) = terms::after_lost_region(cx).filter(|_| cx.state().is_open()) {
+            cx.propose(&command);
         }
     }
 

@@ -58,10 +58,39 @@ enum Reason {
     Vacant,
     Resigned,
     CutOff,
+    LostWithLeader,
     Silent,
     Slow,
     Stalls,
     FarFromLeader,
+}
+
+/// Ends the term along with an election, if nothing has come from the sequencer's region since the
+/// last leader fell silent. A mistake costs little: the sequencer would soon be moved here anyway.
+pub(super) fn after_lost_region(cx: &Context) -> Option<Command> {
+    let state = cx.state();
+    let region = &cx.census.seated.get(&state.sequencer?)?.slot.region;
+    let is_heard =
+        |node: &Seated| node.slot.region == *region && node.silence(cx.now) < UNLINKED_FOR;
+    if *region == cx.me.region || cx.census.seated.values().any(is_heard) {
+        return None;
+    }
+    let near = cx.census.members().filter_map(|(&id, node)| {
+        let report = node.live_report(cx.now).filter(|it| it.refusal.is_none())?;
+        let is_fit = node.slot.region == cx.me.region && node.silence(cx.now) < SILENT_FOR;
+        let rank = (
+            !node.slot.leaving,
+            report.height?,
+            Reverse(node.silence(cx.now)),
+        );
+        is_fit.then_some((rank, id, node.slot.node))
+    });
+    let (_, id, next) = near.max()?;
+    tracing::info!(term = state.term, reason = ?Reason::LostWithLeader, ?next, "ending a term");
+    Some(Command::Term {
+        after: state.term,
+        sequencer: Some(id),
+    })
 }
 
 impl Terms {
@@ -132,7 +161,7 @@ impl Terms {
             Reason::FarFromLeader if !next.is_some_and(is_gain) => return None,
             Reason::FarFromLeader | Reason::Resigned => {}
             _ if next.is_none() => return None,
-            Reason::Vacant => {}
+            Reason::Vacant | Reason::LostWithLeader => {}
             Reason::CutOff | Reason::Silent | Reason::Slow | Reason::Stalls => {
                 (self.failures, self.troubled_at) = (MAX_DOUBLINGS.min(self.failures + 1), cx.now);
             }

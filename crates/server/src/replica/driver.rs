@@ -179,6 +179,7 @@ impl Driver {
         }
         self.health.voting.set(self.registry.is_voting().into());
         self.health.leading.set(leading.into());
+        self.health.needed.set(self.registry.is_needed().into());
     }
 }
 

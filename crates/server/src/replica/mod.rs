@@ -60,6 +60,8 @@ struct Health {
     ready: Gauge,
     voting: Gauge,
     leading: Gauge,
+    /// Not shown: see [`Registry::is_needed`].
+    needed: Gauge,
     log_writes: Counter,
     status: Newest,
 }
@@ -131,7 +133,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
         let hand_over = async {
             let led = health.leading.get() == 1;
             let _ = inputs.send(Input::HandOver).await;
-            while health.leading.get() == 1 {
+            while health.leading.get() == 1 || health.needed.get() == 1 {
                 sleep(HAND_OVER_CHECK).await;
             }
             if led {

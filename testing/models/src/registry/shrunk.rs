@@ -11,6 +11,7 @@ use crate::{Case, Rules, set::Set};
 const SLOTS: u8 = 5;
 const KEPT: &str = "a cold start keeps every commit";
 const ENDED: &str = "the old group can't confirm once a new one has formed";
+const ONE_SIDE: &str = "any two quorums share a process";
 const SURVIVED: &str = "with two slots never heard, a restart is survived";
 const COLD_STARTED: &str = "a cold start follows a demotion";
 
@@ -25,6 +26,8 @@ pub enum Rule {
     /// Off, a majority of slots may start cold if the key nodes vouch for their log. At its best:
     /// every commit has reached the nodes, and they then refuse the old group's.
     NodesDoNotVouch,
+    /// Off, the two demoted slots and one voter are a quorum too, as a cut that moves would need.
+    DemotedHaveNoSay,
 }
 
 #[derive(Clone)]
@@ -199,6 +202,14 @@ impl Model for Shrunk {
                 let members = state.those(|it| it.in_group);
                 !state.formed || !model.is_quorum(state, members, Rule::ConfirmOnMostSlots)
             }),
+            Property::<Self>::always(ONE_SIDE, |model, state| {
+                let members = state.those(|it| it.in_group);
+                let is_quorum = |set| model.is_quorum(state, set, Rule::CommitOnMostSlots);
+                let splits =
+                    |one: Set| is_quorum(one) && is_quorum(members.filter(|at| !one.has(at)));
+                // Two quorums take six processes.
+                members.len() <= SLOTS || !members.subsets().any(splits)
+            }),
             Property::<Self>::sometimes(SURVIVED, |model, state| {
                 let near = state.those(|it| it.in_group && it.slot < 3);
                 near.intersection(state.those(|it| it.votes)).len() == 2
@@ -220,7 +231,10 @@ impl Shrunk {
                 || !self.rules.on(Rule::OnlyUnpledgedLearners)
         };
         let slots = state.slots_of(members.filter(counts));
-        2 * voting.len() > state.voters.len()
+        let demoted = slots.filter(|slot| !state.voters.has(slot));
+        let stand_in =
+            !self.rules.on(Rule::DemotedHaveNoSay) && voting.len() == 1 && demoted.len() == 2;
+        (2 * voting.len() > state.voters.len() || stand_in)
             && (2 * slots.len() > SLOTS || !self.rules.on(most_slots))
     }
 }
@@ -274,5 +288,6 @@ pub fn cases() -> Vec<Case> {
         needs(Rule::ConfirmOnMostSlots, ENDED, 2).depth_first(),
         needs(Rule::OnlyUnpledgedLearners, ENDED, 2).depth_first(),
         needs(Rule::NodesDoNotVouch, ENDED, 1),
+        needs(Rule::DemotedHaveNoSay, ONE_SIDE, 1),
     ]
 }
