@@ -106,6 +106,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} could not write all of its audit trail. Check its disk."
 
+      - alert: KedgeNoRecentBackup
+        expr: min(kedge_cluster_backup_age_seconds) > 26 * 3600
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "The cluster has no backup from the last day. Check the job that runs `kedge backup`."
+
       - alert: KedgeServerUnreachable
         expr: up{job="kedge"} == 0
         for: 15m

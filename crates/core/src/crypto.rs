@@ -6,9 +6,11 @@ use aws_lc_rs::{
     aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey},
     signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey},
 };
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha512};
 use zeroize::{Zeroize, Zeroizing};
 
 use crate::{
@@ -226,7 +228,22 @@ impl Sealed {
 #[derive(Clone)]
 pub struct UnsealKey(<Kem as hpke::Kem>::PrivateKey);
 
+impl PublicKey {
+    /// The same point as X25519 writes it, so that one public key serves to verify and to seal to.
+    pub fn seal_key(&self) -> Result<SealKey, BadSeal> {
+        let point = CompressedEdwardsY(self.0).decompress();
+        let point = point.filter(|it| it.is_torsion_free() && !it.is_small_order());
+        Ok(SealKey(point.ok_or(BadSeal)?.to_montgomery().0))
+    }
+}
+
 impl UnsealKey {
+    /// For [`PublicKey::seal_key`] of the [`SigningKey`] with this seed: its scalar, by RFC 8032.
+    pub fn of_signer(seed: &SecretKey) -> Self {
+        let hash = Zeroizing::new(<[u8; 64]>::from(Sha512::digest(seed.expose())));
+        Self(Deserializable::from_bytes(&hash[..32]).expect("any 32 bytes are an X25519 key"))
+    }
+
     pub fn from_seed(seed: &SecretKey) -> Self {
         Self(Kem::derive_keypair(seed.expose()).0)
     }

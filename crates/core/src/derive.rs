@@ -54,6 +54,7 @@ impl MasterSecret {
             SecretState::Anchored { generation, hash } if hash == self.hash() => Some(Deriver {
                 hkdf: Hkdf::new(Some(SALT), self.0.expose()),
                 generation,
+                secret: self.clone(),
             }),
             _ => None,
         }
@@ -89,9 +90,14 @@ impl DeriveRequest<'_> {
 pub struct Deriver {
     hkdf: Hkdf<Sha256>,
     generation: u32,
+    secret: MasterSecret,
 }
 
 impl Deriver {
+    pub fn secret(&self) -> &MasterSecret {
+        &self.secret
+    }
+
     /// Appends the key to `out`.
     pub fn derive(
         &self,

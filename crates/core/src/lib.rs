@@ -6,7 +6,7 @@
 //! | For | Read |
 //! |---|---|
 //! | Keys | [`derive`](mod@derive), [`genesis`], [`crypto`] |
-//! | Who may take part | [`trust`], [`attest`], [`policy`], [`view`], [`seats`] |
+//! | Who may take part | [`trust`], [`attest`], [`custody`], [`policy`], [`view`], [`seats`] |
 //! | The data | [`write`](mod@write), [`revise`], [`query`], [`log`], [`carry`] |
 //! | A node and the registry | [`session`], [`status`], [`audit`] |
 //! | A client and a node | [`frames`], [`lease`], [`beacon`], [`limits`], [`error`] |
@@ -18,6 +18,7 @@ pub mod beacon;
 pub mod carry;
 pub mod clock;
 pub mod crypto;
+pub mod custody;
 pub mod derive;
 pub mod error;
 pub mod format;

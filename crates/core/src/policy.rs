@@ -22,6 +22,7 @@ pub use sight::Sight;
 pub use standing::{Moment, Standing, Subject};
 
 use crate::{
+    custody::{Custody, CustodyChange},
     error::{Code, Error},
     format::since_2,
     ids::{AppId, AppName, Hash, NodeId, PublicKey},
@@ -51,6 +52,8 @@ pub struct Policy {
     /// The last word on all that was ever revoked. The fields above follow it.
     #[serde(with = "since_2")]
     pub standings: Shared<BTreeMap<Subject, Standing>>,
+    #[serde(with = "crate::format::since_3")]
+    pub custody: Shared<Custody>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -230,6 +233,7 @@ pub enum PolicyChange {
     Role(AppName, RoleName, Option<Role>),
     /// The owner, and the app that it shares with.
     Share(AppName, AppName, BTreeSet<String>),
+    Custody(CustodyChange),
 }
 
 impl Policy {
@@ -247,6 +251,7 @@ impl Policy {
             revoked_cas: BTreeMap::new(),
             revoked_clients: BTreeMap::new(),
             standings: Shared::default(),
+            custody: Shared::default(),
         };
         let ca = ClientCa::new(root.client_ca.clone(), UriScheme::Native);
         policy.apply(PolicyChange::AddClientCa(ca));
@@ -373,6 +378,7 @@ impl Policy {
             PolicyChange::Share(owner, with, prefixes) => {
                 self.app_mut(owner).shares.insert(with, prefixes);
             }
+            PolicyChange::Custody(change) => self.custody.edit().apply(change),
             PolicyChange::Rates(name, rates) => self.app_mut(name).rates = rates,
         }
     }

@@ -100,6 +100,22 @@ impl TryFrom<StoredRoot> for TrustRoot {
 }
 
 impl TrustRoot {
+    /// The admins to whom these lead, if each is signed by the set before it.
+    pub fn admins_after<'a>(
+        &'a self,
+        successions: &'a [Succession],
+    ) -> Result<&'a AdminSet, NotEndorsed> {
+        let mut admins = &self.admins;
+        for next in successions {
+            if admins.generation.checked_add(1) != Some(next.admins.generation) {
+                return Err(NotEndorsed::BrokenSuccession);
+            }
+            admins.check(&self.cluster(), &next.admins, &next.signatures)?;
+            admins = &next.admins;
+        }
+        Ok(admins)
+    }
+
     pub fn cluster(&self) -> ClusterId {
         ClusterId(Hash::of("kedge trust root", self).0)
     }
@@ -189,16 +205,8 @@ impl<T: Statement> Endorsed<T> {
 
     /// Returns the admin set that endorsed it. Only the registry knows if that set is still current.
     pub fn verify<'a>(&'a self, root: &'a TrustRoot) -> Result<&'a AdminSet, NotEndorsed> {
-        let cluster = root.cluster();
-        let mut admins = &root.admins;
-        for next in &self.successions {
-            if admins.generation.checked_add(1) != Some(next.admins.generation) {
-                return Err(NotEndorsed::BrokenSuccession);
-            }
-            admins.check(&cluster, &next.admins, &next.signatures)?;
-            admins = &next.admins;
-        }
-        admins.check(&cluster, &self.statement, &self.signatures)?;
+        let admins = root.admins_after(&self.successions)?;
+        admins.check(&root.cluster(), &self.statement, &self.signatures)?;
         Ok(admins)
     }
 }

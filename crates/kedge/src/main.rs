@@ -56,19 +56,15 @@ fn main() -> ExitCode {
 }
 
 fn run(cli: Cli) -> Result<ExitCode> {
-    let profile = || -> Result<Profile> {
-        let path = cli.profile.as_ref().context(
-            "no profile is given; pass --profile FILE or set KEDGE_PROFILE (`kedge dev` prints some)",
-        )?;
-        Ok(Profile::load(path)?)
-    };
+    let given = || Ok(cli.profile.as_ref().map(Profile::load).transpose()?);
+    let profile = || required(given()?);
     match cli.command {
         Command::Dev(dev) => dev.run(cli.json)?,
         Command::Service(command) => return command.run(&profile()?, cli.json),
         Command::Operator(operator::Command::Status(_)) if profile()?.admin.is_none() => {
             service::node_status(&profile()?)?;
         }
-        Command::Operator(command) => return command.run(profile)?.print(cli.json),
+        Command::Operator(command) => return command.run(given)?.print(cli.json),
         Command::Serve(serve) => serve.run()?,
         Command::Completions { shell } => {
             let mut script = Vec::new();
@@ -77,6 +73,12 @@ fn run(cli: Cli) -> Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn required(profile: Option<Profile>) -> Result<Profile> {
+    profile.context(
+        "no profile is given; pass --profile FILE or set KEDGE_PROFILE (`kedge dev` prints some)",
+    )
 }
 
 #[test]

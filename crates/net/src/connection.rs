@@ -19,7 +19,15 @@ pub struct Connection {
 impl Connection {
     /// The caller checks that [`Self::peer`] is who it wants.
     pub async fn open(endpoint: &Endpoint, address: &str) -> Result<Self, LinkError> {
-        let connect = endpoint.connect(address, Lane::Fast);
+        Self::open_on(endpoint, address, Lane::Fast).await
+    }
+
+    pub async fn open_on(
+        endpoint: &Endpoint,
+        address: &str,
+        lane: Lane,
+    ) -> Result<Self, LinkError> {
+        let connect = endpoint.connect(address, lane);
         let connected = tokio::time::timeout(HANDSHAKE_TIMEOUT, connect).await;
         let (stream, peer) = connected.map_err(|_| LinkError::Silent)??;
         Ok(Self {

@@ -148,7 +148,11 @@ impl Network {
 
     /// Sends to exactly this process, if a link to it is open.
     pub fn reply(&self, to: IncarnationId, message: Bytes) {
-        self.send_on(Route::Process(to, Lane::Fast), None, message);
+        self.reply_on(Lane::Fast, to, message);
+    }
+
+    pub fn reply_on(&self, lane: Lane, to: IncarnationId, message: Bytes) {
+        self.send_on(Route::Process(to, lane), None, message);
     }
 
     /// Sends to one process that holds a pass for the registry slot.

@@ -2,15 +2,18 @@
 //!
 //! A request may be lost. Repeat it, unchanged, until the answer is not [`Answer::Pending`].
 
+mod delegates;
 mod loss;
 mod outlook;
 mod revocations;
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
+pub use delegates::{Member, Members};
 use kedge_core::{
     audit::{AuditHead, AuditKey},
     crypto::{Signature, SigningKey, Statement},
+    custody::CustodyChange,
     format::{Format, since_2, since_3},
     ids::{AppName, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::{Caller, ClientCa, Quota, Rates, Role, RoleName},
@@ -48,13 +51,21 @@ pub struct Session {
 }
 
 #[derive(Serialize)]
-pub(crate) struct SessionLink(pub IncarnationId);
+struct SessionLink(IncarnationId);
 
 impl Statement for SessionLink {
     const LABEL: &'static str = "kedge admin session";
 }
 
 impl Session {
+    /// Whether its key has signed for the link that it came by.
+    pub fn is_for(&self, link: IncarnationId, cluster: &ClusterId) -> bool {
+        (self
+            .signature
+            .verify(&self.admin, cluster, &SessionLink(link)))
+        .is_ok()
+    }
+
     /// `link` is the id of the caller's own TLS key.
     pub fn new(
         admin: &SigningKey,
@@ -88,6 +99,8 @@ pub enum Call {
     Admits(Box<Caller>),
     /// Answered by [`Answer::Foreseen`], from format 3 on.
     Foresee(Box<Action>),
+    /// For a delegate too.
+    Members,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -114,6 +127,7 @@ pub enum Answer {
     /// Why the policy turns the client away, if it does.
     Barred(Option<String>),
     Foreseen(Outlook),
+    Members(Members),
 }
 
 /// What it takes to read one key node's audit trail, and to see that none of it is missing.
@@ -197,6 +211,7 @@ pub enum Action {
     Prune {
         clock_ms: u64,
     },
+    Custody(CustodyChange),
 }
 
 impl Action {
@@ -204,7 +219,9 @@ impl Action {
     pub fn needs_one_admin(&self) -> bool {
         matches!(
             self,
-            Self::Revoke(_) | Self::Destroy(_, Destruction::CallOff) | Self::Withdraw(_)
+            Self::Revoke(_) | Self::Destroy(_, Destruction::CallOff)
+                // An escrow carries the threshold's signatures itself.
+                | Self::Custody(CustodyChange::Escrow(_) | CustodyChange::Dismiss(_) | CustodyChange::BackedUp(_)) | Self::Withdraw(_)
         )
     }
 
@@ -246,6 +263,7 @@ impl Action {
             | Self::Recover(_)
             | Self::RaiseFormat(_) => Format::needed_by(self),
             Self::SetTime(_) => Format::V2,
+            Self::Custody(_) => Format::V3,
             Self::Withdraw(_) | Self::Prune { .. } => Format::V3,
         }
     }
@@ -446,6 +464,7 @@ impl fmt::Display for Action {
                 write!(f, "remove node{}", plural(nodes.len()))?;
                 nodes.iter().try_for_each(|node| write!(f, " {node}"))
             }
+            Self::Custody(change) => change.fmt(f),
             Self::CancelRemoval => f.write_str("cancel the pending removal"),
             Self::SetTime(SetTime {
                 cluster_ms,

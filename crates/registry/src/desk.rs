@@ -1,5 +1,6 @@
 //! A replica's side of its talk with admins.
 
+mod delegates;
 mod shelf;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -17,8 +18,7 @@ pub(crate) use shelf::Shelf;
 use crate::{
     Clock, Output, Registry,
     admin::{
-        Action, Answer, Call, Loss, NOT_TAKEN_UP, Order, Recover, Reply, Request, Session,
-        SessionLink, Trail,
+        Action, Answer, Call, Loss, NOT_TAKEN_UP, Order, Recover, Reply, Request, Session, Trail,
     },
     candidate::{Lineage, MAX_SLOTS},
     message::Errand,
@@ -60,6 +60,7 @@ struct OpenCall {
 }
 
 enum Wish {
+    Members,
     Status,
     /// Through this number.
     Actions(u64),
@@ -134,11 +135,12 @@ impl Registry {
         session: &Session,
         call: Call,
     ) -> Result<Wish, String> {
-        if !self.is_admin(from, session) {
+        if !self.is_admin(from, session) && !self.is_delegated(from, session, &call) {
             return Err(NO_ADMIN.into());
         }
         let insists = matches!(call, Call::Insist(_));
         let endorsed = match call {
+            Call::Members => return Ok(Wish::Members),
             Call::Status => return Ok(Wish::Status),
             Call::Actions => return Ok(Wish::Actions(u64::MAX)),
             Call::ActionsThrough(last) => return Ok(Wish::Actions(last)),
@@ -176,11 +178,8 @@ impl Registry {
                     && chain.verify(&self.trust).is_ok(),
             )
         };
-        let link = SessionLink(from);
-        let signed = session
-            .signature
-            .verify(admin, &self.trust.cluster(), &link);
-        signed.is_ok() && (policy.admins.keys.contains(admin) || is_heir() == Some(true))
+        session.is_for(from, &self.trust.cluster())
+            && (policy.admins.keys.contains(admin) || is_heir() == Some(true))
     }
 
     /// The log may be lost or old, so only the challenge shows that the order is not a replay.
@@ -245,6 +244,7 @@ impl Registry {
                 Arc::make_mut(&mut status.view).policy = Arc::new(status.view.policy.outline());
                 Some(Answer::Status(Box::new(status)))
             }
+            Wish::Members if is_confirmed => Some(Answer::Members(self.members())),
             Wish::Actions(last) if is_confirmed && !is_late => self.records_through(*last),
             Wish::Admits(caller) if is_confirmed => {
                 let barred = self.state().view.policy.authorize(caller, 0).err();

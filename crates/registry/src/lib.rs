@@ -35,6 +35,7 @@ mod tests;
 
 pub use api::*;
 pub use beacon::{Bearing, MAX_BEACON_BATCH};
-pub use log_file::{first_log, is_own_log};
+pub use log_file::{first_log, first_log_from, is_own_log};
 pub use message::PeerMessage;
 pub use replica::Registry;
+pub use state::Beginning;

@@ -12,7 +12,7 @@ use kedge_core::{
 };
 use rand::CryptoRng;
 
-use crate::{StartError, Store, Ticket, state::State};
+use crate::{Beginning, StartError, Store, Ticket, state::State};
 
 const MAGIC: &[u8] = b"kedge registry log\n";
 
@@ -23,10 +23,21 @@ pub fn first_log(
     sealing_key: &SecretKey,
     rng: &mut impl CryptoRng,
 ) -> Vec<u8> {
+    first_log_from(&Beginning::of(trust), trust, root, sealing_key, rng)
+}
+
+/// Like [`first_log`], for a cluster that begins with more than its trust root says.
+pub fn first_log_from(
+    beginning: &Beginning,
+    trust: &TrustRoot,
+    root: &RegistryRoot,
+    sealing_key: &SecretKey,
+    rng: &mut impl CryptoRng,
+) -> Vec<u8> {
     let write = Write {
         ticket: Ticket::default(),
         replace: true,
-        record: kedge_consensus::first_record(&State::first(trust)),
+        record: kedge_consensus::first_record(&State::beginning(trust, beginning)),
     };
     let mut file = LogFile::new(root, sealing_key);
     file.raise(trust.charter.format);

@@ -10,6 +10,7 @@ pub mod authority;
 mod boot;
 pub mod config;
 mod data;
+pub mod errand;
 pub mod files;
 pub mod genesis;
 mod metrics;

@@ -68,6 +68,7 @@ impl Store {
             tuning,
             state: RwLock::new(state),
             damaged: Default::default(),
+            snapshots: Default::default(),
         });
         for mut stored in chain.take_all() {
             stored.block = shared.read_block(stored.extent.place);

@@ -10,6 +10,7 @@ use crate::{
     Disk, Tuning,
     file::{DataFile, Source},
     index::{Index, PackedKey, Place, Slot},
+    snapshot::Snapshots,
 };
 
 /// Reports beyond this are dropped: the next read or the scrub finds that damage again.
@@ -21,6 +22,8 @@ pub struct Shared {
     pub state: RwLock<State>,
     /// Values that a reader could not read, until the store marks them as missing.
     pub damaged: Mutex<Vec<(PackedKey, Place)>>,
+    /// Taken before `state`.
+    pub(crate) snapshots: Mutex<Snapshots>,
 }
 
 pub struct State {

@@ -128,6 +128,9 @@ impl Store {
         self.append(block);
         // A replay without this block would find a broken state, which a sync might have vouched for.
         let may_wait = self.is_whole();
+        let shared = self.shared.clone();
+        let mut snapshots = shared.snapshots.lock();
+        snapshots.spare_from(block, &shared);
         for stored in self.advance(block.header()) {
             self.note_written(stored.header.height, &stored.changes);
         }

@@ -3,6 +3,7 @@
 //!
 //! On any input, a target must neither panic nor use much memory. Most also check what they parsed.
 
+mod backup;
 mod files;
 mod http;
 mod messages;
@@ -46,6 +47,7 @@ targets! {
     store::sealed_file from sealed_seeds,
     store::copy from copy_seeds,
     files::audit from audit_seeds,
+    backup::backup from backup_seeds,
     files::profile from profile_seeds,
     files::config from config_seeds,
     text::import from import_seeds,

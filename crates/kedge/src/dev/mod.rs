@@ -30,8 +30,8 @@ use self::{
     setup::{APPS, Layout},
 };
 use crate::{
-    operator::{Operator, Registry, app, is_unavailable, machine},
-    report::{self, count, quoted},
+    operator::{Operator, Registry, app, backup::open::Opened, is_unavailable, machine},
+    report::{self, Report, count, quoted},
 };
 
 const MANIFEST: &str = "cluster.json";
@@ -89,6 +89,31 @@ impl Dev {
         }
         Ok(())
     }
+}
+
+/// Lays out a development cluster that holds what a backup does, without starting it.
+pub fn restore(dir: &Path, opened: Opened<'_>) -> Result<Report> {
+    let asked = Dev {
+        dir: dir.into(),
+        nodes: Some(3),
+        registries: None,
+        regions: None,
+    };
+    machine::check_unused(dir)?;
+    let (folder, _lock) = claim(dir)?;
+    let plan = Plan::load_or_make(&folder, &asked)?;
+    // Or `kedge dev` would start an empty cluster there.
+    let mut report =
+        setup::restore(&folder, &plan, opened).inspect_err(|_| _ = fs::remove_dir_all(&folder))?;
+    report.text = format!(
+        "Restored {} to a development cluster. Start it with:\n  kedge dev --dir {}",
+        count(
+            report.json["secrets"].as_u64().unwrap_or(0) as usize,
+            "secret"
+        ),
+        quoted(dir)
+    );
+    Ok(report)
 }
 
 /// Takes the folder for this run alone, and withdraws the last run's manifest.

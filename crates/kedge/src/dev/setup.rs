@@ -15,15 +15,18 @@ use kedge_server::files::{self, Stored};
 use super::plan::Plan;
 use crate::operator::{
     Operator,
-    init::{self, Init},
+    backup::open::Opened,
+    init::{self, Init, Shape},
     issue,
     machine::{self, Address},
     platform::{self, NodeOptions},
-    release,
+    release, restore,
 };
+use crate::report::Report;
 
 pub const APPS: [&str; 2] = ["demo", "other"];
 const CERTIFICATE_LIFETIME: Duration = Duration::from_hours(10 * 365 * 24);
+const CLUSTER: &str = "cluster";
 const SEEDS: usize = 8;
 
 /// Where everything is. All paths are absolute.
@@ -50,7 +53,7 @@ pub struct Server {
 
 impl Layout {
     pub fn prepare(folder: &Path, plan: &Plan) -> Result<Self> {
-        let cluster = folder.join("cluster");
+        let cluster = folder.join(CLUSTER);
         let mut layout = Self {
             folder: folder.into(),
             executable: std::env::current_exe().context("cannot find the running executable")?,
@@ -60,7 +63,7 @@ impl Layout {
             servers: Vec::new(),
         };
         if !cluster.exists() {
-            init(&cluster, plan)?;
+            init(&cluster, plan).run()?;
         }
         let mut operator = Operator::load(&layout.admin)?;
         let authority = (String::new(), plan.authority());
@@ -70,7 +73,12 @@ impl Layout {
             layout.add("registry", &cluster, &name, plan.replica(slot));
         }
         for index in 0..plan.nodes {
-            let server = layout.add("node", &cluster, &format!("node-{index}"), plan.node(index));
+            let server = layout.add(
+                "node",
+                &cluster,
+                &restore::cluster::node_folder(index.into()),
+                plan.node(index),
+            );
             server.node = Some(issue_platform(&mut operator, server, plan.nodes)?);
         }
         layout.allow_this_build(&mut operator)?;
@@ -121,26 +129,22 @@ impl Layout {
     /// Once the cluster serves, so that they name its master secret.
     pub fn issue_certificates(&self, operator: &Operator) -> Result<()> {
         for name in APPS.into_iter().filter(|name| !self.app(name).exists()) {
-            let issue = issue::Issue {
-                role: None,
-                app: name.parse()?,
-                instance: Some("dev".into()),
-                write: true,
-                read_only: false,
-                lifetime: Some(CERTIFICATE_LIFETIME),
-                csr: None,
-                out: Some(self.app(name)),
-                renew: true,
-            };
-            issue.run(operator)?;
+            let (app, out) = (name.parse()?, self.app(name));
+            issue::Issue::of_writer(app, "dev".into(), CERTIFICATE_LIFETIME, out).run(operator)?;
         }
         Ok(())
     }
 }
 
-fn init(folder: &Path, plan: &Plan) -> Result<()> {
-    let init = Init {
-        folder: folder.into(),
+/// The cluster of a new development folder, from a backup.
+pub fn restore(folder: &Path, plan: &Plan, opened: Opened<'_>) -> Result<Report> {
+    let nodes = (0..plan.nodes).map(|index| plan.node(index));
+    let nodes = nodes.map(|(region, address)| (region, node_options(address, plan.nodes)));
+    restore::cluster::restore(&init(&folder.join(CLUSTER), plan), nodes.collect(), opened)
+}
+
+fn init(folder: &Path, plan: &Plan) -> Init {
+    let shape = Shape {
         authorities: vec![plan.authority()],
         replicas: (0..plan.registries)
             .map(|slot| plan.replica(slot))
@@ -153,19 +157,23 @@ fn init(folder: &Path, plan: &Plan) -> Result<()> {
         admins: 1,
         threshold: 1,
     };
-    init.run().map(drop)
+    let folder = folder.into();
+    Init { folder, shape }
+}
+
+fn node_options(address: Address, nodes: u16) -> NodeOptions {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    NodeOptions {
+        names: vec!["localhost".into()],
+        // Twice its share of the machine, since the nodes are seldom all busy.
+        threads: NonZeroUsize::new(cores.min((2 * cores).div_ceil(nodes.into()))),
+        ..NodeOptions::at(address)
+    }
 }
 
 fn issue_platform(operator: &mut Operator, server: &Server, nodes: u16) -> Result<NodeId> {
     if !server.folder.exists() {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let options = NodeOptions {
-            address: server.address.clone(),
-            names: vec!["localhost".into()],
-            leave_on_stop: false,
-            // Twice its share of the machine, since the nodes are seldom all busy.
-            threads: NonZeroUsize::new(cores.min((2 * cores).div_ceil(nodes.into()))),
-        };
+        let options = node_options(server.address.clone(), nodes);
         platform::issue(operator, &server.region, options, &server.folder)?;
     }
     Ok(PlatformCredential::read(&server.folder.join(machine::CREDENTIAL))?.node())

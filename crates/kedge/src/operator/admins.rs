@@ -18,6 +18,7 @@ use serde_json::json;
 
 use super::{
     Operator, Registry,
+    key::{self, OwnKey},
     profile::AdminKey,
     proposal::{self, Change},
 };
@@ -101,14 +102,10 @@ pub(super) fn finish(operator: &mut Operator, admins: &Endorsed<AdminSet>) -> Re
 }
 
 fn copy_with_new_key(operator: &Operator, out: &Path) -> Result<Report> {
-    ensure!(
-        !out.exists(),
-        "{} exists, and may hold a key; choose a new path",
-        out.display()
-    );
-    let key = AdminKey::generate(&operator.key()?.registry_root()?)?;
+    key::check_new(out)?;
+    let key = OwnKey::generate();
     let mut settings = operator.settings.clone();
-    settings.key = Some(key.to_text());
+    settings.key = Some(AdminKey::new(&key, &operator.registry_root()?)?.to_text());
     if files::folder_of(&std::path::absolute(out)?) != operator.resolve(Path::new("")) {
         settings.releases = operator.releases();
         settings.client_ca = settings.client_ca.map(|path| operator.resolve(&path));

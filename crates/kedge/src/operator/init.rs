@@ -15,6 +15,7 @@ use kedge_core::{
     ids::NodeId,
     trust::{AdminSet, Charter, Endorsed, RegistryRoot, TrustRoot},
 };
+use kedge_registry::Beginning;
 use kedge_server::{
     files::{self, AuthorityKey, ClientCaKey, Stored},
     replica,
@@ -24,6 +25,7 @@ use serde_json::json;
 
 use super::{
     Operator,
+    key::OwnKey,
     machine::{self, Address},
     profile::{AdminKey, Settings},
 };
@@ -36,12 +38,18 @@ const CLIENT_CA_KEY: &str = "client-ca.key";
 pub struct Init {
     /// The new folder to make
     pub folder: PathBuf,
+    #[command(flatten)]
+    pub shape: Shape,
+}
+
+#[derive(Args)]
+pub struct Shape {
     /// Where a copy of the authority will run; repeat for each
     #[arg(long = "authority", required = true, value_name = "HOST:PORT")]
     pub authorities: Vec<Address>,
     /// Where a registry replica will run; repeat for each of 3 or 5
     #[arg(long = "registry", required = true, value_name = "REGION=HOST:PORT")]
-    #[arg(value_parser = parse_replica)]
+    #[arg(value_parser = parse_placed)]
     pub replicas: Vec<(String, Address)>,
     /// A key node or load balancer that clients try first; repeat for several
     #[arg(long = "seed", required = true, value_name = "HOST:PORT")]
@@ -73,8 +81,46 @@ pub fn replica_folder(slot: usize) -> String {
     format!("registry-{slot}")
 }
 
+/// A cluster whose folder is being written.
+pub struct Founding<'a> {
+    pub folder: &'a Path,
+    pub operator: &'a Operator,
+    pub root: &'a RegistryRoot,
+    admins: &'a [OwnKey],
+}
+
+impl Founding<'_> {
+    pub fn endorse<T: Statement>(&self, statement: T) -> Endorsed<T> {
+        let cluster = self.operator.trust().cluster();
+        let sign = |it: Endorsed<T>, admin: &OwnKey| it.signed_by(&admin.signer(), &cluster);
+        (self.admins.iter()).fold(Endorsed::unsigned(statement, Vec::new()), sign)
+    }
+
+    pub fn launch(&self, credential: PlatformCredential) -> Result<StandIn> {
+        let measurement = files::measure_self()?;
+        let (release, trust) = (self.endorse(Release { measurement }), self.operator.trust());
+        Ok(StandIn::launch(credential, measurement, release, trust)?)
+    }
+}
+
 impl Init {
     pub fn run(&self) -> Result<Report> {
+        self.found(|_, _| Ok(()))
+    }
+
+    /// `add` may write more folders, and change what the registry begins with.
+    pub fn found(
+        &self,
+        add: impl FnOnce(&Founding, &mut Beginning) -> Result<()>,
+    ) -> Result<Report> {
+        self.shape.check()?;
+        let folder = machine::create_folder(&self.folder, |folder| self.shape.write(folder, add))?;
+        self.shape.report(&folder)
+    }
+}
+
+impl Shape {
+    fn check(&self) -> Result<()> {
         ensure!(
             self.threshold <= self.admins,
             "--threshold {} can't be met by --admins {}; add admins",
@@ -97,17 +143,19 @@ impl Init {
                 "two servers would share a port at {address}; each also takes the next port, for metrics"
             );
         }
-        let folder = machine::create_folder(&self.folder, |folder| self.write(folder))?;
-        self.report(&folder)
+        Ok(())
     }
 
-    fn write(&self, folder: &Path) -> Result<()> {
+    fn write(
+        &self,
+        folder: &Path,
+        add: impl FnOnce(&Founding, &mut Beginning) -> Result<()>,
+    ) -> Result<()> {
         let rng = &mut rand::rng();
         let root = RegistryRoot::random(rng);
         let authority = AuthorityKey(SecretKey::random(rng));
         let client_ca = ClientCaKey(SecretKey::random(rng));
-        let admins = (0..self.admins).map(|_| AdminKey::generate(&root));
-        let admins = admins.collect::<Result<Vec<_>>>()?;
+        let admins = Vec::from_iter((0..self.admins).map(|_| OwnKey::generate()));
         let platforms: Vec<_> = (0..)
             .zip(&self.replicas)
             .map(|(slot, (region, _))| machine::new_platform(region, Role::Replica { slot }))
@@ -132,13 +180,22 @@ impl Init {
         let node_ca = x509::certificate_pem(&trust.node_ca);
         files::write_private(&folder.join(NODE_CA), node_ca.as_bytes())?;
         for (index, admin) in admins.iter().enumerate() {
-            self.operator(&trust, admin)
+            self.operator(&trust, &AdminKey::new(admin, &root)?)
                 .save(&folder.join(admin_file(index)))?;
         }
         let operator = Operator::load(&folder.join(admin_file(0)))?;
         let measurement = files::measure_self()?;
-        let release = endorse(Release { measurement }, &admins, &trust);
+        let founding = Founding {
+            folder,
+            operator: &operator,
+            root: &root,
+            admins: &admins,
+        };
+        let release = founding.endorse(Release { measurement });
         release.write(&files::release_path(&operator.releases(), &measurement))?;
+
+        let mut beginning = Beginning::of(&trust);
+        add(&founding, &mut beginning)?;
 
         for (index, address) in self.authorities.iter().enumerate() {
             let folder = folder.join(authority_folder(index));
@@ -146,7 +203,7 @@ impl Init {
         }
         for (slot, (seed, platform)) in platforms.into_iter().enumerate() {
             let folder = folder.join(replica_folder(slot));
-            let certificate = PlatformCertificate::ByAdmins(endorse(platform, &admins, &trust));
+            let certificate = PlatformCertificate::ByAdmins(founding.endorse(platform));
             let credential = PlatformCredential { seed, certificate };
             machine::write_replica(
                 &folder,
@@ -156,8 +213,8 @@ impl Init {
                 &self.replicas[slot].1,
             )?;
             // An empty disk could be a wiped one, so a new registry starts from a sealed first log.
-            let enclave = StandIn::launch(credential, measurement, release.clone(), &trust)?;
-            let log = kedge_registry::first_log(&trust, &root, &enclave.sealing_key(), rng);
+            let key = founding.launch(credential)?.sealing_key();
+            let log = kedge_registry::first_log_from(&beginning, &trust, &root, &key, rng);
             files::write_private(&replica::log_path(&folder.join(machine::DATA)), &log)?;
         }
         Ok(())
@@ -208,13 +265,7 @@ impl Init {
     }
 }
 
-fn endorse<T: Statement>(statement: T, admins: &[AdminKey], trust: &TrustRoot) -> Endorsed<T> {
-    let unsigned = Endorsed::unsigned(statement, Vec::new());
-    let sign = |it: Endorsed<T>, admin: &AdminKey| it.signed_by(&admin.signer(), &trust.cluster());
-    admins.iter().fold(unsigned, sign)
-}
-
-fn parse_replica(text: &str) -> Result<(String, Address)> {
+pub fn parse_placed(text: &str) -> Result<(String, Address)> {
     let (region, address) = text.split_once('=').context("expected REGION=HOST:PORT")?;
     Ok((machine::parse_region(region)?, address.parse()?))
 }

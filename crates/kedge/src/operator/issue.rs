@@ -60,6 +60,21 @@ pub struct Issue {
 }
 
 impl Issue {
+    /// One that may write, in place of any that is there.
+    pub fn of_writer(app: AppName, instance: String, lifetime: Duration, out: PathBuf) -> Self {
+        Self {
+            role: None,
+            app,
+            instance: Some(instance),
+            write: true,
+            read_only: false,
+            lifetime: Some(lifetime),
+            csr: None,
+            out: Some(out),
+            renew: true,
+        }
+    }
+
     pub fn run(self, operator: &Operator) -> Result<Report> {
         let random = || format!("{:.12}", Nonce::random(&mut rand::rng()));
         let app = &self.app;
@@ -213,7 +228,8 @@ fn recall_genesis(operator: &Operator) -> Result<Option<Memo>> {
     Ok(memory.memo())
 }
 
-fn write_profile(operator: &Operator, path: &Path, pem: &Path) -> Result<()> {
+/// For a client of this cluster, without a credential.
+pub fn blank_profile(operator: &Operator) -> Result<Profile> {
     let mut profile = Profile::new(operator.profile.seeds.clone(), operator.trust().clone());
     let replicas = operator.settings.registry.iter();
     (profile.seeds).extend(replicas.map(|address| format!("{SEED_PREFIX}{address}")));
@@ -223,6 +239,11 @@ fn write_profile(operator: &Operator, path: &Path, pem: &Path) -> Result<()> {
     runtime.block_on(profile.refresh_seeds(SEED_PATIENCE));
     // A name may still be resolving.
     runtime.shutdown_background();
+    Ok(profile)
+}
+
+fn write_profile(operator: &Operator, path: &Path, pem: &Path) -> Result<()> {
+    let mut profile = blank_profile(operator)?;
     profile.credential = pem.file_name().map(|name| name.to_string_lossy().into());
     files::write_private(path, profile.to_toml().as_bytes())
 }

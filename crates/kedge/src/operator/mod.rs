@@ -3,11 +3,14 @@
 mod admins;
 pub mod app;
 mod audit;
+pub mod backup;
 mod ca;
 mod can;
+mod delegate;
 mod format;
 pub mod init;
 pub mod issue;
+mod key;
 pub mod machine;
 mod naming;
 mod node;
@@ -19,6 +22,8 @@ mod recover;
 mod registry;
 pub mod release;
 mod replica;
+mod repoint;
+pub mod restore;
 mod revocation;
 mod roles;
 mod status;
@@ -73,11 +78,23 @@ pub enum Command {
     Proposal(proposal::Command),
     /// Rebuild the registry from the key nodes, after it has lost its state
     Recover(recover::Recover),
+    /// Take a backup, check one, or say who can open them
+    Backup(backup::Backup),
+    /// Make a new cluster from a backup, or put back one app's secrets
+    Restore(Box<restore::Restore>),
+    /// Move clients' profiles to this cluster, after a restore
+    Repoint(repoint::Repoint),
+    /// Give a job or a person one duty, without an admin's key
+    #[command(subcommand)]
+    Delegate(delegate::Command),
+    /// Make a key on its holder's own machine
+    #[command(subcommand)]
+    Key(key::Command),
 }
 
 impl Command {
-    pub fn run(self, profile: impl Fn() -> Result<Profile>) -> Result<Report> {
-        let operator = || Operator::new(profile()?);
+    pub fn run(self, profile: impl Fn() -> Result<Option<Profile>>) -> Result<Report> {
+        let operator = || Operator::new(crate::required(profile()?)?);
         match self {
             Self::Init(init) => init.run(),
             Self::Status(status) => status.run(&mut operator()?),
@@ -92,6 +109,11 @@ impl Command {
             Self::Audit(command) => command.run(&mut operator()?),
             Self::Time(command) => command.run(&mut operator()?),
             Self::Proposal(command) => command.run(&mut operator()?),
+            Self::Backup(backup) => backup.run(&profile),
+            Self::Restore(restore) => restore.run(profile()?),
+            Self::Repoint(repoint) => repoint.run(&operator()?),
+            Self::Delegate(command) => command.run(&mut operator()?),
+            Self::Key(command) => command.run(operator),
             Self::Recover(recover) => recover.run(&mut operator()?),
         }
     }

@@ -80,6 +80,17 @@ pub struct NodeOptions {
     pub threads: Option<NonZeroUsize>,
 }
 
+impl NodeOptions {
+    pub fn at(address: Address) -> Self {
+        Self {
+            address,
+            names: Vec::new(),
+            leave_on_stop: false,
+            threads: None,
+        }
+    }
+}
+
 impl Command {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
         match self {
@@ -168,13 +179,8 @@ pub(super) fn finish_issuer(
     let issuer = Operator {
         profile: operator.profile.clone(),
         settings: Settings {
-            authorities: operator.settings.authorities.clone(),
-            registry: operator.settings.registry.clone(),
-            releases: machine::RELEASES.into(),
-            client_ca: None,
-            key: None,
             issuer: Some(credential.to_text()),
-            successions: None,
+            ..operator.settings.public()
         },
     };
     let folder = machine::create_folder(out, |folder| {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use kedge_client::Profile;
 use kedge_core::{
     attest::keeper_key,
-    crypto::{SecretKey, SigningKey},
+    crypto::SecretKey,
     error::{Code, Error},
     trust::{AdminSet, RegistryRoot, Succession, TrustRoot},
     view::View,
@@ -16,6 +16,8 @@ use kedge_server::{
     genesis::Memory,
 };
 use serde::{Deserialize, Serialize};
+
+use super::key::OwnKey;
 
 pub struct Operator {
     pub profile: Profile,
@@ -56,18 +58,24 @@ impl Stored for Successions {
 }
 
 impl AdminKey {
-    pub fn generate(root: &RegistryRoot) -> Result<Self> {
-        let seed = SecretKey::random(&mut rand::rng());
-        let root = seal_root(root, &seed)?;
+    pub fn new(key: &OwnKey, root: &RegistryRoot) -> Result<Self> {
+        let (seed, root) = (key.0.clone(), seal_root(root, &key.0)?);
         Ok(Self { seed, root })
     }
+}
 
-    pub fn signer(&self) -> SigningKey {
-        SigningKey::from_seed(&self.seed)
-    }
-
-    pub fn registry_root(&self) -> Result<RegistryRoot> {
-        Ok(RegistryRoot::unseal(&self.root.0, &keeper_key(&self.seed))?)
+impl Settings {
+    /// Without any key.
+    pub fn public(&self) -> Self {
+        Self {
+            authorities: self.authorities.clone(),
+            registry: self.registry.clone(),
+            releases: super::machine::RELEASES.into(),
+            client_ca: None,
+            key: None,
+            issuer: None,
+            successions: None,
+        }
     }
 }
 
@@ -96,9 +104,19 @@ impl Operator {
         &self.profile.trust_root
     }
 
-    pub fn key(&self) -> Result<AdminKey> {
+    pub fn key(&self) -> Result<OwnKey> {
         let text = self.settings.key.as_ref().ok_or_else(not_an_admin)?;
-        AdminKey::from_text(text).context("cannot use the profile's admin key")
+        let key = match text.contains("ADMIN KEY") {
+            true => AdminKey::from_text(text).map(|it| OwnKey(it.seed)),
+            false => OwnKey::from_text(text),
+        };
+        key.context("cannot use the profile's admin key")
+    }
+
+    pub fn registry_root(&self) -> Result<RegistryRoot> {
+        let text = self.settings.key.as_ref().ok_or_else(not_an_admin)?;
+        let AdminKey { seed, root } = AdminKey::from_text(text)?;
+        Ok(RegistryRoot::unseal(&root.0, &keeper_key(&seed))?)
     }
 
     pub fn issuer(&self) -> Result<Option<IssuerCredential>> {

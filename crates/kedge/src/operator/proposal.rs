@@ -13,6 +13,7 @@ use clap::Subcommand;
 use kedge_core::{
     attest::{Issuer, Platform, PlatformCertificate, PlatformCredential, Release, Role},
     crypto::{SecretKey, SigningKey, Statement},
+    custody::Escrow,
     format::Format,
     ids::{ClusterId, Hash, NodeId, Nonce, PublicKey},
     trust::{AdminSet, Endorsed, Succession},
@@ -59,6 +60,7 @@ pub enum Change {
     Replica(SecretKey, Endorsed<Platform>, String, Endorsed<Order>),
     Issuer(SecretKey, Endorsed<Issuer>),
     Admins(Endorsed<AdminSet>),
+    Escrow(Endorsed<Escrow>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -247,6 +249,7 @@ impl Change {
             Self::Replica(_, platform, _, order) => vec![platform, order],
             Self::Issuer(_, issuer) => vec![issuer],
             Self::Admins(admins) => vec![admins],
+            Self::Escrow(escrow) => vec![escrow],
         }
     }
 
@@ -301,6 +304,7 @@ impl Change {
                 let (seed, issuer) = (seed.clone(), issuer.clone());
                 platform::finish_issuer(operator, &IssuerCredential { seed, issuer }, out()?)
             }
+            Self::Escrow(escrow) => super::backup::escrow::finish(operator, escrow),
             Self::Admins(admins) => admins::finish(operator, admins),
         }
     }
@@ -422,6 +426,12 @@ impl Effect for Issuer {
     fn effect(&self) -> String {
         let nodes = count(self.cap.into(), "key node");
         format!("let issuer {} run up to {nodes} at once", self.key)
+    }
+}
+
+impl Effect for Escrow {
+    fn effect(&self) -> String {
+        format!("{self}, and so get the master secret and all the data")
     }
 }
 

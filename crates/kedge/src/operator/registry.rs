@@ -15,9 +15,13 @@ use kedge_core::{
     trust::Endorsed,
 };
 use kedge_registry::admin::{
-    Action, ActionRecord, Answer, Call, NOT_TAKEN_UP, Order, Outlook, Status, Trail,
+    Action, ActionRecord, Answer, Call, Member, Members, NOT_TAKEN_UP, Order, Outlook, Status,
+    Trail,
 };
-use kedge_server::admin::Admin;
+use kedge_server::{
+    admin::Admin,
+    errand::{Errand, Pieces},
+};
 use tokio::runtime::{self, Runtime};
 
 use super::Operator;
@@ -86,6 +90,48 @@ impl Registry {
             Answer::Actions(records) => Ok(records),
             other => Err(unexpected(other)),
         }
+    }
+
+    /// What a delegate may know of the cluster.
+    pub fn members(&self) -> Result<Members> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            match self.call(None, Call::Members) {
+                Ok(Answer::Members(members)) => return Ok(members),
+                Ok(Answer::Pending(_)) | Err(_) if Instant::now() < deadline => {
+                    thread::sleep(PAUSE)
+                }
+                other => return Err(unexpected(other?)),
+            }
+        }
+    }
+
+    /// Hands each piece of a key node's answer to `take`. The inner error is that node's failure.
+    pub fn errand(
+        &self,
+        operator: &Operator,
+        (members, member): (&Members, &Member),
+        errand: Errand,
+        mut take: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<Result<(), String>> {
+        let (trust, key) = (operator.trust(), operator.key()?.signer());
+        let (sender, mut arrived) = tokio::sync::mpsc::channel(2);
+        let (trust, process, epoch) = (trust.clone(), member.process.clone(), members.epoch);
+        // A task of its own, so that a slow disk here does not make the link seem dead.
+        let fetching = self.runtime.spawn(async move {
+            let mut pieces = Pieces::ask(&trust, &key, &process, epoch, errand).await?;
+            while let Some(piece) = pieces.next().await? {
+                sender.send(piece).await?;
+            }
+            anyhow::Ok(())
+        });
+        while let Some(piece) = arrived.blocking_recv() {
+            take(&piece)?;
+        }
+        Ok(self
+            .runtime
+            .block_on(fetching)?
+            .map_err(|why| format!("{why:#}")))
     }
 
     /// Why the policy turns this client away, if it does.

@@ -55,7 +55,7 @@ pub(super) fn finish(
     out: &Path,
 ) -> Result<Report> {
     // The folder comes first, so that no slot is pinned to a key that was never saved.
-    let (root, parsed) = (operator.key()?.registry_root()?, address.parse()?);
+    let (root, parsed) = (operator.registry_root()?, address.parse()?);
     let fill = |folder: &Path| machine::write_replica(folder, operator, credential, &root, &parsed);
     let config = machine::create_folder(out, fill)?.join(machine::CONFIG);
     proposal::submit(operator, order)?;

@@ -3,6 +3,7 @@
 mod agent;
 mod exec;
 mod import;
+pub mod patience;
 mod secrets;
 
 use std::{fmt::Display, process::ExitCode};
@@ -63,7 +64,7 @@ pub fn node_status(profile: &Profile) -> Result<()> {
     print_line(status.json)
 }
 
-fn with_client<T>(profile: &Profile, work: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
+pub fn with_client<T>(profile: &Profile, work: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
     // One thread starts soonest, and spares each request a hop.
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()

@@ -1,4 +1,5 @@
 //! A new node registers (`enrolment`) and gets the master `secret`. Then it catches up.
 
 pub mod enrolment;
+pub mod restored;
 pub mod secret;

@@ -37,12 +37,19 @@ pub(crate) struct Secret {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Held {
+pub(super) struct Held {
     key: SecretKey,
     anchored: bool,
 }
 
 impl Held {
+    pub fn anchored(secret: &MasterSecret) -> Self {
+        Self {
+            key: secret.key().clone(),
+            anchored: true,
+        }
+    }
+
     fn secret(&self) -> MasterSecret {
         MasterSecret::from_key(self.key.clone())
     }

@@ -1,5 +1,6 @@
 //! A derive or a read passes the `gate`, with one of the `permits` that confirm `rounds` give.
 
+pub mod backup;
 pub mod gate;
 pub mod permits;
 pub mod rounds;

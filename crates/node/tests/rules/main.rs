@@ -5,6 +5,7 @@
 
 mod acks;
 mod aside;
+mod backups;
 mod company;
 mod exchange;
 mod gaps;

@@ -6,6 +6,7 @@
 //! - Within an era the head only moves along one chain, and an anchored secret never changes.
 
 mod audit;
+mod custody;
 mod destruction;
 mod history;
 mod judging;
@@ -24,6 +25,7 @@ use std::{
     sync::Arc,
 };
 
+pub use custody::Beginning;
 use history::History;
 use kedge_consensus::{BadSnapshot, StateMachine};
 use kedge_core::{

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_core::{
+    crypto::Statement,
+    custody::CustodyChange,
     format::{Format, since_2},
-    ids::{AppName, Hash, NodeId, PublicKey},
+    ids::{AppName, ClusterId, Hash, NodeId, PublicKey},
     policy::{Policy, PolicyChange, Quota, ReleaseState, Subject},
-    trust::{Endorsed, Succession, TrustRoot},
+    trust::{Endorsed, Signatures, Succession, TrustRoot},
     view::{Change, SlotState},
 };
 use serde::{Deserialize, Serialize};
@@ -33,7 +35,7 @@ pub(crate) struct SignedOrder {
     signers: Vec<PublicKey>,
     /// For a recovery that some admin set endorses: the registry may have forgotten that set.
     heirs: Option<Lineage>,
-    /// For a succession: who signed the new set.
+    /// For a succession or an escrow: who signed the new set.
     appointers: Vec<PublicKey>,
     /// For a raise of the format: the releases that are known to read it.
     #[serde(with = "since_2")]
@@ -43,18 +45,17 @@ pub(crate) struct SignedOrder {
 impl SignedOrder {
     pub fn verify(endorsed: &Endorsed<Order>, trust: &TrustRoot) -> Self {
         let (cluster, order) = (trust.cluster(), &endorsed.statement);
-        let signatures = endorsed.signatures.iter().take(MAX_ADMINS);
-        let signers = signatures.filter(|(key, sign)| sign.verify(key, &cluster, order).is_ok());
         let mut appointers = Vec::new();
         if let Action::ReplaceAdmins(Succession { admins, signatures }) = &order.action {
-            let signatures = signatures.iter().take(MAX_ADMINS);
-            let valid = signatures.filter(|(key, sign)| sign.verify(key, &cluster, admins).is_ok());
-            appointers.extend(valid.map(|(key, _)| key));
+            appointers = valid_signers(admins, signatures, &cluster);
+        }
+        if let Action::Custody(CustodyChange::Escrow(escrow)) = &order.action {
+            appointers = valid_signers(&escrow.statement, &escrow.signatures, &cluster);
         }
         let is_recovery = matches!(order.action, Action::Recover(_));
         Self {
             order: order.clone(),
-            signers: signers.map(|(&key, _)| key).collect(),
+            signers: valid_signers(order, &endorsed.signatures, &cluster),
             heirs: (is_recovery && endorsed.verify(trust).is_ok())
                 .then(|| Lineage::of(&endorsed.successions)),
             appointers,
@@ -64,6 +65,14 @@ impl SignedOrder {
 
     pub fn check_signers(&self, policy: &Policy) -> Result<(), String> {
         if (self.heirs.as_ref()).is_some_and(|heirs| heirs.is_current(policy)) {
+            return Ok(());
+        }
+        let has = |duty| {
+            self.signers
+                .iter()
+                .any(|key| policy.custody.has(key, &duty))
+        };
+        if self.order.action.duty().is_some_and(has) {
             return Ok(());
         }
         let needed = match self.needs_one_admin() {
@@ -79,7 +88,12 @@ impl SignedOrder {
     }
 }
 
-fn enough(signers: &[PublicKey], needed: u8, policy: &Policy, what: &str) -> Result<(), String> {
+pub(super) fn enough(
+    signers: &[PublicKey],
+    needed: u8,
+    policy: &Policy,
+    what: &str,
+) -> Result<(), String> {
     let admins = &policy.admins.keys;
     let signed = signers.iter().filter(|key| admins.contains(key)).count();
     let needed = usize::from(needed.max(1));
@@ -87,6 +101,16 @@ fn enough(signers: &[PublicKey], needed: u8, policy: &Policy, what: &str) -> Res
         signed >= needed,
         format!("{signed} of the present admins signed {what}, and {needed} must: have more sign"),
     )
+}
+
+fn valid_signers(
+    statement: &impl Statement,
+    signatures: &Signatures,
+    cluster: &ClusterId,
+) -> Vec<PublicKey> {
+    let signatures = signatures.iter().take(MAX_ADMINS);
+    let valid = signatures.filter(|(key, sign)| sign.verify(key, cluster, statement).is_ok());
+    valid.map(|(&key, _)| key).collect()
 }
 
 pub(super) fn require(holds: bool, why: impl Into<String>) -> Result<(), String> {
@@ -238,6 +262,7 @@ impl State {
             }
             Action::Withdraw(order) => self.withdraw(order, &signed.signers)?,
             Action::Prune { clock_ms } => self.lapse_clients(clock_ms),
+            Action::Custody(change) => self.change_custody(change, &signed.appointers)?,
             Action::Recover(recover) => self.begin_recovery(signed, recover.accept_loss),
         }
         Ok(())

@@ -4,6 +4,7 @@ mod admin_log;
 mod anchors;
 mod beacon;
 mod confirms;
+mod custody;
 mod formats;
 mod joining;
 mod orders;

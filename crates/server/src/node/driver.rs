@@ -13,7 +13,7 @@ use tokio::{
 
 use super::log::StandingLog;
 use crate::genesis::Memory;
-use crate::{metrics, process::Timer};
+use crate::{errand::desk::Desk, metrics, process::Timer};
 
 /// Events between two polls. Those in one batch share a confirm or a block.
 const BATCH: usize = 1024;
@@ -148,7 +148,7 @@ impl Outlets {
     }
 }
 
-pub(super) struct Events(pub mpsc::Sender<(Event, Charge)>);
+pub(super) struct Events(pub mpsc::Sender<(Event, Charge)>, pub Arc<Desk>);
 
 impl Inbox for Events {
     /// Room for one forwarded write from a member that is newer than this node's view.
@@ -160,7 +160,8 @@ impl Inbox for Events {
             Role::Replica { slot } => {
                 wire::decode(message).map(|message| Event::Registry { slot, message })
             }
-            Role::Authority | Role::Admin => return,
+            Role::Admin => return wire::decode(message).map_or((), |it| self.1.receive(id, it)),
+            Role::Authority => return,
         };
         match event {
             Ok(event) => _ = self.0.send((event, charge)).await,

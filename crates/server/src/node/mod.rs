@@ -31,6 +31,7 @@ use crate::{
     boot::{Boot, fresh_seed},
     config::{ConfigFile, NodeConfig, check_slots},
     data::{self, DataLock},
+    errand::desk::Desk,
     files,
     genesis::Memory,
     metrics,
@@ -90,10 +91,11 @@ async fn serve(config: NodeConfig) -> Result<()> {
         .endpoint(Badge::Node)
         .dialling_from(config.peer.listen.ip());
     let (from_links, link_queue) = mpsc::channel(LINK_QUEUE);
+    let desk = Desk::new(node.gate(), boot.root.clone());
     let network = Network::start(
         endpoint.clone(),
         peers,
-        Events(from_links),
+        Events(from_links, desk.clone()),
         background.clone(),
     )
     .with_senders(process::threads(
@@ -101,6 +103,8 @@ async fn serve(config: NodeConfig) -> Result<()> {
         threads.get().min(MAX_SENDERS),
         1,
     )?);
+
+    let _ = desk.network.set(network.clone());
 
     // The front bounds its requests, and the node its jobs.
     let (events, local_queue) = mpsc::unbounded_channel();

@@ -2,6 +2,7 @@
 //!
 //! That port asks for no credential, so it shows no app's name, and nothing of their secrets.
 
+mod backups;
 pub mod clients;
 mod disks;
 pub mod findings;

@@ -100,6 +100,11 @@ impl Collector for Newest {
                     .map_or(0, |it| findings::of_destructions(it).count()) as i64,
             ),
             (
+                "cluster_backup_age_seconds",
+                "Since the last backup, or since 1970 if there is none",
+                (self.0.load().as_deref()).map_or(0, super::backups::age_ms) as i64 / 1000,
+            ),
+            (
                 "cluster_height",
                 "The height of the anchored head",
                 overview.height as i64,

@@ -7,6 +7,7 @@ mod damage;
 mod histories;
 mod random;
 mod releases;
+mod snapshots;
 mod space;
 mod spans;
 mod support;

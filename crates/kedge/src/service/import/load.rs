@@ -1,24 +1,21 @@
 //! Writing checked entries, thousands at a time. They are compared first, in pages, so that only what
 //! differs is written. Each write is conditional, so any can be repeated.
 
-use std::{cell::Cell, collections::HashMap, fmt, time::Duration};
+use std::{collections::HashMap, fmt};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::{Client, Code, Condition, Error, Selection};
 use kedge_core::limits::MAX_PAGE;
 use serde::Serialize;
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::sync::Semaphore;
 
 use super::{Entry, progress_bar};
+use crate::service::patience::{MAX_RACES, Patience};
 
 /// Each entry counts as at least 1 KiB. It keeps 20,000 a second going over a 150 ms path.
 const WINDOW_KIB: usize = 3 << 10;
 const PAGES_AT_ONCE: usize = 4;
-const MAX_RACES: usize = 16;
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-/// How long nothing may succeed, besides the waits that nodes ask for. Outlasts the loss of a region.
-const PERSISTENCE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy)]
 pub(super) struct Policy {
@@ -55,9 +52,7 @@ struct Loader<'a> {
     client: &'a Client,
     policy: Policy,
     window: Semaphore,
-    /// When a request last succeeded, or the first wait asked for since then ends.
-    hopeful_at: Cell<Instant>,
-    has_waited: Cell<bool>,
+    patience: Patience,
 }
 
 pub(super) async fn load(client: &Client, entries: &[Entry], policy: Policy) -> Result<Report> {
@@ -72,8 +67,7 @@ pub(super) async fn load(client: &Client, entries: &[Entry], policy: Policy) -> 
         client,
         policy,
         window: Semaphore::new(WINDOW_KIB),
-        hopeful_at: Cell::new(Instant::now()),
-        has_waited: Cell::new(false),
+        patience: Patience::new(),
     };
     let mut report = Report {
         dry_run: policy.dry_run,
@@ -107,7 +101,10 @@ pub(super) async fn load(client: &Client, entries: &[Entry], policy: Policy) -> 
 impl Loader<'_> {
     async fn compare(&self, entries: &[Entry]) -> Result<Vec<Stored>, Error> {
         let names = Selection::names(entries.iter().map(|entry| &entry.name));
-        let read = self.persist(|| self.client.read(names.clone())).await?;
+        let read = self
+            .patience
+            .persist(|| self.client.read(names.clone()))
+            .await?;
         let found: HashMap<_, _> = read.secrets.iter().map(|it| (&it.name, it)).collect();
         let stored = |entry: &Entry| match found.get(&entry.name) {
             None => Stored::Nothing,
@@ -137,7 +134,7 @@ impl Loader<'_> {
                 .acquire_many((value.len() as u32 >> 10).max(1))
                 .await;
             let put = || self.client.put_if(name, value.clone(), condition);
-            match self.persist(put).await {
+            match self.patience.persist(put).await {
                 // Someone else wrote meanwhile, or an attempt of unknown outcome did.
                 Err(error) if error.code == Code::VersionMismatch && races < MAX_RACES => {
                     races += 1
@@ -145,38 +142,6 @@ impl Loader<'_> {
                 written => return written.map(|_| fate),
             }
             stored = self.compare(std::slice::from_ref(entry)).await?[0];
-        }
-    }
-
-    /// A request that waits behind others, as under a low rate, does not fail while they succeed.
-    async fn persist<T, F>(&self, ask: impl Fn() -> F) -> Result<T, Error>
-    where
-        F: Future<Output = Result<T, Error>>,
-    {
-        let mut pause = Duration::from_millis(20);
-        loop {
-            let error = match ask().await {
-                Ok(answer) => {
-                    self.hopeful_at.set(Instant::now());
-                    self.has_waited.set(false);
-                    return Ok(answer);
-                }
-                Err(error) => error,
-            };
-            let asked = error.retry_after();
-            if let Some(wait) = asked.filter(|wait| *wait > LONGEST_PAUSE) {
-                if !self.has_waited.replace(true) {
-                    self.hopeful_at.set(Instant::now() + wait);
-                }
-                pause = wait;
-            }
-            let may_pass =
-                asked.is_some() || matches!(error.code, Code::Unavailable | Code::OutcomeUnknown);
-            if !may_pass || self.hopeful_at.get().elapsed() > PERSISTENCE {
-                return Err(error);
-            }
-            tokio::time::sleep(pause).await;
-            pause = (2 * pause).min(LONGEST_PAUSE);
         }
     }
 }

@@ -1,0 +1,146 @@
+//! Who may open a backup, and the keys that the admins have trusted with one duty each.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    crypto::Statement,
+    ids::{AppName, Nonce, PublicKey},
+    policy::Policy,
+    trust::{Endorsed, NotEndorsed, TrustRoot},
+};
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Custody {
+    /// Without one, the admins are the holders.
+    pub escrow: Option<Endorsed<Escrow>>,
+    pub delegates: BTreeMap<PublicKey, BTreeSet<Duty>>,
+    pub last_backup: Option<BackupNote>,
+}
+
+/// Any `threshold` of the holders can open a backup together.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Escrow {
+    /// Rises with each change, so that no earlier one can be brought back.
+    pub number: u32,
+    pub holders: Vec<PublicKey>,
+    pub threshold: u8,
+}
+
+impl Statement for Escrow {
+    const LABEL: &'static str = "kedge escrow";
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Duty {
+    /// Take backups, which it can't open.
+    Backup,
+    /// Read the audit trails and the admin log.
+    Audit,
+    /// Have the registry certify clients of this app.
+    Certify(AppName),
+}
+
+/// A backup that is whole on its taker's disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupNote {
+    pub id: Nonce,
+    /// In cluster time.
+    pub time_ms: u64,
+    pub version: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CustodyChange {
+    Escrow(Endorsed<Escrow>),
+    Grant(PublicKey, BTreeSet<Duty>),
+    /// Ends all of a key's duties.
+    Dismiss(PublicKey),
+    BackedUp(BackupNote),
+}
+
+impl Custody {
+    pub fn has(&self, key: &PublicKey, duty: &Duty) -> bool {
+        (self.delegates.get(key)).is_some_and(|duties| duties.contains(duty))
+    }
+
+    pub fn apply(&mut self, change: CustodyChange) {
+        match change {
+            CustodyChange::Escrow(escrow) => self.escrow = Some(escrow),
+            CustodyChange::Grant(key, duties) => {
+                self.delegates.entry(key).or_default().extend(duties);
+            }
+            CustodyChange::Dismiss(key) => drop(self.delegates.remove(&key)),
+            CustodyChange::BackedUp(note) => self.last_backup = Some(note),
+        }
+    }
+}
+
+impl Policy {
+    /// Who can open the next backup, checked back to the trust root.
+    pub fn escrow(&self, trust: &TrustRoot) -> Result<Escrow, NotEndorsed> {
+        // † The registry's word alone must not name who gets the master secret.
+        let Some(escrow) = &self.custody.escrow else {
+            return trust.admins_after(&self.successions).map(|admins| Escrow {
+                number: 0,
+                holders: admins.keys.clone(),
+                threshold: admins.threshold,
+            });
+        };
+        escrow.verify(trust).map(|_| escrow.statement.clone())
+    }
+}
+
+impl Escrow {
+    pub const MAX_HOLDERS: usize = 64;
+
+    pub fn check(&self) -> Result<(), String> {
+        if let Some(key) = self.holders.iter().find(|key| key.seal_key().is_err()) {
+            return Err(format!("{key} is not a public key: copy it again"));
+        }
+        let count = self.holders.len();
+        let is_sound = BTreeSet::from_iter(&self.holders).len() == count
+            && count <= Self::MAX_HOLDERS
+            && (1..=count).contains(&self.threshold.into());
+        let why = "an escrow needs 1 to 64 different keys, and a threshold that they can meet";
+        is_sound.then_some(()).ok_or(why.into())
+    }
+}
+
+impl fmt::Display for Escrow {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let threshold = self.threshold;
+        write!(f, "let any {threshold} of these open later backups:")?;
+        self.holders.iter().try_for_each(|key| write!(f, " {key}"))
+    }
+}
+
+impl fmt::Display for Duty {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Backup => f.write_str("take backups"),
+            Self::Audit => f.write_str("read the audit trail"),
+            Self::Certify(app) => write!(f, "certify clients of app {app}"),
+        }
+    }
+}
+
+impl fmt::Display for CustodyChange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Escrow(escrow) => escrow.statement.fmt(f),
+            Self::Grant(key, duties) => {
+                let duties = Vec::from_iter(duties.iter().map(Duty::to_string));
+                write!(f, "let key {key} {}", duties.join(", "))
+            }
+            Self::Dismiss(key) => write!(f, "end the duties of key {key}"),
+            Self::BackedUp(BackupNote { id, version, .. }) => {
+                write!(f, "note backup {id}, through version {version}")
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! `kedge backup escrow`: who can open backups.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use clap::{Args, value_parser};
+use kedge_core::{
+    custody::{CustodyChange, Escrow},
+    ids::PublicKey,
+    trust::Endorsed,
+};
+use kedge_registry::admin::Action;
+use serde_json::json;
+
+use crate::{
+    operator::{
+        Operator, Registry,
+        proposal::{self, Change},
+    },
+    report::Report,
+};
+
+#[derive(Args)]
+pub struct SetEscrow {
+    /// Each holder's public key, as `kedge key new` prints it. Until some are named, the admins are the holders
+    #[arg(value_name = "KEY", requires = "threshold")]
+    holders: Vec<PublicKey>,
+    /// How many of them it takes to open a backup
+    #[arg(long, value_name = "M", requires = "holders", value_parser = value_parser!(u8).range(1..))]
+    threshold: Option<u8>,
+}
+
+impl SetEscrow {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        let status = Registry::connect(operator)?.status(operator)?;
+        let policy = &status.view.policy;
+        let present = policy.escrow(operator.trust())?;
+        let Some(threshold) = self.threshold else {
+            return Ok(show(&present));
+        };
+        let escrow = Escrow {
+            number: present.number + 1,
+            holders: Vec::from_iter(BTreeSet::from_iter(self.holders)),
+            threshold,
+        };
+        escrow.check().map_err(anyhow::Error::msg)?;
+        let escrow = Endorsed::unsigned(escrow, policy.successions.clone());
+        (action(&escrow).check_format(status.view.format)).map_err(anyhow::Error::msg)?;
+        proposal::propose(operator, Change::Escrow(escrow), None)
+    }
+}
+
+pub fn finish(operator: &mut Operator, escrow: &Endorsed<Escrow>) -> Result<Report> {
+    let mut report = proposal::order(operator, action(escrow))?;
+    report.text += "\nEarlier backups still open with the earlier holders.";
+    Ok(report)
+}
+
+fn action(escrow: &Endorsed<Escrow>) -> Action {
+    Action::Custody(CustodyChange::Escrow(escrow.clone()))
+}
+
+fn show(escrow: &Escrow) -> Report {
+    let mut text = format!("Any {} of these can open a backup:\n", escrow.threshold);
+    text.extend(escrow.holders.iter().map(|key| format!("  {key}\n")));
+    let json = json!({"holders": escrow.holders, "threshold": escrow.threshold});
+    Report::new(text, json)
+}

@@ -1,0 +1,119 @@
+//! `kedge backup --out`: streams one key node's state into a file, which appears whole or not at all.
+
+use std::{
+    fs,
+    io::{Seek, Write},
+    path::Path,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use kedge_backup::{Base, File};
+use kedge_core::{
+    custody::{BackupNote, CustodyChange},
+    error::{Code, Error},
+    format::Format,
+    ids::Nonce,
+    trust::Endorsed,
+};
+use kedge_registry::admin::{Action, Member, Members, Order};
+use kedge_server::{errand::Errand, files};
+use tempfile::NamedTempFile;
+
+use super::{describe, open};
+use crate::{
+    operator::{Operator, Registry},
+    report::{Report, one_line},
+};
+
+/// Each failure may have cost most of a backup's time.
+const MAX_TRIES: usize = 5;
+
+pub fn take(operator: &Operator, out: &Path, after: Option<&Path>) -> Result<Report> {
+    ensure!(
+        !out.exists(),
+        "{} exists, and may be a backup; choose a new path",
+        out.display()
+    );
+    let base = after.map(|path| base_in(operator, path)).transpose()?;
+    let registry = Registry::connect(operator)?;
+    let mut members = registry.members()?;
+    ensure!(
+        members.format >= Format::V3,
+        "backups need format 3: upgrade every server, then run `kedge format raise`"
+    );
+    let is_far = |it: &Member| Some(&it.region) != operator.profile.region.as_ref();
+    (members.nodes)
+        .sort_by_cached_key(|it| (!it.serves, it.sequences, is_far(it), rand::random::<u32>()));
+
+    let cannot_write = || format!("cannot write {}", out.display());
+    let folder = files::folder_of(out);
+    let mut draft = fetch(operator, &registry, &members, base, || {
+        NamedTempFile::with_prefix_in(".kedge-draft-", folder)
+    })
+    .with_context(|| format!("no backup was written to {}", out.display()))?;
+    draft.as_file().sync_all().with_context(cannot_write)?;
+    let bytes = draft.stream_position()?;
+    draft.persist_noclobber(out).with_context(cannot_write)?;
+    fs::File::open(folder)?.sync_all()?;
+
+    let label = open::file(out)?.label;
+    let (mut text, mut json) = describe(&label);
+    text += &format!("\nWrote {bytes} bytes to {}.", out.display());
+    if base.is_some() && label.base.is_none() {
+        text += " It is a full backup, since the cluster was recovered after the earlier one.";
+    }
+    json["bytes"] = bytes.into();
+    let note = BackupNote {
+        id: label.id,
+        time_ms: label.time_ms,
+        version: label.version,
+    };
+    if let Err(error) = tell_registry(operator, &registry, note) {
+        text += &format!("\nIt is whole, but `kedge status` may not know of it: {error:#}");
+    }
+    Ok(Report::new(text, json))
+}
+
+fn base_in(operator: &Operator, path: &Path) -> Result<Base> {
+    let File { label, .. } = open::file(path)?;
+    ensure!(
+        label.cluster == operator.trust().cluster(),
+        "{} is a backup of another cluster; take a full one of this cluster first",
+        path.display()
+    );
+    Ok(label.as_base())
+}
+
+/// A node that fails is replaced by the next, from the start.
+fn fetch(
+    operator: &Operator,
+    registry: &Registry,
+    members: &Members,
+    base: Option<Base>,
+    new_draft: impl Fn() -> std::io::Result<NamedTempFile>,
+) -> Result<NamedTempFile> {
+    let (height, mut failures) = (members.height, String::new());
+    for member in members.nodes.iter().take(MAX_TRIES) {
+        let mut draft = new_draft()?;
+        let errand = Errand::Backup { height, base };
+        let write = |piece: &[u8]| Ok(draft.write_all(piece)?);
+        match registry.errand(operator, (members, member), errand, write)? {
+            Ok(()) => return Ok(draft),
+            Err(why) => failures += &format!("\n  node {}: {}", member.node, one_line(&why)),
+        }
+    }
+    let why = format!("no key node gave one; `kedge status` says why{failures}");
+    bail!(Error::new(Code::Unavailable, why))
+}
+
+fn tell_registry(operator: &Operator, registry: &Registry, note: BackupNote) -> Result<()> {
+    let action = Action::Custody(CustodyChange::BackedUp(note));
+    let order = Order::by_delegate(
+        action,
+        &registry.members()?,
+        Nonce::random(&mut rand::rng()),
+    );
+    let order = Endorsed::unsigned(order, Vec::new())
+        .signed_by(&operator.key()?.signer(), &operator.trust().cluster());
+    registry.carry_out(&order).map(drop)
+}

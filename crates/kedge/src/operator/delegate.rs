@@ -1,0 +1,90 @@
+//! `kedge delegate`: keys that are not admins', and can do only what the admins have given them to do.
+
+use std::{collections::BTreeSet, path::PathBuf};
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use kedge_core::{
+    custody::{CustodyChange, Duty},
+    ids::PublicKey,
+};
+use kedge_registry::admin::Action;
+use kedge_server::files::Stored;
+use serde_json::json;
+
+use super::{
+    Operator, Registry,
+    key::{self, OwnKey},
+    profile::Settings,
+    proposal,
+};
+use crate::report::{Report, table};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make a profile with a new key, which can do nothing until `delegate add` names it
+    New {
+        /// The profile to write
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Give a key duties, besides those that it has
+    Add {
+        key: PublicKey,
+        #[command(flatten)]
+        duties: Duties,
+    },
+    /// End all of a key's duties. Needs one admin
+    Remove { key: PublicKey },
+    /// List the keys that have duties
+    List,
+}
+
+#[derive(Args)]
+#[group(required = true)]
+pub struct Duties {
+    /// Take backups, which it can't open
+    #[arg(long)]
+    backup: bool,
+}
+
+impl Command {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        match self {
+            Self::New { out } => {
+                key::check_new(&out)?;
+                let key = OwnKey::generate();
+                let settings = Settings {
+                    key: Some(key.to_text()),
+                    ..operator.settings.public()
+                };
+                let profile = operator.profile.clone();
+                Operator { profile, settings }.save(&out)?;
+                let key = key.signer().public();
+                let text = format!(
+                    "Made {}, with the key {key}.\nIt counts once `kedge delegate add` names it.",
+                    out.display()
+                );
+                Ok(Report::new(text, json!({"key": key})))
+            }
+            Self::Add { key, duties } => {
+                let duties = BTreeSet::from_iter(duties.backup.then_some(Duty::Backup));
+                let grant = CustodyChange::Grant(key, duties);
+                proposal::order(operator, Action::Custody(grant))
+            }
+            Self::Remove { key } => {
+                proposal::order(operator, Action::Custody(CustodyChange::Dismiss(key)))
+            }
+            Self::List => {
+                let status = Registry::connect(operator)?.status(operator)?;
+                let delegates = status.view.policy.custody.delegates.iter();
+                let rows = Vec::from_iter(delegates.flat_map(|(key, duties)| {
+                    (duties.iter()).map(move |duty| [key.to_string(), duty.to_string()])
+                }));
+                let json = rows.iter().map(|it| json!({"key": it[0], "may": it[1]}));
+                let json = json!({"delegates": Vec::from_iter(json)});
+                Ok(Report::new(table(["KEY", "MAY"], rows), json))
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! `kedge repoint`: moves clients' profiles to a cluster that was restored from a backup.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use kedge_client::Profile;
+use kedge_server::files;
+use serde_json::json;
+
+use super::{Operator, issue};
+use crate::report::{Report, count};
+
+#[derive(Args)]
+pub struct Repoint {
+    /// Each gets this cluster's trust root and addresses, and keeps its credential
+    #[arg(required = true, value_name = "PROFILE")]
+    profiles: Vec<PathBuf>,
+}
+
+impl Repoint {
+    pub fn run(self, operator: &Operator) -> Result<Report> {
+        let mut profiles = Vec::new();
+        for path in &self.profiles {
+            let profile = Profile::load(path)?;
+            ensure!(
+                profile.admin.is_none(),
+                "{} is not a client's profile, and its key counts only in its own cluster",
+                path.display()
+            );
+            profiles.push((path.canonicalize()?, profile));
+        }
+        let new = issue::blank_profile(operator)?;
+        for (path, mut profile) in profiles {
+            (profile.seeds, profile.trust_root) = (new.seeds.clone(), new.trust_root.clone());
+            files::write_private(&path, profile.to_toml().as_bytes())?;
+        }
+        let (moved, cluster) = (self.profiles.len(), operator.trust().cluster());
+        let text = format!(
+            "Moved {} to cluster {cluster:.16}. Restart the clients.",
+            count(moved, "profile")
+        );
+        Ok(Report::new(
+            text,
+            json!({"moved": moved, "cluster": cluster}),
+        ))
+    }
+}

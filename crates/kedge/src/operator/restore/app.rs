@@ -1,0 +1,221 @@
+//! One app's secrets, or a prefix of them, written back as a client would write them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use clap::Args;
+use futures_util::{StreamExt, stream};
+use kedge_client::{Client, Code, Condition, Error, Profile, files::read_text};
+use kedge_core::{
+    ids::AppName,
+    write::{Action, Write},
+};
+use kedge_server::{files, x509::Certified};
+use serde_json::json;
+
+use crate::{
+    operator::{
+        Operator,
+        backup::{
+            describe,
+            open::{Opened, is_secret},
+        },
+        issue::Issue,
+    },
+    report::Report,
+    service::{
+        patience::{MAX_RACES, Patience},
+        with_client,
+    },
+};
+
+/// Keeps thousands a second going over a 150 ms path.
+const AT_ONCE: usize = 512;
+const CERTIFICATE_LIFETIME: Duration = Duration::from_hours(6);
+
+#[derive(Args)]
+pub struct Selection {
+    /// Only the names that start with this
+    #[arg(long, requires = "app", default_value = "", hide_default_value = true)]
+    prefix: String,
+    /// Also delete the secrets there that the backup does not have
+    #[arg(long, requires = "app")]
+    prune: bool,
+    /// Report what would happen, and write nothing
+    #[arg(long, requires = "app")]
+    dry_run: bool,
+}
+
+struct Wanted {
+    value: Bytes,
+    expires_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fate {
+    Created,
+    Replaced,
+    Unchanged,
+    /// Its lifetime has ended since the backup.
+    Expired,
+    Deleted,
+    /// Made since the backup, and left alone.
+    Newer,
+}
+
+impl Selection {
+    pub fn restore(
+        &self,
+        app: &AppName,
+        mut opened: Opened<'_>,
+        profile: Profile,
+    ) -> Result<Report> {
+        ensure!(
+            opened.contents.policy.apps.contains_key(app),
+            "the backup has no app {app}; check its name"
+        );
+        // All is read first, so that a damaged file changes nothing.
+        let (id, mut wanted) = (app.id(), BTreeMap::new());
+        while let Some(saved) = opened.next_record()? {
+            let key = &saved.0.key;
+            if is_secret(&saved) && key.app == id && key.name.starts_with(&self.prefix) {
+                let (record, values) = saved;
+                let current = record.current().and_then(|it| it.value);
+                let found = record.values().zip(values).find(|it| Some(it.0) == current);
+                let (value, expires_ms) = (found.expect("it is live").1, record.expires_ms);
+                wanted.insert(String::from(record.key.name), Wanted { value, expires_ms });
+            }
+        }
+        let folder = tempfile::tempdir()?;
+        let profile = writer_of(app, profile, folder.path())?;
+        let fates = with_client(&profile, async |client| self.write(&client, &wanted).await)?;
+        let [created, replaced, unchanged, expired, deleted, newer] = {
+            use Fate::*;
+            [Created, Replaced, Unchanged, Expired, Deleted, Newer]
+                .map(|fate| fates.get(&fate).copied().unwrap_or(0))
+        };
+        let (backup, backup_json) = describe(&opened.contents.label);
+        let intro = match self.dry_run {
+            true => "Nothing was written. A real run would end with ",
+            false => "",
+        };
+        let mut text = format!(
+            "{backup}\n{intro}{created} created, {replaced} replaced, {unchanged} unchanged, \
+             {deleted} deleted, {expired} expired since."
+        );
+        if newer > 0 {
+            text += &format!(" The backup lacks {newer} more, which --prune would delete.");
+        }
+        let json = json!({
+            "backup": backup_json, "dry_run": self.dry_run, "created": created, "replaced": replaced,
+            "unchanged": unchanged, "deleted": deleted, "expired": expired, "newer": newer,
+        });
+        Ok(Report::new(text, json))
+    }
+
+    async fn write(
+        &self,
+        client: &Client,
+        wanted: &BTreeMap<String, Wanted>,
+    ) -> Result<BTreeMap<Fate, usize>> {
+        let patience = Patience::new();
+        let present = patience
+            .persist(|| client.list(&self.prefix))
+            .await?
+            .secrets;
+        let names = (present.iter().map(|it| &it.name)).chain(wanted.keys());
+        let settle = async |name: &String| {
+            let mut races = 0;
+            let fate = loop {
+                match patience
+                    .persist(|| self.settle(client, name, wanted.get(name)))
+                    .await
+                {
+                    Err(error) if error.code == Code::VersionMismatch && races < MAX_RACES => {
+                        races += 1
+                    }
+                    fate => break fate,
+                }
+            };
+            fate.with_context(|| {
+                format!("stopped at {name:?}; the same command goes on from there")
+            })
+        };
+        let names = stream::iter(BTreeSet::from_iter(names));
+        let (mut settled, mut fates) =
+            (names.map(settle).buffer_unordered(AT_ONCE), BTreeMap::new());
+        while let Some(fate) = settled.next().await {
+            *fates.entry(fate?).or_default() += 1;
+        }
+        Ok(fates)
+    }
+
+    /// Each write is conditional, so any can be repeated.
+    async fn settle(
+        &self,
+        client: &Client,
+        name: &str,
+        wanted: Option<&Wanted>,
+    ) -> Result<Fate, Error> {
+        if wanted.is_none() && !self.prune {
+            return Ok(Fate::Newer);
+        }
+        let current = match client.get(name).await {
+            Err(error) if error.code == Code::NotFound => None,
+            current => Some(current?),
+        };
+        let (fate, action) = match (wanted, &current) {
+            (None, None) => return Ok(Fate::Deleted),
+            (None, Some(_)) => (Fate::Deleted, Action::Delete),
+            (Some(wanted), Some(it)) if it.value == wanted.value => return Ok(Fate::Unchanged),
+            (Some(Wanted { value, expires_ms }), _) => {
+                let ttl_seconds = expires_ms.map(seconds_until);
+                if ttl_seconds == Some(0) {
+                    return Ok(Fate::Expired);
+                }
+                let fate = current.as_ref().map_or(Fate::Created, |_| Fate::Replaced);
+                let value = value.clone();
+                (fate, Action::Put { value, ttl_seconds })
+            }
+        };
+        let condition = current.map_or(Condition::Absent, |it| Condition::Version(it.version));
+        if !self.dry_run {
+            client.write(Write::new(name, action, condition)).await?;
+        }
+        Ok(fate)
+    }
+}
+
+fn seconds_until(unix_ms: u64) -> u32 {
+    let end = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
+    let left = end.duration_since(SystemTime::now()).unwrap_or_default();
+    left.as_secs().try_into().unwrap_or(u32::MAX)
+}
+
+/// An app's own profile, or one that an admin's issues for the purpose.
+fn writer_of(app: &AppName, profile: Profile, folder: &std::path::Path) -> Result<Profile> {
+    if profile.admin.is_none() {
+        let source = profile.credential.as_deref().unwrap_or_default();
+        let path = files::folder_of(profile.path.as_deref().unwrap_or(folder)).join(source);
+        let pem = match source.contains("-----BEGIN") {
+            true => source.to_owned(),
+            false => read_text(&path)?.to_string(),
+        };
+        // Or one app's secrets would be written into another.
+        let named = Certified::from_pem(&pem).map(|it| it.grant.app);
+        ensure!(
+            named.is_ok_and(|it| it == *app),
+            "this profile's certificate does not name app {app}; use one from `kedge app issue {app} --write`, or an admin's"
+        );
+        return Ok(profile);
+    }
+    let out = folder.join("restore.toml");
+    let instance = format!("restore-{:08x}", rand::random::<u32>());
+    Issue::of_writer(app.clone(), instance, CERTIFICATE_LIFETIME, out.clone())
+        .run(&Operator::new(profile)?)?;
+    Ok(Profile::load(out)?)
+}

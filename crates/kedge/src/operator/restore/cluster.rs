@@ -1,0 +1,173 @@
+//! A new cluster, with keys of its own, whose first members' disks hold a backup's secret and data.
+
+use std::{
+    path::Path,
+    sync::{Arc, mpsc},
+    thread,
+};
+
+use anyhow::{Context, Result};
+use kedge_backup::Saved;
+use kedge_core::{
+    attest::{Enclave, PlatformCertificate, PlatformCredential, Role},
+    log::{ERA_SHIFT, Header},
+    policy::Policy,
+    view::{SecretState, Slot, SlotState, View},
+};
+use kedge_registry::Beginning;
+use kedge_store::{FsDisk, Store};
+
+use crate::{
+    operator::{
+        backup::{
+            describe,
+            open::{Opened, is_secret},
+        },
+        init::{Founding, Init},
+        machine,
+        platform::NodeOptions,
+    },
+    report::{Report, count, quoted},
+};
+
+/// † The old cluster may have been recovered this often since the backup, and each time its versions leapt.
+const ERA_LEAP: u32 = 64;
+/// Each is one frame, and one sync, of every store.
+const BATCH_BYTES: usize = 8 << 20;
+
+pub fn node_folder(index: usize) -> String {
+    format!("node-{index}")
+}
+
+pub fn restore(
+    init: &Init,
+    nodes: Vec<(String, NodeOptions)>,
+    mut opened: Opened<'_>,
+) -> Result<Report> {
+    let mut secrets = 0;
+    let made = init.found(|founding, beginning| {
+        secrets = begin(founding, beginning, &nodes, &mut opened)?;
+        Ok(())
+    })?;
+    let (backup, backup_json) = describe(&opened.contents.label);
+    let folder = std::path::absolute(&init.folder)?;
+    let folders = Vec::from_iter((0..nodes.len()).map(|it| folder.join(node_folder(it))));
+    let text = format!(
+        "{backup}\nRestored {} to {}. Start each on its machine:\n  kedge serve node {}\n{}\n\
+         Then move the clients with `kedge repoint`, and take a backup: see docs/backup.md.",
+        count(secrets, "secret"),
+        count(nodes.len(), "node-N folder"),
+        quoted(Path::new("node-N").join(machine::CONFIG)),
+        made.text
+    );
+    let mut json = made.json;
+    json["backup"] = backup_json;
+    json["secrets"] = secrets.into();
+    json["nodes"] = serde_json::to_value(folders)?;
+    Ok(Report::new(text, json))
+}
+
+/// Writes the nodes' folders, and makes them the first members. Returns how many secrets they hold.
+fn begin(
+    founding: &Founding,
+    beginning: &mut Beginning,
+    nodes: &[(String, NodeOptions)],
+    opened: &mut Opened<'_>,
+) -> Result<usize> {
+    let (label, view) = (opened.contents.label.clone(), &mut beginning.view);
+    inherit(view, &opened.contents.policy);
+    view.era = label.era + ERA_LEAP;
+    view.secret = SecretState::Anchored {
+        generation: 0,
+        hash: label.secret,
+    };
+    founding.operator.memory()?.note(view);
+    let mut stores = Vec::new();
+    for (seat, (region, options)) in (0..).zip(nodes) {
+        let (seed, platform) = machine::new_platform(region, Role::Node);
+        let certificate = PlatformCertificate::ByAdmins(founding.endorse(platform));
+        let credential = PlatformCredential { seed, certificate };
+        let folder = founding.folder.join(node_folder(seat.into()));
+        machine::write_node(&folder, founding.operator, &credential, options)?;
+        let node = credential.node();
+        let sealing_key = founding.launch(credential)?.sealing_key();
+        let key = kedge_node::disk_key(&sealing_key, &founding.root.node_keys(&node, 0)[0]);
+        let disk = Arc::new(FsDisk::new(folder.join(machine::DATA))?);
+        let secret = &opened.contents.secret;
+        stores.push(kedge_node::restored_store(
+            disk,
+            key,
+            secret,
+            &mut rand::rng(),
+        )?);
+        let slot = Slot {
+            node,
+            region: region.clone(),
+            issuer: None,
+            state: SlotState::Member,
+            leaving: false,
+            holds_claim: true,
+            incarnation: None,
+        };
+        view.slots.insert(seat, Arc::new(slot));
+    }
+    let (secrets, header) = load(stores, opened, u64::from(view.era) << ERA_SHIFT)?;
+    (beginning.head, beginning.time_ms) = (Some(header.head()), label.time_ms);
+    Ok(secrets)
+}
+
+/// All that the old admins ruled about apps and clients stays. Who runs the cluster is new.
+fn inherit(view: &mut View, old: &Policy) {
+    let new = Policy::clone(&view.policy);
+    let mut policy = Policy {
+        admins: new.admins,
+        successions: new.successions,
+        replicas: new.replicas,
+        min_nodes: new.min_nodes,
+        custody: new.custody,
+        ..old.clone()
+    };
+    policy.client_cas.extend(new.client_cas);
+    // Those that were allowed need the new admins' signatures, and a revocation stays.
+    (policy.releases).retain(|_, state| *state == kedge_core::policy::ReleaseState::Revoked);
+    view.policy = Arc::new(policy);
+}
+
+/// This thread opens the files, while one for each store writes.
+fn load(stores: Vec<Store>, opened: &mut Opened<'_>, version: u64) -> Result<(usize, Header)> {
+    thread::scope(|scope| {
+        let start = |mut store: Store| {
+            let (batches, queue) = mpsc::sync_channel::<Arc<Vec<Saved>>>(4);
+            let fill = move || {
+                queue.iter().try_for_each(|batch| store.load(&batch))?;
+                store.finish_loading(version)
+            };
+            (batches, scope.spawn(fill))
+        };
+        let (queues, writers): (Vec<_>, Vec<_>) = stores.into_iter().map(start).unzip();
+        let mut secrets = 0;
+        while let Some(batch) = next_batch(opened)? {
+            secrets += batch.iter().filter(|saved| is_secret(saved)).count();
+            if queues.iter().any(|it| it.send(batch.clone()).is_err()) {
+                break;
+            }
+        }
+        drop(queues);
+        let mut header = None;
+        for writer in writers {
+            header = Some(writer.join().expect("loading does not panic")?);
+        }
+        Ok((secrets, header.context("a restore needs a key node")?))
+    })
+}
+
+fn next_batch(opened: &mut Opened<'_>) -> Result<Option<Arc<Vec<Saved>>>> {
+    let (mut batch, mut bytes) = (Vec::new(), 0);
+    while bytes < BATCH_BYTES
+        && let Some((record, values)) = opened.next_record()?
+    {
+        bytes += 256 + record.key.name.len() + values.iter().map(|it| 64 + it.len()).sum::<usize>();
+        batch.push((record, values));
+    }
+    Ok((!batch.is_empty()).then(|| Arc::new(batch)))
+}

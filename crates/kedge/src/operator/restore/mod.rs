@@ -1,0 +1,77 @@
+//! `kedge restore`: a new `cluster` from a backup, or one `app`'s secrets into a running cluster.
+
+mod app;
+pub mod cluster;
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::{ArgGroup, Args};
+use kedge_client::Profile;
+use kedge_core::ids::AppName;
+
+use super::{
+    backup::open::Files,
+    init::{self, Init, Shape},
+    machine::Address,
+    platform::NodeOptions,
+};
+use crate::{dev, report::Report};
+
+#[derive(Args)]
+#[command(group(ArgGroup::new("target").required(true).args(["out", "dev", "app"])))]
+#[command(mut_arg("authorities", |it| it.required(false).requires("out")))]
+#[command(mut_arg("replicas", |it| it.required(false).requires("out")))]
+#[command(mut_arg("seeds", |it| it.required(false).requires("out")))]
+pub struct Restore {
+    #[command(flatten)]
+    files: Files,
+    /// Make a development cluster in this new folder, for `kedge dev --dir`
+    #[arg(long, value_name = "FOLDER")]
+    dev: Option<PathBuf>,
+
+    /// Write this app's secrets to the profile's cluster, as they were
+    #[arg(long, value_name = "NAME", help_heading = "Into a running cluster")]
+    app: Option<AppName>,
+    #[command(flatten, next_help_heading = "Into a running cluster")]
+    selection: app::Selection,
+
+    /// Make a new cluster's folders here, as `kedge init` does
+    #[arg(long, value_name = "FOLDER", help_heading = "On new machines")]
+    #[arg(requires_all = ["authorities", "replicas", "nodes"])]
+    out: Option<PathBuf>,
+    /// A key node whose folder gets the data; repeat for several. Others copy from them
+    #[arg(long = "node", value_name = "REGION=HOST:PORT", requires = "out")]
+    #[arg(value_parser = init::parse_placed, help_heading = "On new machines")]
+    nodes: Vec<(String, Address)>,
+    #[command(flatten, next_help_heading = "On new machines")]
+    shape: Shape,
+}
+
+impl Restore {
+    pub fn run(mut self, profile: Option<Profile>) -> Result<Report> {
+        let opened = self.files.open(profile.as_ref())?;
+        if let Some(app) = &self.app {
+            return self
+                .selection
+                .restore(app, opened, crate::required(profile)?);
+        }
+        if let Some(folder) = &self.dev {
+            return dev::restore(folder, opened);
+        }
+        let addresses = self.nodes.iter().map(|(_, address)| address.to_string());
+        ensure!(
+            std::collections::BTreeSet::from_iter(addresses).len() == self.nodes.len(),
+            "two --node have the same address"
+        );
+        if self.shape.seeds.is_empty() {
+            self.shape.seeds = self.nodes.iter().map(|it| it.1.clone()).collect();
+        }
+        let options = |(region, address)| (region, NodeOptions::at(address));
+        let init = Init {
+            folder: self.out.expect("clap requires one target"),
+            shape: self.shape,
+        };
+        cluster::restore(&init, self.nodes.into_iter().map(options).collect(), opened)
+    }
+}

@@ -1,0 +1,234 @@
+//! Backups of running clusters, and restores on new machines and in place.
+
+mod common;
+
+use std::{fs, path::Path, process::Command};
+
+use common::{Cluster, KEDGE, Load, Ran, Run, Running, kedge, own_ip, wait_for, wait_until};
+use rustix::process::Signal;
+
+/// `kedge` in `folder`, with this profile if any.
+fn run(folder: &Path, profile: Option<&str>, line: &str) -> Ran {
+    let mut command = profile.map_or(Command::new(KEDGE), kedge);
+    let command = command.current_dir(folder).env_remove("KEDGE_PROFILE");
+    command.args(line.split(' ')).run()
+}
+
+fn admin(cluster: &Cluster, line: &str) -> Ran {
+    cluster.admin(&Vec::from_iter(line.split(' ')))
+}
+
+fn put(cluster: &Cluster, app: &str, line: &str, value: &str) {
+    let mut command = cluster.kedge(app);
+    command
+        .arg("put")
+        .args(line.split(' '))
+        .feed(value.as_bytes())
+        .ok();
+}
+
+fn get(cluster: &Cluster, app: &str, name: &str) -> Option<String> {
+    let got = cluster.kedge(app).args(["get", name]).run();
+    (got.code != Some(3)).then(|| got.ok())
+}
+
+fn field(ran: Ran, name: &str) -> String {
+    ran.ok();
+    ran.json()[name].as_str().unwrap().into()
+}
+
+#[test]
+fn every_machine_is_lost_and_two_of_three_holders_bring_the_cluster_back() {
+    let (mut old, safe) = (Cluster::start(), tempfile::tempdir().unwrap());
+    let safe = safe.path();
+    let alone = |line: &str| run(safe, None, line);
+    let holders =
+        ["a", "b", "c"].map(|it| field(alone(&format!("key new {it}.key --json")), "key"));
+    admin(
+        &old,
+        &format!("backup escrow {} --threshold 2", holders.join(" ")),
+    )
+    .ok();
+    let job = field(admin(&old, "delegate new --out job.toml --json"), "key");
+    let as_job = |line: &str| run(&old.path(""), Some("job.toml"), line);
+    as_job("backup --out full").fails(1, "not one of the cluster's admins");
+    admin(&old, &format!("delegate add {job} --backup")).ok();
+    for line in ["status", "admin log", "app create more", "audit verify ."] {
+        assert_ne!(as_job(line).code, Some(0), "{line}");
+    }
+
+    for (name, value) in [("kept", "1"), ("changed", "2"), ("deleted", "3")] {
+        put(&old, "demo", name, value);
+    }
+    put(&old, "other", "kept", "of another app");
+    admin(&old, "app issue demo --instance gone --out gone.toml").ok();
+    let key = old.kedge("demo").args(["derive", "db/main"]).run().ok();
+    assert!(admin(&old, "status").text().contains("there is no backup"));
+    let load = Load::start(&old.manifest.apps["other"].profile);
+    load.await_progress();
+    as_job("backup --out full").ok();
+    assert_eq!(load.finish(), Vec::<String>::new());
+    assert!(!admin(&old, "status").text().contains("backup"));
+
+    put(&old, "demo", "changed", "new");
+    old.kedge("demo").args(["delete", "deleted"]).run().ok();
+    admin(&old, "app revoke demo --instance gone").ok();
+    let more = as_job("backup --out more --after full --json").json();
+    assert!(more["after"].is_string(), "{more}");
+    let lost = old.curl("demo", 0).put("lost", "after the backup").json()["version"].as_u64();
+    admin(&old, &format!("delegate remove {job}")).ok();
+    as_job("backup --out third").fails(1, "not one of the cluster's admins");
+
+    for name in [
+        "full",
+        "more",
+        "gone.toml",
+        "gone.pem",
+        "dev/apps/demo.toml",
+        "dev/apps/demo.pem",
+    ] {
+        fs::copy(
+            old.path(name),
+            safe.join(Path::new(name).file_name().unwrap()),
+        )
+        .unwrap();
+    }
+    old.dev.stop(Signal::TERM);
+    drop(old);
+
+    assert!(
+        alone("backup verify full more")
+            .ok()
+            .contains("by its checksums")
+    );
+    for it in ["a", "c"] {
+        alone(&format!(
+            "backup share full more --key {it}.key --out {it}.share"
+        ))
+        .ok();
+    }
+    let ip = own_ip();
+    let shape = format!(
+        "--out new --authority {ip}:7400 --registry a={ip}:7410 --registry b={ip}:7420 \
+         --registry c={ip}:7430 --node a={ip}:7440 --node b={ip}:7450"
+    );
+    let restore = |files: &str| alone(&format!("restore {files} {shape}"));
+    restore("full more --share a.share --share a.share")
+        .fails(1, "takes 2 of its escrow holders' shares, and has 1");
+    let shares = "--share a.share --share c.share";
+    let whole = fs::read(safe.join("full")).unwrap();
+    fs::write(safe.join("cut"), &whole[..whole.len() - 30]).unwrap();
+    restore(&format!("cut more {shares}")).fails(1, "backup cut: it is cut short");
+    alone("backup verify cut").fails(1, "backup cut: it is cut short");
+    restore(&format!("more {shares}")).fails(1, "backup more: it is an increment");
+    assert!(!safe.join("new").exists());
+    restore(&format!("full more {shares}")).ok();
+
+    let new_admin = |line: &str| run(safe, Some("new/admin.toml"), line);
+    new_admin(&format!(
+        "platform issue --region c --address {ip}:7460 --out new/node-2"
+    ))
+    .ok();
+    let servers = [
+        "authority-0",
+        "registry-0",
+        "registry-1",
+        "registry-2",
+        "node-0",
+        "node-1",
+        "node-2",
+    ];
+    let serve = |name: &str| {
+        Running::serve(
+            name.split('-').next().unwrap(),
+            &safe.join("new").join(name),
+        )
+    };
+    let mut servers = servers.map(serve);
+    wait_until("a node to join the restored ones", || {
+        let status = new_admin("status --json");
+        status.code == Some(0) && status.json()["margin"]["members_storing"] == 3
+    });
+    new_admin("repoint demo.toml gone.toml").ok();
+    // The joiner must have it all too.
+    servers[4].stop(Signal::KILL);
+    let demo = |line: &str| run(safe, Some("demo.toml"), line);
+    let put = || {
+        kedge(safe.join("demo.toml"))
+            .args(["put", "later", "--json"])
+            .feed(b"x")
+    };
+    let written = wait_for("a write", || Some(put()).filter(|it| it.code == Some(0)));
+    assert!(written.json()["version"].as_u64() > lost.map(|it| it + (2 << 40)));
+    assert_eq!(demo("derive db/main").ok(), key);
+    assert_eq!(demo("list").ok(), "changed\nkept\nlater\n");
+    assert_eq!(demo("get changed").ok(), "new");
+    assert_eq!(demo("get changed --version previous").ok(), "2");
+    run(safe, Some("gone.toml"), "get kept").fails(7, "revoked");
+}
+
+#[test]
+fn a_development_clusters_admin_undoes_a_bad_deploy_and_clones_the_cluster() {
+    let cluster = Cluster::start();
+    for name in ["db/changed", "db/deleted", "db/same", "web/changed"] {
+        put(&cluster, "demo", name, "good");
+    }
+    put(&cluster, "other", "db/changed", "the other's");
+    admin(&cluster, "backup --out file").ok();
+    admin(&cluster, "backup --out file").fails(1, "exists");
+    assert!(
+        admin(&cluster, "backup verify file")
+            .ok()
+            .contains("read 5 secrets")
+    );
+    for name in ["db/changed", "db/new", "web/changed"] {
+        put(&cluster, "demo", name, "bad");
+    }
+    cluster
+        .kedge("demo")
+        .args(["delete", "db/deleted"])
+        .run()
+        .ok();
+
+    let restore = |flags: &str| {
+        admin(
+            &cluster,
+            &format!("restore file --app demo --prefix db/{flags}"),
+        )
+        .ok()
+    };
+    let counts = "1 created, 1 replaced, 1 unchanged, 0 deleted";
+    assert!(restore(" --dry-run").contains(counts));
+    assert_eq!(get(&cluster, "demo", "db/changed").unwrap(), "bad");
+    assert!(restore("").contains(counts));
+    assert_eq!(get(&cluster, "demo", "db/new").unwrap(), "bad");
+    assert!(restore(" --prune").contains("0 replaced, 3 unchanged, 1 deleted"));
+    let values =
+        ["db/changed", "db/deleted", "db/new", "web/changed"].map(|it| get(&cluster, "demo", it));
+    assert_eq!(
+        values.each_ref().map(Option::as_deref),
+        [Some("good"), Some("good"), None, Some("bad")]
+    );
+    admin(&cluster, "restore file --app missing").fails(1, "no app missing");
+    admin(&cluster, "backup share file --out share").ok();
+    let mut as_other = cluster.kedge("other");
+    as_other
+        .current_dir(cluster.path(""))
+        .args("restore file --share share --app demo".split(' '));
+    as_other.run().fails(1, "does not name app demo");
+
+    admin(&cluster, "restore file --dev clone").ok();
+    let mut dev = Command::new(KEDGE);
+    dev.args(["dev", "--dir"]).arg(cluster.path("clone"));
+    let mut dev = Running::start(&mut dev, &cluster.path("clone.log"));
+    wait_until("the clone to serve", || {
+        cluster.path("clone/cluster.json").exists()
+    });
+    let clone = |line| run(&cluster.path(""), Some("clone/apps/demo.toml"), line).ok();
+    assert_eq!(clone("get web/changed"), "good");
+    assert_eq!(
+        clone("derive a"),
+        cluster.kedge("demo").args(["derive", "a"]).run().ok()
+    );
+    dev.stop(Signal::TERM);
+}

@@ -1,0 +1,22 @@
+//! Writing a node's disk from a backup, so that it boots as a member of a new cluster.
+
+use std::sync::Arc;
+
+use kedge_core::{crypto::SecretKey, derive::MasterSecret, wire};
+use kedge_store::{Disk, DiskError, Store, write_sealed};
+use rand::CryptoRng;
+use zeroize::Zeroizing;
+
+use super::secret::{FILE, Held};
+
+/// Puts the secret on an empty disk, and returns the store to load. `key` is the node's disk key.
+pub fn restored_store(
+    disk: Arc<dyn Disk>,
+    key: SecretKey,
+    secret: &MasterSecret,
+    rng: &mut impl CryptoRng,
+) -> Result<Store, DiskError> {
+    let held = Zeroizing::new(wire::encode(&Some(Held::anchored(secret))));
+    write_sealed(&*disk, FILE, &key, &held, rng)?;
+    Store::open(disk, &[key], secret.digest_key(), &SecretKey::random(rng))
+}

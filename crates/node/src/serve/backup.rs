@@ -1,0 +1,87 @@
+//! A backup of this node's state, which leaves the process only sealed to the escrow holders.
+
+use kedge_backup::{Base, Label, Writer};
+use kedge_core::{ids::Nonce, trust::TrustRoot};
+use kedge_store::Snapshot;
+use rand::CryptoRng;
+
+use crate::Gate;
+
+/// The file's bytes, a few MiB at a time. It waits for the disk.
+pub struct Backup {
+    snapshot: Snapshot,
+    /// `None` once the file has ended, or failed.
+    writer: Option<Writer>,
+    /// Records up to this version are in the base.
+    since: u64,
+}
+
+impl Gate {
+    /// `None` while this node has yet to apply block `height`. It is a full backup if it can't follow `base`.
+    pub fn backup(
+        &self,
+        trust: &TrustRoot,
+        height: u64,
+        base: Option<Base>,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Option<Backup>, String> {
+        let refused = |refusal| format!("it is not serving, because {refusal}");
+        let before = self.standing().clone();
+        let right = before.to_read.as_ref().map_err(refused)?;
+        let snapshot = right.reader.snapshot(right.digest_key.clone());
+        let snapshot = snapshot.map_err(|error| error.to_string())?;
+        // Read after the state, so that the policy is no older than the data.
+        let standing = self.standing().clone();
+        let secret = standing.to_derive.as_ref().map_err(refused)?;
+        let (secret, header) = (secret.deriver.secret(), &snapshot.header);
+        let Some(view) = standing.view.as_ref().filter(|_| header.height >= height) else {
+            return Ok(None);
+        };
+        let escrow = view.policy.escrow(trust);
+        let escrow = escrow.map_err(|why| format!("the escrow is not valid: {why}"))?;
+        // † A recovery can bring back a record that the base no longer had.
+        let base = base.filter(|it| it.era == view.era && it.version <= header.version);
+        let label = Label {
+            id: Nonce::random(rng),
+            cluster: trust.cluster(),
+            secret: secret.hash(),
+            era: view.era,
+            height: header.height,
+            version: header.version,
+            time_ms: self.time_ms(),
+            base: base.map(|it| it.id),
+            escrow,
+        };
+        let writer = Writer::new(&label, secret, view.policy.clone(), rng);
+        Ok(Some(Backup {
+            writer: Some(writer.map_err(|_| "one of the escrow's keys is not valid")?),
+            since: base.map_or(0, |it| it.version),
+            snapshot,
+        }))
+    }
+}
+
+impl Iterator for Backup {
+    type Item = Result<Vec<u8>, String>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let mut writer = self.writer.take()?;
+        loop {
+            if let Some(bytes) = writer.take() {
+                self.writer = Some(writer);
+                return Some(Ok(bytes));
+            }
+            let page = match self.snapshot.next_page(self.since) {
+                Ok(Some(page)) => page,
+                Ok(None) => return Some(Ok(writer.finish())),
+                Err(error) => return Some(Err(error.to_string())),
+            };
+            for (record, values) in page {
+                match record.version > self.since {
+                    true => writer.add(record, values),
+                    false => writer.add_unchanged(record.key),
+                }
+            }
+        }
+    }
+}

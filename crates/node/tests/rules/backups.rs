@@ -1,0 +1,80 @@
+//! What a node seals a backup to, and what it takes for an increment's base.
+
+use kedge_backup::{Base, File, Label};
+use kedge_core::{
+    crypto::SigningKey,
+    custody::{CustodyChange, Escrow},
+    policy::PolicyChange,
+    trust::{AdminSet, Endorsed, Succession, TrustRoot},
+};
+
+use crate::script::{Script, key, root};
+
+fn admin(byte: u8) -> SigningKey {
+    SigningKey::from_seed(&key(byte))
+}
+
+fn trust() -> TrustRoot {
+    let mut trust = root();
+    (trust.admins.keys, trust.admins.threshold) = ([7, 8].map(|it| admin(it).public()).into(), 2);
+    trust
+}
+
+fn label(script: &mut Script, base: Option<Base>) -> Result<Label, String> {
+    script.commit();
+    script.confirm();
+    let backup = script
+        .node
+        .gate()
+        .backup(&trust(), 0, base, &mut rand::rng())?;
+    let bytes = Result::<Vec<_>, _>::from_iter(backup.unwrap())?.concat();
+    Ok(File::open(&bytes[..]).unwrap().label)
+}
+
+#[test]
+fn the_registry_cannot_name_who_opens_a_backup() {
+    let (mut script, thief) = (Script::serving(), vec![admin(7).public()]);
+    assert_eq!(
+        label(&mut script, None).unwrap().escrow.holders,
+        trust().admins.keys
+    );
+
+    let admins = AdminSet {
+        generation: 1,
+        keys: thief.clone(),
+        threshold: 1,
+    };
+    let signed =
+        Endorsed::unsigned(admins.clone(), Vec::new()).signed_by(&admin(7), &trust().cluster());
+    let signatures = signed.signatures;
+    script.change_policy(PolicyChange::Admins(Succession { admins, signatures }));
+    assert!(label(&mut script, None).unwrap_err().contains("2 must"));
+
+    let escrow = Escrow {
+        number: 1,
+        holders: thief.clone(),
+        threshold: 1,
+    };
+    let mut escrow = Endorsed::unsigned(escrow, Vec::new());
+    for (signer, expected) in [(7, None), (8, Some(thief))] {
+        escrow = escrow.signed_by(&admin(signer), &trust().cluster());
+        script.change_policy(PolicyChange::Custody(CustodyChange::Escrow(escrow.clone())));
+        assert_eq!(
+            label(&mut script, None).ok().map(|it| it.escrow.holders),
+            expected
+        );
+    }
+}
+
+#[test]
+fn no_increment_follows_a_backup_from_another_era() {
+    let mut script = Script::serving();
+    let base = label(&mut script, None).unwrap().as_base();
+    assert_eq!(label(&mut script, Some(base)).unwrap().base, Some(base.id));
+    assert_eq!(
+        label(&mut script, Some(Base { era: 1, ..base }))
+            .unwrap()
+            .base,
+        None
+    );
+}

@@ -1,0 +1,105 @@
+//! Orders about the escrow, the delegates and backups, and the state that a cluster begins with.
+
+use std::sync::Arc;
+
+use kedge_core::{
+    custody::{CustodyChange, Duty},
+    ids::PublicKey,
+    log::Head,
+    policy::{Policy, PolicyChange},
+    trust::TrustRoot,
+    view::View,
+};
+
+use super::{
+    State,
+    orders::{enough, require},
+};
+use crate::admin::Action;
+
+/// Every node holds them all, in its view.
+const MAX_DUTIES: usize = 100_000;
+
+/// What a cluster's registry starts from.
+pub struct Beginning {
+    pub view: View,
+    /// Those of the state that the view's members were given, if there are any.
+    pub head: Option<Head>,
+    pub time_ms: u64,
+}
+
+impl Beginning {
+    pub fn of(trust: &TrustRoot) -> Self {
+        Self {
+            view: View::first(trust),
+            head: None,
+            time_ms: 0,
+        }
+    }
+}
+
+impl Action {
+    /// The duty with which a key may order it alone.
+    pub(crate) fn duty(&self) -> Option<Duty> {
+        matches!(self, Self::Custody(CustodyChange::BackedUp(_))).then_some(Duty::Backup)
+    }
+}
+
+impl State {
+    pub fn beginning(trust: &TrustRoot, beginning: &Beginning) -> Self {
+        let first = Self::first(trust);
+        let head = beginning.head.unwrap_or(first.head);
+        Self {
+            view: Arc::new(beginning.view.clone()),
+            head,
+            base: head,
+            time_ms: beginning.time_ms,
+            ..first
+        }
+    }
+
+    /// `endorsers` have signed the escrow itself.
+    pub(super) fn change_custody(
+        &mut self,
+        mut change: CustodyChange,
+        endorsers: &[PublicKey],
+    ) -> Result<(), String> {
+        let policy: &Policy = &self.view.policy;
+        let custody = &policy.custody;
+        match &mut change {
+            CustodyChange::Escrow(escrow) => {
+                escrow.statement.check()?;
+                // † The holders together get the master secret.
+                enough(endorsers, policy.admins.threshold, policy, "the escrow")?;
+                let last = custody.escrow.as_ref().map_or(0, |it| it.statement.number);
+                require(
+                    last.checked_add(1) == Some(escrow.statement.number),
+                    "the escrow has changed since this one was made: make it again",
+                )?;
+                escrow.successions.clone_from(&policy.successions);
+                escrow.signatures.retain(|key, _| endorsers.contains(key));
+            }
+            CustodyChange::Grant(_, duties) => {
+                for duty in duties.iter() {
+                    if let Duty::Certify(app) = duty {
+                        let why = format!("there is no app {app}: check its name");
+                        require(policy.apps.contains_key(app), why)?;
+                    }
+                }
+                let given: usize = custody.delegates.values().map(|it| it.len()).sum();
+                require(
+                    !duties.is_empty() && given + duties.len() <= MAX_DUTIES,
+                    "delegates have 1 to 100,000 duties in all",
+                )?;
+            }
+            CustodyChange::Dismiss(key) => require(
+                custody.delegates.contains_key(key),
+                format!("key {key} has no duty: see `kedge delegate list`"),
+            )?,
+            // Or one wrong note would silence the warning for years.
+            CustodyChange::BackedUp(note) => note.time_ms = note.time_ms.min(self.time_ms),
+        }
+        self.set(PolicyChange::Custody(change));
+        Ok(())
+    }
+}

@@ -1,0 +1,69 @@
+use kedge_core::{
+    custody::{BackupNote, CustodyChange, Duty, Escrow},
+    ids::Nonce,
+};
+use kedge_registry::admin::*;
+
+use crate::{
+    orders::create,
+    world::{World, keys::*},
+};
+
+#[test]
+fn an_escrow_needs_the_threshold_and_no_earlier_one_comes_back() {
+    let mut world = World::with_replicas(3);
+    let escrow = |world: &World, number, signers| {
+        let escrow = Escrow {
+            number,
+            holders: vec![key("holder", number as usize).public()],
+            threshold: 1,
+        };
+        let signed = world.keys.sign(escrow, &world.keys.admins[..signers]);
+        Action::Custody(CustodyChange::Escrow(signed))
+    };
+    world.must_refuse(escrow(&world, 1, 1), "signed the escrow");
+    world.must(escrow(&world, 1, 2));
+    world.must(escrow(&world, 2, 2));
+    world.must_refuse(escrow(&world, 1, 2), "has changed");
+    let present = world.view().policy.escrow(&world.keys.trust).unwrap();
+    assert_eq!(present.holders, [key("holder", 2).public()]);
+}
+
+#[test]
+fn a_delegate_may_make_only_the_calls_of_its_duty() {
+    let (mut world, job) = (World::with_replicas(3), key("job", 0));
+    let note = Action::Custody(CustodyChange::BackedUp(BackupNote {
+        id: Nonce::default(),
+        time_ms: u64::MAX,
+        version: 1,
+    }));
+    let signers = std::slice::from_ref(&job);
+    let [note, creation] = [note, create(&["a"])].map(|action| {
+        let order = world.draft(action);
+        Call::Order(Box::new(world.keys.sign(order, signers)))
+    });
+    let calls = [
+        Call::Members,
+        note,
+        creation,
+        Call::Status,
+        Call::Actions,
+        Call::Audit(Vec::new()),
+    ];
+    let allowed = |world: &mut World| {
+        let mut answer = |call| world.call_as(world.session(&job), call);
+        (calls.clone()).map(|call| !matches!(answer(call), Answer::Refused(_)))
+    };
+    assert_eq!(allowed(&mut world), [false; 6]);
+    world.must(Action::Custody(CustodyChange::Grant(
+        job.public(),
+        [Duty::Backup].into(),
+    )));
+    assert_eq!(
+        allowed(&mut world),
+        [true, true, false, false, false, false]
+    );
+    assert!(world.view().policy.custody.last_backup.unwrap().time_ms <= world.stamp().time_ms);
+    world.must(Action::Custody(CustodyChange::Dismiss(job.public())));
+    assert_eq!(allowed(&mut world), [false; 6]);
+}

@@ -1,0 +1,131 @@
+//! A key node's side of errands. Each runs on a thread of its own, which no client waits for.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, OnceLock, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+
+use kedge_core::{
+    custody::Duty,
+    ids::{IncarnationId, PublicKey},
+    trust::TrustRoot,
+    wire,
+};
+use kedge_net::{Lane, Network};
+use kedge_node::Gate;
+use parking_lot::Mutex;
+
+use super::{Errand, PATIENCE, Reply, Request};
+
+/// Each may keep a core busy.
+const MAX_ERRANDS: usize = 2;
+/// A serving node hears of a new block or epoch well within this.
+const CATCH_UP: Duration = Duration::from_secs(3);
+const CATCH_UP_CHECK: Duration = Duration::from_millis(20);
+
+type Answer = Box<dyn Iterator<Item = Result<Vec<u8>, String>>>;
+
+pub(crate) struct Desk {
+    gate: Arc<Gate>,
+    trust: Arc<TrustRoot>,
+    pub network: OnceLock<Network>,
+    /// Tells each running errand that its caller wants the next piece.
+    running: Mutex<HashMap<IncarnationId, mpsc::SyncSender<()>>>,
+}
+
+impl Desk {
+    pub fn new(gate: Arc<Gate>, trust: Arc<TrustRoot>) -> Arc<Self> {
+        Arc::new(Self {
+            gate,
+            trust,
+            network: OnceLock::new(),
+            running: Mutex::default(),
+        })
+    }
+
+    pub fn receive(self: &Arc<Self>, from: IncarnationId, request: Request) {
+        let Request::Begin(session, epoch, errand) = request else {
+            if let Some(wanted) = self.running.lock().get(&from) {
+                let _ = wanted.try_send(());
+            }
+            return;
+        };
+        if !session.is_for(from, &self.trust.cluster()) {
+            return;
+        }
+        let key = session.admin;
+        if let Err(why) = self.allow(&key, &errand) {
+            return self.send(from, &Err(why));
+        }
+        let (wanted, wishes) = mpsc::sync_channel(1);
+        let mut running = self.running.lock();
+        if running.len() >= MAX_ERRANDS || running.contains_key(&from) {
+            return self.send(from, &Err("it is busy with two other such jobs".into()));
+        }
+        running.insert(from, wanted);
+        let desk = self.clone();
+        thread::spawn(move || {
+            let ending = desk.run(from, (&key, epoch, &errand), &wishes);
+            desk.running.lock().remove(&from);
+            desk.send(from, &ending.map(|()| None));
+        });
+    }
+
+    fn run(
+        &self,
+        to: IncarnationId,
+        (key, epoch, errand): (&PublicKey, u64, &Errand),
+        wishes: &mpsc::Receiver<()>,
+    ) -> Result<(), String> {
+        let deadline = Instant::now() + CATCH_UP;
+        let mut answer = loop {
+            match (self.gate.standing().epoch() >= epoch).then(|| self.begin(errand)) {
+                Some(Ok(Some(answer))) => break answer,
+                Some(Err(why)) => return Err(why),
+                _ if Instant::now() > deadline => return Err("it is behind the others".into()),
+                _ => thread::sleep(CATCH_UP_CHECK),
+            }
+        };
+        let mut next = answer.next();
+        while let Some(piece) = next {
+            // A key that is dismissed gets no more, and a node that has lost its place gives none.
+            self.allow(key, errand)?;
+            self.send(to, &Ok(Some(piece?.into())));
+            next = answer.next();
+            (wishes.recv_timeout(PATIENCE)).map_err(|_| "the caller took too long")?;
+        }
+        Ok(())
+    }
+
+    fn begin(&self, errand: &Errand) -> Result<Option<Answer>, String> {
+        match *errand {
+            Errand::Backup { height, base } => {
+                let backup = (self.gate).backup(&self.trust, height, base, &mut rand::rng())?;
+                Ok(backup.map(|it| Box::new(it) as Answer))
+            }
+        }
+    }
+
+    fn allow(&self, key: &PublicKey, errand: &Errand) -> Result<(), String> {
+        let standing = self.gate.standing();
+        if let Some(refusal) = standing.refusal() {
+            return Err(format!("it is not serving, because {refusal}"));
+        }
+        let duty = match errand {
+            Errand::Backup { .. } => Duty::Backup,
+        };
+        let policy = standing.view.as_ref().map(|view| &view.policy);
+        match policy.is_some_and(|it| it.admins.keys.contains(key) || it.custody.has(key, &duty)) {
+            true => Ok(()),
+            false => Err(format!("this key may not {duty}")),
+        }
+    }
+
+    fn send(&self, to: IncarnationId, reply: &Reply) {
+        if let Some(network) = self.network.get() {
+            network.reply_on(Lane::Bulk, to, wire::encode(reply).into());
+        }
+    }
+}

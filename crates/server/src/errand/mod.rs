@@ -1,0 +1,71 @@
+//! Long answers that a key node gives an admin or a delegate, on its peer port.
+//!
+//! The caller asks for each piece, so neither side queues more than one. `desk` is the node's side.
+
+pub(crate) mod desk;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use kedge_backup::Base;
+use kedge_core::{crypto::SigningKey, trust::TrustRoot, view::Incarnation, wire};
+use kedge_net::{Badge, BootKey, Connection, Endpoint, Lane, LinkError, MAX_FRAME_BYTES};
+use kedge_registry::admin::Session;
+use serde::{Deserialize, Serialize};
+
+/// For one piece, on either side.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Errand {
+    /// Of block `height` or a later one.
+    Backup { height: u64, base: Option<Base> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// The node first waits until its view has this epoch.
+    Begin(Session, u64, Errand),
+    Next,
+}
+
+/// `None` after the last piece.
+type Reply = Result<Option<Bytes>, String>;
+
+/// The caller's side.
+pub struct Pieces(Connection);
+
+impl Pieces {
+    /// `node` and `epoch` are from the registry.
+    pub async fn ask(
+        trust: &TrustRoot,
+        key: &SigningKey,
+        node: &Incarnation,
+        epoch: u64,
+        errand: Errand,
+    ) -> Result<Self> {
+        let (link, cluster) = (BootKey::generate(), trust.cluster());
+        let endpoint = Endpoint::new(&link, Badge::Admin, cluster, trust.registry);
+        let mut connection = Connection::open_on(&endpoint, &node.peer_address, Lane::Bulk).await?;
+        let peer = connection.peer();
+        ensure!(peer.id == node.id, LinkError::Unexpected(peer));
+        let session = Session::new(key, &cluster, link.id(), Vec::new());
+        let begin = wire::encode(&Request::Begin(session, epoch, errand));
+        connection.send(begin.into()).await?;
+        Ok(Self(connection))
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Bytes>> {
+        let reply = tokio::time::timeout(PATIENCE, self.0.receive(MAX_FRAME_BYTES)).await;
+        let reply: Reply = wire::decode(&reply.context("it has stopped answering")??)?;
+        match reply {
+            Ok(None) => Ok(None),
+            Ok(piece) => {
+                self.0.send(wire::encode(&Request::Next).into()).await?;
+                Ok(piece)
+            }
+            Err(why) => bail!("{why}"),
+        }
+    }
+}

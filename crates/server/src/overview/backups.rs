@@ -1,0 +1,40 @@
+//! Whether the cluster could be brought back if every machine were lost.
+
+use kedge_core::format::Format;
+use kedge_registry::admin::Status;
+
+use super::findings::{Finding, Health, finding};
+
+const HOUR_MS: u64 = 3_600_000;
+/// A daily job, and time for it to run.
+const RECENT_HOURS: u64 = 26;
+
+pub fn age_ms(status: &Status) -> u64 {
+    let last = status.view.policy.custody.last_backup;
+    (status.stamp.time_ms).saturating_sub(last.map_or(0, |it| it.time_ms))
+}
+
+/// Only notes: no request is at risk, and a script that waits for a safe cluster must go on.
+pub fn findings(status: &Status) -> Vec<Finding> {
+    let (view, mut findings) = (&status.view, Vec::new());
+    let (policy, custody) = (&view.policy, &view.policy.custody);
+    if !view.secret.is_anchored() || view.format < Format::V3 {
+        return findings;
+    }
+    let mut note = |problem: &str, remedy| findings.push(finding(Health::Safe, problem, remedy));
+    if (custody.escrow.as_ref()).is_some_and(|it| it.successions.len() < policy.successions.len()) {
+        note(
+            "former admins named the escrow holders, who may have left with them",
+            "run `kedge backup escrow KEY... --threshold M`",
+        );
+    }
+    let take_one = "run `kedge backup --out FILE`, and schedule it";
+    match custody.last_backup.map(|_| age_ms(status) / HOUR_MS) {
+        None => note("there is no backup of the master secret", take_one),
+        Some(hours @ RECENT_HOURS..) => {
+            note(&format!("the last backup is {hours} hours old"), take_one);
+        }
+        Some(_) => {}
+    }
+    findings
+}

@@ -1,0 +1,164 @@
+//! Reading the whole state of one block, while later blocks are applied.
+//!
+//! Before a block changes a record that a snapshot has yet to read, the snapshot gets the old one,
+//! with its hold on the values' files. What it has read must add up to its block's digest.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    thread,
+};
+
+use bytes::Bytes;
+use kedge_core::log::{Block, Digest, DigestKey, Header, Record};
+use parking_lot::Mutex;
+
+use crate::{
+    ReadError, Reader,
+    file::Source,
+    index::{END, Entry, PackedKey, pack},
+    state::{Located, Shared, State},
+};
+
+/// A page ends at either. Blocks wait while its records are looked up.
+const PAGE_RECORDS: usize = 512;
+const PAGE_BYTES: usize = 4 << 20;
+/// Values that are not in memory lie far apart, and a disk finds several at once.
+const DISK_READERS: usize = 16;
+
+/// The snapshots that are being read.
+#[derive(Default)]
+pub(crate) struct Snapshots(Vec<Weak<Mutex<Unread>>>);
+
+#[derive(Default)]
+struct Unread {
+    from: PackedKey,
+    /// What the keys that have changed since held, if anything.
+    earlier: BTreeMap<PackedKey, Option<Held>>,
+}
+
+struct Held {
+    record: Record,
+    values: Vec<Located>,
+}
+
+pub struct Snapshot {
+    pub header: Header,
+    shared: Arc<Shared>,
+    unread: Arc<Mutex<Unread>>,
+    digest_key: DigestKey,
+    digest: Digest,
+}
+
+impl Snapshots {
+    /// Keep them locked until the block is applied, so that none begins in between.
+    pub fn spare_from(&mut self, block: &Block, shared: &Shared) {
+        self.0.retain(|unread| unread.strong_count() > 0);
+        for unread in self.0.iter().filter_map(Weak::upgrade) {
+            let (state, unread) = (shared.state.read(), &mut *unread.lock());
+            let keys = block.effects().iter().map(|effect| pack(effect.key()));
+            for key in keys.filter(|key| *key >= unread.from) {
+                let held = |key: &PackedKey| Some(Held::of(key, &state.index.get(key)?, &state));
+                unread.earlier.entry(key).or_insert_with_key(held);
+            }
+        }
+    }
+}
+
+impl Held {
+    fn of(key: &[u8], entry: &Entry, state: &State) -> Self {
+        Self {
+            record: entry.record(key),
+            values: entry.slots().map(|slot| state.locate(slot)).collect(),
+        }
+    }
+}
+
+impl Reader {
+    pub fn snapshot(&self, digest_key: DigestKey) -> Result<Snapshot, ReadError> {
+        let mut snapshots = self.0.snapshots.lock();
+        let (header, unread) = (self.verified()?.applied.clone(), Arc::default());
+        snapshots.0.push(Arc::downgrade(&unread));
+        Ok(Snapshot {
+            header,
+            shared: self.0.clone(),
+            unread,
+            digest_key,
+            digest: Digest::default(),
+        })
+    }
+}
+
+impl Snapshot {
+    /// The next records in the order of their keys, or `None` after the last. Those above version
+    /// `since` come with one value for each of [`Record::values`].
+    #[expect(clippy::type_complexity, reason = "a name would only hide the pair")]
+    pub fn next_page(
+        &mut self,
+        since: u64,
+    ) -> Result<Option<Vec<(Record, Vec<Bytes>)>>, ReadError> {
+        let Some(mut page) = self.take_page() else {
+            // † A copy or a repair changes records without a block.
+            return (self.digest == self.header.digest)
+                .then_some(None)
+                .ok_or(ReadError::Incomplete);
+        };
+        for held in &mut page {
+            self.digest ^= self.digest_key.record(&held.record);
+            if held.record.version <= since {
+                held.values.clear();
+            }
+        }
+        let mut values = self.read(&page)?.into_iter();
+        let fill = |held: Held| {
+            (
+                held.record,
+                values.by_ref().take(held.values.len()).collect(),
+            )
+        };
+        Ok(Some(page.into_iter().map(fill).collect()))
+    }
+
+    fn take_page(&self) -> Option<Vec<Held>> {
+        let (state, unread) = (self.shared.state.read(), &mut *self.unread.lock());
+        if unread.from == END {
+            return None;
+        }
+        let (mut page, mut bytes, mut end) = (BTreeMap::new(), 0, END.to_vec());
+        state.index.scan(&unread.from, |key, entry| {
+            if page.len() == PAGE_RECORDS || bytes >= PAGE_BYTES {
+                end = key.to_vec();
+                return false;
+            }
+            bytes += entry.slots().map(|it| it.value.len as usize).sum::<usize>();
+            page.insert(key.to_vec(), Some(Held::of(key, &entry, &state)));
+            true
+        });
+        // Or the page would take in all that a purge has deleted since.
+        if let Some(sooner) = unread.earlier.keys().nth(PAGE_RECORDS) {
+            end = end.min(sooner.clone());
+            page.split_off(&end);
+        }
+        let later = unread.earlier.split_off(&end);
+        page.extend(std::mem::replace(&mut unread.earlier, later));
+        unread.from = end;
+        Some(page.into_values().flatten().collect())
+    }
+
+    fn read(&self, page: &[Held]) -> Result<Vec<Bytes>, ReadError> {
+        let places = || (page.iter()).flat_map(|it| it.values.iter().map(move |at| (it, at)));
+        let mut values = Vec::from_iter(places().map(|(_, at)| at.read_from(Source::Cache)));
+        let mut cold = Vec::from_iter(places().zip(&mut values).filter(|it| it.1.is_none()));
+        let (each, shared) = (cold.len().div_ceil(DISK_READERS).max(1), &self.shared);
+        thread::scope(|scope| {
+            for part in cold.chunks_mut(each) {
+                scope.spawn(move || {
+                    for ((held, at), value) in part {
+                        **value = shared.read(&pack(&held.record.key), at);
+                    }
+                });
+            }
+        });
+        (values.into_iter().collect::<Option<_>>()).ok_or(ReadError::Damaged)
+    }
+}

@@ -1,0 +1,54 @@
+//! Reading one block's whole state while others are applied, and loading it into another store.
+
+use kedge_store::{ReadError, Snapshot};
+
+use crate::support::{Node, Truth, Write, digest_key, history, puts};
+
+fn snapshot(node: &Node) -> Snapshot {
+    node.store.reader().snapshot(digest_key()).unwrap()
+}
+
+#[test]
+fn a_snapshot_keeps_its_height_through_writes_deletes_and_compaction() {
+    let mut truth = history(3000, 2);
+    let (mut node, mut copy, then) = (Node::with(1, &truth), Node::new(2), truth.clone());
+    let (mut snapshot, mut found, mut round) = (snapshot(&node), Vec::new(), 0);
+    while let Some(page) = snapshot.next_page(0).unwrap() {
+        copy.store.load(&page).unwrap();
+        found.extend(page.into_iter().map(|(record, _)| record));
+        round += 1;
+        truth.block(&puts((0..4000).filter(|n| (n + round) % 3 != 0)));
+        truth.block(&Vec::from_iter((round..3000).step_by(4).map(Write::Delete)));
+        node.follow(&truth);
+        node.settle();
+    }
+    assert!(round > 4 && node.store.stats().compacted_bytes > 0);
+    assert_eq!(snapshot.header, then.header);
+    assert!(found.iter().eq(then.state.values()));
+
+    let store = std::mem::replace(&mut copy.store, Node::new(3).store);
+    let header = store.finish_loading(then.header.version).unwrap();
+    copy.crash();
+    assert!(copy.store.is_whole() && *copy.store.applied() == header);
+    assert_eq!(header.digest, then.header.digest);
+    let read = |snapshot: &mut Snapshot| snapshot.next_page(0).unwrap();
+    let (mut loaded, mut original) = (self::snapshot(&copy), self::snapshot(&Node::with(4, &then)));
+    while let Some(page) = read(&mut original) {
+        assert_eq!(read(&mut loaded), Some(page));
+    }
+}
+
+#[test]
+fn a_snapshot_fails_if_a_copy_changes_the_state_under_it() {
+    let mut truth: Truth = history(2000, 1);
+    let mut node = Node::with(1, &truth);
+    let mut snapshot = snapshot(&node);
+    snapshot.next_page(0).unwrap();
+    truth.block(&puts(0..2000));
+    truth.block(&[]);
+    node.store.begin_copy(&truth.header);
+    node.copy_from(&Node::with(2, &truth));
+    let ending =
+        std::iter::repeat_with(|| snapshot.next_page(0)).find(|it| !matches!(it, Ok(Some(_))));
+    assert_eq!(ending, Some(Err(ReadError::Incomplete)));
+}

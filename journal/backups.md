@@ -1,0 +1,45 @@
+# Backups that only m of n can open
+
+The master secret could not be replaced, and had no copy outside the key nodes' disks. Those open only with their platform keys and
+the registry's root, so a copy of a data folder was no backup either.
+
+## One height, while writes go on
+The index is changed in place, so a scan of five million records sees many heights.
+
+| Option | Why not |
+|---|---|
+| Clone the index under its read lock | Hundreds of MB of copying while blocks wait, and twice the memory |
+| Leaves behind `Arc`, copied on write | Every write pays, also when no backup runs, and it ties the backup to the index's layout |
+| Scan loosely, then append the blocks since | The file is no longer sorted, so increments can't be merged as streams; and the node may drop those blocks |
+| **Before a block is applied, hand each open snapshot the records that it changes** | Chosen. Costs a lock when no backup runs, and memory only for changed keys that are still unread |
+
+The old record comes with its hold on the segment's file, so compaction can delete that meanwhile. Copies and repairs change the index
+without a block. Rather than hook each, the snapshot XORs the digests of what it has read, and fails unless that is the header's.
+
+## The file
+- **Records, not segments.** The store's layout has changed in each format. A record in the wire encoding is frozen already, and new fields
+  and spaces travel without a change here.
+- **The node seals; the job only copies.** So a job's key opens nothing, and its machine need not be guarded.
+- **The node checks the escrow back to the trust root.** The view is the registry's word, and whoever can sign as the registry could
+  otherwise name themselves the only holder. My first design stored a default escrow in the first log. Sealing to the admins' own
+  Ed25519 keys (as X25519) replaced that: it follows `admin set`, needs no step after an upgrade, and each person has one public key.
+- **Anyone can encrypt to public keys**, so a forger could plant a backup with a secret of their own. The contents' key therefore mixes in the
+  master secret, whose hash is in the label and in clients' certificates.
+- **A share is of one file's key**, not of a long-lived escrow key, so a restore uses up nothing, and holders' keys stay at home.
+- `vsss-rs` refuses a threshold of one. There each share is the key.
+
+## Increments
+There are no tombstones, so an increment must say what is still there. A list of versions would be smallest, but rests on each record
+having a version of its own. Front-coded names rest on nothing. After a recovery that lost writes, an old record can be back that the base
+did not have, so a base counts only in its own era.
+
+## Restoring
+Feeding the records through the sequencer would take a new kind of write, a way to hand a secret to a cluster before its genesis, and
+four minutes at the best write rate. Instead `restore` writes the first members' disks and the registry's first log itself. No server has
+any code for it: they boot as after a power loss, and the others join as ever. The price is that the machine sees the secret. The holders
+who meet there could read it anyway.
+
+The restored cluster has a new trust root. Keeping the old one would spare clients a new profile, but the backup would have to hold the
+registry's root, and two clusters could then both prove that they are the one.
+
+Putting back one app is a client's work, with conditional writes, so quotas, roles, watches and the audit trail see it as they see any write.
