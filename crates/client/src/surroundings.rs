@@ -2,20 +2,25 @@
 
 use std::{
     cell::RefCell,
+    io,
+    pin::Pin,
     time::{Duration, UNIX_EPOCH},
 };
 
-use kedge_core::ids::IncarnationId;
+use kedge_core::{hello::Hello, ids::IncarnationId};
 use rand::CryptoRng;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::io::DuplexStream;
+
+/// The process that answered, and the bytes to and from it.
+pub type Dialled = Pin<Box<dyn Future<Output = io::Result<(IncarnationId, DuplexStream)>> + Send>>;
 
 pub trait Surroundings {
     /// Since 1970. It never steps, so it times leases too.
     fn clock(&self) -> Duration;
     fn rng(&mut self) -> &mut dyn CryptoRng;
-    /// In place of TCP and TLS: the process that answers there, and the bytes to and from it.
-    fn dial(&mut self, address: &str) -> Option<(IncarnationId, DuplexStream)>;
+    /// In place of TCP and TLS.
+    fn dial(&mut self, address: &str, hello: Hello) -> Dialled;
 }
 
 thread_local! {

@@ -1,5 +1,6 @@
 //! The library against nodes that fail, lie or are revoked.
 
+#[allow(dead_code)]
 mod fake;
 
 use std::{

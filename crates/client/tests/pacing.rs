@@ -5,9 +5,12 @@ mod fake;
 
 use std::time::Duration;
 
-use fake::{Cluster, Mood, until};
-use kedge_client::Code;
-use tokio::{task::JoinSet, time::sleep};
+use fake::{Cluster, Mood, Seen, until};
+use kedge_client::{Client, Code};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
 
 #[tokio::test]
 async fn a_new_client_follows_directions_for_a_lease_and_for_nothing_else() {
@@ -147,4 +150,79 @@ async fn a_client_that_is_served_does_not_press_full_nodes_for_a_spare() {
     sleep(Duration::from_secs(8)).await;
     assert!(refused() <= 3, "{}", refused());
     client.derive("path", "context", 16).await.unwrap();
+}
+
+/// With a spare and a refuge, and eight more nodes that it could dial.
+async fn settled() -> (Cluster, Client) {
+    let cluster = Cluster::start(&["a", "a", "a", "a", "a", "a", "b", "b", "b", "b", "b"]).await;
+    let client = cluster.client();
+    let abroad = || cluster.nodes[6..].iter().any(|node| node.connections() > 0);
+    until("it has settled", async || {
+        abroad() && cluster.connections() == 3
+    })
+    .await;
+    (cluster, client)
+}
+
+fn total(cluster: &Cluster, count: impl Fn(&Seen) -> usize) -> usize {
+    cluster.nodes.iter().map(|it| count(&it.seen.lock())).sum()
+}
+
+#[tokio::test]
+async fn late_requests_bring_no_dial_and_few_copies() {
+    const CALLS: usize = 30;
+    const LATE: Duration = Duration::from_millis(120);
+    let lateness = async |mood, most_copies| {
+        let (cluster, client) = settled().await;
+        let dials = total(&cluster, |seen| seen.dials);
+        cluster.nodes.iter().for_each(|node| node.set(mood));
+        for _ in 0..CALLS {
+            client.derive("path", "context", 16).await.unwrap();
+        }
+        assert_eq!(total(&cluster, |seen| seen.dials), dials, "{mood:?}");
+        let copies = total(&cluster, |seen| seen.requests) - CALLS;
+        assert!(copies <= most_copies, "{mood:?}: {copies}");
+    };
+    // Nodes that do not say why they are late leave it to the budget.
+    tokio::join!(lateness(Mood::Busy(LATE), 6), lateness(Mood::Far(LATE), 20));
+}
+
+#[tokio::test]
+async fn a_burst_leaves_a_frozen_region_although_the_budget_could_pay_for_few() {
+    let (cluster, client) = settled().await;
+    cluster.nodes[..6]
+        .iter()
+        .for_each(|node| node.set(Mood::Paused));
+    let mut calls = JoinSet::new();
+    for client in vec![client; 2000] {
+        calls.spawn(async move { client.derive("path", "context", 16).await.is_ok() });
+    }
+    assert_eq!(calls.join_all().await, [true; 2000]);
+}
+
+#[tokio::test]
+async fn a_client_whose_links_are_all_silent_dials_a_node_that_is_not() {
+    let (cluster, client) = settled().await;
+    let linked = cluster.nodes.iter().filter(|node| node.connections() > 0);
+    linked.for_each(|node| node.set(Mood::Paused));
+    client.derive("path", "context", 16).await.unwrap();
+    assert!(cluster.connections() > 3);
+}
+
+#[tokio::test]
+async fn nodes_that_hang_up_after_every_handshake_are_soon_dialled_seldom() {
+    let cluster = Cluster::start(&["a"; 6]).await;
+    let (client, began) = (cluster.client(), Instant::now());
+    client.ready().await.unwrap();
+    cluster
+        .nodes
+        .iter()
+        .for_each(|node| node.set(Mood::LosesOutcomes));
+    let writing = timeout(Duration::from_secs(4), client.put("name", "value"));
+    assert!(writing.await.is_err());
+    let (dials, most) = (
+        total(&cluster, |seen| seen.dials),
+        10 + began.elapsed().as_secs() / 3,
+    );
+    assert!((5..=most as usize).contains(&dials), "{dials}");
 }

@@ -124,6 +124,11 @@ pub enum Reply<'a> {
     /// seeds, they are only places to dial, and earn no trust.
     Directions(Vec<String>),
     Found(Found),
+    /// Unasked, with id 0, to a client whose [hello](crate::hello) states a need: how long its requests
+    /// now wait for the node's CPU. It comes ahead of their replies, and not while that stays 0.
+    Queue {
+        ms: u16,
+    },
 }
 
 /// One page of a listing, in name order.

@@ -25,6 +25,7 @@ pub mod format;
 pub mod frames;
 pub mod frozen;
 pub mod genesis;
+pub mod hello;
 pub mod ids;
 pub mod lease;
 pub mod limits;

@@ -3,15 +3,21 @@
 use std::{
     collections::BTreeMap,
     io,
-    net::TcpStream,
+    net::{IpAddr, TcpStream},
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use kedge_api::listen::IDLE_TIMEOUT;
-use kedge_core::{frames, limits::DEADLINE, status::Refusal};
+use kedge_core::{
+    frames,
+    hello::{Hello, Need},
+    limits::DEADLINE,
+    status::Refusal,
+};
 use kedge_service::{
     Client, Lane, Order,
     turns::{self, Task},
@@ -19,23 +25,28 @@ use kedge_service::{
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{
     door::Door,
-    framed, http1, http2,
+    framed::{self, Usage},
+    http1, http2,
     tls::{Accepted, Tls},
 };
 
 /// Connections that wait for this thread's first look. The rest wait in the kernel's backlog.
 const ARRIVALS: usize = 256;
+/// No handshake begins with less than this left of its time.
+const TIME_TO_FINISH: Duration = Duration::from_secs(1);
 /// How long a client's derives are summed over in the audit trail.
 const DERIVE_SUM_SECONDS: u64 = 10;
 /// Time to hear why it is refused, for a client that may not stay.
 const PARTING_SECONDS: u64 = 2;
 /// Between two pauses of a sweep.
 const SWEPT_AT_ONCE: usize = 128;
+/// The most connections among which one eviction looks for a spare.
+const SEARCHED_AT_ONCE: usize = 128;
 
 pub struct Connections {
     pub lane: Arc<Lane>,
@@ -44,14 +55,24 @@ pub struct Connections {
     arrivals: Arc<Semaphore>,
     next_id: AtomicU64,
     load: AtomicUsize,
-    /// By age. When they are too many the oldest goes, so silent ones cannot keep others out.
-    handshakes: Mutex<BTreeMap<u64, Task<()>>>,
+    handshakes: Mutex<Handshakes>,
     max_handshakes: usize,
     clients: Mutex<BTreeMap<u64, Entry>>,
+    /// The id from which the next eviction looks.
+    hand: AtomicU64,
+}
+
+/// By age. When they are too many the oldest goes, so silent ones cannot keep others out.
+#[derive(Default)]
+struct Handshakes {
+    waiting: BTreeMap<u64, Task<()>>,
+    /// The node has paid for these, so they go only if they are the greater part.
+    begun: BTreeMap<u64, Task<()>>,
 }
 
 struct Entry {
     client: Arc<Client>,
+    usage: Arc<Usage>,
     _task: Task<()>,
     /// The second at which it was first seen, and the one at which it was told to close.
     born: u64,
@@ -73,6 +94,7 @@ impl Connections {
             handshakes: Mutex::default(),
             max_handshakes,
             clients: Mutex::default(),
+            hand: AtomicU64::new(0),
         });
         let (keeper, sweeper) = (connections.clone(), connections.clone());
         let line = &connections.lane.strangers;
@@ -92,7 +114,7 @@ impl Connections {
         let listed = Listed(self.clone(), self.next_id.fetch_add(1, Relaxed));
         self.load.fetch_add(1, Relaxed);
         let mut handshakes = self.handshakes.lock();
-        if handshakes.len() >= self.max_handshakes && handshakes.pop_first().is_some() {
+        if handshakes.keep_under(self.max_handshakes) {
             self.lane.meters.handshakes_shed.fetch_add(1, Relaxed);
         }
         let id = listed.1;
@@ -100,7 +122,9 @@ impl Connections {
             drop(arrival);
             listed.0.clone().greet(stream, listed).await;
         };
-        handshakes.insert(id, self.lane.strangers.spawn(greet));
+        handshakes
+            .waiting
+            .insert(id, self.lane.strangers.spawn(greet));
     }
 
     pub fn order_all(&self, order: Order) {
@@ -110,30 +134,37 @@ impl Connections {
 
     async fn greet(&self, stream: TcpStream, listed: Listed) {
         let (meters, id) = (&self.lane.meters, listed.1);
-        let Ok(Ok(accepted)) = timeout(DEADLINE, self.handshake(stream)).await else {
-            meters.handshakes_failed.fetch_add(1, Relaxed);
-            return;
+        let accepted = match self.handshake(stream, id).await {
+            Ok(accepted) => accepted,
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => return,
+            Err(_) => {
+                meters.handshakes_failed.fetch_add(1, Relaxed);
+                return;
+            }
         };
         meters.handshakes.fetch_add(1, Relaxed);
         let Accepted {
             mut stream,
             caller,
+            hello,
             leasing,
         } = accepted;
-        let is_library = stream.get_ref().1.alpn_protocol() == Some(frames::ALPN);
-        if is_library && leasing.is_none() && self.lane.refuses_spare() {
-            return;
+        if self.lane.is_crowded() {
+            self.evict_a_spare();
         }
         let Some(client) = Client::new(self.lane.clone(), caller) else {
             return;
         };
         stream.get_mut().0.serve(client.clone());
-        let served = client.clone();
+        let (served, usage) = (client.clone(), Arc::<Usage>::default());
+        let used = usage.clone();
         let serve = async move {
             let _listed = listed;
             // Each protocol's state is boxed, so that a connection pays only for its own.
             match stream.get_ref().1.alpn_protocol() {
-                Some(frames::ALPN) => Box::pin(framed::serve(stream, served, leasing)).await,
+                Some(frames::ALPN) => {
+                    Box::pin(framed::serve(stream, served, hello, leasing, used)).await
+                }
                 Some(http2::ALPN) => Box::pin(http2::serve(stream, served)).await,
                 _ => Box::pin(http1::serve(stream, served)).await,
             }
@@ -141,18 +172,50 @@ impl Connections {
         let entry = Entry {
             _task: client.spawn(serve),
             client,
+            usage,
             born: self.lane.seconds(),
             closing_since: None,
         };
         self.clients.lock().insert(id, entry);
-        self.handshakes.lock().remove(&id);
+        self.handshakes.lock().remove(id);
     }
 
-    async fn handshake(&self, stream: TcpStream) -> io::Result<Accepted> {
+    fn evict_a_spare(&self) {
+        let (now, from) = (self.lane.seconds(), self.hand.load(Relaxed));
+        let mut clients = self.clients.lock();
+        let next = clients.range(from..).chain(clients.range(..from));
+        let spare = (next.take(SEARCHED_AT_ONCE))
+            .inspect(|(id, _)| self.hand.store(**id + 1, Relaxed))
+            .find_map(|(id, entry)| entry.usage.is_spare(now).then_some(*id));
+        if let Some(id) = spare {
+            clients.remove(&id);
+            self.lane.meters.spares_evicted.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Fails with `ResourceBusy` if the caller is turned away.
+    async fn turn(&self, id: u64, from: IpAddr, hello: Option<Hello>) -> io::Result<()> {
+        let need = hello.map_or(Need::Only, |hello| hello.need());
+        let has_room = need != Need::Spare || !self.lane.is_crowded();
+        let has_time = || self.lane.strangers.turns().queue() < need.longest_queue();
+        if !(has_room && has_time() && self.door.wait(from, need).await && has_time()) {
+            self.lane.meters.dials_turned_away.fetch_add(1, Relaxed);
+            return Err(io::ErrorKind::ResourceBusy.into());
+        }
+        let mut handshakes = self.handshakes.lock();
+        if let Some(task) = handshakes.waiting.remove(&id) {
+            handshakes.begun.insert(id, task);
+        }
+        Ok(())
+    }
+
+    async fn handshake(&self, stream: TcpStream, id: u64) -> io::Result<Accepted> {
         let from = stream.peer_addr()?.ip();
         let stream = tokio::net::TcpStream::from_std(stream)?;
-        let accepted = self.tls.accept(stream, self.door.wait(from), &self.lane);
-        accepted.await.inspect_err(|error| {
+        let last_turn = Instant::now() + DEADLINE - TIME_TO_FINISH;
+        let turn = async |hello| timeout_at(last_turn, self.turn(id, from, hello)).await?;
+        let accepted = timeout(DEADLINE, self.tls.accept(stream, turn, &self.lane));
+        accepted.await?.inspect_err(|error| {
             let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
             if let Some(rustls::Error::InvalidCertificate(why)) = cause {
                 self.lane.certificate_refused(from, &why.to_string());
@@ -201,10 +264,29 @@ impl Connections {
     }
 }
 
+impl Handshakes {
+    /// Returns whether one had to go.
+    fn keep_under(&mut self, most: usize) -> bool {
+        let Self { waiting, begun } = self;
+        let is_full = waiting.len() + begun.len() >= most;
+        let more = if begun.len() > waiting.len() {
+            begun
+        } else {
+            waiting
+        };
+        is_full && more.pop_first().is_some()
+    }
+
+    fn remove(&mut self, id: u64) {
+        self.waiting.remove(&id);
+        self.begun.remove(&id);
+    }
+}
+
 impl Drop for Listed {
     fn drop(&mut self) {
         let Self(connections, id) = self;
-        connections.handshakes.lock().remove(id);
+        connections.handshakes.lock().remove(*id);
         connections.clients.lock().remove(id);
         connections.load.fetch_sub(1, Relaxed);
     }

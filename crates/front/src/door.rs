@@ -2,6 +2,7 @@
 //!
 //! A caller that gives up dials again. Served oldest first, each would have gone by its turn, and the
 //! crowd would never get in. So addresses take turns, and once there is a line, the newest go first.
+//! A caller that can do without the connection does not join a long line.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -11,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use kedge_core::hello::Need;
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
@@ -19,6 +21,8 @@ const SHORT_WAIT: Duration = Duration::from_millis(20);
 /// A caller that is still there after this long will probably stay, and gets one turn in `PATIENT_EVERY`.
 const PATIENT_WAIT: Duration = Duration::from_millis(600);
 const PATIENT_EVERY: u64 = 4;
+/// Taking in this many callers costs half of what a handshake does. More would starve the handshakes.
+const ARRIVALS_A_TURN: u64 = 4;
 
 #[derive(Default)]
 pub struct Door(Mutex<Waiting>);
@@ -28,6 +32,7 @@ struct Waiting {
     by_address: BTreeMap<IpAddr, Callers>,
     turns: VecDeque<IpAddr>,
     arrivals: u64,
+    count: usize,
     keeper: Option<Waker>,
 }
 
@@ -40,25 +45,31 @@ struct Callers {
 struct Place<'a>(&'a Door, IpAddr, u64);
 
 impl Door {
-    /// Dropping the future gives up the place.
-    pub async fn wait(&self, from: IpAddr) {
+    /// Returns whether the caller got in. Dropping the future gives up the place.
+    pub async fn wait(&self, from: IpAddr, need: Need) -> bool {
         let (go, turn) = oneshot::channel();
-        let _place = Place(self, from, self.0.lock().add(from, Instant::now(), go));
-        let _ = turn.await;
+        let Some(arrival) = self.0.lock().add(from, need, Instant::now(), go) else {
+            return false;
+        };
+        let _place = Place(self, from, arrival);
+        turn.await.is_ok()
     }
 
-    /// Must run in the same line as the handshakes. It lets one in each time that it comes to the
+    /// Must run in the same line as the handshakes. It lets few in each time that it comes to the
     /// front, so those that have begun, and news of those that have gone, come before the next.
     pub async fn keep(&self) {
+        let mut seen = 0;
         poll_fn(|cx| {
-            let mut waiting = self.0.lock();
-            match waiting.next(Instant::now()) {
-                Some(go) => {
-                    let _ = go.send(());
-                    cx.waker().wake_by_ref();
-                }
-                None => waiting.keeper = Some(cx.waker().clone()),
+            let (mut waiting, now) = (self.0.lock(), Instant::now());
+            let arrived = waiting.arrivals - std::mem::replace(&mut seen, waiting.arrivals);
+            for _ in 0..(arrived / ARRIVALS_A_TURN).max(1) {
+                let Some(go) = waiting.next(now) else {
+                    waiting.keeper = Some(cx.waker().clone());
+                    return Poll::Pending;
+                };
+                let _ = go.send(());
             }
+            cx.waker().wake_by_ref();
             Poll::Pending
         })
         .await
@@ -66,8 +77,23 @@ impl Door {
 }
 
 impl Waiting {
-    fn add(&mut self, from: IpAddr, now: Instant, go: oneshot::Sender<()>) -> u64 {
+    fn add(
+        &mut self,
+        from: IpAddr,
+        need: Need,
+        now: Instant,
+        go: oneshot::Sender<()>,
+    ) -> Option<u64> {
+        // Addresses take turns, so one's flood is no long line for another.
+        let own = self
+            .by_address
+            .get(&from)
+            .map_or(0, |it| it.by_arrival.len());
+        if self.count.min((own + 1) * self.turns.len()) >= need.longest_line() {
+            return None;
+        }
         self.arrivals += 1;
+        self.count += 1;
         let callers = self.by_address.entry(from).or_insert_with(|| {
             self.turns.push_back(from);
             Callers::default()
@@ -76,7 +102,7 @@ impl Waiting {
         if let Some(keeper) = self.keeper.take() {
             keeper.wake();
         }
-        self.arrivals
+        Some(self.arrivals)
     }
 
     fn next(&mut self, now: Instant) -> Option<oneshot::Sender<()>> {
@@ -84,6 +110,7 @@ impl Waiting {
             let address = self.turns.pop_front()?;
             if let Some(go) = self.by_address.get_mut(&address)?.next(now) {
                 self.turns.push_back(address);
+                self.count -= 1;
                 return Some(go);
             }
             self.by_address.remove(&address);
@@ -107,8 +134,10 @@ impl Callers {
 impl Drop for Place<'_> {
     fn drop(&mut self) {
         let Self(door, address, arrival) = self;
-        if let Some(callers) = door.0.lock().by_address.get_mut(address) {
-            callers.by_arrival.remove(arrival);
+        let mut waiting = door.0.lock();
+        let callers = waiting.by_address.get_mut(address);
+        if callers.is_some_and(|callers| callers.by_arrival.remove(arrival).is_some()) {
+            waiting.count -= 1;
         }
     }
 }
@@ -122,7 +151,7 @@ mod tests {
         let (mut waiting, now) = (Waiting::default(), Instant::now());
         let arrive = |host: &u8| {
             let (go, turn) = oneshot::channel();
-            waiting.add([127, 0, 0, *host].into(), now, go);
+            waiting.add([127, 0, 0, *host].into(), Need::Only, now, go);
             turn
         };
         let mut turns: Vec<_> = hosts.iter().map(arrive).collect();
@@ -139,5 +168,24 @@ mod tests {
         assert_eq!(order(&[1; 5], SHORT_WAIT), [4, 3, 2, 1, 0]);
         assert_eq!(order(&[1; 5], PATIENT_WAIT), [4, 3, 2, 0, 1]);
         assert_eq!(order(&[1, 2, 1, 1], SHORT_WAIT), [3, 1, 2, 0]);
+    }
+
+    #[test]
+    fn a_long_line_turns_away_those_who_can_wait_but_not_for_another_addresss_flood() {
+        let (mut waiting, now) = (Waiting::default(), Instant::now());
+        let mut joins = |host: u8, need| {
+            let (go, _) = oneshot::channel();
+            (waiting.add([127, 0, 0, host].into(), need, now, go)).is_some()
+        };
+        let mut joined = |need| (0..1000).filter(|_| joins(1, need)).count();
+        assert_eq!(
+            [Need::Spare, Need::Extra, Need::Only].map(&mut joined),
+            [32, 96, 1000]
+        );
+        assert!(joins(2, Need::Spare));
+        assert!((3..100).all(|host| joins(host, Need::Only)));
+        assert!(!joins(100, Need::Spare) && joins(100, Need::Extra));
+        while waiting.next(now).is_some() {}
+        assert_eq!(waiting.count, 0);
     }
 }

@@ -27,8 +27,12 @@ const LONG_WRITE_BYTES: usize = 16 << 10;
 /// What the kernel holds for a client that does not read. Data on its way does not count.
 #[cfg(target_os = "linux")]
 const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
+/// The record of a fatal `internal_error` alert (RFC 8446, 5.1 and 6), which needs no keys before the server's hello.
+const TURNED_AWAY: [u8; 7] = [21, 3, 3, 0, 2, 2, 80];
 
 pub struct Socket {
+    /// If it is dropped meanwhile, the caller is told that the node is busy, and not gone.
+    pub awaits_turn: bool,
     stream: TcpStream,
     acks: Acks,
     client: Option<Arc<Client>>,
@@ -76,6 +80,7 @@ impl Acks {
 impl Socket {
     pub fn new(stream: TcpStream) -> Self {
         Self {
+            awaits_turn: false,
             stream,
             acks: Acks::default(),
             client: None,
@@ -134,6 +139,14 @@ impl Socket {
             .as_mut()
             .poll(cx)
             .map(|()| Err(io::ErrorKind::TimedOut.into()))
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        if self.awaits_turn {
+            let _ = self.stream.try_write(&TURNED_AWAY);
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use std::{
 use arc_swap::ArcSwapOption;
 use kedge_core::{
     frames,
-    ids::Nonce,
+    hello::Hello,
     policy::{Caller, Policy},
     trust::TrustRoot,
 };
@@ -47,6 +47,8 @@ pub struct Tls {
 pub struct Accepted {
     pub stream: Box<Stream>,
     pub caller: Caller,
+    /// From the library alone.
+    pub hello: Option<Hello>,
     /// A new library client's first lease, begun when its hello arrived.
     pub leasing: Option<Leasing>,
 }
@@ -72,27 +74,32 @@ impl Tls {
         self.certificate.store(Some(Arc::new(certified.into())));
     }
 
-    /// Nothing dear is done before `turn`, or for a caller that has gone by then.
+    /// Nothing dear is done before `turn`, or for a caller that has gone by then, or is turned away.
     pub async fn accept(
         &self,
         stream: TcpStream,
-        turn: impl Future<Output = ()>,
+        turn: impl AsyncFnOnce(Option<Hello>) -> io::Result<()>,
         lane: &Lane,
     ) -> io::Result<Accepted> {
         let certificate = self
             .certificate
             .load_full()
             .ok_or(io::ErrorKind::NotConnected)?;
-        let start = LazyConfigAcceptor::new(Acceptor::default(), Socket::new(stream)).await?;
+        let mut start = LazyConfigAcceptor::new(Acceptor::default(), Socket::new(stream)).await?;
+        let hello = start.client_hello().alpn().and_then(Hello::read);
+        start.io.awaits_turn = true;
         tokio::select! {
             biased;
             () = start.io.closed() => {
+                start.io.awaits_turn = false;
                 lane.meters.handshakes_shed.fetch_add(1, Relaxed);
                 return Err(io::ErrorKind::ConnectionAborted.into());
             }
-            () = turn => {}
+            turn = turn(hello) => turn?,
         }
-        let leasing = offered_nonce(&start.client_hello()).map(|nonce| lane.begin_lease(nonce));
+        start.io.awaits_turn = false;
+        let nonce = hello.and_then(|hello| hello.nonce);
+        let leasing = nonce.map(|nonce| lane.begin_lease(nonce));
         let provider = self.provider_for(&start.client_hello());
         let gate = &lane.service.gate;
         let policy = gate
@@ -127,6 +134,7 @@ impl Tls {
         Ok(Accepted {
             stream,
             caller,
+            hello,
             leasing,
         })
     }
@@ -139,16 +147,6 @@ impl Tls {
         let mut offered = hello.named_groups().unwrap_or_default().iter().copied();
         offered.find_map(provider).unwrap_or(&self.providers[0])
     }
-}
-
-fn offered_nonce(hello: &ClientHello<'_>) -> Option<Nonce> {
-    let nonce = |offer: &[u8]| {
-        offer
-            .strip_prefix(frames::NONCE_ALPN_PREFIX)?
-            .try_into()
-            .ok()
-    };
-    hello.alpn()?.find_map(nonce).map(Nonce)
 }
 
 struct Verifier {

@@ -5,7 +5,7 @@
 mod script;
 
 use std::{
-    io::{BufRead, BufReader, Write},
+    io::{self, BufRead, BufReader, Read, Write},
     net::{SocketAddr, TcpListener, TcpStream},
     num::NonZeroUsize,
     sync::{Arc, Barrier, mpsc},
@@ -15,17 +15,20 @@ use std::{
 
 use kedge_core::{
     frames,
+    hello::{Hello, Need},
     ids::Nonce,
     lease::nonce_leaf,
     log::{Block, Effect, Header, Key, Record, ValueRef},
     policy::{ClientCa, PolicyChange, Rates, UriScheme},
     status::Refusal,
+    wire,
 };
 use kedge_front::{Front, Setup};
 use kedge_node::{Event, Output, Reply, Request};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair, SanType};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::{
-    ClientConfig, ClientConnection, HandshakeKind, RootCertStore, StreamOwned,
+    AlertDescription, ClientConfig, ClientConnection, HandshakeKind, RootCertStore, StreamOwned,
     crypto::{
         CryptoProvider, SupportedKxGroup,
         aws_lc_rs::{
@@ -116,6 +119,80 @@ fn a_nonce_in_the_hello_goes_to_the_registry_before_the_handshake_ends() {
     stream.conn.write_tls(&mut stream.sock).unwrap();
     let leaf = Some(nonce_leaf(&nonce));
     assert!(matches!(port.next_request(), Request::Confirm { nonces, .. } if nonces == leaf));
+}
+
+#[test]
+fn a_crowded_port_refuses_spares_before_the_handshake_and_closes_them_for_callers_in_need() {
+    // Of 70 connections, the 57th makes it crowded.
+    let (files, current) = (getrlimit(Resource::Nofile), Some(160));
+    setrlimit(Resource::Nofile, Rlimit { current, ..files }).unwrap();
+    let mut port = Port::start();
+    setrlimit(Resource::Nofile, files).unwrap();
+    let dial = |port: &Port, need| port.connect(Hello { nonce: None, need }.protocols());
+    let ask = |stream: &mut StreamOwned<_, _>, request| {
+        let (frame, mut bytes) = (
+            frames::RequestFrame {
+                id: 1,
+                epoch: 0,
+                request,
+            },
+            Vec::new(),
+        );
+        frames::encode(&frame, &mut bytes);
+        stream.write_all(&bytes)?;
+        loop {
+            let mut length = [0; 4];
+            stream.read_exact(&mut length)?;
+            let mut body = vec![0; u32::from_le_bytes(length) as usize];
+            stream.read_exact(&mut body)?;
+            if wire::decode::<frames::ReplyFrame>(&body).unwrap().id == 1 {
+                return io::Result::Ok(());
+            }
+        }
+    };
+    let ping = |stream: &mut _| ask(stream, frames::Request::Ping);
+    let status = |stream: &mut _| ask(stream, frames::Request::Status);
+    let open = |port: &Port| {
+        let mut stream = dial(port, Some(Need::Only));
+        ping(&mut stream).unwrap();
+        stream
+    };
+    let (mut used, mut waiting) = (open(&port), open(&port));
+    let (request, mut bytes) = (
+        frames::Request::Watch {
+            prefix: "",
+            after: None,
+        },
+        Vec::new(),
+    );
+    frames::encode(
+        &frames::RequestFrame {
+            id: 2,
+            epoch: 0,
+            request,
+        },
+        &mut bytes,
+    );
+    waiting.write_all(&bytes).unwrap();
+    let mut spares = Vec::from_iter((0..55).map(|_| open(&port)));
+
+    for need in [Some(Need::Spare), None] {
+        let error = ping(&mut dial(&port, need)).unwrap_err();
+        let alert = rustls::Error::AlertReceived(AlertDescription::InternalError);
+        assert_eq!(error.downcast::<rustls::Error>().unwrap(), alert);
+    }
+    port.while_confirming(|| {
+        for _ in 0..55 {
+            thread::sleep(Duration::from_millis(100));
+            status(&mut used).unwrap();
+        }
+    });
+    // More than it has room for beside the spares.
+    let mut newcomers = Vec::from_iter((0..30).map(|_| open(&port)));
+    newcomers.extend([used, waiting]);
+    assert!(newcomers.iter_mut().all(|stream| ping(stream).is_ok()));
+    spares.retain_mut(|stream| ping(stream).is_ok());
+    assert_eq!(spares.len(), 55 - 30);
 }
 
 #[test]

@@ -101,11 +101,9 @@ impl Lane {
             .record(None, Event::CertificateRefused { from, why });
     }
 
-    /// A crowded node keeps its last connections for clients that have a request waiting.
-    pub fn refuses_spare(&self) -> bool {
-        let is_crowded = self.service.connections.is_crowded();
-        (self.meters.connections_refused).fetch_add(is_crowded.into(), Relaxed);
-        is_crowded
+    /// A crowded node keeps its last connections for clients that will use them.
+    pub fn is_crowded(&self) -> bool {
+        self.service.connections.is_crowded()
     }
 
     /// A clock that costs nothing to read.

@@ -74,6 +74,8 @@ pub struct Meters {
     pub(crate) cold_reads: AtomicU64,
     pub handshakes_shed: AtomicU64,
     pub handshakes: AtomicU64,
+    pub dials_turned_away: AtomicU64,
+    pub spares_evicted: AtomicU64,
     pub handshakes_failed: AtomicU64,
     pub(crate) connections_refused: AtomicU64,
 }
@@ -222,6 +224,16 @@ impl Node {
             "handshakes_shed",
             "Handshakes given up on while they waited for their turn.",
             self.sum(|counts| &counts.handshakes_shed),
+        )?;
+        counter(
+            "dials_turned_away",
+            "Library clients that could wait, and were refused before their handshake.",
+            self.sum(|counts| &counts.dials_turned_away),
+        )?;
+        counter(
+            "spares_evicted",
+            "Unused connections closed to make room.",
+            self.sum(|counts| &counts.spares_evicted),
         )?;
         counter(
             "cold_reads",

@@ -44,12 +44,12 @@ impl Pool {
         self.used.load(Relaxed)
     }
 
-    /// For one app.
     /// Whether the last fifth is all that is left.
     pub fn is_crowded(&self) -> bool {
         5 * self.used() > 4 * self.capacity
     }
 
+    /// For one app.
     pub fn share(&self) -> Share {
         Share(Arc::new(Account {
             capacity: self.capacity,

@@ -38,6 +38,8 @@ pub struct Turns {
     waiting: AtomicUsize,
     /// Of those, in the lines of apps.
     apps_waiting: AtomicUsize,
+    /// The moving mean of those tasks' waits.
+    apps_wait_us: AtomicU64,
 }
 
 #[derive(Default)]
@@ -106,6 +108,21 @@ impl Turns {
         self.waiting.load(Relaxed)
     }
 
+    /// About how long the apps' tasks wait for their turns now.
+    pub fn queue(&self) -> Duration {
+        let is_empty = self.apps_waiting.load(Relaxed) == 0;
+        Duration::from_micros(if is_empty {
+            0
+        } else {
+            self.apps_wait_us.load(Relaxed)
+        })
+    }
+
+    fn note_wait(&self, wait: Duration) {
+        let mean = self.apps_wait_us.load(Relaxed);
+        (self.apps_wait_us).store((7 * mean + wait.as_micros() as u64) / 8, Relaxed);
+    }
+
     pub async fn run(&self) {
         loop {
             let mut next = Some(poll_fn(|cx| self.poll_line(cx)).await);
@@ -152,6 +169,10 @@ impl Ready {
 }
 
 impl Line {
+    pub fn turns(&self) -> &Turns {
+        &self.turns
+    }
+
     /// Dropping the task ends it.
     pub fn spawn(self: &Arc<Self>, future: impl Future<Output = ()> + Send + 'static) -> Task<()> {
         let line = self.clone();
@@ -187,6 +208,9 @@ impl Line {
             self.turns.waiting.fetch_sub(1, Relaxed);
             let own = usize::from(self.is_an_apps);
             let is_modest = self.turns.apps_waiting.fetch_sub(own, Relaxed) > own && is_alone;
+            if self.is_an_apps {
+                self.turns.note_wait(began.saturating_duration_since(woken));
+            }
             STEP.set(Some(Step {
                 woken,
                 began,

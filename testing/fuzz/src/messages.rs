@@ -6,6 +6,7 @@ use kedge_core::{
     beacon,
     derive::DeriveRequest,
     frames::{self, Reply, ReplyFrame, Request, RequestFrame, RosterUpdate},
+    hello::{Hello, Need},
     ids::{Hash, Nonce},
     lease::Roster,
     log::{Block, Header},
@@ -90,6 +91,13 @@ pub fn block_seeds() -> Vec<Vec<u8>> {
 }
 
 pub fn frames(input: &[u8]) {
+    if let Some(hello) = Hello::read(input.split(|&byte| byte == b',')) {
+        let protocols = hello.protocols();
+        assert_eq!(
+            Hello::read(protocols.iter().map(Vec::as_slice)),
+            Some(hello)
+        );
+    }
     let framed = [&(input.len() as u32).to_le_bytes(), input].concat();
     for bytes in [input, &framed] {
         if let Ok(Some((RequestFrame { request, .. }, used))) = frames::decode(bytes) {
@@ -126,7 +134,10 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
         write: Write::new("name", Action::put("value"), Condition::Absent),
     };
     let (id, epoch) = (1, 1);
+    let (nonce, need) = (Some(Nonce::default()), Some(Need::Extra));
     [Request::Batch(vec![derive; 2]), write]
         .map(|request| wire::encode(&RequestFrame { id, epoch, request }))
-        .into()
+        .into_iter()
+        .chain([Hello { nonce, need }.protocols().join(&b',')])
+        .collect()
 }

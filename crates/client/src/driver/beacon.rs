@@ -22,12 +22,11 @@ use tokio::{
 use super::{jittered, lease::Challenge};
 use crate::Trust;
 
-/// Often, since a datagram may be lost, or a replica be about to apply an order. Then seldom, since
-/// the registry is down and a whole fleet may be asking.
-const EAGER_PAUSE: Duration = Duration::from_millis(100);
-const EAGER_FOR: Duration = Duration::from_millis(1500);
+/// Often at first, since a datagram may be lost, or a replica be about to apply an order. Then less
+/// and less, since a whole fleet may be asking.
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const PAUSE: Duration = Duration::from_secs(1);
-/// Covers the longest round trip at the eager pace.
+/// Covers the longest round trip at the first pace.
 const OPEN_ROUNDS: usize = 8;
 /// Of one replica's name.
 const MAX_ADDRESSES: usize = 4;
@@ -115,12 +114,8 @@ async fn count(
         query.send_replace(asked.encode());
         rounds.push_front((challenge, Tally::default(), false));
         rounds.truncate(OPEN_ROUNDS);
-        let mut next = Instant::now();
-        next += if next < began + EAGER_FOR {
-            EAGER_PAUSE
-        } else {
-            jittered(PAUSE)
-        };
+        let now = Instant::now();
+        let next = now + jittered(PAUSE.min(FIRST_PAUSE + (now - began) / 2));
         loop {
             let answer = tokio::select! {
                 Some(answer) = answers.recv() => answer,

@@ -7,10 +7,12 @@ use smallvec::SmallVec;
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
-    Answer, Operation, jittered,
+    Answer, Operation,
+    budget::{Claim, PROBE},
+    jittered,
     lease::Leaseholder,
-    link::{Health, LinkId, Pace},
-    pool::Pool,
+    link::{Health, Link, LinkId, Pace},
+    pool::{NEAR_PATIENCE, Pool},
 };
 use crate::Error;
 
@@ -18,7 +20,7 @@ pub(super) type Caller = oneshot::Sender<Result<Answer, Error>>;
 
 /// The node in use, the spare, and two other regions.
 const MAX_OPEN_ATTEMPTS: usize = 4;
-/// A hiccup shorter than this is not worth a handshake.
+/// A hiccup shorter than this is not worth bringing a spare's handshake forward.
 const DIAL_AFTER: Duration = Duration::from_millis(30);
 /// The pause after every node has refused. It doubles each time, up to 16 times this.
 const RETRY: Duration = Duration::from_millis(20);
@@ -38,11 +40,15 @@ pub(super) struct Call {
     /// The sequencer has decided this write, for all of its attempts.
     pub decided: bool,
     started: Instant,
+    /// When its last attempt was made.
+    sent: Instant,
     deadline: Instant,
     /// In the order made.
     attempts: SmallVec<[Attempt; 2]>,
     /// Attempts so far, which stops counting at its limit.
     made: u8,
+    /// Of those, the ones that the retry budget paid for.
+    paid: u8,
     rounds: u8,
     second_opinions: u8,
     trouble: Option<Box<Error>>,
@@ -69,9 +75,11 @@ impl Call {
             in_doubt: false,
             decided: false,
             started: now,
+            sent: now,
             deadline,
             attempts: SmallVec::new(),
             made: 0,
+            paid: 0,
             rounds: 0,
             second_opinions: 0,
             trouble: None,
@@ -89,34 +97,30 @@ impl Call {
         } else if open >= MAX_OPEN_ATTEMPTS {
             self.starved = false;
             self.deadline
-        } else if let Some(until) = self.queued_until(pool).filter(|&until| until > now) {
+        } else if let Some(until) = self.queued_until(pool, now).filter(|&until| until > now) {
             self.starved = false;
             until
-        } else if self.is_extra()
-            && let Some(until) = pool.budget.spent_until(self.made > 1, now)
-        {
-            until
-        } else if let Some((link, patience)) = pool.choose(pace, now, untried, &waiting) {
-            let epoch = lease.epoch();
-            let request = self.operation.request(link, lease);
-            link.ask(id, epoch, request, pace, now);
-            self.attempts.push(Attempt {
-                link: link.id,
-                open: true,
-            });
-            if self.is_extra() {
-                pool.budget.spend();
-            }
-            self.made = self.made.saturating_add(1);
-            self.starved = false;
-            match pace == Pace::Lease && pool.has_offer() {
-                true => now,
-                false => now + pace.wait_after(open, patience),
-            }
+        } else if let Some((index, patience)) = pool.choose(pace, now, untried, &waiting) {
+            self.pay(index, pool, now).err().unwrap_or_else(|| {
+                let (link, epoch) = (&mut pool.links[index], lease.epoch());
+                let request = self.operation.request(link, lease);
+                link.ask(id, epoch, request, pace, now);
+                self.attempts.push(Attempt {
+                    link: link.id,
+                    open: true,
+                });
+                (self.made, self.sent) = (self.made.saturating_add(1), now);
+                self.starved = false;
+                let patience = pace.wait_after(open, patience) + link.queue_patience(now);
+                match pace == Pace::Lease && pool.has_offer() {
+                    true => now,
+                    false => now + patience,
+                }
+            })
         } else if open > 0 && now < self.started + DIAL_AFTER {
             self.started + DIAL_AFTER
         } else {
-            let reach_at = pool.reach_further(lease.is_held(), now);
+            let reach_at = self.look_further(&waiting, pool, lease, now);
             let refused = self.attempts.len() > open;
             self.attempts.retain(|attempt| attempt.open);
             self.rounds = self.rounds.saturating_add(1);
@@ -128,6 +132,59 @@ impl Call {
             }
         };
         self.due = due.min(self.deadline);
+    }
+
+    /// For an attempt at the link with this index. Fails with when to ask again.
+    fn pay(&mut self, index: usize, pool: &mut Pool, now: Instant) -> Result<(), Instant> {
+        if !self.is_extra() || self.only_moves(&pool.links[index], pool, now) {
+            return Ok(());
+        }
+        let (is_copy, overdue_at) = (self.open().next().is_some(), self.sent + NEAR_PATIENCE);
+        let (claim, again_at) = if self.made > 1 && self.rounds == 0 {
+            (Claim::Further, now + PROBE)
+        } else if is_copy && now < overdue_at {
+            (Claim::Hunch, overdue_at)
+        } else {
+            (Claim::Overdue, now + PROBE)
+        };
+        if pool.budget.spend(claim, now) {
+            self.paid = self.paid.saturating_add(1);
+        } else if is_copy || !pool.budget.probe(now) {
+            return Err(again_at);
+        }
+        Ok(())
+    }
+
+    /// Whether an attempt at `target` would add no work: it has served since this request was last
+    /// sent, and the nodes that have the request have neither served nor said that they are busy.
+    fn only_moves(&self, target: &Link, pool: &Pool, now: Instant) -> bool {
+        let serves = |link: &Link| link.has_served(self.operation.pace(), self.sent);
+        let has_failed = |link: &Link| !serves(link) && !link.is_busy(now) && !target.is_busy(now);
+        serves(target) && self.open().filter_map(|id| pool.link(id)).all(has_failed)
+    }
+
+    /// With every link tried. Returns when to look again.
+    fn look_further(
+        &self,
+        waiting: &[LinkId],
+        pool: &mut Pool,
+        lease: &Leaseholder,
+        now: Instant,
+    ) -> Instant {
+        let is_overloaded = (self.trouble.as_ref()).is_some_and(|it| it.code == Code::Overloaded);
+        // A node that has lost the registry is not silent, and only another can renew the lease.
+        let is_cut_off = self.operation.pace() == Pace::Lease && !pool.is_busy(now);
+        match pool
+            .doubts_at(waiting, self.sent, now)
+            .filter(|_| !is_cut_off)
+        {
+            Some(doubts_at) if now < doubts_at => {
+                pool.hasten_spares(now);
+                doubts_at
+            }
+            None if is_overloaded && !pool.links.is_empty() => self.deadline,
+            _ => pool.reach_further(lease.is_held(), now),
+        }
     }
 
     pub fn is_over(&self, now: Instant) -> bool {
@@ -145,17 +202,13 @@ impl Call {
 
     /// Ends the attempt on `winner`, and blames the nodes that had the request before it.
     pub fn won(&mut self, winner: LinkId, pool: &mut Pool, now: Instant) {
-        let first = self
-            .attempts
-            .first()
-            .filter(|first| first.open && first.link == winner);
-        let is_first = first.is_some() && self.attempts.len() == usize::from(self.made);
-        pool.stop_searching(self.started, now);
-        pool.budget.earn(if is_first {
-            0
-        } else {
-            self.made.saturating_sub(1).min(3)
-        });
+        let first = self.attempts.first();
+        let is_first = first.is_some_and(|first| first.open && first.link == winner)
+            && self.attempts.len() == usize::from(self.made);
+        if let Some(index) = pool.index_of(winner) {
+            let spent = (!is_first).then_some(self.paid);
+            pool.answered(index, self.operation.pace(), spent, now);
+        }
         for link in self.open().take_while(|&link| link != winner) {
             if let Some(index) = pool.index_of(link) {
                 pool.blame(index, self.operation.pace(), Health::Slow, now);
@@ -225,11 +278,16 @@ impl Call {
         self.made > 0 && self.caller.is_some() && !is_second_opinion
     }
 
-    /// While a node goes on finishing writes, this one is only in a queue that a copy would lengthen.
-    fn queued_until(&self, pool: &Pool) -> Option<Instant> {
-        let links = self.open().filter(|_| self.operation.pace() == Pace::Write);
-        let wrote = links.filter_map(|link| pool.links[pool.index_of(link)?].wrote);
-        Some(wrote.max()? + Pace::Write.patience().0)
+    /// While a node says that it is behind, or goes on finishing writes, this request is only in a
+    /// queue that a copy would lengthen.
+    fn queued_until(&self, pool: &Pool, now: Instant) -> Option<Instant> {
+        let is_write = self.operation.pace() == Pace::Write;
+        let until = |link: &Link| {
+            let wrote = link.wrote.filter(|_| is_write);
+            let queued = self.sent + link.queue_patience(now);
+            wrote.map_or(queued, |at| queued.max(at + Pace::Write.patience().0))
+        };
+        self.open().filter_map(|id| pool.link(id)).map(until).max()
     }
 
     fn close(&mut self, link: LinkId) {

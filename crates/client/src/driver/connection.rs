@@ -9,11 +9,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{
-    error::Code,
-    frames,
-    ids::{IncarnationId, Nonce},
-};
+use kedge_core::{error::Code, frames, hello::Hello, ids::IncarnationId, limits::DEADLINE};
 use rustls::{AlertDescription as Alert, ClientConfig, server::ParsedCertificate};
 use tokio::{
     io::{AsyncBufRead, AsyncWrite, BufReader, DuplexStream},
@@ -24,8 +20,8 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::{Error, surroundings};
 
-/// Long, because others are dialled meanwhile, and giving up wastes a busy node's work.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
+/// Longer than a node keeps a caller waiting for its turn, so that giving up wastes none of its work.
+const DIAL_TIMEOUT: Duration = DEADLINE;
 /// The most that is read before other connections and callers get a turn.
 const READ_BYTES: usize = 256 << 10;
 /// What an idle connection keeps of each buffer.
@@ -39,6 +35,19 @@ pub(super) struct Connection {
     pub inbox: Vec<u8>,
     pub outbox: Vec<u8>,
     written: usize,
+}
+
+pub(super) struct Undialled {
+    pub error: Error,
+    pub miss: Miss,
+}
+
+pub(super) enum Miss {
+    /// No process took the call.
+    Absent,
+    /// The node has no room or no time for it.
+    TurnedAway,
+    Failed,
 }
 
 trait Stream: AsyncBufRead + AsyncWrite + Send + Unpin {
@@ -61,10 +70,8 @@ impl Connection {
         address: String,
         source: Option<IpAddr>,
         tls: Arc<ClientConfig>,
-        nonce: Option<Nonce>,
-    ) -> Result<Box<Self>, Error> {
-        let offer = nonce.map(|nonce| [frames::NONCE_ALPN_PREFIX, &nonce.0].concat());
-        let protocols = [frames::ALPN.to_vec()].into_iter().chain(offer).collect();
+        hello: Hello,
+    ) -> Result<Box<Self>, Undialled> {
         let began = Instant::now();
         let open = |incarnation, stream: Box<dyn Stream>| {
             Box::new(Self {
@@ -77,22 +84,29 @@ impl Connection {
             })
         };
         let dial = async {
-            if let Some(dialled) = surroundings::replaced(|it| it.dial(&address)) {
-                let (incarnation, pipe) = dialled.ok_or(io::ErrorKind::ConnectionRefused)?;
+            if let Some(dialled) = surroundings::replaced(|it| it.dial(&address, hello)) {
+                let (incarnation, pipe) = dialled.await?;
                 return Ok(open(incarnation, Box::new(BufReader::new(pipe))));
             }
             let tcp = connect(&address, source).await?;
             tcp.set_nodelay(true)?;
             let name = tcp.peer_addr()?.ip().into();
             let stream = TlsConnector::from(tls)
-                .with_alpn(protocols)
+                .with_alpn(hello.protocols())
                 .connect(name, tcp)
                 .await?;
             Ok(open(identify(stream.get_ref().1)?, Box::new(stream)))
         };
         let dialled = tokio::time::timeout(DIAL_TIMEOUT, dial).await;
         let dialled = dialled.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
-        dialled.map_err(|error| explain(&address, &error))
+        dialled.map_err(|error| Undialled {
+            miss: match tls_error(&error) {
+                Some(rustls::Error::AlertReceived(Alert::InternalError)) => Miss::TurnedAway,
+                None if error.kind() != io::ErrorKind::TimedOut => Miss::Absent,
+                _ => Miss::Failed,
+            },
+            error: explain(&address, &error),
+        })
     }
 
     /// Appends what has arrived to the inbox. Ready means that there may be more.
@@ -140,8 +154,7 @@ impl Connection {
 
 /// Says what a failed connection means for the user.
 pub(super) fn explain(address: &str, error: &io::Error) -> Error {
-    let tls = error.get_ref().and_then(|inner| inner.downcast_ref());
-    let why = match tls {
+    let why = match tls_error(error) {
         Some(rustls::Error::AlertReceived(
             alert @ (Alert::BadCertificate
             | Alert::UnsupportedCertificate
@@ -157,6 +170,9 @@ pub(super) fn explain(address: &str, error: &io::Error) -> Error {
             );
             return Error::new(Code::Forbidden, why);
         }
+        Some(rustls::Error::AlertReceived(Alert::InternalError)) => {
+            "it is too busy to take another connection".into()
+        }
         Some(rustls::Error::InvalidCertificate(_)) => {
             "it is not a node of this profile's cluster".into()
         }
@@ -164,6 +180,10 @@ pub(super) fn explain(address: &str, error: &io::Error) -> Error {
         _ => error.to_string(),
     };
     Error::new(Code::Unavailable, format!("{address:?}: {why}"))
+}
+
+fn tls_error(error: &io::Error) -> Option<&rustls::Error> {
+    error.get_ref()?.downcast_ref()
 }
 
 /// Starts at a random one of a name's addresses, so that one dead machine can't hide the rest.

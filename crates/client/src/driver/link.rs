@@ -20,6 +20,12 @@ pub(super) const PING_ID: u64 = u64::MAX;
 const MAX_OUTBOX_BYTES: usize = 2 * frames::MAX_FRAME_BYTES;
 /// How long reads and writes avoid a node that could not reach the registry, unless it does again.
 const STALL: Duration = Duration::from_secs(10);
+/// A node whose queue takes this long is short of CPU, and a copy or a handshake would add to that.
+const BUSY: Duration = Duration::from_millis(10);
+/// What a node has said of its queue counts half as much after this.
+const QUEUE_HALF_LIFE: Duration = Duration::from_secs(1);
+/// No node can talk a client into waiting for longer than four times this.
+const MAX_QUEUE: Duration = Duration::from_millis(400);
 
 /// Kinds of request, by what they wait for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -92,8 +98,6 @@ pub(super) struct Link {
     pub vouched: Option<NodeId>,
     /// The nonce that went with the handshake, until its lease is asked for or another has come.
     pub offered: Option<Challenge>,
-    /// Dialled for a request that waited, and not as a spare.
-    pub was_needed: bool,
     pub health: Health,
     /// Since when it has had this health.
     pub since: Instant,
@@ -113,6 +117,8 @@ pub(super) struct Link {
     /// Closed by the client's choice, through no fault of the node.
     pub retired: bool,
     stalled_until: Instant,
+    /// How long it last said that requests wait for its CPU, and when.
+    stated: Option<(Duration, Instant)>,
     meters: [Meter; 3],
 }
 
@@ -125,7 +131,6 @@ impl Link {
             member: None,
             vouched: None,
             offered: None,
-            was_needed: false,
             health: Health::Untried,
             since: now,
             outdated: false,
@@ -139,6 +144,7 @@ impl Link {
             awaits_pong: false,
             broken: None,
             stalled_until: now,
+            stated: None,
             meters: Default::default(),
         }
     }
@@ -179,6 +185,9 @@ impl Link {
     pub fn preference(&self, pace: Pace, now: Instant) -> impl Ord + use<> {
         let stalled = matches!(pace, Pace::Read | Pace::Write) && now < self.stalled_until;
         let rank = self.member.map_or((Duration::MAX, 0), |member| member.rank);
+        // At half its weight, so that a queue sends nobody abroad until it is about to make them late.
+        let queue = Some(self.queue(now)).filter(|&queue| queue >= BUSY);
+        let rank = (rank.0.saturating_add(queue.unwrap_or_default() / 2), rank.1);
         let refuses = self.health >= Health::Refusing;
         (
             pace == Pace::Lease && self.offered.is_none(),
@@ -224,6 +233,34 @@ impl Link {
         }
     }
 
+    pub fn served(&mut self, pace: Pace, now: Instant) {
+        self.meters[pace.meter()].served = Some(now);
+    }
+
+    pub fn has_served(&self, pace: Pace, since: Instant) -> bool {
+        self.meters[pace.meter()].served > Some(since)
+    }
+
+    pub fn stated(&mut self, queue: Duration, now: Instant) {
+        let queue = queue.min(MAX_QUEUE).max(self.queue(now) / 4);
+        self.stated = (queue >= Duration::from_millis(1)).then_some((queue, now));
+    }
+
+    pub fn is_busy(&self, now: Instant) -> bool {
+        self.queue(now) >= BUSY
+    }
+
+    /// How much longer than usual an answer may take, by the node's own account, without anything being wrong.
+    pub fn queue_patience(&self, now: Instant) -> Duration {
+        4 * self.queue(now)
+    }
+
+    fn queue(&self, now: Instant) -> Duration {
+        self.stated.map_or(Duration::ZERO, |(queue, at)| {
+            queue.mul_f32((-(now - at).div_duration_f32(QUEUE_HALF_LIFE)).exp2())
+        })
+    }
+
     /// The wait beyond which an answer is unusually late here.
     pub fn usual_wait(&self, pace: Pace) -> Option<Duration> {
         let (mean, deviation) = self.meters[pace.meter()].estimate?;
@@ -249,6 +286,8 @@ impl Link {
 #[derive(Default)]
 struct Meter {
     timing: Option<(u64, Instant)>,
+    /// When the node last showed that it serves such requests.
+    served: Option<Instant>,
     estimate: Option<(Duration, Duration)>,
 }
 

@@ -1,15 +1,15 @@
 //! The client's connections: which to open, which to use, and which to close.
 //!
 //! At rest there are three: one in use and a warm spare in the home region, and a refuge in the next
-//! nearest. More are opened only when a request has run out of nodes to ask, and closed when they fall idle.
+//! nearest. More are opened only when all of those have failed a request, and closed when they fall idle.
 
+mod dials;
 mod search;
 mod seeds;
 mod upkeep;
 
 use std::{
     net::IpAddr,
-    pin::Pin,
     sync::Arc,
     task::{Context, Poll},
     time::Duration,
@@ -24,15 +24,17 @@ use kedge_core::{
 use rustls::ClientConfig;
 use tokio::time::Instant;
 
-use self::seeds::Seeds;
 pub(crate) use self::seeds::replicas_among;
+use self::{
+    dials::{Dial, DialBudget},
+    seeds::Seeds,
+};
 use super::{
     atlas::Atlas,
     beacon::Beacon,
     budget::Budget,
-    connection::{Connection, explain},
+    connection::explain,
     jittered,
-    lease::Challenge,
     link::{Health, Link, LinkId, Pace},
 };
 use crate::{Config, Credential, Error, Trust};
@@ -48,21 +50,17 @@ const PROBATION: Duration = Duration::from_secs(1);
 const FIRST_LEASE_PATIENCE: Duration = Duration::from_millis(110);
 /// The most that a derive waits for a node, beyond its distance. Two such nodes then leave time for
 /// another region, whatever an earlier stall has taught the client to expect.
-const NEAR_PATIENCE: Duration = Duration::from_millis(40);
-/// A node that closes a spare unanswered is crowded. A fleet that dialled on would swamp it with handshakes.
-const TURNED_AWAY: Duration = Duration::from_secs(40);
+pub(super) const NEAR_PATIENCE: Duration = Duration::from_millis(40);
 const UPKEEP_BUSY: Duration = Duration::from_millis(250);
 /// Long enough that a fleet's cold start is over first, and that a dead region is seldom dialled.
 const REFUGE_INTERVAL: Duration = Duration::from_secs(8);
-/// A failure doubles the back-off, but failed dials to the roster's nodes take this many to do so: after
-/// a scale-in, most of the roster is gone while the rest is well.
-const STEPS_A_DOUBLING: u32 = 4;
 
 pub(super) struct Pool {
     pub links: Vec<Link>,
     /// Why the last connection failed.
     pub trouble: Option<Error>,
     pub budget: Budget,
+    dial_budget: DialBudget,
     dials: Vec<Dial>,
     atlas: Atlas,
     trust: Arc<Trust>,
@@ -75,35 +73,14 @@ pub(super) struct Pool {
     /// The first that a node gave. They are followed once, so that no node can keep the client from its seeds.
     directions: Option<Vec<String>>,
     last_id: LinkId,
-    /// Connections that have failed since a node last answered a ping, in steps of the back-off.
-    failures: u32,
-    /// Dials to the home region that have hung or found a node that refuses, since one there last served.
-    fruitless_at_home: u32,
-    /// Links given up for others, since a node last served.
-    swaps: u32,
-    swap_at: Instant,
-    /// Whether the dials being made are for a request that waits.
-    is_searching: bool,
-    /// No spare is dialled before this, while some node serves.
-    spares_at: Instant,
     /// Dials that have not been polled yet.
     unpolled: bool,
-    reach_at: Instant,
     upkeep_at: Instant,
     warm_up_at: Option<Instant>,
     survey_at: Instant,
     refuge_at: Instant,
     /// When all links were last found silent together.
     deaf_at: Instant,
-}
-
-struct Dial {
-    address: String,
-    /// The node that should be there, and its region. Unknown for a seed.
-    target: Option<(IncarnationId, usize)>,
-    offered: Option<Challenge>,
-    began: Instant,
-    future: Pin<Box<dyn Future<Output = Result<Box<Connection>, Error>> + Send>>,
 }
 
 impl Pool {
@@ -123,14 +100,8 @@ impl Pool {
             directions: None,
             seeds: Seeds::new(config.seeds),
             last_id: 0,
-            failures: 0,
-            fruitless_at_home: 0,
-            swaps: 0,
-            swap_at: now,
-            is_searching: false,
-            spares_at: now,
+            dial_budget: DialBudget::new(now),
             unpolled: false,
-            reach_at: now,
             upkeep_at: now + UPKEEP_BUSY,
             warm_up_at: Some(now),
             survey_at: now,
@@ -138,14 +109,14 @@ impl Pool {
         }
     }
 
-    /// The best link that `untried` allows, and how long to wait for it before trying another.
+    /// The index of the best link that `untried` allows, and how long to wait for it before trying another.
     pub fn choose(
-        &mut self,
+        &self,
         pace: Pace,
         now: Instant,
         untried: impl Fn(LinkId) -> bool,
         waiting: &[LinkId],
-    ) -> Option<(&mut Link, Duration)> {
+    ) -> Option<(usize, Duration)> {
         let usable = || (self.links.iter().enumerate()).filter(|(_, link)| link.can_take(pace));
         let usable = || usable().filter(|(_, link)| untried(link.id));
         // A region fails as one, so its third link is a poor bet. For what waits on the registry
@@ -176,7 +147,18 @@ impl Pool {
             true => (FIRST_LEASE_PATIENCE + 2 * best.connection.handshake).min(most),
             false => usual.unwrap_or(most / 2).clamp(least, most),
         };
-        Some((&mut self.links[index], patience))
+        Some((index, patience))
+    }
+
+    /// `spent` is what the retry budget paid for a request that went to other nodes first.
+    pub fn answered(&mut self, index: usize, pace: Pace, spent: Option<u8>, now: Instant) {
+        let link = &mut self.links[index];
+        link.served(pace, now);
+        self.budget.earn();
+        self.dial_budget.earn();
+        if let Some(spent) = spent.filter(|_| !link.is_busy(now)) {
+            self.budget.found(spent);
+        }
     }
 
     /// Whether some node is fetching a first lease that it has not been asked for.
@@ -196,6 +178,15 @@ impl Pool {
         self.links.iter().position(|link| link.id == id)
     }
 
+    pub fn link(&self, id: LinkId) -> Option<&Link> {
+        self.links.iter().find(|link| link.id == id)
+    }
+
+    /// Whether some node says that its requests queue.
+    pub fn is_busy(&self, now: Instant) -> bool {
+        self.links.iter().any(|link| link.is_busy(now))
+    }
+
     pub fn set_vouched(&mut self, members: Vec<(IncarnationId, NodeId)>) {
         self.vouched = members;
         self.rank_links();
@@ -206,7 +197,6 @@ impl Pool {
         (self.directions, self.beacon) = (None, None);
         self.vouched = Vec::new();
         self.seeds.forget_listed();
-        self.budget.restore();
         self.links.iter_mut().for_each(|link| link.offered = None);
         if self.atlas.set_roster(roster) {
             self.rank_links();
@@ -226,7 +216,7 @@ impl Pool {
         self.tls = self.trust.tls(credential);
         self.dials.clear();
         self.links.iter_mut().for_each(|link| link.outdated = true);
-        (self.reach_at, self.warm_up_at) = (now, Some(now));
+        (self.dial_budget, self.warm_up_at) = (DialBudget::new(now), Some(now));
         self.upkeep_by(now);
     }
 
@@ -234,6 +224,7 @@ impl Pool {
         let link = &mut self.links[index];
         link.awaits_pong = false;
         link.quickest = link.quickest.min(now - link.pinged);
+        let was_serving = matches!(link.health, Health::Sound | Health::Slow);
         match serves {
             false => link.set_health(Health::Refusing, now),
             // A pong that was held up by the same pause proves nothing.
@@ -241,12 +232,14 @@ impl Pool {
             true => link.set_health(Health::Sound, now),
         }
         if link.health == Health::Sound {
-            self.budget.restore();
-            self.atlas.forgive(link.connection.incarnation);
-            (self.failures, self.swaps) = (0, 0);
-            if link.is_home() {
-                self.fruitless_at_home = 0;
+            link.served(Pace::Instant, now);
+            if !was_serving {
+                link.served(Pace::Read, now);
+                link.served(Pace::Write, now);
             }
+            self.budget.found(0);
+            self.dial_budget.served();
+            self.atlas.forgive(link.connection.incarnation);
         }
         self.note_distance(index);
     }
@@ -258,37 +251,12 @@ impl Pool {
 
     pub fn going_away(&mut self, index: usize, now: Instant) {
         let link = &mut self.links[index];
+        if link.health != Health::Leaving {
+            self.dial_budget.refund();
+        }
         link.set_health(Health::Leaving, now);
         self.atlas.shun(link.connection.incarnation, now);
         self.upkeep_by(now);
-    }
-
-    /// Returns whether any dial has ended, well or badly.
-    pub fn poll_dials(&mut self, cx: &mut Context<'_>, epoch: u64) -> bool {
-        self.unpolled = false;
-        let before = self.dials.len();
-        for index in (0..before).rev() {
-            let Poll::Ready(result) = self.dials[index].future.as_mut().poll(cx) else {
-                continue;
-            };
-            let (dial, now) = (self.dials.swap_remove(index), Instant::now());
-            let found = result.as_ref().ok().map(|found| found.incarnation);
-            if let Some((expected, _)) = dial.target.filter(|target| Some(target.0) != found) {
-                self.atlas.shun(expected, now);
-            }
-            if dial
-                .target
-                .is_some_and(|(_, region)| Some(region) == self.atlas.home())
-            {
-                self.fruitless_at_home += u32::from(found.is_none() && now - dial.began > SILENCE);
-            }
-            match result {
-                Ok(connection) => self.add_link(dial, connection, epoch, now),
-                Err(error) if dial.target.is_some() => self.failed(error, 1, now),
-                Err(error) => self.failed(error, STEPS_A_DOUBLING, now),
-            }
-        }
-        self.dials.len() < before
     }
 
     /// Returns whether the driver must poll again at once.
@@ -306,16 +274,8 @@ impl Pool {
         let (link, now) = (self.links.swap_remove(index), Instant::now());
         let error = link.broken?;
         if !link.retired {
-            if link.heard == link.opened && !link.was_needed {
-                self.spares_at = now + jittered(TURNED_AWAY);
-            }
             self.atlas.shun(link.connection.incarnation, now);
-            let was_warned = link.health == Health::Leaving;
-            self.failed(
-                error.clone(),
-                if was_warned { 0 } else { STEPS_A_DOUBLING },
-                now,
-            );
+            self.failed(error.clone(), now);
         }
         Some((link.id, error))
     }
@@ -350,61 +310,12 @@ impl Pool {
             .find(|&node| !self.has(node))
     }
 
-    fn dial_in(&mut self, region: usize, now: Instant) {
-        if let Some(node) = self.next_in(region, now) {
-            self.dial_node(node);
-        }
-    }
-
-    fn dial_node(&mut self, node: IncarnationId) {
-        if let Some((entry, region)) = self.atlas.entry(node).filter(|_| !self.has(node)) {
-            self.dial(entry.address.clone(), Some((node, region)));
-        }
-    }
-
-    fn dial(&mut self, address: String, target: Option<(IncarnationId, usize)>) {
-        // The nonce also tells a crowded node that this is no spare.
-        let offered = (self.atlas.is_blank() || self.is_searching).then(Challenge::new);
-        let nonce = offered.map(|offered| offered.nonce);
-        let future = Connection::dial(address.clone(), self.source, self.tls.clone(), nonce);
-        self.dials.push(Dial {
-            address,
-            target,
-            offered,
-            began: Instant::now(),
-            future: Box::pin(future),
-        });
-        self.unpolled = true;
-    }
-
-    fn add_link(&mut self, dial: Dial, connection: Box<Connection>, epoch: u64, now: Instant) {
-        let node = connection.incarnation;
-        match self.links.iter_mut().find(|link| link.is_current_to(node)) {
-            Some(old) if old.silence(now) > SILENCE => old.retire(),
-            Some(_) => return,
-            None => {}
-        }
-        self.last_id = self.last_id.wrapping_add(1);
-        let mut link = Link::new(self.last_id, dial.address, connection, now);
-        link.was_needed = dial.offered.is_some();
-        link.offered = dial.offered.filter(|_| self.atlas.is_blank());
-        link.ping(epoch, now);
-        self.links.push(link);
-        self.budget.restore();
-        self.rank_links();
-        // If this node refuses at once, the next need not wait for a dial that has already ended.
-        if self.dials.is_empty() || !self.atlas.is_blank() {
-            self.reach_at = self.reach_at.min(now + self.backoff());
-        }
-    }
-
-    fn failed(&mut self, error: Error, steps: u32, now: Instant) {
+    fn failed(&mut self, error: Error, now: Instant) {
         tracing::debug!("a connection failed: {error}");
         self.trouble = Some(error);
-        self.failures = self.failures.saturating_add(steps);
-        self.reach_at = now + self.backoff();
+        self.dial_budget.missed(now);
         self.upkeep_by(match self.is_being_left() {
-            true => self.reach_at,
+            true => self.dial_budget.paused_until,
             false => now + jittered(UPKEEP_BUSY),
         });
     }
@@ -413,14 +324,6 @@ impl Pool {
     fn is_being_left(&self) -> bool {
         let mut home = self.links.iter().filter(|link| link.is_home()).peekable();
         home.peek().is_some() && home.all(|link| link.health == Health::Leaving)
-    }
-
-    fn doublings(&self) -> u32 {
-        self.failures / STEPS_A_DOUBLING
-    }
-
-    fn backoff(&self) -> Duration {
-        jittered(Duration::from_millis((1 << self.doublings().min(9)) - 1))
     }
 
     fn note_distance(&mut self, index: usize) {

@@ -1,6 +1,9 @@
 //! What the driver does with each reply, and with a link that breaks.
 
-use std::task::{Context, Poll};
+use std::{
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use kedge_core::{
     error::Code,
@@ -88,6 +91,9 @@ impl Driver {
 
     fn handle(&mut self, index: usize, ReplyFrame { id, reply }: ReplyFrame<'_>, now: Instant) {
         let link = &mut self.pool.links[index];
+        if let Reply::Queue { ms } = reply {
+            return link.stated(Duration::from_millis(ms.into()), now);
+        }
         let refused = matches!(&reply, Reply::Error(error) if is_refusal(error.code));
         link.replied(id, !refused, now);
         if matches!(reply, Reply::Written(_)) {

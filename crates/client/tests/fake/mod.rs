@@ -17,7 +17,8 @@ use kedge_core::{
     lease::{Roster, RosterEntry},
     trust::{AdminSet, Charter, TrustRoot},
 };
-pub use node::{Mood, Node};
+#[allow(unused_imports)]
+pub use node::{Mood, Node, Seen};
 use parking_lot::Mutex;
 use rcgen::{
     BasicConstraints, Certificate, CertificateParams, CertifiedIssuer, IsCa, KeyPair,

@@ -7,19 +7,24 @@ use kedge_core::{
     crypto::{SecretKey, SigningKey},
     error::Error,
     frames::{self, Reply, ReplyFrame, Request, RequestFrame, RosterUpdate},
+    hello::{Hello, Need},
     ids::{ClusterId, Nonce},
     lease::{Lease, LeaseTerms, MerklePath, Roster, RosterEntry, nonce_leaf},
     write::Outcome,
 };
 use parking_lot::Mutex;
 use rcgen::{Certificate, KeyPair};
-use rustls::{RootCertStore, ServerConfig, pki_types::PrivateKeyDer, server::WebPkiClientVerifier};
+use rustls::{
+    RootCertStore, ServerConfig,
+    pki_types::PrivateKeyDer,
+    server::{Acceptor, WebPkiClientVerifier},
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     time::sleep,
 };
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 
 use super::{Cluster, State};
 
@@ -35,8 +40,10 @@ pub enum Mood {
     Far(Duration),
     Refusing(Code),
     GoingAway,
-    /// Closes each new connection after its handshake.
+    /// Turns spares away before their handshake.
     Full,
+    /// Answers this much later, and says that its queue is why.
+    Busy(Duration),
     /// Cannot get leases, but answers all else.
     CutOff,
     /// Applies a write, and hangs up without answering.
@@ -62,6 +69,7 @@ pub struct Seen {
     /// All but leases and pings.
     pub requests: usize,
     pub leases: usize,
+    pub dials: usize,
     pub turned_away: usize,
     /// The client's certificate on each open connection.
     pub open: Vec<Vec<u8>>,
@@ -90,7 +98,7 @@ impl Node {
             .with_single_cert(vec![certificate.der().clone()], key)
             .unwrap();
         tls.alpn_protocols = vec![frames::ALPN.into()];
-        let tls = TlsAcceptor::from(Arc::new(tls));
+        let tls = Arc::new(tls);
         let node = Arc::new(Self {
             entry,
             seen: Mutex::default(),
@@ -132,14 +140,17 @@ impl Node {
         }
     }
 
-    async fn accept(self: Arc<Self>, tls: TlsAcceptor, stream: TcpStream) -> Option<()> {
-        self.mood().await?;
+    async fn accept(self: Arc<Self>, tls: Arc<ServerConfig>, stream: TcpStream) -> Option<()> {
+        self.seen.lock().dials += 1;
+        let mood = self.mood().await?;
         stream.set_nodelay(true).ok()?;
-        let stream = tls.accept(stream).await.ok()?;
-        if self.mood().await? == Mood::Full {
+        let mut start = (LazyConfigAcceptor::new(Acceptor::default(), stream).await).ok()?;
+        let hello = Hello::read(start.client_hello().alpn()?)?;
+        if mood == Mood::Full && hello.need() == Need::Spare {
             self.seen.lock().turned_away += 1;
-            return None;
+            return start.io.write_all(&[21, 3, 3, 0, 2, 2, 80]).await.ok();
         }
+        let stream = start.into_stream(tls).await.ok()?;
         let client = stream.get_ref().1.peer_certificates()?[0].to_vec();
         self.seen.lock().open.push(client.clone());
         self.converse(stream).await;
@@ -156,6 +167,12 @@ impl Node {
                 read.ok().filter(|&count| count > 0)?;
             }
             let (mood, mut output, mut done) = (self.mood().await?, Vec::new(), 0);
+            if let (Mood::Busy(queue), false) = (mood, input.is_empty()) {
+                let reply = Reply::Queue {
+                    ms: queue.as_millis() as u16,
+                };
+                frames::encode(&ReplyFrame { id: 0, reply }, &mut output);
+            }
             while let Some((frame, length)) = frames::decode(&input[done..]).unwrap() {
                 let frame: RequestFrame = frame;
                 let is_derive = matches!(frame.request, Request::Derive(_));
@@ -181,7 +198,7 @@ impl Node {
                 frames::encode(&ReplyFrame { id: *id, reply }, &mut output);
             }
             match mood {
-                Mood::Far(delay) if done > 0 => sleep(delay).await,
+                Mood::Far(delay) | Mood::Busy(delay) if done > 0 => sleep(delay).await,
                 Mood::GoingAway => frames::encode(
                     &ReplyFrame {
                         id: 0,

@@ -1,6 +1,6 @@
 //! What each frame is answered with, at once or when its round has come.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{
@@ -21,12 +21,17 @@ use super::TURN_BYTES;
 
 /// About 30 µs of leased derives.
 const FRAMES_BETWEEN_PAUSES: usize = 128;
+/// A shorter queue changes nothing that a client does.
+const LEAST_STATED_MS: u16 = 2;
 
 pub struct Answers<'a> {
     pub out: Vec<u8>,
     /// For the long replies in `out`.
     pub held: Vec<Held>,
     pub pending: FuturesUnordered<BoxFuture<'a, Done>>,
+    /// Set by anything but a ping.
+    pub was_used: bool,
+    stated_ms: u16,
     client: &'a Arc<Client>,
     watches: HashMap<u64, AbortHandle>,
     key: Vec<u8>,
@@ -80,6 +85,8 @@ impl<'a> Answers<'a> {
             out: Vec::new(),
             held: Vec::new(),
             pending: FuturesUnordered::new(),
+            was_used: false,
+            stated_ms: 0,
             client,
             watches: HashMap::new(),
             key: Vec::new(),
@@ -89,6 +96,16 @@ impl<'a> Answers<'a> {
             answers.reply(0, Reply::Directions(client.directions()));
         }
         answers
+    }
+
+    /// `waited` is how long the input that is about to be answered had to wait for the thread. The end
+    /// of a queue is told a few times, since the client does not believe one quick turn.
+    pub fn state_queue(&mut self, waited: Duration) {
+        let ms = u16::try_from(waited.as_millis()).unwrap_or(u16::MAX);
+        self.stated_ms = ms.max(self.stated_ms / 2);
+        if self.stated_ms >= LEAST_STATED_MS {
+            self.reply(0, Reply::Queue { ms });
+        }
     }
 
     /// Takes frames off `input` for as long as none needs a pause.
@@ -103,7 +120,7 @@ impl<'a> Answers<'a> {
             if let Ok(Some((frame, length))) = &decoded
                 && self.derive_leased(frame, &mut grant).is_some()
             {
-                *input = &input[*length..];
+                (*input, self.was_used) = (&input[*length..], true);
                 continue;
             }
             let Some((frame, length)) = decoded? else {
@@ -111,6 +128,7 @@ impl<'a> Answers<'a> {
             };
             let bytes;
             (bytes, *input) = input.split_at(length);
+            self.was_used |= !matches!(frame.request, Request::Ping);
             match frame.request {
                 Request::Batch(_) => return Ok(Run::Batch(Box::new(frame), bytes)),
                 _ => self.answer(frame, bytes),
@@ -150,6 +168,7 @@ impl<'a> Answers<'a> {
 
     pub fn finish(&mut self, Done { asked, result }: Done) {
         let (id, start) = (asked.id, self.out.len());
+        self.was_used = true;
         let watch = result.and_then(|later| {
             let watch = self.reply_later(id, later);
             self.hold_reply(start).map(|()| watch)

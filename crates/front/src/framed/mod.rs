@@ -2,12 +2,13 @@
 //! brought with one write, and a leased derive allocates nothing and waits for nothing.
 
 mod answers;
+mod usage;
 
 use std::{io, pin::pin, sync::Arc};
 
 use futures_util::{FutureExt as _, StreamExt as _};
 use kedge_api::listen;
-use kedge_core::{frames::Reply, wire};
+use kedge_core::{frames::Reply, hello::Hello, wire};
 use kedge_service::{Call, Client, Held, Leasing, Op, Order, turns};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
@@ -15,6 +16,7 @@ use tokio::{
 };
 
 use self::answers::{Answers, Asked, Run};
+pub use self::usage::Usage;
 use crate::{socket::STALL_TIMEOUT, tls::Stream};
 
 /// What a quiet connection keeps of each buffer.
@@ -24,12 +26,21 @@ const IDLE_BUFFER_BYTES: usize = 2 << 10;
 const TURN_BYTES: usize = 32 << 10;
 const PREFIX_BYTES: usize = size_of::<u32>();
 
-pub async fn serve(stream: Box<Stream>, client: Arc<Client>, leasing: Option<Leasing>) {
+pub async fn serve(
+    stream: Box<Stream>,
+    client: Arc<Client>,
+    hello: Option<Hello>,
+    leasing: Option<Leasing>,
+    usage: Arc<Usage>,
+) {
+    usage.note(client.lane.seconds(), false);
     let mut connection = Connection {
         stream,
         input: Vec::new(),
         answers: Answers::new(&client, leasing),
         client: &client,
+        usage,
+        hears_queue: hello.is_some_and(|hello| hello.need.is_some()),
     };
     if connection.run().await.is_ok() {
         listen::linger(connection.stream).await;
@@ -41,6 +52,8 @@ struct Connection<'a> {
     input: Vec<u8>,
     answers: Answers<'a>,
     client: &'a Arc<Client>,
+    usage: Arc<Usage>,
+    hears_queue: bool,
 }
 
 impl Connection<'_> {
@@ -58,6 +71,10 @@ impl Connection<'_> {
                     if read == 0 {
                         return Ok(());
                     }
+                    if self.hears_queue {
+                        let step = turns::Step::current();
+                        self.answers.state_queue(step.began.saturating_duration_since(step.woken));
+                    }
                     self.answer_input().await?;
                     self.resize_buffers(read, room);
                 }
@@ -69,6 +86,10 @@ impl Connection<'_> {
                 && let Some(Some(done)) = self.answers.pending.next().now_or_never()
             {
                 self.answers.finish(done);
+            }
+            if std::mem::take(&mut self.answers.was_used) {
+                let is_waiting = !self.answers.pending.is_empty();
+                self.usage.note(self.client.lane.seconds(), is_waiting);
             }
             self.send().await?;
             turns::pause().await;

@@ -6,6 +6,8 @@
 use std::{
     cell::RefCell,
     collections::BTreeMap,
+    future::ready,
+    io::ErrorKind,
     rc::Rc,
     sync::{Arc, LazyLock, mpsc},
     time::Duration,
@@ -13,9 +15,10 @@ use std::{
 
 use kedge_client::{
     Client, Code, Config, Credential, Error, Trust,
-    surroundings::{self, Surroundings},
+    surroundings::{self, Dialled, Surroundings},
 };
 use kedge_core::{
+    hello::Hello,
     ids::IncarnationId,
     limits::{DEFAULT_KEY_LENGTH, MAX_PAGE},
     write::Outcome,
@@ -92,12 +95,14 @@ impl Surroundings for Machine {
         &mut self.rng
     }
 
-    fn dial(&mut self, address: &str) -> Option<(IncarnationId, DuplexStream)> {
+    fn dial(&mut self, address: &str, _: Hello) -> Dialled {
         let mut switchboard = self.switchboard.borrow_mut();
-        let &(pid, id) = switchboard.listening.get(address)?;
+        let Some(&(pid, id)) = switchboard.listening.get(address) else {
+            return Box::pin(ready(Err(ErrorKind::ConnectionRefused.into())));
+        };
         let (ours, theirs) = tokio::io::duplex(usize::MAX);
         switchboard.accepted.push((pid, theirs));
-        Some((id, ours))
+        Box::pin(ready(Ok((id, ours))))
     }
 }
 

@@ -1,30 +1,38 @@
-//! What the pool does for a request that has run out of nodes to ask: it dials more, and asks the beacon.
+//! What the pool does for a request that every node it has asked has failed: it dials more, and asks the beacon.
 
 use std::{task::Context, time::Duration};
 
+use kedge_core::hello::Need;
 use rand::RngExt;
 use tokio::time::Instant;
 
-use super::{MAX_LINKS, PROBATION, Pool, SILENCE};
+use super::{MAX_LINKS, PROBATION, Pool};
 use crate::{
     driver::{
         beacon::{Beacon, News},
-        jittered,
-        link::{Health, Link},
+        link::{Health, Link, LinkId},
     },
     surroundings::random,
 };
 
 /// The most links for a client whose lease has lapsed, which has no sign that any node serves.
 const MAX_LAPSED_LINKS: usize = 3;
-/// Before one link is given up for another. It doubles each time, until some node serves.
-const SWAP_PAUSE: Duration = Duration::from_millis(50);
+/// A request is only late until all its nodes have been silent for this long, times their number: the
+/// more are silent at once, the likelier it is that a further one would be too.
+const DOUBT: Duration = Duration::from_millis(250);
 /// Three round trips to a far region: by then a dial should have ended.
 const DIAL_PATIENCE: Duration = Duration::from_millis(400);
 /// With no link or no lease, dials overlap sooner, so that a dead or far seed costs little.
 const FIRST_DIAL_PATIENCE: Duration = Duration::from_millis(80);
 
 impl Pool {
+    /// When a request that these links have had since `sent` becomes a reason to dial.
+    pub fn doubts_at(&self, waiting: &[LinkId], sent: Instant, now: Instant) -> Option<Instant> {
+        let links = waiting.iter().filter_map(|&id| self.link(id));
+        let silent_since = links.map(|link| link.heard.max(sent) + link.queue_patience(now));
+        Some(silent_since.max()? + DOUBT * waiting.len() as u32)
+    }
+
     /// Opens one more link, for a request that has tried them all. Returns when to ask again.
     pub fn reach_further(&mut self, leased: bool, now: Instant) -> Instant {
         // A client that has had a lease needs the beacon only if it has lost every node.
@@ -38,22 +46,12 @@ impl Pool {
             self.unpolled = true;
         }
         self.beacon.take_if(|_| !is_adrift);
-        self.is_searching = true;
-        let again_at = self.dial_further(leased, now);
-        self.is_searching = false;
+        self.dial_further(leased, now);
         if let Some(beacon) = &self.beacon {
             let dials = self.dials.iter().rev().map(|dial| &dial.address[..]);
             beacon.ask_about(dials.chain(self.links.iter().map(|link| &link.address[..])));
         }
-        again_at
-    }
-
-    /// A request that has waited since `since` is answered. Dials that have hung since then met the
-    /// same stall, and would all end now, when nodes and clients have a backlog to clear.
-    pub fn stop_searching(&mut self, since: Instant, now: Instant) {
-        if !self.atlas.is_blank() {
-            (self.dials).retain(|dial| dial.began < since || now - dial.began < DIAL_PATIENCE);
-        }
+        self.dial_budget.paused_until
     }
 
     pub fn poll_beacon(&mut self, cx: &mut Context<'_>) -> Option<News> {
@@ -63,8 +61,8 @@ impl Pool {
     /// The registry's directions take the place of seeds that lead nowhere.
     pub fn listed(&mut self, addresses: Vec<String>, now: Instant) {
         let is_first = self.seeds.set_listed(addresses);
-        if is_first && self.directions.is_none() {
-            self.reach_at = now;
+        if is_first && self.directions.is_none() && !self.dial_budget.was_turned_away {
+            self.dial_budget.paused_until = now;
         }
     }
 
@@ -73,53 +71,60 @@ impl Pool {
         self.atlas.is_blank() && self.directions.is_none() && !self.seeds.has_listed()
     }
 
-    fn dial_further(&mut self, leased: bool, now: Instant) -> Instant {
+    fn dial_further(&mut self, leased: bool, now: Instant) {
         // Requests are piling up behind the first lease, so all regions race for it.
         let directions = self.directions.as_mut().map(std::mem::take);
         for address in directions.into_iter().flatten() {
-            self.dial(address, None);
-            self.reach_at = now + DIAL_PATIENCE;
+            self.dial(address, None, Need::Extra, now);
+            self.dial_budget.paused_until = now + DIAL_PATIENCE;
         }
-        if now < self.reach_at {
-            return self.reach_at;
+        if now < self.dial_budget.paused_until {
+            return;
         }
         let patience = match self.links.is_empty() || !leased {
             true => FIRST_DIAL_PATIENCE * (1 << self.dials.len().min(3)),
             false => DIAL_PATIENCE,
         };
-        self.reach_at = now + patience;
-        let has_lapsed = !leased && !self.atlas.is_blank();
-        let most = if has_lapsed {
-            MAX_LAPSED_LINKS
-        } else {
-            MAX_LINKS
+        self.dial_budget.paused_until = now + patience;
+        let (need, has_lapsed) = (self.need(now), !leased && !self.atlas.is_blank());
+        let (most, trial) = match has_lapsed {
+            true => (MAX_LAPSED_LINKS, 2 * PROBATION),
+            false => (MAX_LINKS, DIAL_PATIENCE),
         };
-        if self.links.len() + self.dials.len() >= most && !self.give_up_on_one(has_lapsed, now) {
-            return self.reach_at;
+        let is_full = self.links.len() + self.dials.len() >= most;
+        if !self.dial_budget.allows(need, now) || is_full && !self.give_up_on_one(trial, now) {
+            return;
         }
         // The whole roster may have been replaced since a lease last held.
-        let is_adrift = has_lapsed && (self.links.is_empty() || self.swaps > 0);
-        if (self.atlas.is_blank() || is_adrift && random(|rng| rng.random())) && self.dial_seed() {
-            return self.reach_at;
+        let is_adrift = has_lapsed && (self.links.is_empty() || is_full);
+        // A seed may be dialled twice, since it may be a load balancer.
+        if (self.atlas.is_blank() || is_adrift && random(|rng| rng.random()))
+            && let Some(seed) = self.seeds.next()
+        {
+            return self.dial(seed, None, need, now);
         }
         match self.least_tried_region(now) {
-            Some(region) if self.atlas.is_measured(region) => self.dial_in(region, now),
-            // Which region is next is not known yet, so they race.
-            Some(next) => {
-                for region in self.atlas.regions().filter(|&region| region != next) {
-                    if !self.atlas.is_measured(region) && self.presence(region) == 0 {
-                        self.dial_in(region, now);
-                    }
+            Some(region) => {
+                self.dial_in(region, need, now);
+                // Which region is next is not known yet, so they race.
+                if !self.atlas.is_measured(region) {
+                    self.dial_unmeasured(Need::Extra, now);
                 }
-                self.dial_in(next, now);
             }
             None => {
                 if let Some(entry) = self.atlas.any() {
-                    self.dial_node(entry.incarnation);
+                    self.dial_node(entry.incarnation, need, now);
                 }
             }
         }
-        self.reach_at
+    }
+
+    /// A node that has turned the client away is alive, so links that are still silent are no hope.
+    fn need(&self, now: Instant) -> Need {
+        let has_hope = self.dials.iter().any(|dial| dial.need == Need::Only)
+            || self.is_busy(now)
+            || !self.links.is_empty() && !self.dial_budget.was_turned_away;
+        if has_hope { Need::Extra } else { Need::Only }
     }
 
     /// After two tries at home, each other region gets one, nearest first.
@@ -133,39 +138,19 @@ impl Pool {
         })
     }
 
-    /// Makes room to try another node, slowly enough that an outage brings no storm of handshakes.
-    fn give_up_on_one(&mut self, has_lapsed: bool, now: Instant) -> bool {
-        // While new nodes are as silent as the old, the old links are the quickest way back.
-        if !self.dials.is_empty() || now < self.swap_at {
+    /// Makes room to try another node, once the newest has had its `trial`. Only a node that refuses
+    /// is given up: while all are silent, the old links are the quickest way back.
+    fn give_up_on_one(&mut self, trial: Duration, now: Instant) -> bool {
+        if !self.dials.is_empty() || self.links.iter().any(|link| now - link.opened < trial) {
             return false;
         }
-        let least_age = if has_lapsed {
-            PROBATION
-        } else {
-            Duration::ZERO
-        };
-        let has_failed = |link: &&mut Link| match link.health {
-            Health::Refusing | Health::Leaving => now - link.opened >= least_age,
-            _ => now - link.opened > SILENCE,
-        };
-        let failed = self
-            .links
-            .iter_mut()
-            .filter(|link| link.broken.is_none())
-            .filter(has_failed);
-        let Some(link) = failed.max_by_key(|link| (link.health, link.id)) else {
+        let refuses = |link: &&mut Link| link.broken.is_none() && link.health >= Health::Refusing;
+        let refusers = self.links.iter_mut().filter(refuses);
+        let Some(link) = refusers.max_by_key(|link| (link.health, link.id)) else {
             return false;
         };
         self.atlas.pass_over(link.connection.incarnation, now);
         link.retire();
-        self.swaps = self.swaps.max(if has_lapsed { 4 } else { 0 }) + 1;
-        self.swap_at = now + jittered(SWAP_PAUSE * (1 << self.swaps.min(6)));
         true
-    }
-
-    /// A seed may be dialled twice, since it may be a load balancer.
-    fn dial_seed(&mut self) -> bool {
-        let seed = self.seeds.next();
-        seed.map(|seed| self.dial(seed, None)).is_some()
     }
 }

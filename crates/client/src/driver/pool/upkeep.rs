@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_core::{error::Code, frames::KEEPALIVE, ids::IncarnationId};
+use kedge_core::{error::Code, frames::KEEPALIVE, hello::Need, ids::IncarnationId};
 use rand::RngExt;
 use tokio::time::Instant;
 
@@ -29,11 +29,14 @@ impl Pool {
     pub fn upkeep(&mut self, now: Instant, epoch: u64, is_awaited: impl Fn(LinkId) -> bool) {
         self.pass_over_refusers(now);
         let wanted = self.wanted(now);
-        let serves = |link: &Link| link.health == Health::Sound && !link.outdated;
-        if now >= self.spares_at || !self.links.iter().any(serves) {
+        if self.is_being_left() {
+            self.replace_leavers(&wanted, now);
+        } else if self.may_dial_spare(now) {
             self.warm_up(&wanted, now);
             self.survey(now);
-            self.keep_refuge(now);
+            if self.refuge_at <= now {
+                self.dial_refuge(Need::Spare, now);
+            }
         }
         let refuge = self.atlas.refuge(now);
         let is_wanted =
@@ -83,7 +86,7 @@ impl Pool {
         let settled = self.dials.is_empty() && self.links.iter().all(sound);
         let pause = match settled {
             true => UPKEEP_IDLE,
-            false => UPKEEP_BUSY * (1 << self.doublings().saturating_sub(2).min(3)),
+            false => UPKEEP_BUSY,
         };
         self.upkeep_at = now + jittered(pause);
         if let Some(at) = self.warm_up_at.filter(|&at| at > now) {
@@ -91,27 +94,72 @@ impl Pool {
         }
     }
 
+    /// For a request that is late at every link: makes now the dials that it would soon make anyway.
+    pub fn hasten_spares(&mut self, now: Instant) {
+        if now < self.dial_budget.paused_until || !self.may_dial_spare(now) {
+            return;
+        }
+        let before = self.dials.len();
+        match self.wanted(now).into_iter().find(|&node| !self.has(node)) {
+            Some(node) if self.links.len() + self.dials.len() < WARM_LINKS => {
+                self.dial_node(node, Need::Extra, now);
+            }
+            _ => self.dial_refuge(Need::Extra, now),
+        }
+        if self.dials.len() > before {
+            self.dial_budget.paused_until = now + UPKEEP_BUSY / 4;
+        }
+    }
+
+    /// Nodes whose requests queue have no time for handshakes.
+    fn may_dial_spare(&self, now: Instant) -> bool {
+        let is_busy = |link: &Link| link.is_busy(now);
+        let are_busy = !self.links.is_empty() && self.links.iter().all(is_busy);
+        self.dial_budget.allows(Need::Spare, now) && !are_busy
+    }
+
+    fn replace_leavers(&mut self, wanted: &[IncarnationId], now: Instant) {
+        let missing = wanted.iter().find(|&&node| !self.has(node));
+        if let Some(&node) = missing.filter(|_| self.dials.is_empty() && self.has_room()) {
+            self.dial_node(node, Need::Extra, now);
+        }
+    }
+
     /// No request waits for these dials, so each comes at a random time: a fleet that has all seen
     /// the same change does not shake hands at once.
     fn warm_up(&mut self, wanted: &[IncarnationId], now: Instant) {
         let missing = wanted.iter().find(|&&node| !self.has(node));
-        // Dials that hang in a frozen region all end in the moment when it thaws.
-        let may_hang = self.fruitless_at_home > 0 && !self.dials.is_empty();
-        let room = self.links.len() + self.dials.len() < MAX_LINKS + 2 * WARM_LINKS && !may_hang;
-        // A whole region's clients may be looking for a stand-in, and are served abroad meanwhile.
-        let is_stand_in = wanted.len() > WARM_LINKS && missing == wanted.last();
-        let doublings = self.fruitless_at_home + 2 * u32::from(is_stand_in);
-        let spread = WARM_UP_SPREAD * (1 << doublings.min(3));
-        let Some(&node) = missing.filter(|_| room) else {
+        let Some(&node) = missing.filter(|_| self.has_room()) else {
             self.warm_up_at.take_if(|_| !wanted.is_empty());
             return;
         };
+        // A whole region's clients may be looking for a stand-in, and are served abroad meanwhile.
+        let is_stand_in = wanted.len() > WARM_LINKS && missing == wanted.last();
+        let spread = if is_stand_in {
+            REFUGE_INTERVAL
+        } else {
+            WARM_UP_SPREAD
+        };
         let later = || now + spread.mul_f32(random(|rng| rng.random()));
-        let is_urgent = self.is_being_left() && self.dials.is_empty();
-        if is_urgent || *self.warm_up_at.get_or_insert_with(later) <= now {
+        if *self.warm_up_at.get_or_insert_with(later) <= now {
             self.warm_up_at = None;
-            self.dial_node(node);
+            self.dial_node(node, self.need_of(node), now);
         }
+    }
+
+    /// A node that the client would use at once is no spare: it has none as near, or has a new credential.
+    fn need_of(&self, node: IncarnationId) -> Need {
+        let is_abroad = self.atlas.entry(node).map(|(_, region)| region) != self.atlas.home();
+        let serves = |link: &&Link| link.health <= Health::Slow && !link.outdated;
+        let mut serving = self.links.iter().filter(serves);
+        match serving.any(|link| is_abroad || link.is_home()) {
+            true => Need::Spare,
+            false => Need::Extra,
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.links.len() + self.dials.len() < MAX_LINKS + 2 * WARM_LINKS
     }
 
     /// While some node serves, a stand-in or a refuge that refuses is swapped for the next in line. The
@@ -127,7 +175,6 @@ impl Pool {
             let keeps_refusing =
                 link.health == Health::Refusing && now - link.since > 2 * PROBATION;
             if keeps_refusing && !best.contains(&node) && !link.outdated {
-                self.fruitless_at_home += u32::from(link.is_home());
                 self.atlas.pass_over(node, now);
                 link.retire();
             }
@@ -155,15 +202,18 @@ impl Pool {
     }
 
     /// The node to turn to when the home region fails. A whole region's clients could not all dial in time.
-    fn keep_refuge(&mut self, now: Instant) {
-        let refuge = self.atlas.refuge(now);
-        if self.refuge_at <= now {
-            self.refuge_at = now + jittered(REFUGE_INTERVAL);
-            refuge.into_iter().for_each(|node| self.dial_node(node));
-            for region in self.atlas.regions() {
-                if !self.atlas.is_measured(region) && self.presence(region) == 0 {
-                    self.dial_in(region, now);
-                }
+    fn dial_refuge(&mut self, need: Need, now: Instant) {
+        self.refuge_at = now + jittered(REFUGE_INTERVAL);
+        if let Some(node) = self.atlas.refuge(now) {
+            self.dial_node(node, need, now);
+        }
+        self.dial_unmeasured(need, now);
+    }
+
+    pub(super) fn dial_unmeasured(&mut self, need: Need, now: Instant) {
+        for region in self.atlas.regions() {
+            if !self.atlas.is_measured(region) && self.presence(region) == 0 {
+                self.dial_in(region, need, now);
             }
         }
     }
@@ -174,7 +224,7 @@ impl Pool {
             self.survey_at = now + jittered(SURVEY_INTERVAL);
             for region in self.atlas.regions() {
                 if self.atlas.may_be_far_from_home() && self.presence(region) == 0 {
-                    self.dial_in(region, now);
+                    self.dial_in(region, Need::Spare, now);
                 }
             }
         }

@@ -1,0 +1,114 @@
+//! What a library client says in its TLS hello, before the node has spent anything on it.
+//!
+//! It travels as further protocols beside [`frames::ALPN`], which no node chooses and older ones ignore.
+//! Nothing here is proved, so it decides only whose handshake comes first.
+
+use std::time::Duration;
+
+use crate::{frames, ids::Nonce};
+
+const NEED_PREFIX: &[u8] = b"kedge/1 need ";
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Hello {
+    /// Of a first lease.
+    pub nonce: Option<Nonce>,
+    /// A client that states it can read [`frames::Reply::Queue`].
+    pub need: Option<Need>,
+}
+
+/// How much a client needs a connection. A node that is short of something turns the last away first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// It has no other hope of an answer.
+    Only,
+    /// It would use it at once, but has other connections or dials.
+    Extra,
+    /// It would keep it for a fail-over.
+    Spare,
+}
+
+impl Need {
+    const ALL: [Self; 3] = [Self::Only, Self::Extra, Self::Spare];
+
+    /// How many handshakes may be waiting at a node's thread for it still to join them. Each takes about 0.5 ms.
+    pub fn longest_line(self) -> usize {
+        match self {
+            Self::Only => usize::MAX,
+            Self::Extra => 128,
+            Self::Spare => 32,
+        }
+    }
+
+    /// How long requests may be waiting for a node's thread for it still to shake hands.
+    pub fn longest_queue(self) -> Duration {
+        match self {
+            Self::Only => Duration::MAX,
+            Self::Extra => Duration::from_millis(40),
+            Self::Spare => Duration::from_millis(10),
+        }
+    }
+
+    fn word(self) -> &'static [u8] {
+        match self {
+            Self::Only => b"only",
+            Self::Extra => b"extra",
+            Self::Spare => b"spare",
+        }
+    }
+}
+
+impl Hello {
+    pub fn protocols(&self) -> Vec<Vec<u8>> {
+        let nonce = (self.nonce).map(|nonce| [frames::NONCE_ALPN_PREFIX, &nonce.0].concat());
+        let need = self.need.map(|need| [NEED_PREFIX, need.word()].concat());
+        let offers = [Some(frames::ALPN.to_vec()), nonce, need];
+        offers.into_iter().flatten().collect()
+    }
+
+    /// `None` if the caller is not the library.
+    pub fn read<'a>(protocols: impl Iterator<Item = &'a [u8]>) -> Option<Self> {
+        let (mut is_library, mut nonce, mut need) = (false, None, None);
+        for offer in protocols {
+            is_library |= offer == frames::ALPN;
+            if let Some(bytes) = offer.strip_prefix(frames::NONCE_ALPN_PREFIX) {
+                nonce = nonce.or(bytes.try_into().ok().map(Nonce));
+            } else if let Some(word) = offer.strip_prefix(NEED_PREFIX) {
+                need = need.or(Need::ALL.into_iter().find(|need| need.word() == word));
+            }
+        }
+        is_library.then_some(Self { nonce, need })
+    }
+
+    /// Releases before 0.3.0 state none, and send no nonce with a spare.
+    pub fn need(&self) -> Need {
+        match (self.need, self.nonce) {
+            (Some(need), _) => need,
+            (None, Some(_)) => Need::Only,
+            (None, None) => Need::Spare,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(protocols: &[Vec<u8>]) -> Option<Hello> {
+        Hello::read(protocols.iter().map(Vec::as_slice))
+    }
+
+    #[test]
+    fn a_hello_is_read_as_it_was_written_and_other_offers_are_ignored() {
+        for need in Need::ALL.map(Some).into_iter().chain([None]) {
+            for nonce in [None, Some(Nonce([7; 16]))] {
+                let hello = Hello { nonce, need };
+                let mut protocols = hello.protocols();
+                protocols.insert(1, [NEED_PREFIX, b"more"].concat());
+                protocols.insert(1, [frames::NONCE_ALPN_PREFIX, b"short"].concat());
+                assert_eq!(read(&protocols), Some(hello));
+                assert_eq!(read(&protocols[1..]), None);
+            }
+        }
+    }
+}
