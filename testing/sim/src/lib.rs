@@ -10,6 +10,8 @@ mod clients;
 mod cuts;
 mod disasters;
 mod faults;
+#[cfg(test)]
+mod fleet;
 mod mistakes;
 mod oracle;
 mod progress;

@@ -3,7 +3,7 @@
 //! [`library`] runs, it takes the place of one of those.
 
 mod library;
-mod pipes;
+pub(crate) mod pipes;
 mod port;
 mod workload;
 

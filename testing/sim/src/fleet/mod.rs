@@ -1,0 +1,222 @@
+//! A fleet of real library clients against six nodes whose CPU is the limit. A shortage may make
+//! requests late while it lasts, but the clients' own copies and dials must not keep it going.
+
+mod nodes;
+
+use std::{
+    io::ErrorKind,
+    ops::Range,
+    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use kedge_client::{
+    Client, Config, Trust,
+    surroundings::{self, Dialled, Surroundings},
+};
+use kedge_core::{
+    format::Format,
+    hello::Hello,
+    ids::{IncarnationId, NodeId},
+    lease::{Roster, RosterEntry},
+};
+use rand::{CryptoRng, RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
+
+use self::nodes::{Node, Registry};
+use crate::{clients::CERTIFICATE, world::keys::Keys};
+
+const NODES: u8 = 6;
+/// At [`USUAL`], with their leases and pings, they take about half of the nodes' time.
+const CLIENTS: usize = 1200;
+/// Requests a second from each.
+const USUAL: usize = 3;
+const ON_TIME: Duration = Duration::from_millis(250);
+const STEPS_A_SECOND: usize = 200;
+
+struct Machine {
+    start: Instant,
+    rng: ChaCha8Rng,
+    nodes: Vec<Arc<Node>>,
+}
+
+impl Surroundings for Machine {
+    fn clock(&self) -> Duration {
+        self.start.elapsed()
+    }
+
+    fn rng(&mut self) -> &mut dyn CryptoRng {
+        &mut self.rng
+    }
+
+    fn dial(&mut self, address: &str, hello: Hello) -> Dialled {
+        let node = self.nodes.iter().find(|node| node.entry.address == address);
+        let (node, (caller, accepted)) = (node.expect("all are seeds"), oneshot::channel());
+        let incarnation = node.entry.incarnation;
+        tokio::spawn(node.clone().accept(hello, caller));
+        Box::pin(async move {
+            let stream = accepted.await.or(Err(ErrorKind::ConnectionRefused))??;
+            Ok((incarnation, stream))
+        })
+    }
+}
+
+struct Fleet {
+    nodes: Vec<Arc<Node>>,
+    trust: Arc<Trust>,
+    clients: Vec<Client>,
+    rng: ChaCha8Rng,
+    /// By the second in which they were made: the requests, and those answered on time.
+    seconds: Arc<Mutex<Vec<(usize, usize)>>>,
+}
+
+impl Fleet {
+    fn new() -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let keys = Keys::new(3, 1, Format::NEWEST, &mut rng);
+        let trust = Trust::new(&keys.trust).expect("the node CA is a certificate");
+        let entry = |number: u8| RosterEntry {
+            node: NodeId([number; 16]),
+            incarnation: IncarnationId([number; 32]),
+            region: format!("region-{}", number % 3),
+            address: format!("node-{number}"),
+        };
+        let roster = Roster((0..NODES).map(entry).collect());
+        let registry = Arc::new(Registry { keys, roster });
+        let node = |number| Node::new(entry(number), registry.clone());
+        let nodes: Vec<_> = (0..NODES).map(node).collect();
+        surroundings::replace(Some(Box::new(Machine {
+            start: Instant::now(),
+            rng: ChaCha8Rng::from_rng(&mut rng),
+            nodes: nodes.clone(),
+        })));
+        Self {
+            nodes,
+            trust,
+            clients: Vec::new(),
+            rng,
+            seconds: Arc::default(),
+        }
+    }
+
+    /// Started gently, and with its spares.
+    async fn settled() -> Self {
+        let mut fleet = Self::new();
+        for _ in 0..12 {
+            fleet.grow(CLIENTS / 12);
+            fleet.run(1, 0).await;
+        }
+        fleet.run(25, 0).await;
+        let calm = fleet.run(3, USUAL).await;
+        assert_eq!(fleet.share(calm).await, 1.0);
+        fleet
+    }
+
+    fn grow(&mut self, count: usize) {
+        for number in self.clients.len()..self.clients.len() + count {
+            let entries = self.nodes.iter().map(|node| &node.entry).cycle();
+            let entries: Vec<_> = entries.skip(number % self.nodes.len()).take(3).collect();
+            let seeds: Vec<_> = entries.iter().map(|entry| entry.address.clone()).collect();
+            self.clients.push(Client::new(Config {
+                region: Some(entries[0].region.clone()),
+                ..Config::new(seeds, self.trust.clone(), CERTIFICATE.1.clone())
+            }));
+        }
+    }
+
+    /// Each client asks `rate` times a second, whatever becomes of its requests.
+    async fn run(&mut self, seconds: usize, rate: usize) -> Range<usize> {
+        let first = self.seconds.lock().unwrap().len();
+        for second in first..first + seconds {
+            let each_step = self.clients.len() * rate / STEPS_A_SECOND;
+            (self.seconds.lock().unwrap()).push((each_step * STEPS_A_SECOND, 0));
+            for _ in 0..STEPS_A_SECOND {
+                for _ in 0..each_step {
+                    let number = self.rng.random_range(0..self.clients.len());
+                    let client = self.clients[number].clone();
+                    let (seconds, asked) = (self.seconds.clone(), Instant::now());
+                    tokio::spawn(async move {
+                        let is_answered = client.derive("path", "context", 32).await.is_ok();
+                        let is_on_time = is_answered && asked.elapsed() <= ON_TIME;
+                        seconds.lock().unwrap()[second].1 += usize::from(is_on_time);
+                    });
+                }
+                sleep(Duration::from_secs(1) / STEPS_A_SECOND as u32).await;
+            }
+            let wakes = self.nodes.iter().map(|node| node.wakes.swap(0, Relaxed));
+            println!(
+                "{second}: {:?} wakes, {} handshakes so far",
+                Vec::from_iter(wakes),
+                self.handshakes()
+            );
+        }
+        first..first + seconds
+    }
+
+    async fn share(&self, span: Range<usize>) -> f64 {
+        sleep(ON_TIME).await;
+        let seconds = &self.seconds.lock().unwrap()[span];
+        let (asked, on_time): (Vec<usize>, Vec<usize>) = seconds.iter().copied().unzip();
+        println!("{on_time:?} on time, of {asked:?}");
+        on_time.iter().sum::<usize>() as f64 / asked.iter().sum::<usize>() as f64
+    }
+
+    fn handshakes(&self) -> usize {
+        (self.nodes.iter().map(|node| node.handshakes.load(Relaxed))).sum()
+    }
+
+    fn stall(&self, which: impl Fn(&RosterEntry) -> bool, seconds: u64) {
+        for node in self.nodes.iter().filter(|node| which(&node.entry)) {
+            tokio::spawn(node.clone().stall(Duration::from_secs(seconds)));
+        }
+    }
+
+    /// Returns the share on time, from `after` seconds on.
+    async fn recovery(&mut self, after: usize) -> f64 {
+        let span = self.run(after + 3, USUAL).await;
+        self.share(span.start..span.start + after).await;
+        self.share(span.start + after..span.end).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_surge_is_served_without_a_handshake_and_leaves_nothing_behind() {
+    let mut fleet = Fleet::settled().await;
+    let handshakes = fleet.handshakes();
+    let surge = fleet.run(4, 5 * USUAL).await;
+    let (after, during) = (fleet.recovery(1).await, fleet.share(surge).await);
+    assert!(during > 0.9 && after > 0.999, "{during}, and then {after}");
+    assert!(fleet.handshakes() - handshakes < CLIENTS / 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stall_of_every_node_is_over_two_seconds_later() {
+    let mut fleet = Fleet::settled().await;
+    fleet.stall(|_| true, 2);
+    let after = fleet.recovery(2 + 2).await;
+    assert!(after > 0.999, "{after}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fleet_that_starts_at_once_is_served_about_as_soon_as_its_handshakes_allow() {
+    let mut fleet = Fleet::new();
+    fleet.grow(CLIENTS);
+    // One handshake each takes the nodes 2 s, or 4 s beside the requests.
+    let after = fleet.recovery(6).await;
+    assert!(after > 0.99, "{after}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_frozen_region_and_a_lost_node_make_next_to_nobody_late() {
+    let mut fleet = Fleet::settled().await;
+    fleet.stall(|entry| entry.region == "region-0", 6);
+    let frozen = fleet.run(12, USUAL).await;
+    fleet.nodes[1].is_dead.store(true, Relaxed);
+    let lost = fleet.run(5, USUAL).await;
+    let (frozen, lost) = (fleet.share(frozen).await, fleet.share(lost).await);
+    assert!(frozen > 0.999 && lost > 0.999, "{frozen} and {lost}");
+}

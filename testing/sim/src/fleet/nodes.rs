@@ -1,0 +1,202 @@
+//! Key nodes reduced to what a fleet can use up: one thread, and a door.
+//!
+//! Work costs twenty times what it does on a real core, so that a twentieth of a fleet will do.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use kedge_core::{
+    frames::{self, Reply, ReplyFrame, Request, RequestFrame, RosterUpdate},
+    hello::Hello,
+    lease::{Lease, LeaseTerms, MerklePath, Roster, RosterEntry, nonce_leaf},
+    limits::DEADLINE,
+};
+use rustls::AlertDescription;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, DuplexStream},
+    sync::{Mutex, oneshot},
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use crate::{clients::pipes::at_once, world::keys::Keys};
+
+const SCALE: u32 = 20;
+/// Waking a connection, reading it and writing to it.
+const WAKE: Duration = Duration::from_micros(30 * SCALE as u64);
+const FRAME: Duration = Duration::from_micros(SCALE as u64);
+/// In wakes.
+const HELLO: u32 = 2;
+const HANDSHAKE: u32 = 16;
+const ROUND_TRIP: Duration = Duration::from_millis(1);
+/// Of Tokio's clock.
+const TICK: Duration = Duration::from_millis(1);
+
+pub struct Registry {
+    pub keys: Keys,
+    pub roster: Roster,
+}
+
+pub struct Node {
+    pub entry: RosterEntry,
+    pub is_dead: AtomicBool,
+    pub handshakes: AtomicUsize,
+    pub wakes: AtomicUsize,
+    registry: Arc<Registry>,
+    /// When its thread is free. These locks are first come, first served, so the two lines share it evenly.
+    thread: Mutex<Instant>,
+    app: Mutex<()>,
+    strangers: Mutex<()>,
+    door: Mutex<()>,
+    at_door: AtomicUsize,
+    /// The last connection's wait for its turn.
+    queue_ms: AtomicU64,
+}
+
+impl Node {
+    pub fn new(entry: RosterEntry, registry: Arc<Registry>) -> Arc<Self> {
+        Arc::new(Self {
+            entry,
+            registry,
+            is_dead: false.into(),
+            handshakes: 0.into(),
+            wakes: 0.into(),
+            thread: Instant::now().into(),
+            app: ().into(),
+            strangers: ().into(),
+            door: ().into(),
+            at_door: 0.into(),
+            queue_ms: 0.into(),
+        })
+    }
+
+    pub async fn stall(self: Arc<Self>, span: Duration) {
+        let _thread = self.thread.lock().await;
+        sleep(span).await;
+    }
+
+    pub async fn accept(
+        self: Arc<Self>,
+        hello: Hello,
+        caller: oneshot::Sender<io::Result<DuplexStream>>,
+    ) {
+        if self.is_dead.load(Relaxed) {
+            return;
+        }
+        self.greet(HELLO).await;
+        let has_time =
+            || Duration::from_millis(self.queue_ms.load(Relaxed)) < hello.need().longest_queue();
+        let line = self
+            .at_door
+            .fetch_add(1, Relaxed)
+            .saturating_mul(SCALE as usize);
+        let turn = match line < hello.need().longest_line() && has_time() {
+            true => timeout(DEADLINE - Duration::from_secs(1), self.door.lock())
+                .await
+                .ok(),
+            false => None,
+        };
+        self.at_door.fetch_sub(1, Relaxed);
+        if turn.is_none() || !has_time() || caller.is_closed() {
+            let alert = rustls::Error::AlertReceived(AlertDescription::InternalError);
+            return drop(caller.send(Err(io::Error::other(alert))));
+        }
+        self.greet(HANDSHAKE).await;
+        self.handshakes.fetch_add(1, Relaxed);
+        let (ours, theirs) = tokio::io::duplex(usize::MAX);
+        drop((turn, caller.send(Ok(theirs))));
+        self.serve(ours, hello.need.is_some()).await;
+    }
+
+    async fn greet(&self, wakes: u32) {
+        let _line = self.strangers.lock().await;
+        for _ in 0..wakes {
+            self.work(WAKE).await;
+        }
+    }
+
+    async fn work(&self, cost: Duration) {
+        let mut free_at = self.thread.lock().await;
+        let now = Instant::now();
+        *free_at = (*free_at).max(now - TICK) + cost;
+        if *free_at > now {
+            sleep_until(*free_at).await;
+        }
+    }
+
+    async fn serve(&self, mut stream: DuplexStream, hears_queue: bool) -> Option<()> {
+        let mut input = Vec::new();
+        loop {
+            stream
+                .read_buf(&mut input)
+                .await
+                .ok()
+                .filter(|&count| count > 0)?;
+            let woken = Instant::now();
+            self.wakes.fetch_add(1, Relaxed);
+            let line = self.app.lock().await;
+            self.queue_ms
+                .store(woken.elapsed().as_millis() as u64, Relaxed);
+            self.work(WAKE).await;
+            if self.is_dead.load(Relaxed) {
+                return None;
+            }
+            // All that has come meanwhile shares the wake.
+            input.reserve(1 << 16);
+            at_once(stream.read_buf(&mut input));
+            let mut output = Vec::new();
+            if hears_queue {
+                let reply = Reply::Queue {
+                    ms: self.queue_ms.load(Relaxed) as u16,
+                };
+                frames::encode(&ReplyFrame { id: 0, reply }, &mut output);
+            }
+            let (mut rest, mut count) = (&input[..], 0);
+            while let Some((frame, length)) = frames::decode(rest).expect("the library wrote it") {
+                self.answer(&frame, &mut output);
+                (rest, count) = (&rest[length..], count + 1);
+            }
+            input = rest.to_vec();
+            self.work(FRAME * count).await;
+            drop(line);
+            sleep(ROUND_TRIP).await;
+            stream.write_all(&output).await.ok()?;
+        }
+    }
+
+    fn answer(&self, frame: &RequestFrame<'_>, output: &mut Vec<u8>) {
+        let Registry { keys, roster } = &*self.registry;
+        let reply = match &frame.request {
+            Request::Derive(derive) => Reply::Keys(&[0; 64][..derive.length]),
+            Request::Ping => Reply::Pong,
+            Request::Lease { nonce, .. } => {
+                let terms = LeaseTerms {
+                    nonces: nonce_leaf(nonce),
+                    era: 0,
+                    epoch: 1,
+                    height: 1,
+                    roster: roster.hash(),
+                };
+                let lease = Lease {
+                    terms: keys.root.signing_key().sign(&keys.cluster, terms),
+                    path: MerklePath::default(),
+                };
+                let roster = RosterUpdate::Whole(roster.clone());
+                Reply::Lease { lease, roster }
+            }
+            _ => unreachable!("the fleet only derives"),
+        };
+        frames::encode(
+            &ReplyFrame {
+                id: frame.id,
+                reply,
+            },
+            output,
+        );
+    }
+}
