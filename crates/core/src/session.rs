@@ -11,7 +11,7 @@ use crate::{
     attest::Attestation,
     carry::CarriedBlock,
     crypto::SecretKey,
-    format::since_2,
+    format::{since_2, since_3},
     ids::{Hash, IncarnationId, Nonce},
     lease::Lease,
     log::{Head, Header},
@@ -178,6 +178,9 @@ pub struct Links {
     pub id: u64,
     pub epoch: u64,
     pub answered: Seats,
+    /// The sender has yet to check its disk against the registry, so it is company only for deriving.
+    #[serde(with = "since_3")]
+    pub is_unchecked: bool,
 }
 
 /// The nodes' links make one majority with the receiver in it. `seats` are its better linked half.
@@ -185,6 +188,9 @@ pub struct Links {
 pub struct Reach {
     pub id: u64,
     pub seats: Seats,
+    /// The majority takes nodes that have yet to check their disks.
+    #[serde(with = "since_3")]
+    pub is_for_keys_only: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

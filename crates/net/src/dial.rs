@@ -13,7 +13,8 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// An attempt that began in a partition may never end, so another starts beside it. A slow one can still win.
 const HEDGE: Duration = Duration::from_secs(1);
 const FIRST_BACKOFF: Duration = Duration::from_millis(25);
-const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// Shorter than a registry takes to start, so that its nodes are there when it can answer.
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
 /// How long the back-off is remembered without a message.
 const LINGER: Duration = Duration::from_secs(10);
 

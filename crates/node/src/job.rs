@@ -77,6 +77,11 @@ impl Job {
         matches!(self.0, Work::Sync(_) | Work::Recall(_))
     }
 
+    /// Whether it reads the whole store, so that a simulation can make it take as long as a large one does.
+    pub fn opens_store(&self) -> bool {
+        matches!(self.0, Work::Open { .. })
+    }
+
     pub fn run(self) -> Done {
         Done(match self.0 {
             Work::Keep {

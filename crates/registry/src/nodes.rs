@@ -8,8 +8,7 @@ use kedge_core::{
     ids::{Hash, IncarnationId, NodeId, Nonce},
     log::ERA_SHIFT,
     session::{
-        Confirm, Confirmed, FOLLOW_FOR, Fenced, Links, Reach, Registration, Stamp, ToNode,
-        ToRegistry,
+        Confirm, Confirmed, FOLLOW_FOR, Fenced, Links, Registration, Stamp, ToNode, ToRegistry,
     },
     status::Refusal,
     view::ViewUpdate,
@@ -42,6 +41,8 @@ pub(crate) struct Nodes {
     anchorer: Option<(IncarnationId, bool)>,
     /// Who wants a notice of each new head, and until when.
     followers: BTreeMap<IncarnationId, Duration>,
+    /// The id of each node's last report of its links, until that is answered.
+    stuck: BTreeMap<IncarnationId, u64>,
     /// What the last notices said.
     noticed: Option<Stamp>,
 }
@@ -72,6 +73,7 @@ impl Nodes {
             applicants: BTreeMap::new(),
             anchorer: None,
             followers: BTreeMap::new(),
+            stuck: BTreeMap::new(),
             noticed: None,
         }
     }
@@ -173,24 +175,30 @@ impl Registry {
     }
 
     fn links(&mut self, from: IncarnationId, links: Links) {
-        let seat = self.census.seated[&from].seat;
-        // † A recovery may have resumed from a block that only one disk has.
-        let state = self.state();
-        let is_era_stored =
-            (state.stored_version).is_some_and(|it| it >> ERA_SHIFT == state.view.era.into());
-        if self
-            .census
-            .graph
-            .majority()
-            .is_some_and(|it| is_era_stored && it.contains(seat))
-        {
-            let (id, seats) = (links.id, self.census.graph.core().clone());
-            self.tell(from, ToNode::Reach(Reach { id, seats }));
-        }
+        self.nodes.stuck.insert(from, links.id);
         self.census.record_links(&from, links.clone(), self.now());
         if self.news.links.len() < MAX_SLOTS {
             self.news.links.push((from, links));
         }
+    }
+
+    /// Answers each node's last report of its links, as soon as those of the others make a majority with it.
+    pub(crate) fn tell_of_reach(&mut self) {
+        // † A recovery may have resumed from a block that only one disk has.
+        let state = self.group.machine();
+        let is_era_stored =
+            (state.stored_version).is_some_and(|it| it >> ERA_SHIFT == state.view.era.into());
+        let (census, outputs) = (&self.census, &mut self.outputs);
+        self.nodes.stuck.retain(|from, id| {
+            let Some(seat) = census.seated.get(from).map(|it| it.seat) else {
+                return false;
+            };
+            match census.graph.reach(seat, *id).filter(|_| is_era_stored) {
+                Some(reach) => outputs.push_back(Output::ToNode(*from, ToNode::Reach(reach))),
+                None => return census.graph.is_stuck(seat),
+            }
+            false
+        });
     }
 
     fn register(&mut self, from: IncarnationId, is_seated: bool, registration: Box<Registration>) {

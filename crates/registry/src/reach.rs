@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
     seats::{Seat, Seats},
-    session::Links,
+    session::{Links, Reach},
     view::{Storers, View},
 };
 
@@ -16,6 +16,9 @@ pub(crate) struct Graph {
     /// Each stuck node's last report, and when it came.
     stuck: BTreeMap<Seat, (Links, Duration)>,
     majority: Option<Seats>,
+    /// With those that have yet to check their disks, while there are any.
+    majority_for_keys: Option<Seats>,
+    /// The better linked half of the majority, which makes the better relays.
     core: Seats,
     /// When each seat last reported.
     stuck_at: BTreeMap<Seat, Duration>,
@@ -56,47 +59,66 @@ impl Graph {
             .count()
     }
 
-    /// The better linked half of the majority, which makes the better relays.
-    pub fn core(&self) -> &Seats {
-        &self.core
-    }
-
     pub fn review(&mut self, view: &View, now: Duration) {
         (self.stuck).retain(|&seat, (links, at)| {
             now < *at + COUNTS_FOR && view.seated_since(seat, links.epoch)
         });
-        let mut neighbours = BTreeMap::<Seat, Vec<Seat>>::new();
-        for (&seat, (links, _)) in &self.stuck {
+        // † A disk that is not yet checked may show the registry to be behind, which matters to reads.
+        let neighbours = self.neighbours(view, |links| !links.is_unchecked);
+        let degree = |seat: &Seat| neighbours[seat].len();
+        self.majority = majority_among(neighbours.clone(), view);
+        let mut seats: Vec<_> = self.majority.iter().flat_map(Seats::iter).collect();
+        seats.sort_by_key(degree);
+        self.core = seats[seats.len() / 2..].iter().copied().collect();
+        let is_starting = self.stuck.values().any(|(links, _)| links.is_unchecked);
+        let all = is_starting.then(|| self.neighbours(view, |_| true));
+        self.majority_for_keys = all.and_then(|all| majority_among(all, view));
+    }
+
+    /// The answer to a node's report, if it is one of a majority.
+    pub fn reach(&self, seat: Seat, id: u64) -> Option<Reach> {
+        let has_it = |seats: &Option<Seats>| seats.as_ref().is_some_and(|it| it.contains(seat));
+        let is_for_keys_only = !has_it(&self.majority);
+        (!is_for_keys_only || has_it(&self.majority_for_keys)).then(|| Reach {
+            id,
+            seats: self.core.clone(),
+            is_for_keys_only,
+        })
+    }
+
+    fn neighbours(&self, view: &View, counts: impl Fn(&Links) -> bool) -> Neighbours {
+        let mut neighbours = Neighbours::new();
+        let is_counted = |peer| self.stuck.get(&peer).is_some_and(|(it, _)| counts(it));
+        for (&seat, (links, _)) in self.stuck.iter().filter(|(_, (it, _))| counts(it)) {
             neighbours.entry(seat).or_default();
             for peer in links.answered.iter() {
-                if self.is_stuck(peer) && view.seated_since(peer, links.epoch) {
+                if is_counted(peer) && view.seated_since(peer, links.epoch) {
                     neighbours.entry(seat).or_default().push(peer);
                     neighbours.entry(peer).or_default().push(seat);
                 }
             }
         }
-        let degrees: BTreeMap<_, _> = neighbours
-            .iter()
-            .map(|(&seat, it)| (seat, it.len()))
-            .collect();
-        let next_group = || {
-            let mut open = vec![*neighbours.first_key_value()?.0];
-            let mut whole = Seats::default();
-            while let Some(seat) = open.pop() {
-                whole.insert(seat);
-                open.extend(neighbours.remove(&seat).unwrap_or_default());
-            }
-            Some(Storers {
-                epoch: view.epoch,
-                whole,
-                ..Storers::default()
-            })
-        };
-        // † Nodes serve on this word, so it takes what an anchor would.
-        let majority = std::iter::from_fn(next_group).find(|group| view.is_quorum(group));
-        self.majority = majority.map(|group| group.whole);
-        let mut seats: Vec<_> = self.majority.iter().flat_map(Seats::iter).collect();
-        seats.sort_by_key(|seat| degrees[seat]);
-        self.core = seats[seats.len() / 2..].iter().copied().collect();
+        neighbours
     }
+}
+
+type Neighbours = BTreeMap<Seat, Vec<Seat>>;
+
+fn majority_among(mut neighbours: Neighbours, view: &View) -> Option<Seats> {
+    let next_group = || {
+        let mut open = vec![*neighbours.first_key_value()?.0];
+        let mut whole = Seats::default();
+        while let Some(seat) = open.pop() {
+            whole.insert(seat);
+            open.extend(neighbours.remove(&seat).unwrap_or_default());
+        }
+        Some(Storers {
+            epoch: view.epoch,
+            whole,
+            ..Storers::default()
+        })
+    };
+    // † Nodes serve on this word, so it takes what an anchor would.
+    let majority = std::iter::from_fn(next_group).find(|group| view.is_quorum(group));
+    majority.map(|group| group.whole)
 }

@@ -388,6 +388,7 @@ impl Registry {
         }
         self.census.expire(now);
         self.census.graph.review(&self.group.machine().view, now);
+        self.tell_of_reach();
         self.count_time_as_follower();
         self.lead(Leader::tick);
         self.tend_shelf(now);

@@ -30,6 +30,7 @@ pub(crate) struct Admin {
     /// By request id; `None` once decided.
     errands: Vec<Option<Errand>>,
     pub doubts_overruled: u64,
+    pub revoked_done_without: u64,
 }
 
 struct Errand {
@@ -49,6 +50,7 @@ impl Admin {
             session: Session::new(&keys.admin, &keys.cluster, link, Vec::new()),
             errands: Vec::new(),
             doubts_overruled: 0,
+            revoked_done_without: 0,
         }
     }
 
@@ -200,6 +202,7 @@ impl World {
                     && self.now >= *errand.doubted_since.get_or_insert(self.now) + DOUBT_FOR =>
             {
                 tracing::info!("the admin does without a revoked member: {why}");
+                self.admin.revoked_done_without += 1;
                 (recover.accept_loss, errand.order) = (true, None);
             }
             (Answer::WouldLose(loss), Action::Recover(recover)) => {

@@ -183,7 +183,7 @@ impl World {
         Ok(waits)
     }
 
-    fn derives(&self, machine: MachineId) -> bool {
+    pub(crate) fn derives(&self, machine: MachineId) -> bool {
         let process = &self.processes[self.machines[machine].running[0]];
         let (gate, caller) = (
             process.gate().expect("it runs"),

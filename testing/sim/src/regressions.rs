@@ -193,7 +193,12 @@ fn an_altered_byte_on_every_disk_heals_by_itself() -> Checked {
         let count = disks.len();
         for (place, (machine, disk)) in disks.into_iter().enumerate() {
             let files = disk.contents().into_iter();
-            let kind = ["index-", "log-"][seed as usize / 2 % 2];
+            // One frame holds all of so small an index, so only one node may lose that.
+            let kind = if place == seed as usize % 8 {
+                "index-"
+            } else {
+                "log-"
+            };
             let files = files.filter(|(name, _)| name.starts_with(kind));
             let (name, bytes) = files.max_by_key(|(_, bytes)| bytes.len()).unwrap();
             disk.corrupt(&name, (bytes.len() * (2 * place + 1) / (2 * count)) as u64);

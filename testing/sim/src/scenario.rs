@@ -76,6 +76,10 @@ pub fn run(seed: u64) -> Report {
     );
     counts.insert("answers".to_owned(), answers.count() as u64);
     counts.insert("blocks".to_owned(), world.oracle.history.head.height);
+    counts.insert(
+        "revoked members done without".to_owned(),
+        world.admin.revoked_done_without,
+    );
     counts.insert("doubts overruled".to_owned(), world.admin.doubts_overruled);
     counts.insert("library results".to_owned(), world.clients.library_results);
     counts.insert("losses agreed".to_owned(), world.oracle.losses.taken);
@@ -121,6 +125,11 @@ impl World {
 fn play(world: &mut World, nemesis: &mut Nemesis, counts: &mut BTreeMap<String, u64>) -> Checked {
     let nodes = world.rng.random_range(world.layout.min_nodes.into()..=7);
     world.start(nodes);
+    if world.one_in(4) {
+        for machine in world.nodes() {
+            world.machines[machine].open_delay = world.up_to(Duration::from_secs(3));
+        }
+    }
     let load = Load::Mixed(Duration::from_millis(
         [15, 40, 80, 80][world.rng.random_range(0..4)],
     ));

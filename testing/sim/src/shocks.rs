@@ -121,6 +121,43 @@ fn everything_restarts() -> Checked {
 }
 
 #[test]
+fn keys_do_not_wait_for_large_stores_to_open_and_reads_do() -> Checked {
+    for seed in 0..4 {
+        let mut world = loaded(seed)?;
+        let nodes = Vec::from_iter(world.nodes());
+        let quick = nodes[seed as usize];
+        for &node in nodes.iter().filter(|&&it| it != quick) {
+            world.machines[node].open_delay = 5 * SECOND;
+        }
+        let all = Vec::from_iter(0..world.machines.len());
+        // Without the last blocks in flight, the quick node would have to wait for the others' disks anyway.
+        world.set_load(None);
+        world.run_for(SECOND)?;
+        let start = world.now;
+        world.restart_after([&nodes, &all][seed as usize % 2], Duration::ZERO)?;
+        while !nodes.iter().all(|&it| it == quick || world.derives(it)) {
+            world.run_for(STEP)?;
+            require!(Progress, world.now < start + 3 * SECOND / 2, "no keys yet");
+        }
+        println!("all derive after {:?}", world.now - start);
+        while world.now < start + 7 * SECOND {
+            world.run_for(STEP)?;
+            let serves = |pid: usize| world.processes[pid].refusal().is_none();
+            let is_early = world.now < start + 5 * SECOND && world.in_service().any(serves);
+            require!(
+                P4Refuse,
+                !is_early,
+                "a node reads, and most disks are unchecked"
+            );
+            let has_gap = nodes.iter().any(|&it| it != quick && !world.derives(it));
+            require!(Progress, !has_gap, "a node has stopped deriving");
+        }
+        world.require_back(&nodes, Duration::ZERO)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_region_is_lost_and_then_each_other_replica_restarts() -> Checked {
     for lost in 0..2 {
         let mut world = loaded(lost as u64)?;

@@ -126,11 +126,17 @@ impl Node {
     }
 
     /// † A node that would not acknowledge, or whose disk may yet show the registry to be behind,
-    /// makes no majority for another.
+    /// makes no majority for another. From format 3 the latter does for keys, which the view alone decides.
     fn is_company(&self) -> bool {
+        let has_checked_view =
+            self.cx.view.format >= Format::V3 && self.knowledge.confirmed_at.is_some();
         self.cx.view.format >= Format::V2
             && self.may_vote()
-            && self.ledger.as_ref().is_some_and(|ledger| ledger.is_checked)
+            && (self.is_checked() || has_checked_view)
+    }
+
+    fn is_checked(&self) -> bool {
+        self.ledger.as_ref().is_some_and(|ledger| ledger.is_checked)
     }
 
     fn tell_of_links(&mut self, since: Duration) {
@@ -146,6 +152,7 @@ impl Node {
             id: self.cx.now.as_micros() as u64,
             epoch: self.cx.view.epoch,
             answered,
+            is_unchecked: !self.is_checked(),
         };
         let replica = self.replicas.best(self.cx.now);
         self.cx.tell_registry(replica, ToRegistry::Links(links));
@@ -170,15 +177,23 @@ impl Node {
     }
 
     pub(super) fn on_ping(&mut self, from: IncarnationId, id: u64, wants_news: Option<u64>) {
-        if self.is_company() {
-            let pong = Message::Pong {
-                id,
-                anchors: (self.published.company)
-                    .anchors_since(self.cx.now.saturating_sub(ANCHOR_LAG)),
-                detours: self.relay.fostering.offer(from, wants_news, &mut self.cx),
-            };
-            self.cx.send_to(&from, pong);
+        if !self.is_company() {
+            return;
         }
+        let (mut anchors, mut detours) = (0, None);
+        if self.is_checked() {
+            anchors =
+                (self.published.company).anchors_since(self.cx.now.saturating_sub(ANCHOR_LAG));
+            detours = self.relay.fostering.offer(from, wants_news, &mut self.cx);
+        }
+        self.cx.send_to(
+            &from,
+            Message::Pong {
+                id,
+                anchors,
+                detours,
+            },
+        );
     }
 
     pub(super) fn on_pong(
@@ -193,17 +208,24 @@ impl Node {
             self.published.company.prove(at.saturating_sub(ANCHOR_LAG));
         }
         if self.role.sequencer().is_none()
+            && self.is_checked()
             && self.relay.fostering.on_offer(from, detours, self.cx.now)
         {
             self.ping(from);
         }
     }
 
-    pub(super) fn on_reach(&mut self, Reach { id, seats }: Reach) {
-        let asked_at = Duration::from_micros(id);
-        self.published
-            .company
-            .prove(asked_at.saturating_sub(REACH_LAG));
-        self.reaching.majority = Some((seats, asked_at));
+    pub(super) fn on_reach(&mut self, reach: Reach) {
+        let asked_at = Duration::from_micros(reach.id);
+        let (company, at) = (
+            &mut self.published.company,
+            asked_at.saturating_sub(REACH_LAG),
+        );
+        if reach.is_for_keys_only {
+            company.prove_for_keys(at);
+        } else {
+            company.prove(at);
+            self.reaching.majority = Some((reach.seats, asked_at));
+        }
     }
 }

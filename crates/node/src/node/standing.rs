@@ -11,7 +11,10 @@ use kedge_core::{
 
 use self::company::Company;
 use super::{Node, Opening};
-use crate::serve::gate::{RightToDerive, RightToRead, Standing};
+use crate::{
+    context::Context,
+    serve::gate::{RightToDerive, RightToRead, Standing},
+};
 
 pub(super) struct Published {
     /// `None` while the node serves everything.
@@ -19,6 +22,8 @@ pub(super) struct Published {
     pub derive_refusal: Option<Refusal>,
     /// The era and the first confirmed height with which this node was last caught up.
     caught_up_from: Option<(u32, Option<u64>)>,
+    /// The same, with which it had a majority for keys while its store was still opening.
+    began_early_from: Option<(u32, Option<u64>)>,
     pub company: Company,
     epoch: u64,
     could_sequence: bool,
@@ -33,6 +38,7 @@ impl Default for Published {
             refusal: Some(Refusal::Registering),
             derive_refusal: Some(Refusal::Registering),
             caught_up_from: None,
+            began_early_from: None,
             company: Company::default(),
             epoch: 0,
             could_sequence: false,
@@ -153,16 +159,30 @@ impl Node {
         if let Err(refusal) = self.check_trust() {
             return (Some(refusal.clone()), Some(refusal));
         }
-        let (data, company) = (self.check_data().err(), self.check_company().err());
+        let (data, company) = (
+            self.check_data().err(),
+            self.check_company(Company::is_proven).err(),
+        );
+        let for_keys = self.check_company(Company::is_proven_for_keys).err();
+        let is_coming = matches!(
+            data,
+            Some(Refusal::Opening | Refusal::CatchingUp | Refusal::Copying)
+        );
         let apart = self.is_apart().then_some(Refusal::NoMajority);
-        let to_read = data.or(company.clone()).or(apart);
+        let has_disk = !matches!(data, Some(Refusal::Disk(_)));
+        let to_read = data.or(company).or(apart);
         let start = Some((self.cx.view.era, self.knowledge.first_height));
-        if self.is_caught_up() {
+        if self.is_caught_up() && has_disk && for_keys.is_none() {
             self.published.caught_up_from = start;
         }
+        if self.ledger.is_none() && for_keys.is_none() {
+            self.published.began_early_from = start;
+        }
+        // A large store takes seconds to open, and keys need not wait for that.
+        let is_early = is_coming && self.published.began_early_from == start;
         // † Keys need no data, so they outlast damage and trouble with the disk, but only on a node that had caught up.
-        let to_derive = match self.published.caught_up_from == start {
-            true => company,
+        let to_derive = match self.published.caught_up_from == start || is_early {
+            true => for_keys,
             false => to_read.clone(),
         };
         (to_derive, to_read)
@@ -219,9 +239,12 @@ impl Node {
     }
 
     /// Whether this node is one of a majority.
-    fn check_company(&mut self) -> Result<(), Refusal> {
+    fn check_company(
+        &mut self,
+        is_proven: fn(&Company, &mut Context) -> bool,
+    ) -> Result<(), Refusal> {
         require(
-            self.published.company.is_proven(&mut self.cx),
+            is_proven(&self.published.company, &mut self.cx),
             Refusal::NoMajority,
         )?;
         require(self.cx.is_member(), Refusal::CatchingUp)

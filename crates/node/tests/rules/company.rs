@@ -1,18 +1,24 @@
 //! Who counts as company when no block can be stored.
 
+use kedge_core::{
+    session::{Links, Reach, ToNode, ToRegistry},
+    status::Refusal,
+};
 use kedge_node::{Message, Output};
 
 use crate::script::*;
 
 #[test]
-fn a_node_makes_no_majority_before_its_disk_is_checked_or_once_it_is_fenced() {
+fn a_node_makes_a_majority_only_for_keys_before_its_disk_is_checked_and_none_once_it_is_fenced() {
     let mut script = Script::serving();
     assert!(answers_a_ping(&mut script));
     script.reboot();
+    assert!(!answers_a_ping(&mut script));
     // The first round starts before the disk has been read.
     script.answer(script.confirmed(1));
-    assert!(!answers_a_ping(&mut script));
+    assert!(next_links(&mut script).is_unchecked);
     script.confirm();
+    assert!(!next_links(&mut script).is_unchecked);
     assert!(answers_a_ping(&mut script));
     script.fence();
     assert!(!answers_a_ping(&mut script));
@@ -28,6 +34,36 @@ fn a_node_tells_its_watches_of_a_state_that_it_did_not_reach_by_blocks() {
     script.commit();
     script.confirm();
     assert_eq!(script.outputs.iter().filter(|it| is_skip(it)).count(), 1);
+}
+
+#[test]
+fn a_majority_for_keys_lets_no_node_read() {
+    let mut script = Script::serving();
+    script.reboot();
+    (0..2).for_each(|_| script.confirm());
+    for is_for_keys_only in [true, false] {
+        let reach = Reach {
+            id: next_links(&mut script).id,
+            seats: Default::default(),
+            is_for_keys_only,
+        };
+        script.tell(ToNode::Reach(reach));
+        assert_eq!(script.node.gate().standing().derive_refusal(), None);
+        assert_eq!(
+            script.refusal(),
+            is_for_keys_only.then_some(Refusal::NoMajority)
+        );
+    }
+}
+
+fn next_links(script: &mut Script) -> Links {
+    script.await_new(|output| match output {
+        Output::Registry {
+            message: ToRegistry::Links(links),
+            ..
+        } => Some(links.clone()),
+        _ => None,
+    })
 }
 
 fn answers_a_ping(script: &mut Script) -> bool {

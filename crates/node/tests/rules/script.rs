@@ -448,7 +448,7 @@ impl Script {
         blocks.last()
     }
 
-    fn await_new<T>(&mut self, pick: impl Fn(&Output) -> Option<T>) -> T {
+    pub fn await_new<T>(&mut self, pick: impl Fn(&Output) -> Option<T>) -> T {
         let (seen, deadline) = (self.outputs.len(), self.now + 10 * SECOND);
         loop {
             self.pass(MOMENT);

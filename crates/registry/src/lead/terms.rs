@@ -139,6 +139,7 @@ impl Terms {
             None => Reason::Vacant,
             Some(_) if self.resigned == Some(self.term) => Reason::Resigned,
             Some(current) if self.is_cut_off(cx, current, leading_since) => Reason::CutOff,
+            Some(_) if self.doomed == Some(self.term) && self.failures == 0 => Reason::Slow,
             Some(_) if cx.since(leading_since) < NEW_LEADER_GRACE => return None,
             Some(current) => self.complaint(cx, current, leading_since)?,
         };
@@ -227,7 +228,7 @@ impl Terms {
         };
         if unheard >= silent_for && 2 * heard.count() > members {
             Some(Reason::Silent)
-        } else if quiet >= slow_for || (self.doomed == Some(self.term) && self.failures == 0) {
+        } else if quiet >= slow_for {
             Some(Reason::Slow)
         } else if is_stalled && age >= slow_for {
             Some(Reason::Stalls)

@@ -29,6 +29,8 @@ pub enum Harm {
     Cut,
     DelayMs(u64),
     Drop(f64),
+    /// Every chunk of more than this many bytes is dropped, which soon breaks its connection.
+    DropLarger(usize),
     /// An earlier chunk of the connection is sent again.
     Replay(f64),
     FlipBit(f64),

@@ -272,6 +272,7 @@ impl<'a> Pump<'a> {
             for harm in self.harms() {
                 match harm {
                     Harm::Drop(share) if rng.random::<f64>() < share => return,
+                    Harm::DropLarger(bytes) if chunk.len() > bytes => return,
                     Harm::FlipBit(share) if rng.random::<f64>() < share => {
                         let byte = rng.random_range(0..chunk.len());
                         chunk[byte] ^= 1 << rng.random_range(0..8);

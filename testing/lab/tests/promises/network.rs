@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use kedge_client::{Client, Config};
 use kedge_core::status::Refusal;
 use kedge_lab::caller::Caller;
-use kedge_lab::cluster::Id;
+use kedge_lab::cluster::{Id, Spec};
 use kedge_lab::host::network::Harm;
 use kedge_lab::wait;
 
@@ -84,6 +84,32 @@ fn a_sequencer_that_passes_heartbeats_and_drops_every_forward_is_replaced() -> R
         &["reason=CutOff", "reason=Slow", "reason=Stalls"],
         |scene, sequencer| without(&scene.cluster.nodes(), &[sequencer]),
     )
+}
+
+/// A host can tell acks from large writes by their size. Anchors then go on, and nobody is cut off.
+#[test]
+fn a_sequencer_that_takes_acks_and_drops_large_forwards_is_replaced_for_the_stall() -> Result<()> {
+    let mut scene = Scene::start(Spec::new(3))?;
+    let value = "x".repeat(BIG_VALUE_BYTES);
+    // On a busy machine a term may end for another reason first. Then the next sequencer's host tries.
+    wait::for_ok("a term ends for its stalls", || {
+        scene.cluster.mend_network()?;
+        scene.cluster.wait_serving(&scene.cluster.nodes())?;
+        let sequencer = scene.cluster.sequencer()?;
+        let others = without(&scene.cluster.nodes(), &[sequencer]);
+        let drops = scene
+            .cluster
+            .rule(&others[..1], &[sequencer], Harm::DropLarger(8 << 10));
+        scene.cluster.harm([drops])?;
+        let written = scene.plain(others[0])?.put("large", value.clone());
+        ensure!(
+            registry_logged(&scene.cluster, "reason=Stalls") > 0,
+            "{written:?}"
+        );
+        Ok(())
+    })?;
+    scene.cluster.mend_network()?;
+    scene.finish().map(drop)
 }
 
 #[test]

@@ -201,7 +201,10 @@ impl World {
                 self.after(AUTHORITY_ROUND_TRIP, attested);
             }
             Output::Job(job) => {
-                let (id, delay) = (self.queue.pushed, self.disk_delay(pid));
+                let (id, mut delay) = (self.queue.pushed, self.disk_delay(pid));
+                if job.opens_store() {
+                    delay += self.machines[self.processes[pid].machine].open_delay;
+                }
                 self.processes[pid].node().jobs.insert(id, job);
                 self.after(delay, Event::RunJob(pid, id));
             }

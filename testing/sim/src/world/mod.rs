@@ -81,6 +81,8 @@ pub(crate) struct Machine {
     pub disk: Arc<MemDisk>,
     /// The longest that a disk job takes.
     pub disk_delay: Duration,
+    /// What opening its store takes besides.
+    pub open_delay: Duration,
     /// More than one if it is cloned.
     pub running: Vec<Pid>,
     /// When its host last changed or copied its disk.
@@ -221,6 +223,7 @@ impl World {
             clock: HostClock::new(),
             disk: MemDisk::new(),
             disk_delay: DISK_DELAY,
+            open_delay: Duration::ZERO,
             running: Vec::new(),
             tampered_at: None,
             forges: false,

@@ -24,6 +24,8 @@ pub(crate) struct Company {
     /// A term whose tree reached this node, and when.
     fed: Option<(u64, Duration)>,
     proven_at: Option<Duration>,
+    /// No earlier than that. It counts nodes that have yet to check their disks.
+    for_keys_at: Option<Duration>,
     /// Rises with each proof, even while the clock stands still.
     pub proofs: u64,
     /// Those of them that this node has made itself, of an anchor, and the time of the last.
@@ -43,7 +45,9 @@ impl Company {
     /// `confirmed_at` is when the last answered round started.
     pub fn follow(&mut self, stamp: &Stamp, confirmed_at: Option<Duration>) {
         match self.stored.replace((stamp.era, stamp.stored)) {
-            Some((era, _)) if era != stamp.era => (self.anchor, self.proven_at) = (None, None),
+            Some((era, _)) if era != stamp.era => {
+                (self.anchor, self.proven_at, self.for_keys_at) = (None, None, None)
+            }
             Some((_, stored)) if stored < stamp.stored => {
                 self.anchor = self.confirmed_at.map(|at| (stamp.term, at));
             }
@@ -62,6 +66,11 @@ impl Company {
 
     pub fn prove(&mut self, at: Duration) {
         self.proven_at = self.proven_at.max(Some(at));
+        self.prove_for_keys(at);
+    }
+
+    pub fn prove_for_keys(&mut self, at: Duration) {
+        self.for_keys_at = self.for_keys_at.max(Some(at));
         self.proofs += 1;
     }
 
@@ -75,8 +84,12 @@ impl Company {
         self.proven_at.is_some_and(|at| !cx.due(at + GOOD_FOR))
     }
 
-    /// How much longer the proof holds.
+    pub fn is_proven_for_keys(&self, cx: &mut Context) -> bool {
+        self.for_keys_at.is_some_and(|at| !cx.due(at + GOOD_FOR))
+    }
+
+    /// How much longer the proof for keys holds.
     pub fn good_for(&self, now: Duration) -> Duration {
-        (self.proven_at).map_or(Duration::ZERO, |at| (at + GOOD_FOR).saturating_sub(now))
+        (self.for_keys_at).map_or(Duration::ZERO, |at| (at + GOOD_FOR).saturating_sub(now))
     }
 }
