@@ -30,7 +30,6 @@ pub(crate) struct Admin {
     /// By request id; `None` once decided.
     errands: Vec<Option<Errand>>,
     pub doubts_overruled: u64,
-    pub revoked_done_without: u64,
 }
 
 struct Errand {
@@ -50,7 +49,6 @@ impl Admin {
             session: Session::new(&keys.admin, &keys.cluster, link, Vec::new()),
             errands: Vec::new(),
             doubts_overruled: 0,
-            revoked_done_without: 0,
         }
     }
 
@@ -128,8 +126,7 @@ impl World {
 
     pub(crate) fn on_admin_reply(&mut self, bytes: &[u8]) -> Checked {
         let Reply { id, answer } = wire::decode(bytes).expect("a replica encoded it");
-        let has_revoked_member = (self.oracle.view())
-            .is_some_and(|view| view.slots.values().any(|slot| view.is_banned(slot)));
+        let are_only_revoked_silent = self.are_only_revoked_members_silent();
         let place = &mut self.admin.errands[id as usize];
         let Some(errand) = place else { return Ok(()) };
         match (answer, &mut errand.action) {
@@ -197,12 +194,12 @@ impl World {
             // A revoked member counts, and stays silent. The invariants still allow no loss.
             (Answer::Pending(why), Action::Recover(recover))
                 if why.contains(SILENT_DOUBT)
-                    && has_revoked_member
+                    && are_only_revoked_silent
                     && !recover.accept_loss
                     && self.now >= *errand.doubted_since.get_or_insert(self.now) + DOUBT_FOR =>
             {
                 tracing::info!("the admin does without a revoked member: {why}");
-                self.admin.revoked_done_without += 1;
+                self.admin.doubts_overruled += 1;
                 (recover.accept_loss, errand.order) = (true, None);
             }
             (Answer::WouldLose(loss), Action::Recover(recover)) => {
@@ -214,6 +211,17 @@ impl World {
             _ => {}
         }
         Ok(())
+    }
+
+    fn are_only_revoked_members_silent(&self) -> bool {
+        let Some(view) = self.oracle.view() else {
+            return false;
+        };
+        let runs =
+            |node| (self.machines.iter()).any(|it| it.node == node && !it.running.is_empty());
+        let (revoked, others): (Vec<_>, Vec<_>) =
+            view.slots.values().partition(|it| view.is_banned(it));
+        !revoked.is_empty() && others.iter().all(|slot| runs(slot.node))
     }
 
     fn call(&mut self, id: usize) {

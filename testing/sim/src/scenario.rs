@@ -76,10 +76,6 @@ pub fn run(seed: u64) -> Report {
     );
     counts.insert("answers".to_owned(), answers.count() as u64);
     counts.insert("blocks".to_owned(), world.oracle.history.head.height);
-    counts.insert(
-        "revoked members done without".to_owned(),
-        world.admin.revoked_done_without,
-    );
     counts.insert("doubts overruled".to_owned(), world.admin.doubts_overruled);
     counts.insert("library results".to_owned(), world.clients.library_results);
     counts.insert("losses agreed".to_owned(), world.oracle.losses.taken);

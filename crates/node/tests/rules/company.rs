@@ -56,6 +56,32 @@ fn a_majority_for_keys_lets_no_node_read() {
     }
 }
 
+#[test]
+fn a_pong_that_comes_late_does_not_pass_an_old_anchor_off_as_new() {
+    let mut script = Script::serving();
+    let early = next_links(&mut script).id;
+    while script.refusal().is_none() {
+        script.confirm();
+    }
+    let late = next_links(&mut script).id;
+    for (id, anchors, serves) in [(late, 0, false), (early, 5, false), (late + 1, 6, true)] {
+        let detours = None;
+        script.hear(
+            script.process(OTHER),
+            Message::Pong {
+                id,
+                anchors,
+                detours,
+            },
+        );
+        assert_eq!(
+            script.refusal().is_none(),
+            serves,
+            "after {anchors} anchors"
+        );
+    }
+}
+
 fn next_links(script: &mut Script) -> Links {
     script.await_new(|output| match output {
         Output::Registry {

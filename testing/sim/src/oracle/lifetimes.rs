@@ -18,6 +18,8 @@ use crate::{
 const DRIFT_MS: u64 = 400;
 /// A wall clock that is less wrong than this passes for a right one.
 const PLAUSIBLE_MS: u64 = 3000;
+/// Cluster time moves in steps, so it is always a little behind.
+const CAUGHT_UP_MS: u64 = 1000;
 /// A lifetime's slack, and the most that a sequencer's own clock can add.
 const LONGEST_SLACK_MS: u64 = 7000 + DRIFT_MS;
 
@@ -32,8 +34,10 @@ pub(crate) struct Times {
     are_early_ends_undone: bool,
     /// By more than erasure allows for, which is a documented limit.
     was_held_back: bool,
-    /// Half of the key nodes' clocks were behind while the time had an outage to catch up on.
-    was_vetoed: bool,
+    /// When the time was last behind because half of the key nodes' clocks kept it from catching up.
+    /// That excuses only being behind, and only until it has caught up.
+    vetoed_at: Option<Duration>,
+    is_vetoed: bool,
     /// Replicas whose hosts have told a lie that they could not see through.
     misled: BTreeSet<MachineId>,
 }
@@ -41,7 +45,7 @@ pub(crate) struct Times {
 impl World {
     /// Whether too few hosts ever lied to move cluster time.
     pub(crate) fn is_time_honest(&self) -> bool {
-        2 * self.oracle.times.misled.len() < self.layout.replicas && !self.oracle.times.was_vetoed
+        2 * self.oracle.times.misled.len() < self.layout.replicas
     }
 
     /// A replica reads its clocks. It must see through a wrong wall clock, unless it has been away.
@@ -65,7 +69,12 @@ impl World {
                 .iter()
                 .map(|it| it.clock.unix_ms(self.now));
             let behind = clocks.filter(|&it| is_behind(it)).count();
-            self.oracle.times.was_vetoed |= 2 * behind >= self.nodes().len();
+            self.oracle.times.is_vetoed |= 2 * behind >= self.nodes().len();
+        }
+        let times = &mut self.oracle.times;
+        if times.is_vetoed {
+            times.vetoed_at = Some(self.now);
+            times.is_vetoed = time_ms + CAUGHT_UP_MS < true_wall_ms(self.now);
         }
         let lead_ms = time_ms.saturating_sub(true_wall_ms(self.now));
         require!(
@@ -160,7 +169,13 @@ impl World {
             },
             _ => None,
         };
-        let span = true_wall_ms(operation.started_at)..=true_wall_ms(self.now) + LONGEST_SLACK_MS;
+        let may_end_early = self.oracle.times.vetoed_at >= Some(operation.started_at);
+        let earliest_ms = if may_end_early {
+            0
+        } else {
+            true_wall_ms(operation.started_at)
+        };
+        let span = earliest_ms..=true_wall_ms(self.now) + LONGEST_SLACK_MS;
         let is_right = match (ttl_ms, end_ms) {
             (Some(ttl_ms), Some(end_ms)) => {
                 span.contains(&(end_ms - ttl_ms)) || !self.is_time_honest()

@@ -72,6 +72,10 @@ impl Contacts {
     ) -> Option<Duration> {
         let contact = self.peers.get_mut(from)?;
         contact.owes_since = None;
+        // † An answer that was overtaken tells of anchors from before the ping that overtook it.
+        if contact.answered.is_some_and(|(last, _)| asked_at <= last) {
+            return None;
+        }
         let (at, before) = contact.answered.replace((asked_at, anchors))?;
         (anchors > before).then_some(at)
     }
