@@ -164,7 +164,8 @@ impl Profile {
             let before = error.span().and_then(|span| text.get(..span.start));
             let line = before.unwrap_or_default().matches('\n').count() + 1;
             let unquoted = error.message().split('"').next().unwrap_or_default();
-            format!("line {line}: {}", unquoted.trim())
+            let hint = kedge_files::lookalike_hint(text, before.unwrap_or_default().len());
+            format!("line {line}: {}{hint}", unquoted.trim())
         })?;
         if let Some(format) = layout.format.filter(|&format| format != FORMAT) {
             return Err(format!("its format, {format}, needs a newer release"));

@@ -77,6 +77,22 @@ pub fn tidy_pem(pem: &str) -> Zeroizing<String> {
     Zeroizing::new(joined.replace("----------BEGIN", "-----\n-----BEGIN"))
 }
 
+/// Web pages and word processors leave characters that look like spaces and quotes, and are neither.
+pub fn lookalike_hint(text: &str, error_at: usize) -> &'static str {
+    let (before, after) = text.split_at_checked(error_at).unwrap_or_default();
+    let line = [before.rsplit('\n').next(), after.split('\n').next()];
+    let is_lookalike =
+        |it: char| !it.is_ascii() && (it.is_whitespace() || "\u{200b}“”‘’".contains(it));
+    match line
+        .iter()
+        .flatten()
+        .any(|part| part.contains(is_lookalike))
+    {
+        true => "; that line has a no-break space or a curly quote, so type it again",
+        false => "",
+    }
+}
+
 /// UTF-8, or the marked UTF-16 that PowerShell writes.
 pub fn decode_text(bytes: &[u8]) -> Option<String> {
     let utf16 = |rest: &[u8], unit: fn([u8; 2]) -> u16| match rest.as_chunks() {
@@ -124,6 +140,13 @@ mod tests {
             modes.map(|mode| takes("mounted", mode)),
             [true, true, true, false, true, false]
         );
+    }
+
+    #[test]
+    fn a_character_that_only_looks_right_is_named_on_its_own_line() {
+        let text = "a = 'é'\nb =\u{a0}1\nc = “x”";
+        let is_named = [0, 9, text.len()].map(|at| !lookalike_hint(text, at).is_empty());
+        assert_eq!(is_named, [false, true, true]);
     }
 
     #[test]

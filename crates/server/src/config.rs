@@ -80,7 +80,11 @@ pub trait ConfigFile: Serialize + DeserializeOwned {
     fn load(path: &Path) -> Result<Self> {
         let load = || -> Result<Self> {
             let text = kedge_files::read_text(path)?;
-            let mut config: Self = toml::from_str(&text)?;
+            let mut config: Self = toml::from_str(&text).map_err(|error| {
+                let hint =
+                    kedge_files::lookalike_hint(&text, error.span().unwrap_or_default().start);
+                anyhow::anyhow!("{}{hint}", error.to_string().trim_end())
+            })?;
             let folder = std::path::absolute(files::folder_of(path))?;
             for path in config.paths() {
                 *path = folder.join(&path);
