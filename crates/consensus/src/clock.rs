@@ -44,6 +44,8 @@ pub(crate) struct Clock {
     steady: Steady,
     /// Pings from each slot since the reading last changed.
     pings: [u32; MAX_SLOTS],
+    /// Which slots have pinged in this batch of inputs.
+    in_batch: [bool; MAX_SLOTS],
     /// How many ping intervals were added since then.
     borrowed: u32,
 }
@@ -64,8 +66,16 @@ impl Clock {
         }
     }
 
+    pub fn end_batch(&mut self) {
+        self.in_batch = Default::default();
+    }
+
     /// Notes a ping from a peer whose own clock runs. Two frozen peers must not drive each other.
     pub fn count_ping(&mut self, slot: Slot) {
+        // A link that heals delivers seconds of pings at once, and a batch has only one reading.
+        if std::mem::replace(&mut self.in_batch[usize::from(slot)], true) {
+            return;
+        }
         let pings = &mut self.pings[usize::from(slot)];
         *pings = pings.saturating_add(1);
         if *pings > self.borrowed.saturating_add(PINGS_IN_A_BURST) {
@@ -89,11 +99,19 @@ mod tests {
     }
 
     #[test]
+    fn a_backlog_of_pings_is_no_sign_of_a_frozen_clock() {
+        let mut clock = Clock::default();
+        (0..50).for_each(|_| clock.count_ping(1));
+        assert_eq!((clock.is_frozen(), clock.now()), (false, Duration::ZERO));
+    }
+
+    #[test]
     fn a_frozen_clock_follows_one_peer_not_their_sum() {
         let mut clock = Clock::default();
         for _ in 0..PINGS_IN_A_BURST + 10 {
             clock.count_ping(1);
             clock.count_ping(2);
+            clock.end_batch();
         }
         assert!(clock.is_frozen());
         assert_eq!(clock.now(), PING_INTERVAL * 10);

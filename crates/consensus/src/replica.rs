@@ -139,6 +139,7 @@ impl<M: StateMachine> Replica<M> {
     pub fn poll(&mut self, now: Duration) -> Option<Event<M::Output>> {
         if self.cx.events.is_empty() {
             self.cx.clock.read(now);
+            self.cx.clock.end_batch();
             self.advance();
         }
         self.cx.events.pop_front()
