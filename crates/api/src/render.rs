@@ -7,7 +7,7 @@ use bytes::Bytes;
 use hyper::{
     StatusCode,
     header::{
-        ALLOW, CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE, ETAG, HeaderValue, RETRY_AFTER,
+        ALLOW, CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE, ETAG, HeaderValue, LINK, RETRY_AFTER,
         X_CONTENT_TYPE_OPTIONS,
     },
 };
@@ -121,6 +121,20 @@ pub fn as_failure(error: &Error, response: Response) -> Response {
     let mut response = with_status(status.expect("each code has a status"), response);
     if let Some(wait) = retry_after(error.code, &error.message) {
         (response.headers_mut()).insert(RETRY_AFTER, wait.as_secs().into());
+    }
+    response
+}
+
+/// Names other nodes, given as `HOST:PORT`. An address that is not plainly one is left out.
+pub fn linked(mut response: Response, addresses: &[String]) -> Response {
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b".-_:[]".contains(&byte);
+    let plain = addresses.iter().filter(|it| it.bytes().all(is_plain));
+    let links: Vec<_> = plain
+        .map(|it| format!("<https://{it}>; rel=alternate"))
+        .collect();
+    if !links.is_empty() {
+        let links = links.join(", ").try_into().expect("they are printable");
+        response.headers_mut().insert(LINK, links);
     }
     response
 }

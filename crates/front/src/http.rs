@@ -175,7 +175,10 @@ impl<'a> Exchange<'a> {
                 client.spawn(events).detach();
                 Ok(render::event_stream(stream))
             }
-            Route::Status => Ok(render::json(&client.status()?)),
+            Route::Status => Ok(render::linked(
+                render::json(&client.status()?),
+                &client.refuges(),
+            )),
         }
     }
 
@@ -246,7 +249,14 @@ impl Waiting<'_> {
         if let Some(op) = self.op.take() {
             self.client.answered(op, self.call, answer.as_ref().err());
         }
-        answer.unwrap_or_else(|error| render::error(&error))
+        answer.unwrap_or_else(|error| failure(self.client, &error))
+    }
+}
+
+pub fn failure(client: &Client, error: &Error) -> Response {
+    match error.code {
+        Code::Unavailable => render::linked(render::error(error), &client.refuges()),
+        _ => render::error(error),
     }
 }
 

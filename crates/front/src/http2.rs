@@ -121,7 +121,7 @@ async fn derive_all(client: &Client, Arrived { senders, bodies }: Arrived, call:
         let _ = send(
             client,
             sender,
-            answer.unwrap_or_else(|it| render::error(&it)),
+            answer.unwrap_or_else(|it| crate::http::failure(client, &it)),
         );
     };
     let (count, mut rest) = (senders.len(), &bodies[..]);

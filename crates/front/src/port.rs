@@ -116,7 +116,7 @@ impl Front {
 
     /// Why clients should go elsewhere, if they should.
     pub fn ready(&self) -> Result<(), String> {
-        self.service.refusal().map_or(Ok(()), |refusal| {
+        self.service.plain_refusal().map_or(Ok(()), |refusal| {
             Err(format!("{refusal}; {}", refusal.remedy()))
         })
     }

@@ -1,28 +1,37 @@
 //! Which registry replica to talk to: the nearest that works.
 
-use std::time::Duration;
+mod lookout;
+
+use std::{collections::VecDeque, time::Duration};
 
 use kedge_core::{format::Format, ids::Nonce, session::ToRegistry};
 use rand::Rng;
 
-use crate::context::Context;
+use self::lookout::Lookout;
+use crate::{context::Context, serve::rounds::Rounds};
 
 const PING_PERIOD: Duration = Duration::from_secs(2);
 /// While no replica is known to be ready, as at a cluster's start.
 const EAGER_PING_PERIOD: Duration = Duration::from_millis(100);
 /// How long a replica that left a request unanswered is passed over.
 const PENALTY: Duration = Duration::from_secs(1);
+/// They cover the longest round trip at the quickest pace.
+const PINGS_KEPT: usize = 32;
 
 pub(crate) struct Replicas {
     slots: Vec<Replica>,
     /// Spreads nodes over replicas that are equally near.
     offset: usize,
-    pinged: Option<Duration>,
+    /// When the last few went out.
+    pings: VecDeque<Duration>,
+    lookout: Lookout,
 }
 
 #[derive(Clone, Default)]
 struct Replica {
     round_trip: Option<Duration>,
+    /// When the newest ping that it has answered went out.
+    answered: Duration,
     nonce: Option<Nonce>,
     ready: bool,
     /// Its last pong said that it could not confirm.
@@ -35,7 +44,8 @@ impl Replicas {
         Self {
             slots: vec![Replica::default(); count.max(1)],
             offset: cx.rng.next_u32() as usize,
-            pinged: None,
+            pings: VecDeque::new(),
+            lookout: Lookout::default(),
         }
     }
 
@@ -84,7 +94,8 @@ impl Replicas {
 
     pub fn on_pong(&mut self, slot: u8, id: u64, nonce: Nonce, ready: bool, now: Duration) {
         if let Some(replica) = self.slots.get_mut(usize::from(slot)) {
-            let took = now.saturating_sub(Duration::from_micros(Format::of_ping(id).1));
+            replica.answered = Duration::from_micros(Format::of_ping(id).1);
+            let took = now.saturating_sub(replica.answered);
             // Rises slowly, since one slow answer says more about load than about distance.
             replica.round_trip = Some(replica.round_trip.map_or(took, |old| {
                 took.min(old + old / 4 + Duration::from_millis(1))
@@ -110,8 +121,35 @@ impl Replicas {
         } else {
             PING_PERIOD
         };
-        if self.pinged.is_none_or(|at| cx.due(at + period)) {
-            self.pinged = Some(cx.now);
+        self.ping_every(period, cx);
+    }
+
+    /// Returns whether a round should start now, to settle a doubt.
+    pub fn look_out(&mut self, rounds: &Rounds, cx: &mut Context) -> bool {
+        let mut lookout = self.lookout;
+        let is_doubted = lookout.advance(self, rounds, cx);
+        self.lookout = lookout;
+        is_doubted
+    }
+
+    /// Whether so many pongs are over `slack` late that the other replicas are no majority.
+    fn are_most_silent(&self, slack: Duration, cx: &mut Context) -> bool {
+        let is_heard = |replica: &&Replica| {
+            let owed = self.pings.partition_point(|at| *at <= replica.answered);
+            let late_at = |at: &Duration| *at + replica.round_trip.unwrap_or_default() + slack;
+            self.pings.get(owed).is_none_or(|at| !cx.due(late_at(at)))
+        };
+        2 * self.slots.iter().filter(is_heard).count() <= self.slots.len()
+    }
+
+    fn ping_every(&mut self, period: Duration, cx: &mut Context) {
+        if self.pings.back().is_none_or(|at| cx.due(*at + period)) {
+            if self.pings.len() == PINGS_KEPT {
+                self.pings.pop_front();
+            }
+            self.pings
+                .push_back(Duration::from_micros(cx.now.as_micros() as u64));
+            cx.due(cx.now + period);
             for slot in 0..self.slots.len() {
                 cx.tell_registry(
                     slot as u8,

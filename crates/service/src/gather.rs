@@ -40,6 +40,8 @@ pub struct Part {
 
 pub struct Open {
     pub ticket: Ticket,
+    /// For those without a lease, who had rather be refused than wait at a node that is cut off.
+    pub hasty: Option<Ticket>,
     pub nonces: Vec<Hash>,
     /// Whether an app has joined that should not wait for the rest of the lane's work.
     pub is_urgent: bool,
@@ -51,6 +53,7 @@ pub struct Sent {
     pub token: u64,
     pub at: Instant,
     pub ticket: Ticket,
+    pub hasty: Option<Ticket>,
     pub nonces: Option<MerkleTree>,
     need: Need,
     requests: usize,
@@ -106,6 +109,7 @@ impl Part {
             opened();
             Open {
                 ticket: Ticket::default(),
+                hasty: None,
                 nonces: Vec::new(),
                 is_urgent: false,
                 requests: 0,
@@ -146,6 +150,12 @@ impl Part {
         self.sent.front()
     }
 
+    /// Those of the rounds that are out.
+    pub fn hasty(&mut self) -> impl Iterator<Item = &mut Option<Ticket>> {
+        let all = self.sent.iter_mut().map(|sent| &mut sent.hasty);
+        all.filter(|ticket| ticket.is_some())
+    }
+
     pub fn answered(&mut self, token: u64, now: Instant) -> Option<Sent> {
         let place = self.sent.binary_search_by_key(&token, |sent| sent.token);
         let sent = self.sent.remove(place.ok()?)?;
@@ -170,6 +180,7 @@ impl Part {
             token: self.token,
             at: now,
             ticket: open.ticket,
+            hasty: open.hasty,
             nonces,
             need,
             requests: open.requests,

@@ -26,7 +26,7 @@ use tokio::{
 };
 
 use crate::{
-    Service,
+    Call, Service,
     audit::Log,
     gather::{OVERLAP, Open, Part},
     shares::{Held, overloaded},
@@ -41,6 +41,8 @@ const MAX_GATHERING_PASSES: usize = 64;
 const PATIENCE: Duration = Duration::from_millis(3300);
 /// For a turn after the round. Longer than a line of small requests can get within the app's memory.
 const MAX_WAIT: Duration = Duration::from_secs(1);
+/// Cheaper than a way for the node to wake each lane, since it runs only while a round is out.
+const CUT_OFF_POLL: Duration = Duration::from_millis(10);
 /// Clients renew every 2 s, so few hold an older one.
 const ROSTERS_KEPT: usize = 16;
 
@@ -143,18 +145,27 @@ impl Rounds {
     }
 
     pub fn confirm(&self, need: Need) -> Ticket {
-        self.confirm_for(need, 1)
+        self.join(need, |round| round.ticket.clone())
     }
 
-    pub fn confirm_for(&self, need: Need, requests: usize) -> Ticket {
-        self.join(need, |round| round.requests += requests.saturating_sub(1))
-            .0
+    /// The library asks other nodes by itself. A caller without a lease must be told to.
+    pub fn confirm_for(&self, need: Need, requests: usize, call: Call) -> Ticket {
+        if call.lease == 0 && self.service.gate.is_cut_off() {
+            return Ticket::default().refused();
+        }
+        self.join(need, |round| {
+            round.requests += requests.saturating_sub(1);
+            match call.lease {
+                0 => round.hasty.get_or_insert_default().clone(),
+                _ => round.ticket.clone(),
+            }
+        })
     }
 
     pub fn begin_lease(&self, nonce: Nonce) -> Leasing {
         let (ticket, leaf) = self.join(Need::View, |round| {
             round.nonces.push(nonce_leaf(&nonce));
-            round.nonces.len() - 1
+            (round.ticket.clone(), round.nonces.len() - 1)
         });
         Leasing {
             nonce,
@@ -205,13 +216,13 @@ impl Rounds {
         outcome
     }
 
-    fn join<T>(&self, need: Need, add: impl FnOnce(&mut Open) -> T) -> (Ticket, T) {
+    fn join<T>(&self, need: Need, add: impl FnOnce(&mut Open) -> T) -> T {
         let mut part = self.service.gather.part(self.lane);
         let round = part.join(need, || self.send(Message::Opened));
         if Step::current().is_modest && !std::mem::replace(&mut round.is_urgent, true) {
             self.send(Message::Opened);
         }
-        (round.ticket.clone(), add(round))
+        add(round)
     }
 
     fn send(&self, message: Message) {
@@ -220,6 +231,11 @@ impl Rounds {
 }
 
 impl Ticket {
+    fn refused(self) -> Self {
+        let _ = self.0.set(Err(Refusal::NoRegistry.into()));
+        self
+    }
+
     pub async fn permit(&self) -> Result<&Permit, Error> {
         Ok(&self.confirmed().await?.permit)
     }
@@ -328,7 +344,17 @@ impl Courier {
             },
             None => {}
         }
-        expiry().map(|(_, at)| at)
+        let look_at = self.refuse_if_cut_off().then_some(now + CUT_OFF_POLL);
+        look_at.or(expiry().map(|(_, at)| at))
+    }
+
+    /// Returns whether any who would be refused are still waiting.
+    fn refuse_if_cut_off(&self) -> bool {
+        let mut part = self.part();
+        if part.hasty().next().is_some() && self.service.gate.is_cut_off() {
+            (part.hasty().filter_map(Option::take)).for_each(|ticket| drop(ticket.refused()));
+        }
+        part.hasty().next().is_some()
     }
 
     fn part(&self) -> MutexGuard<'_, Part> {
@@ -343,8 +369,16 @@ impl Courier {
         let waited = now - sent.at;
         self.service.timings.confirm.observe(waited.as_secs_f64());
         let (at, nonces) = (now, sent.nonces);
-        let confirmed = result.map(|permit| Confirmed { permit, at, nonces });
-        let _ = sent.ticket.0.set(confirmed.map_err(Error::from));
+        let result = result.map_err(Error::from);
+        if let Some(hasty) = sent.hasty {
+            let confirmed = |permit| Confirmed {
+                permit,
+                at,
+                nonces: None,
+            };
+            let _ = hasty.0.set(result.clone().map(confirmed));
+        }
+        let _ = (sent.ticket.0).set(result.map(|permit| Confirmed { permit, at, nonces }));
     }
 
     fn forward(&mut self, forward: Forward, done: oneshot::Sender<Result<Outcome, Error>>) {

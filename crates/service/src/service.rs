@@ -126,6 +126,12 @@ impl Service {
         refusal.or_else(|| self.is_draining().then_some(Refusal::Stopping))
     }
 
+    /// The same, for a client without a lease, and for its load balancer.
+    pub fn plain_refusal(&self) -> Option<Refusal> {
+        let is_cut_off = self.gate.is_cut_off();
+        self.refusal().or(is_cut_off.then_some(Refusal::NoRegistry))
+    }
+
     pub fn begin_draining(&self) {
         self.draining.store(true, Relaxed);
     }

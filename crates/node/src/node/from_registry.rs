@@ -32,9 +32,12 @@ pub(super) struct Fence {
 
 impl Node {
     pub(super) fn confirm(&mut self) {
-        if self.enrolment.refusal().is_some()
-            || !self.rounds.is_due(&mut self.replicas, &mut self.cx)
-        {
+        if self.enrolment.refusal().is_some() {
+            return;
+        }
+        let is_due = self.rounds.is_due(&mut self.replicas, &mut self.cx);
+        let is_doubted = self.replicas.look_out(&self.rounds, &mut self.cx);
+        if !is_due && !is_doubted {
             return;
         }
         let epoch = self.cx.view.epoch;

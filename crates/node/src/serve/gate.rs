@@ -46,6 +46,8 @@ pub struct Gate {
     /// can run before the node's own has noticed.
     pub(crate) lapses_ms: AtomicU64,
     pub(crate) out_of_touch: AtomicBool,
+    pub(crate) is_cut_off: AtomicBool,
+    pub(crate) is_verdict_wanted: AtomicBool,
     pub(crate) intake: Intake,
     pub(crate) audit_keys: ArcSwap<Vec<AuditKey>>,
     past_blocks: Mutex<Option<PastBlocks>>,
@@ -149,6 +151,8 @@ impl Gate {
             refills: AtomicU64::new(0),
             lapses_ms: AtomicU64::new(0),
             out_of_touch: AtomicBool::new(false),
+            is_cut_off: AtomicBool::new(false),
+            is_verdict_wanted: AtomicBool::new(false),
             intake: Intake::default(),
             audit_keys: ArcSwap::default(),
             past_blocks: Mutex::default(),
@@ -183,6 +187,16 @@ impl Gate {
     /// Whether the registry's answers are overdue, so that a confirm would probably wait in vain.
     pub fn is_out_of_touch(&self) -> bool {
         self.out_of_touch.load(SeqCst)
+    }
+
+    /// Whether this node hears from too few replicas for a confirm, as opposed to waiting for their
+    /// election. It finds out only while someone keeps asking.
+    pub fn is_cut_off(&self) -> bool {
+        // Clients' threads share its cache line.
+        if !self.is_verdict_wanted.load(SeqCst) {
+            self.is_verdict_wanted.store(true, SeqCst);
+        }
+        self.is_cut_off.load(SeqCst)
     }
 
     /// Lets a client whose lease names `epoch` derive `keys` keys at once. `None` means that this

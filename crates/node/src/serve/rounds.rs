@@ -83,6 +83,15 @@ impl Rounds {
         self.answered >= round
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    /// Whether a round has been given up on, and no later one answered.
+    pub fn is_overdue(&self) -> bool {
+        (self.open.front()).is_some_and(|round| round.awaited.is_none())
+    }
+
     pub fn is_due(&mut self, replicas: &mut Replicas, cx: &mut Context) -> bool {
         let awaited = |round: &Round| Some((round.awaited?, round.started_at));
         match self.open.iter().find_map(awaited) {

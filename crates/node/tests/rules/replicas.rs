@@ -1,5 +1,7 @@
 //! Which replica a node confirms at.
 
+use std::time::Duration;
+
 use kedge_core::{
     ids::Nonce,
     session::{ToNode, ToRegistry},
@@ -98,4 +100,62 @@ fn last_round(script: &Script) -> (u8, u64) {
         _ => None,
     };
     script.outputs.iter().rev().find_map(round).unwrap()
+}
+
+/// Lets time pass while only these replicas answer pings, and none confirms. Returns when the node
+/// first said that it was cut off.
+fn unconfirmed(script: &mut Script, ponging: &[u8], time: Duration) -> Option<Duration> {
+    let began = script.now;
+    while script.now < began + time {
+        if script.node.gate().is_cut_off() {
+            return Some(script.now - began);
+        }
+        script.outputs.clear();
+        script.pass(MOMENT);
+        let ping = |output: &Output| match output {
+            Output::Registry {
+                slot,
+                message: ToRegistry::Ping { id },
+            } => Some((*slot, *id)).filter(|_| ponging.contains(slot)),
+            _ => None,
+        };
+        for (slot, id) in Vec::from_iter(script.outputs.iter().filter_map(ping)) {
+            let (nonce, ready) = (Nonce::default(), true);
+            let message = ToNode::Pong { id, nonce, ready };
+            script.handle(Event::Registry { slot, message });
+        }
+    }
+    None
+}
+
+fn watched() -> Script {
+    let mut script = Script::serving();
+    assert_eq!(unconfirmed(&mut script, &[0, 1, 2], SECOND / 4), None);
+    script.confirm();
+    script
+}
+
+#[test]
+fn a_node_that_hears_a_minority_is_cut_off_within_300_ms_and_until_it_confirms() {
+    let mut script = watched();
+    let took = unconfirmed(&mut script, &[NEAR], SECOND).unwrap();
+    assert!(took <= Duration::from_millis(300), "{took:?}");
+    pongs(&mut script, &[0, 1, 2], true);
+    assert!(script.node.gate().is_cut_off());
+    script.confirm();
+    assert!(!script.node.gate().is_cut_off());
+}
+
+#[test]
+fn an_election_is_no_cut() {
+    assert_eq!(unconfirmed(&mut watched(), &[NEAR, FAR], 3 * SECOND), None);
+}
+
+#[test]
+fn a_node_that_was_stalled_does_not_blame_the_network() {
+    let mut script = watched();
+    assert_eq!(unconfirmed(&mut script, &[0, 1, 2], SECOND), None);
+    assert_eq!(unconfirmed(&mut script, &[], 4 * MOMENT), None);
+    script.now += SECOND;
+    assert_eq!(unconfirmed(&mut script, &[0, 1, 2], SECOND), None);
 }

@@ -132,7 +132,7 @@ impl Client {
     }
 
     async fn confirmed(&self, keys: usize, requests: usize, call: Call) -> Result<Keys<'_>, Error> {
-        let ticket = self.lane.rounds.confirm_for(Need::View, requests);
+        let ticket = self.lane.rounds.confirm_for(Need::View, requests, call);
         let permit = ticket.permit_by(call.deadline()).await?;
         call.check_lease(permit.epoch)?;
         if !self.admit_keys(keys)? {

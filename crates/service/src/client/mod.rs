@@ -194,6 +194,24 @@ impl Client {
 
     /// Another member of each region, at random. A node that refuses all else still gives these.
     pub fn directions(&self) -> Vec<String> {
+        self.others()
+            .into_iter()
+            .map(|(_, address)| address)
+            .collect()
+    }
+
+    /// Those in other regions, since a cut usually takes a whole region, or else the one in this.
+    pub fn refuges(&self) -> Vec<String> {
+        let others = self.others();
+        let is_alone = others.len() == 1;
+        let far = others
+            .into_iter()
+            .filter(|(is_near, _)| !is_near || is_alone);
+        far.map(|(_, address)| address).collect()
+    }
+
+    /// With whether each is in this node's region.
+    fn others(&self) -> Vec<(bool, String)> {
         let (view, node) = (
             view_for(self.gate(), &self.caller).ok().flatten(),
             self.gate().node,
@@ -205,8 +223,13 @@ impl Client {
         let mut regions = HashSet::new();
         others.retain(|(_, slot, _)| regions.insert(&slot.region));
         let others = others.iter().take(frames::MAX_DIRECTIONS);
+        let own = view
+            .iter()
+            .flat_map(|it| it.slots.values())
+            .find(|it| it.node == node);
+        let is_near = |region: &String| own.is_some_and(|own| own.region == *region);
         others
-            .map(|(.., node)| node.client_address.clone())
+            .map(|(_, slot, node)| (is_near(&slot.region), node.client_address.clone()))
             .collect()
     }
 

@@ -42,7 +42,10 @@ impl Client {
     ) -> Result<Writing<'_>, Error> {
         let floor = match (1..=self.gate().standing().epoch()).contains(&call.lease) {
             true => call.lease,
-            false => self.lane.rounds.confirm(Need::View).permit().await?.epoch,
+            false => {
+                let ticket = self.lane.rounds.confirm_for(Need::View, 1, call);
+                ticket.permit().await?.epoch
+            }
         };
         call.check_lease(floor)?;
         let refused = |error: &Error| self.record(Event::of_write(verb, name, Err(error.code)));

@@ -1,0 +1,55 @@
+//! Telling a cut from an election, quickly, for clients that hold no lease and for load balancers.
+//!
+//! In both, confirms go unanswered. But in an election most replicas still answer pings, and no other
+//! node would do better. The verdict only sends clients elsewhere: no promise rests on it.
+
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+use super::Replicas;
+use crate::{context::Context, serve::rounds::Rounds};
+
+/// Between pings, while someone wants the verdict. A stream of pongs stops as soon as a link is cut,
+/// whereas a ping sent only on suspicion would first have to stay away for a round trip.
+const LOOK_PERIOD: Duration = Duration::from_millis(40);
+/// Longer than most probes' period.
+const WANTED_FOR: Duration = Duration::from_secs(30);
+/// How late a pong may be: what is left of a derive's time after asking elsewhere, within these bounds.
+const MOST_SLACK: Duration = Duration::from_millis(200);
+const LEAST_SLACK: Duration = Duration::from_millis(50);
+
+#[derive(Default, Clone, Copy)]
+pub(super) struct Lookout {
+    wanted_until: Duration,
+    looked_at: Duration,
+    /// When this process last woke from a stall, during which pongs may have come unseen.
+    woke_at: Duration,
+    is_cut_off: bool,
+}
+
+impl Lookout {
+    pub fn advance(&mut self, replicas: &mut Replicas, rounds: &Rounds, cx: &mut Context) -> bool {
+        if cx.gate.is_verdict_wanted.load(Relaxed) && cx.now + WANTED_FOR / 2 >= self.wanted_until {
+            cx.gate.is_verdict_wanted.store(false, Relaxed);
+            self.wanted_until = cx.now + WANTED_FOR + WANTED_FOR / 2;
+        }
+        let slack = MOST_SLACK
+            .saturating_sub(3 * rounds.usual())
+            .max(LEAST_SLACK);
+        if std::mem::replace(&mut self.looked_at, cx.now) + LOOK_PERIOD + slack < cx.now {
+            self.woke_at = cx.now;
+        }
+        let is_wanted = cx.now < self.wanted_until;
+        // Once it has begun, a cut lasts until confirms keep up again, whatever the pongs say.
+        let mut is_cut_off = self.is_cut_off && rounds.is_overdue();
+        if is_wanted && !is_cut_off {
+            replicas.ping_every(LOOK_PERIOD, cx);
+            is_cut_off = replicas.are_most_silent(slack, cx)
+                && cx.due(self.woke_at + LEAST_SLACK)
+                && rounds.is_overdue();
+        }
+        if std::mem::replace(&mut self.is_cut_off, is_cut_off) != is_cut_off {
+            cx.gate.is_cut_off.store(is_cut_off, Relaxed);
+        }
+        is_wanted && rounds.is_idle() && replicas.are_most_silent(slack / 2, cx)
+    }
+}
