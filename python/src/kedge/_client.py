@@ -7,7 +7,6 @@ import uuid
 from collections.abc import Generator, Iterable, Sequence
 from dataclasses import asdict, dataclass, field
 from email.utils import formatdate
-from functools import partial
 from http.client import HTTPConnection, HTTPSConnection
 from pathlib import Path
 from typing import Any, Literal, Self
@@ -15,7 +14,7 @@ from urllib.parse import quote, urlencode, urlsplit
 
 from ._errors import Invalid
 from ._tls import FilePath, tls_context
-from ._transport import SOCKET_TIMEOUT, Dialer, Transport, UnixConnection
+from ._transport import Transport, UnixConnection
 
 _MAX_BATCH = 1000
 _LONG_PAGE = 20_000
@@ -89,22 +88,18 @@ class Client:
             or f"unix://{Path.home()}/.kedge/agent.sock"
         )
         if url.startswith("unix://"):
-            return cls(
-                Transport(
-                    {url: partial(UnixConnection, url.removeprefix("unix://"))},
-                    {},
-                    timeout,
-                )
-            )
+            return cls(Transport([url], UnixConnection, {}, timeout))
         token_file = token_file or os.environ.get("KEDGE_TOKEN_FILE")
         if not url.startswith("http://") or not token_file:
             raise Invalid(
                 "give the agent's unix:// URL, or its http:// URL and its token_file"
             )
         token = Path(token_file).read_text("utf-8-sig").strip()
-        dialer = partial(HTTPConnection, urlsplit(url).netloc, timeout=SOCKET_TIMEOUT)
+        headers = {"Authorization": f"Bearer {token}"}
         return cls(
-            Transport({url: dialer}, {"Authorization": f"Bearer {token}"}, timeout)
+            Transport(
+                [url], lambda it: HTTPConnection(urlsplit(it).netloc), headers, timeout
+            )
         )
 
     @classmethod
@@ -117,24 +112,20 @@ class Client:
         key: FilePath | None = None,
         timeout: float = 10,
     ) -> Self:
-        """Straight to key nodes, with a certificate. Its key is in the same PEM, or in `key`.
+        """Straight to nearby key nodes, with a certificate. Its key is in the same PEM, or in `key`.
 
         It holds no lease, so each derive waits for the registry, and it does not hedge.
+        It learns of nodes in other regions, and keeps a connection to one for when its own is cut off.
         """
         urls = [urls] if isinstance(urls, str) else urls
         if not urls or not all(url.startswith("https://") for url in urls):
             raise Invalid("give one or more nodes' https:// URLs")
         tls = tls_context(ca, cert, key)
-        dialers: dict[str, Dialer] = {
-            url: partial(
-                HTTPSConnection,
-                urlsplit(url).netloc,
-                timeout=SOCKET_TIMEOUT,
-                context=tls,
-            )
-            for url in urls
-        }
-        return cls(Transport(dialers, {}, timeout))
+
+        def dial(url: str) -> HTTPConnection:
+            return HTTPSConnection(urlsplit(url).netloc, context=tls)
+
+        return cls(Transport([url.rstrip("/") for url in urls], dial, {}, timeout))
 
     def derive(self, path: str, context: str = "", length: int = 32) -> bytes:
         """The same app, path, context and length always give the same key."""
@@ -145,7 +136,7 @@ class Client:
         requests, keys = [asdict(derivation) for derivation in derivations], []
         for start in range(0, len(requests), _MAX_BATCH):
             batch = {"requests": requests[start : start + _MAX_BATCH]}
-            keys += self._json("POST", "/v1/derive/batch", batch)["keys"]
+            keys += self._json("POST", "/v1/derive/batch", batch, start > 0)["keys"]
         return [base64.b64decode(key["key"]) for key in keys]
 
     def get(
@@ -173,7 +164,8 @@ class Client:
             read.missing.extend(page["missing"])
             if page["next"] is None:
                 return read
-            page = self._json("POST", "/v1/read", {**request, "after": page["next"]})
+            rest = {**request, "after": page["next"]}
+            page = self._json("POST", "/v1/read", rest, is_later_page=True)
 
     def put(
         self,
@@ -215,6 +207,7 @@ class Client:
                 "GET",
                 "/v1/secrets"
                 + _query(prefix=prefix, after=page["next"], limit=_LONG_PAGE),
+                is_later_page=True,
             )
 
     def watch(
@@ -251,9 +244,17 @@ class Client:
             if "name" in event:
                 yield Change(event["name"], event["version"], event["deleted"])
 
-    def _json(self, method: str, target: str, request: object = None) -> Any:
+    def _json(
+        self,
+        method: str,
+        target: str,
+        request: object = None,
+        is_later_page: bool = False,
+    ) -> Any:
         body = None if request is None else json.dumps(request).encode()
-        return json.loads(self._transport.request(method, target, body)[1])
+        return json.loads(
+            self._transport.request(method, target, body, None, is_later_page)[1]
+        )
 
 
 def _secret(name: str) -> str:
