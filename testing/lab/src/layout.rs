@@ -58,6 +58,8 @@ pub struct Operator {
 
 /// The name of the configuration in each server's folder.
 pub const CONFIG: &str = "server.toml";
+/// Every node's certificate has it too, so that a load balancer can listen there.
+pub const BALANCER_HOST: &str = "127.0.0.1";
 const MANIFEST: &str = "lab.json";
 /// Keeps each order far below any limit on a message's size.
 const APPS_AN_ORDER: usize = 500;

@@ -41,6 +41,10 @@ pub struct Record {
 pub enum ClientKind {
     Library,
     Plain,
+    /// Plain, and follows the recipe in `docs/api.md`.
+    Recipe,
+    /// Plain, and behind `deploy/haproxy.cfg`.
+    Proxied,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, Exp1, StandardNormal, Zipf};
 
+use crate::record::ClientKind;
 use crate::workload::{Phase, ValueBytes, Workload};
 
 /// Who the clients are and which keys exist. Every shard computes the same one.
@@ -24,7 +25,7 @@ pub struct Population {
 pub struct Identity {
     pub app: u32,
     pub region: usize,
-    pub plain: bool,
+    pub kind: ClientKind,
 }
 
 /// One of `count` equal parts of the load.
@@ -127,10 +128,19 @@ impl Population {
                 population.apps.push((app, client));
             }
             // Multiples of the golden ratio spread plain clients evenly over apps, regions and shards.
-            let plain =
-                (f64::from(client) * std::f64::consts::GOLDEN_RATIO).fract() < workload.plain_share;
+            let mut draw = (f64::from(client) * std::f64::consts::GOLDEN_RATIO).fract();
+            let shares = [
+                (ClientKind::Plain, workload.plain_share),
+                (ClientKind::Recipe, workload.recipe_share),
+                (ClientKind::Proxied, workload.proxied_share),
+            ];
+            let drawn = shares.into_iter().find(|(_, share)| {
+                draw -= share;
+                draw < 0.0
+            });
+            let kind = drawn.map_or(ClientKind::Library, |(kind, _)| kind);
             let region = client as usize % workload.regions.len();
-            population.clients.push(Identity { app, region, plain });
+            population.clients.push(Identity { app, region, kind });
         }
         population
     }

@@ -2,6 +2,7 @@
 
 mod http;
 mod plain;
+mod recipe;
 
 use std::sync::Arc;
 
@@ -35,7 +36,7 @@ impl Caller {
     pub fn kind(&self) -> ClientKind {
         match self {
             Self::Library(_) => ClientKind::Library,
-            Self::Plain(_) => ClientKind::Plain,
+            Self::Plain(plain) => plain.kind,
         }
     }
 

@@ -1,5 +1,5 @@
 //! A client that knows only the HTTP interface. With several nodes it stays with one near node until that fails,
-//! then tries others. With one node it asks once.
+//! then tries others. With one node it asks once. Or else it follows the manual's [`Recipe`].
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -23,8 +23,10 @@ use tokio::time::timeout;
 
 use super::Derived;
 use super::http::{Connection, Protocol};
+use super::recipe::Recipe;
 use crate::access::Instance;
 use crate::layout::KeyNode;
+use crate::record::ClientKind;
 
 pub struct Plain {
     tls: Arc<ClientConfig>,
@@ -34,6 +36,8 @@ pub struct Plain {
     pub source: Option<IpAddr>,
     /// How long one request may take, retries included.
     pub timeout: Duration,
+    pub kind: ClientKind,
+    recipe: Option<Arc<Recipe>>,
     route: Mutex<Route>,
     dials: Semaphore,
 }
@@ -44,9 +48,9 @@ struct Route {
     idle: Vec<Connection>,
 }
 
-struct Reply {
-    response: Response<Bytes>,
-    node: NodeId,
+pub(super) struct Reply {
+    pub response: Response<Bytes>,
+    pub node: NodeId,
 }
 
 #[derive(Deserialize)]
@@ -84,9 +88,20 @@ impl Plain {
             region: instance.region.clone(),
             source: instance.source,
             timeout: TIMEOUT,
+            kind: ClientKind::Plain,
+            recipe: None,
             route: Mutex::new(route),
             dials: Semaphore::new(MAX_DIALS),
         }
+    }
+
+    pub fn of_kind(mut self, kind: ClientKind) -> Self {
+        let recipe = || {
+            let dial = (self.tls.clone(), self.protocol, self.source);
+            Recipe::new(dial, self.nodes.clone(), self.route.lock().node)
+        };
+        (self.kind, self.recipe) = (kind, (kind == ClientKind::Recipe).then(recipe));
+        self
     }
 
     /// The same client, with no connection yet.
@@ -97,8 +112,10 @@ impl Plain {
             region: self.region.clone(),
             route: Mutex::new(Route::to(pick(&self.nodes, Some(&self.region), None))),
             dials: Semaphore::new(MAX_DIALS),
+            recipe: None,
             ..*self
         }
+        .of_kind(self.kind)
     }
 
     pub async fn derive(&self, path: &str, context: &str) -> Result<Derived, Error> {
@@ -223,6 +240,9 @@ impl Plain {
     async fn call(&self, request: Builder, body: Bytes, if_lost: Code) -> Result<Reply, Error> {
         let request = request.body(body).expect("names are percent-encoded");
         let deadline = Instant::now() + self.timeout;
+        if let Some(recipe) = &self.recipe {
+            return Box::pin(recipe.call(request, deadline, if_lost)).await;
+        }
         let alone = self.nodes.len() == 1;
         let (mut uncertain, mut failures) = (None, 0);
         loop {
@@ -365,7 +385,7 @@ impl Reply {
         })
     }
 
-    fn error(&self) -> Error {
+    pub fn error(&self) -> Error {
         match self.json::<kedge_core::error::Error>() {
             Ok(error) if error.code.http_status() == self.response.status() => Error {
                 node: Some(self.node),

@@ -7,6 +7,7 @@ use toml::{Table, Value, toml};
 
 use super::server::HIDDEN_OFFSET;
 use super::{Server, Spec};
+use crate::layout::BALANCER_HOST;
 
 impl Server {
     /// With `own_address`, it listens only there, so that others on this machine can use the same ports.
@@ -22,6 +23,9 @@ impl Server {
             config.insert("data".into(), self.data().to_string_lossy().as_ref().into());
             let threads = spec.threads.map(|threads| threads.get() as i64);
             config.extend(threads.map(|threads| ("threads".into(), threads.into())));
+        }
+        if self.role == "node" {
+            config.insert("names".into(), vec![BALANCER_HOST].into());
         }
         if own_address {
             let hidden = if spec.hostile { HIDDEN_OFFSET } else { 0 };

@@ -1,5 +1,6 @@
 //! The load: a workload's clients, spread over processes that each write a record of what they sent and got.
 
+mod balancers;
 mod pace;
 mod recorder;
 pub mod worker;

@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, LocalSet};
 
+use super::balancers::Balancers;
 use super::pace::Pacer;
 use super::recorder::{Ask, Recorder};
 use super::{Order, Setup};
@@ -21,6 +22,7 @@ use crate::access::{Access, Instance};
 use crate::caller::{Caller, Protocol};
 use crate::check::DEADLINE;
 use crate::host::process::{hear_from_lab, tell_lab};
+use crate::record::ClientKind;
 use crate::record::{self, Answer, Condition, Micros, Request, Stage};
 use crate::traffic::{self, Intent, Population, Traffic};
 use crate::{value, wait};
@@ -28,6 +30,7 @@ use crate::{value, wait};
 struct Worker {
     setup: Setup,
     access: Access,
+    balancers: Balancers,
     population: Population,
     recorder: Recorder,
     /// In the order of `Shard::clients`, once they have been made.
@@ -67,6 +70,7 @@ pub fn run() -> Result<()> {
     }
     let worker = Rc::new(Worker {
         access,
+        balancers: Balancers::default(),
         population: Population::of(&setup.workload),
         recorder: Recorder::create(&setup.record)?,
         clients: RefCell::default(),
@@ -357,15 +361,20 @@ impl Worker {
     }
 
     fn member(&self, client: u32) -> Result<Member> {
-        let traffic::Identity { app, region, plain } = self.population.clients[client as usize];
+        let traffic::Identity { app, region, kind } = self.population.clients[client as usize];
         let instance = self.instance(app, client, region)?;
         let region = self.setup.workload.region_index(&instance.region)? as u8;
         let timeout = Duration::from_micros(DEADLINE);
-        if plain {
+        if kind != ClientKind::Library {
             let protocol = [Protocol::Http1, Protocol::Http2][client as usize % 2];
-            let mut plain = self
-                .access
-                .plain(&instance, self.access.nodes.clone(), protocol)?;
+            let nodes = match kind {
+                ClientKind::Proxied => {
+                    self.balancers
+                        .of(&self.access, region.into(), &instance.region)?
+                }
+                _ => self.access.nodes.clone(),
+            };
+            let mut plain = self.access.plain(&instance, nodes, protocol)?.of_kind(kind);
             plain.timeout = timeout;
             return Ok(Member {
                 app,

@@ -38,6 +38,11 @@ pub struct Workload {
     /// The share of clients that use plain HTTP instead of the library.
     #[serde(default)]
     pub plain_share: f64,
+    /// Further shares: plain clients that follow the manual's recipe, and those behind HAProxy.
+    #[serde(default)]
+    pub recipe_share: f64,
+    #[serde(default)]
+    pub proxied_share: f64,
     /// On each load machine. By default, just enough for the steady load.
     pub load_processes: Option<NonZeroU32>,
     /// Clients know only of this many key nodes, the first. By default they get seeds from among all.
@@ -290,6 +295,13 @@ impl Workload {
         );
         within("app_skew", self.app_skew, 10.0)?;
         within("plain_share", self.plain_share, 1.0)?;
+        let left = 1.0 + f64::EPSILON - self.plain_share;
+        within("recipe_share", self.recipe_share, left)?;
+        within(
+            "proxied_share",
+            self.proxied_share,
+            left - self.recipe_share,
+        )?;
         let ValueBytes { min, median, max } = self.value_bytes;
         ensure!(
             value::MIN_BYTES <= min && min <= median && median <= max && max <= value::MAX_BYTES,
