@@ -76,6 +76,7 @@ class Bench:
         stack.enter_context(running(*self.command, "agent", "--socket", self.socket))
         wait_for(self.socket)
         self.key = base64.b64decode(self.cli("derive", "k"))
+        self.short_key = self.cli("derive", "k", "--length", "16").strip()
         self.values = {size: os.urandom(length) for size, length in SIZES.items()}
 
     def cli(self, *arguments: str, feed: bytes = b"") -> bytes:
@@ -106,6 +107,7 @@ class Bench:
             put=lambda value: cli("put", "c", feed=value),
             get=lambda: cli("get", "c"),
             count=lambda prefix: cli("list", prefix).count(b"\n"),
+            read=lambda prefix: cli("read", "--prefix", prefix).count(b"\n"),
         )
         measure(
             "cli exec, 40",
@@ -126,6 +128,7 @@ class Bench:
             put=lambda value: client.put("p", value),
             get=lambda: client.get("p").value,
             count=lambda prefix: len(client.list(prefix).secrets),
+            read=lambda prefix: len(client.read(prefix=prefix).secrets),
         )
         self.watch(f"{label} watch", f"w/{label}", client.watch(f"w/{label}"))
 
@@ -135,6 +138,7 @@ class Bench:
         put: Callable[[bytes], object],
         get: Callable[[], bytes],
         count: Callable[[str], int],
+        read: Callable[[str], int],
     ) -> None:
         def store(size: str, value: bytes) -> None:
             measure(f"{label} put, {size}", lambda: bool(put(value)))
@@ -142,6 +146,7 @@ class Bench:
 
         def names(size: str, expected: int) -> None:
             measure(f"{label} list, {size}", lambda: count(f"f{expected}/") == expected)
+            measure(f"{label} read, {size}", lambda: read(f"f{expected}/") == expected)
 
         for size, value in self.values.items():
             store(size, value)
@@ -192,6 +197,18 @@ class Bench:
             put = ["-X", "PUT", "--data-binary", f"@{self.folder}/value"]
             send(f"put, {size}", "/v1/secrets/h", b"version", *put)
             send(f"get, {size}", "/v1/secrets/h", value)
+        batch = json.dumps(
+            {"requests": [{"path": "k"}] * 999 + [{"path": "k", "length": 16}]}
+        )
+        last = (
+            base64.b64encode(self.key) + b'","generation":0},{"key":"' + self.short_key
+        )
+        send("derive, 1,000", "/v1/derive/batch", last, "--json", batch)
+        for size, prefix in [("40", "f40/"), ("1,000", "f50000/")]:
+            first = f'"{prefix}n0"'.encode()
+            send(f"list, {size}", f"/v1/secrets?prefix={prefix}", first)
+            selection = json.dumps({"prefixes": [prefix]})
+            send(f"read, {size}", "/v1/read", first, "--json", selection)
 
 
 def main() -> None:
