@@ -8,7 +8,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    task::{Context, Poll, ready},
+    task::{Context, Poll, Waker, ready},
     time::Duration,
 };
 
@@ -25,7 +25,10 @@ use hyper::{
 use kedge_api::{Body, DeriveJson, MAX_DERIVE_BODY_BYTES, Response, http1, listen, render};
 use kedge_core::error::Error;
 use kedge_service::{Call, Client, Held, Op, Order};
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{http::Exchange, socket::STALL_TIMEOUT, tls::Stream};
 
@@ -37,6 +40,9 @@ const WINDOW_BYTES: u32 = 256 << 10;
 const STREAM_BYTES: usize = 1 << 10;
 /// How long the rest of a body is discarded after an early answer.
 const DISCARD_PATIENCE: Duration = Duration::from_secs(5);
+
+/// How long, at most, a derive waits for its body before it gets a future and a deadline of its own.
+const BODY_PATIENCE: Duration = Duration::from_millis(200);
 
 /// A request's body. Reading it opens the client's window.
 struct Received {
@@ -74,6 +80,7 @@ pub async fn serve(stream: Box<Stream>, client: Arc<Client>) {
     };
     let mut leave = pin!(client.ordered(Order::Leave).fuse());
     let (mut streams, mut derives) = (FuturesUnordered::new(), FuturesUnordered::new());
+    let (mut begun, mut overdue) = (Vec::new(), pin!(sleep(BODY_PATIENCE)));
     poll_fn(|cx| {
         if leave.poll_unpin(cx).is_ready() {
             connection.graceful_shutdown();
@@ -86,17 +93,31 @@ pub async fn serve(stream: Box<Stream>, client: Arc<Client>) {
                 return Poll::Ready(());
             };
             let (head, stream) = request.into_parts();
-            let (exchange, mut body) = (
+            let (exchange, body) = (
                 Exchange::new(&client, Some(&head)),
                 Received::new(&head, stream),
             );
-            match exchange.is_derive().then(|| body.take_whole(cx)).flatten() {
+            match exchange.is_derive() && body.go_ahead.is_none() {
+                true => begun.push((exchange, body, sender)),
+                false => streams.push(respond(&client, exchange, body, sender)),
+            }
+        }
+        // Many clients send a body just after its head, in a write of its own. It is worth no future.
+        let is_overdue = !begun.is_empty() && overdue.is_elapsed();
+        let is_settled = |(_, body, _): &mut (_, Received, _)| body.has_begun() || is_overdue;
+        for (exchange, mut body, sender) in begun.extract_if(.., is_settled) {
+            match body.take_whole() {
                 Some(body) => {
                     arrived.senders.push((sender, body.len()));
                     arrived.bodies.extend_from_slice(&body);
                 }
                 None => streams.push(respond(&client, exchange, body, sender)),
             }
+        }
+        if is_overdue {
+            overdue.as_mut().reset(Instant::now() + BODY_PATIENCE);
+        } else if !begun.is_empty() && overdue.as_mut().poll(cx).is_ready() {
+            cx.waker().wake_by_ref();
         }
         if !arrived.senders.is_empty() {
             derives.push(derive_all(&client, arrived, Call::new(0)));
@@ -255,20 +276,19 @@ impl Received {
         }
     }
 
+    /// It wakes nobody: data arrives only while the connection is polled, which then looks again.
+    fn has_begun(&mut self) -> bool {
+        let data = self.poll_data(&mut Context::from_waker(Waker::noop()));
+        data.map(|first| self.first = first).is_ready()
+    }
+
     /// A derive's body, if it has all come in one frame.
-    fn take_whole(&mut self, cx: &mut Context<'_>) -> Option<Bytes> {
-        let Poll::Ready(first) = self.poll_data(cx) else {
-            return None;
+    fn take_whole(&mut self) -> Option<Bytes> {
+        let is_whole = |first: &mut Result<Bytes, _>| {
+            matches!(first, Ok(body) if body.len() <= MAX_DERIVE_BODY_BYTES)
+                && self.stream.is_end_stream()
         };
-        match first? {
-            Ok(body) if self.stream.is_end_stream() && body.len() <= MAX_DERIVE_BODY_BYTES => {
-                Some(body)
-            }
-            first => {
-                self.first = Some(first);
-                None
-            }
-        }
+        self.first.take_if(is_whole)?.ok()
     }
 
     fn poll_data(&mut self, cx: &mut Context<'_>) -> Poll<Option<Result<Bytes, h2::Error>>> {
