@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     crypto::Sealed,
-    format::since_2,
+    format::{since_2, since_3},
     ids::Nonce,
     log::{Block, Head, Header},
     policy::Caller,
@@ -132,6 +132,8 @@ pub enum Message {
         term: u64,
         groups: Vec<AckGroup>,
     },
+    /// To the sequencer, at format 3: the sender holds writes back for want of [`Credit`].
+    WantsCredit,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -191,6 +193,16 @@ pub struct Route {
     /// The prompt seats that have lately been late. They relay only where nobody else can.
     #[serde(with = "since_2")]
     pub shaky: Seats,
+    #[serde(with = "since_3")]
+    pub credit: Credit,
+}
+
+/// How many bytes of writes the nodes together may have on their way.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credit {
+    pub window: u32,
+    /// These share the window among themselves. Any other seat has the part that it would if all wanted.
+    pub wanting: Seats,
 }
 
 /// The seats that have stored one block, in the two grades of [`kedge_core::view::Storers`].

@@ -12,15 +12,9 @@ use std::{
 };
 
 use kedge_audit::Event;
-use kedge_core::{
-    error::{Code, Error},
-    ids::{AppId, AppName, Nonce},
-};
+use kedge_core::ids::{AppId, AppName, Nonce};
 use parking_lot::Mutex;
-use tokio::{
-    sync::{Semaphore, watch},
-    time::{Instant, sleep_until, timeout_at},
-};
+use tokio::sync::{Semaphore, watch};
 
 use crate::{
     Leasing, Service,
@@ -32,9 +26,6 @@ use crate::{
     stalls,
     turns::{Line, Task},
 };
-
-/// Leaves a write the time to be done within its 2 s.
-const MAX_PACED: Duration = Duration::from_millis(1500);
 
 pub struct Lane {
     pub service: Arc<Service>,
@@ -54,11 +45,6 @@ pub(crate) struct App {
     pub memory: Share,
     pub line: Arc<Line>,
     pub parser: Arc<Semaphore>,
-    id: AppId,
-    /// The lane's second of its last read.
-    read_at: AtomicU64,
-    /// Its writes wait here, in order, while it floods.
-    paced: tokio::sync::Mutex<()>,
     relay: OnceLock<(watch::Receiver<()>, Task<()>)>,
 }
 
@@ -132,9 +118,6 @@ impl Lane {
                 memory: self.meters.memory.0.share(),
                 line: self.meters.turns.line(),
                 parser: Arc::new(Semaphore::new(1)),
-                id: name.map_or(AppId([0; 8]), AppName::id),
-                read_at: AtomicU64::new(u64::MAX),
-                paced: tokio::sync::Mutex::default(),
                 relay: OnceLock::new(),
             });
             *known = Arc::downgrade(&app);
@@ -158,36 +141,6 @@ impl App {
             (changes, self.line.spawn(relay))
         });
         changes.clone()
-    }
-
-    /// Another app's flood of writes then yields to it.
-    pub fn note_read(&self, lane: &Lane) {
-        if self.read_at.swap(lane.seconds(), Relaxed) != lane.seconds() {
-            lane.service.pace.lock().note(self.id, Instant::now());
-        }
-    }
-
-    /// Waits until the app may send on a write of this size.
-    pub async fn pace_write(
-        &self,
-        service: &Service,
-        bytes: usize,
-        arrived: Instant,
-    ) -> Result<(), Error> {
-        let nodes = (service.gate.standing().view.as_ref()).map_or(1, |view| view.slots.len());
-        let admit = || (service.pace.lock()).admit(self.id, bytes, nodes, Instant::now());
-        if self.paced.try_lock().is_ok() && admit().is_ok() {
-            return Ok(());
-        }
-        let in_turn = async {
-            let _first = self.paced.lock().await;
-            while let Err(again) = admit() {
-                sleep_until(again).await;
-            }
-        };
-        let why = "this app's writes would delay other apps; slow down and try again";
-        let admitted = Box::pin(timeout_at(arrived + MAX_PACED, in_turn)).await;
-        admitted.map_err(|_| Error::new(Code::Overloaded, why))
     }
 
     fn settle(&self) {

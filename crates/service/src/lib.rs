@@ -13,7 +13,6 @@ mod gather;
 pub mod history;
 mod lane;
 mod metrics;
-mod pace;
 mod recent;
 mod rounds;
 mod service;

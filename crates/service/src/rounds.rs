@@ -2,7 +2,7 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::Duration,
 };
 
@@ -414,10 +414,6 @@ impl Courier {
         };
         let (service, waited) = (&self.service, write.at.elapsed());
         service.timings.write.observe(waited.as_secs_f64());
-        if result.is_ok() {
-            let term = service.gate.counters.term.load(Relaxed);
-            service.pace.lock().on_written(waited, term);
-        }
         let name = &write.name;
         let version = result
             .clone()

@@ -33,7 +33,6 @@ use crate::{
     gather::Gather,
     history::History,
     metrics::{self, Meters, Timings},
-    pace::Pace,
     recent::{Recent, Review},
     rounds::{self, Mailbox},
     shares::Pool,
@@ -65,7 +64,6 @@ pub struct Service {
     pub(crate) connections: Pool,
     pub(crate) disk: Arc<Semaphore>,
     pub(crate) parser: Arc<Semaphore>,
-    pub(crate) pace: Mutex<Pace>,
     pub(crate) timings: Timings,
     pub(crate) stalls: Mutex<Stalls>,
     /// One of each for each lane.
@@ -86,7 +84,7 @@ impl Service {
             connections: Pool::new(setup.connections),
             disk: Arc::new(Semaphore::new(aside::READ_THREADS)),
             parser: Arc::new(Semaphore::new(aside::PARSE_THREADS)),
-            pace: Mutex::new(Pace::new(Instant::now())),
+
             timings: Timings::default(),
             stalls: Mutex::default(),
             meters: (0..lanes).map(|_| Arc::default()).collect(),
@@ -112,12 +110,6 @@ impl Service {
     pub fn applied(&self, block: &Block) {
         self.history.apply(block);
         self.trail.applied(block);
-        let mut apps = block.effects().iter().map(|effect| effect.key().app);
-        if let Some(first) = apps.next() {
-            let (second, now) = (apps.find(|app| *app != first), Instant::now());
-            let mut pace = self.pace.lock();
-            (second.into_iter().chain([first])).for_each(|app| pace.note(app, now));
-        }
     }
 
     /// Why clients should go elsewhere, if they should.

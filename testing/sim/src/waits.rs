@@ -1,5 +1,7 @@
 //! How long requests take from each region, in simulated time.
 
+mod floods;
+
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;

@@ -1,6 +1,6 @@
 //! Messages from other key nodes.
 
-use kedge_core::{ids::IncarnationId, status::Refusal};
+use kedge_core::{ids::IncarnationId, seats::Seat, status::Refusal};
 
 use super::Node;
 use crate::{
@@ -64,6 +64,7 @@ impl Node {
                 self.inbox.add(term, writes);
             }
             Message::Room(room) => self.on_room(self.cx.seat_of(&from), room),
+            Message::WantsCredit => self.on_wanted(self.cx.seat_of(&from)),
             Message::Suspect { term } => self.forwards.on_suspect(term, &mut self.cx),
             Message::Spread(spread) => self.on_spread(Some(from), spread),
             Message::Acks { term, groups } => self.on_acks(term, epoch, &groups, Some(Way::Tree)),
@@ -83,6 +84,12 @@ impl Node {
                 (self.catch_up).on_ask((from, id), ask, ledger, rounds, &mut self.cx)
             }
             Message::Answer { id, answer } => self.on_answer(from, id, answer),
+        }
+    }
+
+    pub(super) fn on_wanted(&mut self, seat: Option<Seat>) {
+        if let Some((sequencer, seat)) = self.role.sequencer_mut().zip(seat) {
+            sequencer.on_wanted(seat, self.cx.now);
         }
     }
 

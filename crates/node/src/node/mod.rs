@@ -39,6 +39,7 @@ use crate::{
     replicas::Replicas,
     serve::permits::Permits,
     serve::rounds::Rounds,
+    write::admission::{Admission, Room},
     write::forwards::{Forwards, NewWrite},
     write::ledger::Ledger,
     write::receipts::Receipts,
@@ -81,6 +82,7 @@ pub struct Node {
     stop: Option<Stop>,
 
     permits: Permits,
+    admission: Admission,
     forwards: Forwards,
     published: Published,
 }
@@ -119,6 +121,7 @@ impl Node {
             inbox: Inbox::default(),
             stop: None,
             permits: Permits::default(),
+            admission: Admission::default(),
             forwards: Forwards::new(&mut cx),
             published: Published::default(),
             setup,
@@ -201,6 +204,12 @@ impl Node {
         self.permits
             .advance(self.ledger.as_ref().and_then(Ledger::height), &mut self.cx);
         self.forwards.release(self.knowledge.stored, &mut self.cx);
+        while let Some(admitted) = self.admission.release(self.relay.route(), &self.cx) {
+            self.forward(admitted);
+        }
+        if self.admission.advance(&self.knowledge.stamp, &mut self.cx) {
+            self.on_wanted(self.cx.seat);
+        }
         self.forwards.advance(
             &self.knowledge.stamp,
             &mut self.inbox,
@@ -270,14 +279,20 @@ impl Node {
                         token,
                         result: Err(refusal.into()),
                     }),
-                    None => self.forward(write),
+                    None => {
+                        if let Some(admitted) =
+                            self.admission.admit(write, self.relay.route(), &self.cx)
+                        {
+                            self.forward(admitted);
+                        }
+                    }
                 }
             }
         }
     }
 
     /// The sequencer judges the caller, by a view no older than the floor.
-    fn forward(&mut self, mut new: NewWrite) {
+    fn forward(&mut self, (mut new, room): (NewWrite, Room)) {
         if self.cx.view.format < Format::V3 && new.caller.chain != Chain::default() {
             new.caller = Arc::new(Caller::clone(&new.caller).for_format(self.cx.view.format));
         }
@@ -285,7 +300,7 @@ impl Node {
             self.rounds.want();
         }
         self.forwards
-            .add(new, self.knowledge.stamp.head.height, &mut self.cx);
+            .add(new, room, self.knowledge.stamp.head.height, &mut self.cx);
     }
 
     fn on_finished(&mut self, finished: Finished) {
@@ -406,6 +421,7 @@ impl Node {
             self.published.refusal.as_ref().unwrap_or(&Refusal::Removed),
             &mut self.cx,
         );
+        self.admission.refuse(Duration::MAX, &mut self.cx);
         self.forwards.abandon(&mut self.cx);
         (self.secret, self.ledger, self.role) = (None, None, Role::Follower);
         (self.inbox, self.parked) = Default::default();

@@ -182,6 +182,7 @@ impl Node {
         };
         if is_over || (is_idle && !may_leave) || self.cx.due(stop.since + patience) {
             stop.done = true;
+            self.admission.refuse(Duration::MAX, &mut self.cx);
             self.forwards.abandon(&mut self.cx);
             self.cx.outputs.push_back(Output::Stopped);
         }

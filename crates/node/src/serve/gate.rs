@@ -29,7 +29,7 @@ use kedge_core::{
 };
 use kedge_store::{PastBlocks, Reader};
 
-use crate::write::intake::{Intake, TakenWrite};
+use crate::write::intake::TakenWrite;
 
 /// How many keys a node hands out between signs of life from both the registry and a majority.
 /// It bounds what a frozen clock can buy, and is ten times what a busy node needs.
@@ -48,7 +48,6 @@ pub struct Gate {
     pub(crate) out_of_touch: AtomicBool,
     pub(crate) is_cut_off: AtomicBool,
     pub(crate) is_verdict_wanted: AtomicBool,
-    pub(crate) intake: Intake,
     pub(crate) audit_keys: ArcSwap<Vec<AuditKey>>,
     past_blocks: Mutex<Option<PastBlocks>>,
     pub(crate) audit_head: ArcSwapOption<AuditHead>,
@@ -153,7 +152,6 @@ impl Gate {
             out_of_touch: AtomicBool::new(false),
             is_cut_off: AtomicBool::new(false),
             is_verdict_wanted: AtomicBool::new(false),
-            intake: Intake::default(),
             audit_keys: ArcSwap::default(),
             past_blocks: Mutex::default(),
             served: ArcSwapOption::empty(),
@@ -242,14 +240,14 @@ impl Gate {
     }
 
     /// Makes a write ready for [`crate::Request::Write`], which also judges its caller.
-    pub fn take_write(&self, caller: &Caller, write: Write) -> Result<TakenWrite, Error> {
+    pub fn take_write(&self, write: Write) -> Result<TakenWrite, Error> {
         let standing = self.standing();
         let (right, view) = standing.reading()?;
         if matches!(write.action, Action::Revise(_)) && view.format < Format::V2 {
             let why = "secrets have no history until an admin runs `kedge format raise`; nothing was changed";
             return Err(Error::new(Code::Invalid, why));
         }
-        (self.intake).take(caller, write, view.slots.len(), &right.digest_key)
+        TakenWrite::new(write, &right.digest_key)
     }
 
     /// Oldest first, and none until the node is admitted.

@@ -22,7 +22,8 @@ use crate::{
     context::Context,
     message::{ClientWrite, Forwarded, Message},
     serve::rounds::Rounds,
-    write::intake::{Room, TakenWrite},
+    write::admission::Room,
+    write::intake::TakenWrite,
     write::relay::{Relay, Uplink},
     write::sequencer::{Inbox, write_key},
 };
@@ -37,12 +38,6 @@ const IGNORED_AFTER: Duration = Duration::from_millis(450);
 const STALL: Duration = Duration::from_secs(1);
 /// Or this long while others are being answered: that is a queue, which a new term would only lengthen.
 const QUEUED_STALL: Duration = Duration::from_secs(3);
-/// A forward that waits this long shrinks the node's room for more, for [`CONGESTED_FOR`].
-const CONGESTED_AFTER: Duration = Duration::from_millis(350);
-const CONGESTED_FOR: Duration = Duration::from_secs(2);
-/// The nodes together then hold what the cluster cleared in this long. With much less it would idle between
-/// far regions, and with much more every write would be answered after its client had given up.
-const CONGESTED_WAIT: Duration = Duration::from_millis(750);
 const SUSPICION_PAUSE: Duration = Duration::from_secs(2);
 const SUSPICION_FANOUT: usize = 6;
 const SWEEP_PERIOD: Duration = Duration::from_millis(50);
@@ -70,9 +65,7 @@ pub(crate) struct Forwards {
     decided_at: Duration,
     /// Whether the last forward to be decided had waited long since it was last sent.
     was_slow: bool,
-    congested_until: Duration,
-    /// When each block of the last [`CONGESTED_WAIT`] was applied, and its size.
-    cleared: VecDeque<(Duration, usize)>,
+    applied_at: Duration,
     next_suspicion: Duration,
 }
 
@@ -130,8 +123,8 @@ impl Forwards {
             stalled: false,
             decided_at: Duration::ZERO,
             was_slow: false,
-            congested_until: Duration::ZERO,
-            cleared: VecDeque::new(),
+
+            applied_at: Duration::ZERO,
             next_suspicion: Duration::ZERO,
         }
     }
@@ -145,7 +138,7 @@ impl Forwards {
     }
 
     /// `height` is anchored.
-    pub fn add(&mut self, new: NewWrite, height: u64, cx: &mut Context) {
+    pub fn add(&mut self, new: NewWrite, room: Room, height: u64, cx: &mut Context) {
         let id = (new.id).unwrap_or_else(|| WriteId::new(height, new.write.clock_ms, &mut cx.rng));
         let job = ClientWrite {
             caller: new.caller,
@@ -155,7 +148,7 @@ impl Forwards {
         let client = Client {
             token: new.token,
             job,
-            _room: new.write.room,
+            _room: room,
         };
         self.insert(Some(client), new.floor, new.id.is_none(), cx);
     }
@@ -216,8 +209,7 @@ impl Forwards {
 
     /// † The only source of a write's result, a failed condition's too.
     pub fn on_applied(&mut self, block: &Block, cx: &mut Context) {
-        self.forget_cleared(cx.now);
-        self.cleared.push_back((cx.now, block.bytes().len()));
+        self.applied_at = cx.now;
         for receipt in block.receipts() {
             let Some(waiting) = self
                 .waiting
@@ -250,7 +242,7 @@ impl Forwards {
             }
             (self.stalled, self.decided_at) = (false, cx.now);
             let sent_at = waiting.sent.and_then(|(_, again)| Some(again? - RESEND));
-            self.was_slow = sent_at.is_none_or(|at| cx.now >= at + CONGESTED_AFTER);
+            self.was_slow = sent_at.is_none_or(|at| cx.now >= at + RESEND / 2);
             waiting.is_decided = true;
             let (term, height) = (block.header().term, block.head().height);
             self.decided.push_back(Decided {
@@ -385,11 +377,9 @@ impl Forwards {
         let undecided = self.waiting.values().filter(|waiting| !waiting.is_decided);
         let oldest = undecided.filter_map(|waiting| Some(waiting.sent?.0)).next();
         let since = oldest.map(|sent| sent.max(self.decided_at).max(self.rerouted_at));
-        since
-            .zip(self.cleared.back())
-            .is_some_and(|(since, (applied_at, _))| {
-                now >= since + IGNORED_AFTER && *applied_at >= since + IGNORED_AFTER / 2
-            })
+        since.is_some_and(|since| {
+            now >= since + IGNORED_AFTER && self.applied_at >= since + IGNORED_AFTER / 2
+        })
     }
 
     /// What went the old way is probably lost.
@@ -428,29 +418,14 @@ impl Forwards {
             };
             let since = self.woke_at.max(*first);
             self.stalled |= cx.now >= since + limit;
-            if cx.now >= since + CONGESTED_AFTER {
-                self.congested_until = cx.now + CONGESTED_FOR;
-            }
+
             if again.take_if(|at| cx.now >= *at + slack).is_some() {
                 self.overdue.push_back((rounds.want(), ticket));
             }
         }
-        self.forget_cleared(cx.now);
-        let cleared = || self.cleared.iter().map(|(_, bytes)| bytes).sum();
-        cx.gate
-            .intake
-            .set_congestion((cx.now < self.congested_until).then(cleared));
         if self.stalled {
             self.spread_suspicion(cx);
         }
-    }
-
-    fn forget_cleared(&mut self, now: Duration) {
-        while self
-            .cleared
-            .pop_front_if(|(at, _)| now > *at + CONGESTED_WAIT)
-            .is_some()
-        {}
     }
 
     fn time_out(&mut self, now: Duration, cx: &mut Context) {

@@ -1,5 +1,6 @@
-//! A write goes through `intake`, `forwards`, the `sequencer`, the `relay` tree and the `ledger`.
+//! A write goes through `intake`, `admission`, `forwards`, the `sequencer`, the `relay` tree and the `ledger`.
 
+pub mod admission;
 pub mod forwards;
 pub mod intake;
 pub mod ledger;

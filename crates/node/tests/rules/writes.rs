@@ -355,7 +355,7 @@ fn request_write_born(script: &mut Script, name: &str, nonce: u128, birth: u64) 
             birth,
             nonce: Nonce(nonce.to_le_bytes()),
         }),
-        write: script.node.gate().take_write(&caller(), write).unwrap(),
+        write: script.node.gate().take_write(write).unwrap(),
     }));
 }
 

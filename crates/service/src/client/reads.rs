@@ -140,7 +140,6 @@ impl Client {
     /// The ticket that it returns has its permit.
     pub(super) async fn confirm_read(&self, reads: usize, call: Call) -> Result<Ticket, Error> {
         (self.app.account).spend(Rate::Reads, reads, Step::current().began)?;
-        self.app.note_read(&self.lane);
         let ticket = self.lane.rounds.confirm_for(Need::Head, 1, call);
         call.check_lease(ticket.permit_by(call.deadline()).await?.epoch)?;
         Ok(ticket)

@@ -80,11 +80,9 @@ impl Client {
 impl Writing<'_> {
     /// `held` is the write's memory, which stays taken until its outcome even if the client leaves.
     pub async fn finish(self, write: Write, writer: Writer, held: Held) -> Result<Outcome, Error> {
-        let Client {
-            caller, lane, app, ..
-        } = self.client;
-        (app.pace_write(&lane.service, write.weight(), self.call.arrived)).await?;
-        let mut write = self.client.gate().take_write(caller, write)?;
+        let Client { caller, lane, .. } = self.client;
+
+        let mut write = self.client.gate().take_write(write)?;
         let id;
         (id, write.clock_ms) = match writer {
             Writer::Library(id) => (Some(id), None),

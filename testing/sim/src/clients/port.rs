@@ -111,7 +111,7 @@ impl World {
             write.clock_ms = tells_time.then(|| true_wall_ms(operation.started_at));
             write
         };
-        match gate.take_write(&caller, write.clone()).map(dated) {
+        match gate.take_write(write.clone()).map(dated) {
             Ok(write) => Ok(Some(Request::Write {
                 token: attempt as u64,
                 caller,

@@ -82,6 +82,10 @@ impl Relay {
         &self.route.prompt
     }
 
+    pub fn route(&self) -> &Route {
+        &self.route
+    }
+
     /// Who is known to get this node's word to the sequencer.
     pub fn way_up(&self) -> Option<IncarnationId> {
         self.fostering.foster().or(self.parent)

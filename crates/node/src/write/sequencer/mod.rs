@@ -107,6 +107,10 @@ impl Sequencer {
         self.tally.on_ack(seat, ack, way);
     }
 
+    pub fn on_wanted(&mut self, seat: Seat, now: Duration) {
+        self.window.on_wanted(seat, now);
+    }
+
     pub fn heard_since(&self, since: Duration) -> impl Iterator<Item = Seat> {
         self.tally.heard_since(since)
     }
@@ -262,6 +266,9 @@ impl Sequencer {
         while self.draft.bytes < self.window.block_bytes()
             && let Some(write) = inbox.take(self.term)
         {
+            if let Some(job) = &write.job {
+                self.window.on_taken(&job.caller.app, write.weight());
+            }
             self.draft.take(&write, facts);
         }
         if let Some(job) = self.draft.recall.job(|| facts.store.reader()) {
@@ -283,6 +290,9 @@ impl Sequencer {
     fn finish_block(&mut self, cx: &Context) -> Block {
         let block = self.draft.finish(self.term, cx.view.epoch);
         self.tally.on_sent(block.head(), cx.now);
+        if cx.view.format >= Format::V3 {
+            self.tally.route.credit = self.window.credit(cx.now);
+        }
         self.window.on_sent(block.bytes().len(), cx.now);
         self.flight.push_back(block.clone());
         self.awaited

@@ -1,24 +1,34 @@
-//! How many bytes of blocks may be on their way.
+//! How many bytes of writes may be on their way, which the nodes share as their credit.
 //!
-//! A backlog sent all at once can take longer to store than the registry waits for an anchor. The
-//! next sequencer would then send it again, for ever. So blocks start small, and the window follows the wait.
+//! Reads wait for the head, so a queue on any link or disk delays every app. The window therefore grows only
+//! while blocks land almost as soon as they do in a quiet cluster, and the excess waits at the nodes.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use kedge_core::{ids::AppName, seats::Seat};
+
+use crate::{message::Credit, write::admission::ASK_PERIOD};
 
 /// Enough for 120 MB/s at the waits of a heavy load across regions.
 pub(crate) const MAX_FLIGHT_BYTES: usize = 48 << 20;
 /// What one link's queue holds.
 const MAX_UNSTRIPED_BYTES: usize = 32 << 20;
-/// A wait can also be long for distance and cold links. This still carries 1,000 writes a second then.
+/// So little makes no queue worth the name, and still carries 1,000 writes a second over cold links.
 const MIN_BYTES: usize = 1 << 20;
+const IDLE_BYTES: usize = 2 << 20;
 /// A term's first window holds the backlog of the pause before it.
 const FIRST_BYTES: usize = 4 << 20;
 /// For this long, a term's waits come from its cold links, and say nothing of the load.
 const WARM_UP: Duration = Duration::from_secs(2);
 /// Small enough that no block holds up a link for long.
 const MAX_BLOCK_BYTES: usize = 1 << 20;
+/// Beyond half of the quiet wait again. Inside one region, it is what filling the blocks takes.
+const SLACK: Duration = Duration::from_millis(30);
 /// Above two of the longest round trips, and below the registry's patience.
-const TARGET_WAIT: Duration = Duration::from_millis(450);
+const MAX_WAIT: Duration = Duration::from_millis(450);
 /// Bytes a second from which a load is heavy, and below which it no longer is. One connection across an ocean
 /// carries not much more, and the registry should not.
 const HEAVY_FROM: f64 = 20e6;
@@ -32,9 +42,23 @@ pub(super) struct Window {
     size: usize,
     used: usize,
     sent_at: VecDeque<Duration>,
-    /// A block sent before this does not shrink the window.
-    shrunk_at: Duration,
-    block_bytes: usize,
+    warm_at: Duration,
+    /// How long a block takes to land with no queue before it.
+    quiet_wait: Duration,
+    round: Round,
+    /// When each node that holds writes back last said so.
+    wanting: BTreeMap<Seat, Duration>,
+}
+
+/// Ends when a block that was sent in it lands, and so shows the last change's effect.
+struct Round {
+    began: Duration,
+    /// A slow relay or a long sync delays some blocks. Only a queue delays them all.
+    least_wait: Duration,
+    most_used: usize,
+    /// A majority vote by bytes: the app that leads, and by how much.
+    leader: Option<(AppName, usize)>,
+    taken: usize,
 }
 
 impl Window {
@@ -45,8 +69,10 @@ impl Window {
             size: FIRST_BYTES,
             used: 0,
             sent_at: VecDeque::new(),
-            shrunk_at: now + WARM_UP,
-            block_bytes: MIN_BYTES / 4,
+            warm_at: now + WARM_UP,
+            quiet_wait: MAX_WAIT,
+            round: Round::new(now, 0),
+            wanting: BTreeMap::new(),
         }
     }
 
@@ -55,11 +81,34 @@ impl Window {
     }
 
     pub fn block_bytes(&self) -> usize {
-        self.block_bytes
+        (self.size / 16).clamp(MIN_BYTES / 4, MAX_BLOCK_BYTES)
+    }
+
+    pub fn on_wanted(&mut self, seat: Seat, now: Duration) {
+        self.wanting.insert(seat, now);
+    }
+
+    pub fn credit(&mut self, now: Duration) -> Credit {
+        let heard_for = MAX_WAIT + ASK_PERIOD;
+        self.wanting.retain(|_, at| now < *at + heard_for);
+        Credit {
+            window: self.size as u32,
+            wanting: self.wanting.keys().copied().collect(),
+        }
+    }
+
+    pub fn on_taken(&mut self, app: &AppName, bytes: usize) {
+        self.round.taken += bytes;
+        match &mut self.round.leader {
+            Some((leader, lead)) if leader == app => *lead += bytes,
+            Some((_, lead)) if *lead >= bytes => *lead -= bytes,
+            other => *other = Some((app.clone(), bytes)),
+        }
     }
 
     pub fn on_sent(&mut self, bytes: usize, now: Duration) {
         self.used += bytes;
+        self.round.most_used = self.round.most_used.max(self.used);
         self.sent_at.push_back(now);
         let (since, sent) = (self.counted.0, self.counted.1 + bytes);
         self.counted = (since, sent);
@@ -73,25 +122,53 @@ impl Window {
     }
 
     pub fn on_landed(&mut self, bytes: usize, is_striped: bool, now: Duration) {
-        let most = if is_striped {
+        let sent_at = self.sent_at.pop_front().unwrap_or(now);
+        self.used -= bytes;
+        self.round.least_wait = self.round.least_wait.min(now - sent_at);
+        if sent_at < self.round.began {
+            return;
+        }
+        let round = std::mem::replace(&mut self.round, Round::new(now, self.used));
+        let wait = round.least_wait;
+        if wait < self.quiet_wait {
+            self.quiet_wait = wait;
+        } else if round.most_used <= MIN_BYTES || self.size == MIN_BYTES {
+            // The majority may have moved further away.
+            self.quiet_wait += (wait - self.quiet_wait) / 4;
+        }
+        let target = MAX_WAIT.min(self.quiet_wait * 3 / 2 + SLACK);
+        let is_wanted = !self.wanting.is_empty() || 2 * round.most_used > self.size;
+        let least = if sent_at < self.warm_at { 1.0 } else { 0.7 };
+        // What is not in use shrinks, or the next flood would take it all at once. Nor does one app's flood
+        // get more beside other apps, whose writes would then be too many for the registry to carry.
+        let most = match is_wanted && !round.is_flooded() {
+            true => 1.5,
+            false => (IDLE_BYTES as f64 / self.size as f64).clamp(least, 1.5),
+        };
+        let factor = target.div_duration_f64(wait).clamp(least, most);
+        let limit = if is_striped {
             MAX_FLIGHT_BYTES
         } else {
             MAX_UNSTRIPED_BYTES
         };
-        let sent_at = self.sent_at.pop_front().unwrap_or(now);
-        if now < sent_at + TARGET_WAIT {
-            // Only a window that is in use has shown what the cluster can take.
-            self.size = (self.size + bytes)
-                .min(self.size.max(2 * self.used))
-                .min(most);
-            self.block_bytes += bytes / 4;
-        } else if sent_at >= self.shrunk_at {
-            // Under a heavy load some relay is always a little late. Halving for that would halve the rate.
-            let is_mild = is_striped && now < sent_at + 2 * TARGET_WAIT;
-            let cut = self.size / if is_mild { 8 } else { 2 };
-            (self.size, self.shrunk_at) = ((self.size - cut).max(MIN_BYTES), now);
+        self.size = ((self.size as f64 * factor) as usize).clamp(MIN_BYTES, limit);
+    }
+}
+
+impl Round {
+    /// Whether one app wrote most of it, and not all.
+    fn is_flooded(&self) -> bool {
+        let lead = self.leader.as_ref().map_or(0, |(_, lead)| *lead);
+        (self.taken / 2..self.taken).contains(&lead)
+    }
+
+    fn new(began: Duration, most_used: usize) -> Self {
+        Self {
+            began,
+            least_wait: Duration::MAX,
+            most_used,
+            leader: None,
+            taken: 0,
         }
-        self.block_bytes = self.block_bytes.min(self.size / 4).min(MAX_BLOCK_BYTES);
-        self.used -= bytes;
     }
 }

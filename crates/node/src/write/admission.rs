@@ -1,0 +1,193 @@
+//! The one admission of writes: a node has no more on their way than its part of the sequencer's window.
+//!
+//! The rest wait here, where they delay no other app, and are refused after [`MAX_HOLD`].
+//!
+//! - An app leaves free as much of the node's room as it takes, so a modest app finds room beside any flood.
+//! - The writes of one instance go in the order in which they came.
+
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    ops::Bound::{Excluded, Unbounded},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use kedge_core::{
+    error::{Code, Error},
+    format::Format,
+    ids::AppName,
+    session::Stamp,
+};
+
+use crate::{
+    Reply,
+    context::Context,
+    message::{Message, Route},
+    write::forwards::NewWrite,
+};
+
+/// Leaves a write that does get in the time to be done within its 2 s.
+const MAX_HOLD: Duration = Duration::from_millis(600);
+/// How often a node that holds writes says so, and looks for those that have waited too long.
+pub(crate) const ASK_PERIOD: Duration = Duration::from_millis(50);
+/// Stands in for the window where the sequencer names none, as before format 3.
+const UNNAMED_WINDOW: usize = 16 << 20;
+
+#[derive(Default)]
+pub(crate) struct Admission {
+    /// The bytes on their way, in all and for each app.
+    out: Arc<AtomicUsize>,
+    out_by_app: HashMap<AppName, Arc<AtomicUsize>>,
+    held: Turns<AppName, Turns<String, VecDeque<(Duration, NewWrite)>>>,
+    /// The room and the bytes on their way when no held write last fitted.
+    stuck_at: (usize, usize),
+    next_ask: Duration,
+}
+
+/// A write's part of the room, given back when dropped.
+#[derive(Debug)]
+pub(crate) struct Room {
+    counts: [Arc<AtomicUsize>; 2],
+    bytes: usize,
+}
+
+struct Turns<K, V> {
+    queues: BTreeMap<K, V>,
+    last: Option<K>,
+}
+
+impl Admission {
+    /// Returns the write if it may go at once.
+    pub fn admit(
+        &mut self,
+        new: NewWrite,
+        route: &Route,
+        cx: &Context,
+    ) -> Option<(NewWrite, Room)> {
+        let app = &new.caller.app;
+        if !self.held.queues.contains_key(app) && self.fits(app, room(route, cx)) {
+            return Some(self.send(new));
+        }
+        let instances = self.held.queues.entry(app.clone()).or_default();
+        let queue = instances.queues.entry(new.caller.instance.clone());
+        queue.or_default().push_back((cx.now, new));
+        None
+    }
+
+    /// A held write that may now go. Apps take turns, and so do their instances.
+    pub fn release(&mut self, route: &Route, cx: &Context) -> Option<(NewWrite, Room)> {
+        let state = (room(route, cx), self.out.load(Relaxed));
+        if self.held.queues.is_empty() || state == self.stuck_at {
+            return None;
+        }
+        let Some(app) = self
+            .held
+            .in_turn()
+            .find(|app| self.fits(app, state.0))
+            .cloned()
+        else {
+            self.stuck_at = state;
+            return None;
+        };
+        let instances = self.held.queues.get_mut(&app)?;
+        let instance = instances.in_turn().next()?.clone();
+        let queue = instances.queues.get_mut(&instance)?;
+        let (_, new) = queue.pop_front()?;
+        let is_done = queue.is_empty();
+        instances.end_turn(instance, is_done);
+        let is_done = instances.queues.is_empty();
+        self.held.end_turn(app, is_done);
+        Some(self.send(new))
+    }
+
+    /// Refuses what has waited too long. Returns whether to ask the sequencer for more.
+    pub fn advance(&mut self, stamp: &Stamp, cx: &mut Context) -> bool {
+        if self.held.queues.is_empty() || !cx.every(&mut self.next_ask, ASK_PERIOD) {
+            return false;
+        }
+        self.refuse(cx.now.saturating_sub(MAX_HOLD), cx);
+        let sequencer = stamp.sequencer.filter(|_| cx.view.format >= Format::V3);
+        if let Some(other) = sequencer.filter(|it| *it != cx.me) {
+            cx.send_to(&other, Message::WantsCredit);
+        }
+        sequencer == Some(cx.me)
+    }
+
+    /// Refuses the held writes that came before `time`.
+    pub fn refuse(&mut self, time: Duration, cx: &mut Context) {
+        let why = "more writes come than the cluster can store, and this app's wait longest; slow down and try again";
+        self.held.queues.retain(|_, instances| {
+            instances.queues.retain(|_, queue| {
+                while let Some((_, new)) = queue.pop_front_if(|(came, _)| *came < time) {
+                    let (token, result) = (new.token, Err(Error::new(Code::Overloaded, why)));
+                    cx.reply(Reply::Written { token, result });
+                }
+                !queue.is_empty()
+            });
+            !instances.queues.is_empty()
+        });
+    }
+
+    /// The last write may overdraw, so that one of any size can pass.
+    fn fits(&self, app: &AppName, room: usize) -> bool {
+        let own = self.out_by_app.get(app).map_or(0, |it| it.load(Relaxed));
+        self.out.load(Relaxed) + own < room
+    }
+
+    fn send(&mut self, new: NewWrite) -> (NewWrite, Room) {
+        let bytes = new.write.write().weight();
+        let own = self.out_by_app.entry(new.caller.app.clone()).or_default();
+        let counts = [self.out.clone(), own.clone()];
+        counts
+            .iter()
+            .for_each(|it| _ = it.fetch_add(bytes, Relaxed));
+        self.stuck_at = (0, 0);
+        (new, Room { counts, bytes })
+    }
+}
+
+/// The nodes that want more share the window. An app that floods alone takes half of it, which leaves the window
+/// room for other apps although a block stays in it for twice as long as its writers wait.
+fn room(route: &Route, cx: &Context) -> usize {
+    let window = match route.credit.window {
+        0 => UNNAMED_WINDOW,
+        named => named as usize,
+    };
+    let wanting = &route.credit.wanting;
+    let sharers = match cx.seat.is_some_and(|seat| wanting.contains(seat)) {
+        true => wanting.len(),
+        false => cx.view.slots.len().max(1),
+    };
+    window / sharers
+}
+
+impl<K: Ord, V> Turns<K, V> {
+    fn in_turn(&self) -> impl Iterator<Item = &K> {
+        let after = self.last.as_ref().map_or(Unbounded, Excluded);
+        let later = self.queues.range((after, Unbounded)).map(|(key, _)| key);
+        later.chain(self.queues.keys()).take(self.queues.len())
+    }
+
+    fn end_turn(&mut self, key: K, is_done: bool) {
+        if is_done {
+            self.queues.remove(&key);
+        }
+        self.last = Some(key);
+    }
+}
+
+impl<K, V> Default for Turns<K, V> {
+    fn default() -> Self {
+        let (queues, last) = (BTreeMap::new(), None);
+        Self { queues, last }
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        (self.counts.iter()).for_each(|it| _ = it.fetch_sub(self.bytes, Relaxed));
+    }
+}
