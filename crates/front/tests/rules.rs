@@ -214,26 +214,17 @@ fn a_renewal_waits_for_the_node_to_come_back() {
         &mut bytes,
     );
     stream.write_all(&bytes).unwrap();
-    // The node would refuse a round at once.
-    assert!(
-        port.requests
-            .recv_timeout(Duration::from_millis(300))
-            .is_err()
-    );
-
-    // The first anchors may be from before the silence.
-    for _ in 0..4 {
-        port.script.commit();
-        port.script.confirm();
-    }
-    assert_eq!(port.script.refusal(), None);
+    let request = port.next_request();
     assert!(matches!(
-        port.next_request(),
+        request,
         Request::Confirm {
             nonces: Some(_),
             ..
         }
     ));
+    port.script.handle(Event::Request(request));
+    port.script.pass(script::SECOND);
+    assert_eq!(port.script.replies().count(), 0);
 }
 
 #[test]

@@ -19,7 +19,7 @@ pub const OVERLAP: Duration = Duration::from_millis(2);
 const BUSY: usize = 8;
 /// A round with this many costs each of them too little to be worth more waiting.
 const FULL: usize = 512;
-const NEEDS: [Need; 2] = [Need::View, Need::Head];
+const NEEDS: [Need; 3] = [Need::View, Need::Head, Need::Lease];
 
 pub struct Gather(Box<[Aligned]>);
 
@@ -29,8 +29,8 @@ struct Aligned(Mutex<Part>);
 
 /// One lane's share of the rounds.
 pub struct Part {
-    open: [Option<Open>; 2],
-    sent_at: [Instant; 2],
+    open: [Option<Open>; NEEDS.len()],
+    sent_at: [Instant; NEEDS.len()],
     token: u64,
     /// Oldest first.
     sent: VecDeque<Sent>,
@@ -62,8 +62,8 @@ pub struct Sent {
 impl Gather {
     pub fn new(lanes: usize) -> Self {
         let part = |lane| Part {
-            open: [None, None],
-            sent_at: [Instant::now(); 2],
+            open: Default::default(),
+            sent_at: [Instant::now(); NEEDS.len()],
             token: lane as u64,
             sent: VecDeque::new(),
             expected_by: None,

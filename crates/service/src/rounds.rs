@@ -52,6 +52,8 @@ pub enum Need {
     View,
     /// The confirmed head, applied.
     Head,
+    /// A node that gives keys. One that is coming back makes these wait, where it refuses the others.
+    Lease,
 }
 
 pub struct Rounds {
@@ -163,7 +165,7 @@ impl Rounds {
     }
 
     pub fn begin_lease(&self, nonce: Nonce) -> Leasing {
-        let (ticket, leaf) = self.join(Need::View, |round| {
+        let (ticket, leaf) = self.join(Need::Lease, |round| {
             round.nonces.push(nonce_leaf(&nonce));
             (round.ticket.clone(), round.nonces.len() - 1)
         });

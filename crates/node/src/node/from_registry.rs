@@ -41,7 +41,7 @@ impl Node {
             return;
         }
         let epoch = self.cx.view.epoch;
-        let nonces = self.permits.nonces_for(self.rounds.next());
+        let nonces = self.permits.nonces_for(&self.rounds, self.cx.now);
         let report = self
             .rounds
             .is_report_due(self.cx.now)

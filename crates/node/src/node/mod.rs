@@ -243,7 +243,12 @@ impl Node {
 
     fn on_request(&mut self, request: Request) {
         let refusal = match request {
-            Request::Confirm { read: false, .. } => self.published.derive_refusal.clone(),
+            Request::Confirm {
+                read: false,
+                nonces,
+                ..
+            } => (self.published.derive_refusal.clone())
+                .filter(|refusal| nonces.is_none() || !Permits::outwaits(refusal)),
             _ => self.published.refusal.clone(),
         };
         match request {

@@ -1,10 +1,17 @@
 //! Clients' requests that wait for a confirm round, and then for its head.
+//!
+//! A lease also waits out a refusal that will pass. Its nonces go with each new try, so the round
+//! that brings the node back brings the lease, and no client's back-off outlasts an outage.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use kedge_core::{
     ids::Hash,
-    lease::{Lease, MerklePath, MerkleTree, Roster},
+    lease::{Lease, MerkleTree, Roster},
     session::Stamp,
     status::Refusal,
     view::View,
@@ -20,6 +27,10 @@ pub(crate) struct Permits {
     confirming: VecDeque<Waiter>,
     /// In the order of their heights.
     reading: VecDeque<Read>,
+    /// They have their leases, and wait for the node to give keys.
+    leased: VecDeque<Read>,
+    /// Those of the rounds that are out, oldest first.
+    nonces: VecDeque<Nonces>,
     roster: Option<(Hash, Arc<Roster>)>,
 }
 
@@ -29,11 +40,17 @@ struct Waiter {
     deadline: Duration,
     read: bool,
     nonces: Option<Hash>,
-    /// From `nonces` to its round's root.
-    path: MerklePath,
 }
 
-/// Confirmed, and waiting until the block at `height` is applied.
+struct Nonces {
+    round: u64,
+    sent_at: Duration,
+    tree: MerkleTree,
+    /// By token.
+    leaves: BTreeMap<u64, usize>,
+}
+
+/// Confirmed. A read waits until the block at `height` is applied.
 struct Read {
     token: u64,
     height: u64,
@@ -42,6 +59,15 @@ struct Read {
 }
 
 impl Permits {
+    /// Whether a lease waits for the end of this refusal.
+    pub fn outwaits(refusal: &Refusal) -> bool {
+        use Refusal::{CatchingUp, Copying, NoMajority, NoRegistry, Opening, Registering};
+        matches!(
+            refusal,
+            Registering | Opening | Copying | CatchingUp | NoRegistry | NoMajority
+        )
+    }
+
     pub fn add(
         &mut self,
         token: u64,
@@ -57,7 +83,6 @@ impl Permits {
             deadline,
             read,
             nonces,
-            path: MerklePath::default(),
         });
     }
 
@@ -66,20 +91,24 @@ impl Permits {
         self.roster = Some((roster.hash(), Arc::new(roster)));
     }
 
-    /// The root of the nonces that go with the round that now starts. Only that round yields their
-    /// lease.
-    pub fn nonces_for(&mut self, round: u64) -> Option<Hash> {
-        let newest = self
-            .confirming
-            .iter_mut()
-            .rev()
-            .take_while(|waiter| waiter.round == round);
-        let leasing: Vec<_> = newest.filter(|waiter| waiter.nonces.is_some()).collect();
-        let tree = MerkleTree::new(leasing.iter().filter_map(|waiter| waiter.nonces).collect())?;
-        for (leaf, waiter) in leasing.into_iter().enumerate() {
-            waiter.path = tree.path(leaf);
-        }
-        Some(tree.root())
+    /// The root of the nonces that go with the round that now starts. Only a round that had them
+    /// yields their lease.
+    pub fn nonces_for(&mut self, rounds: &Rounds, now: Duration) -> Option<Hash> {
+        let (round, is_new_try) = (rounds.next(), !rounds.awaits_any());
+        let newest = self.confirming.iter().rev();
+        let going = newest.take_while(|waiter| is_new_try || waiter.round == round);
+        let (tokens, leaves): (Vec<_>, _) =
+            going.filter_map(|it| Some((it.token, it.nonces?))).unzip();
+        while (self.nonces.pop_front_if(|it| now >= it.sent_at + PATIENCE)).is_some() {}
+        let tree = MerkleTree::new(leaves)?;
+        let root = tree.root();
+        self.nonces.push_back(Nonces {
+            round,
+            sent_at: now,
+            tree,
+            leaves: tokens.into_iter().zip(0..).collect(),
+        });
+        Some(root)
     }
 
     /// The view is already as new as the answer.
@@ -93,13 +122,17 @@ impl Permits {
     ) {
         let lease = lease.zip(self.roster.as_ref());
         let lease = lease.filter(|(lease, (hash, _))| lease.terms.unverified().roster == *hash);
+        let nonces = std::iter::from_fn(|| self.nonces.pop_front_if(|it| it.round <= round));
+        let nonces = nonces.last().filter(|it| it.round == round);
         while let Some(mut waiter) = self.confirming.pop_front_if(|waiter| waiter.round <= round) {
-            let lease = match (waiter.nonces, lease) {
+            let path =
+                (nonces.as_ref()).and_then(|it| Some(it.tree.path(*it.leaves.get(&waiter.token)?)));
+            let lease = match (waiter.nonces, lease.zip(path)) {
                 (None, _) => None,
-                (Some(_), Some((lease, (_, roster)))) if waiter.round == round => {
-                    Some((lease.for_leaf(waiter.path), roster.clone()))
+                (Some(_), Some(((lease, (_, roster)), path))) => {
+                    Some((lease.for_leaf(path), roster.clone()))
                 }
-                (Some(_), _) => {
+                (Some(_), None) => {
                     waiter.round = rounds.want();
                     self.confirming.push_back(waiter);
                     continue;
@@ -114,8 +147,13 @@ impl Permits {
                 time_ms: stamp.time_ms,
                 lease,
             };
-            if waiter.read {
-                self.reading.push_back(Read {
+            if waiter.read || waiter.nonces.is_some() {
+                let queue = if waiter.read {
+                    &mut self.reading
+                } else {
+                    &mut self.leased
+                };
+                queue.push_back(Read {
                     token: waiter.token,
                     height: stamp.head.height,
                     deadline: waiter.deadline,
@@ -148,6 +186,16 @@ impl Permits {
                 result: Err(Refusal::CatchingUp),
             });
         }
+        let refusal =
+            (!self.leased.is_empty()).then(|| cx.gate.standing().derive_refusal().cloned());
+        let refusal = refusal.flatten();
+        let waits = refusal.as_ref().is_some_and(Self::outwaits);
+        while let Some(Read { token, permit, .. }) =
+            self.leased.pop_front_if(|it| !waits || cx.due(it.deadline))
+        {
+            let result = refusal.clone().map_or(Ok(permit), Err);
+            cx.reply(Reply::Confirmed { token, result });
+        }
         while let Some(waiter) = self
             .confirming
             .pop_front_if(|waiter| cx.due(waiter.deadline))
@@ -161,7 +209,8 @@ impl Permits {
 
     pub fn refuse_all(&mut self, refusal: &Refusal, cx: &mut Context) {
         let confirming = self.confirming.drain(..).map(|waiter| waiter.token);
-        for token in confirming.chain(self.reading.drain(..).map(|read| read.token)) {
+        let confirmed = self.reading.drain(..).chain(self.leased.drain(..));
+        for token in confirming.chain(confirmed.map(|it| it.token)) {
             cx.reply(Reply::Confirmed {
                 token,
                 result: Err(refusal.clone()),

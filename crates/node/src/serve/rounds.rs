@@ -83,6 +83,11 @@ impl Rounds {
         self.answered >= round
     }
 
+    /// Whether some replica is still expected to answer a round.
+    pub fn awaits_any(&self) -> bool {
+        self.open.iter().any(|round| round.awaited.is_some())
+    }
+
     pub fn is_idle(&self) -> bool {
         self.open.is_empty()
     }

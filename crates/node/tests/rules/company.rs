@@ -1,10 +1,13 @@
 //! Who counts as company when no block can be stored.
 
 use kedge_core::{
-    session::{Links, Reach, ToNode, ToRegistry},
+    crypto::SigningKey,
+    ids::Nonce,
+    lease::{Lease, LeaseTerms, Roster, nonce_leaf},
+    session::{Confirmed, Links, Reach, ToNode, ToRegistry},
     status::Refusal,
 };
-use kedge_node::{Message, Output};
+use kedge_node::{Event, Message, Output, Reply, Request};
 
 use crate::script::*;
 
@@ -80,6 +83,57 @@ fn a_pong_that_comes_late_does_not_pass_an_old_anchor_off_as_new() {
             "after {anchors} anchors"
         );
     }
+}
+
+#[test]
+fn the_round_that_ends_an_outage_brings_the_leases_and_they_wait_for_a_majority() {
+    let (mut script, nonce) = (Script::serving(), Nonce([7; 16]));
+    script.pass(10 * SECOND);
+    script.handle(Event::Request(Request::Confirm {
+        token: 1,
+        read: false,
+        nonces: Some(nonce_leaf(&nonce)),
+    }));
+    // Its first rounds are lost.
+    script.pass(SECOND);
+    let (id, nonces) = script.await_new(|output| match output {
+        Output::Registry {
+            message: ToRegistry::Confirm(confirm),
+            ..
+        } => Some((confirm.id, confirm.nonces.unwrap())),
+        _ => None,
+    });
+    let terms = LeaseTerms {
+        nonces,
+        era: 0,
+        epoch: script.view.epoch,
+        height: script.stamp.head.height,
+        roster: Roster::of(&script.view).hash(),
+    };
+    let (registry, cluster) = (SigningKey::from_seed(&key(2)), root().cluster());
+    let (terms, path) = (registry.sign(&cluster, terms), Default::default());
+    let lease = Some(Lease { terms, path });
+    script.answer(Confirmed {
+        lease,
+        ..script.confirmed(id)
+    });
+    assert_eq!(script.refusal(), Some(Refusal::NoMajority));
+    assert_eq!(script.replies().count(), 0);
+
+    let reach = Reach {
+        id: next_links(&mut script).id,
+        seats: Default::default(),
+        is_for_keys_only: false,
+    };
+    script.tell(ToNode::Reach(reach));
+    let Some(Reply::Confirmed {
+        result: Ok(permit), ..
+    }) = script.replies().next()
+    else {
+        panic!("the lease still waits");
+    };
+    let (lease, _) = permit.lease.as_ref().unwrap();
+    assert!(lease.verify(&nonce, &registry.public(), &cluster).is_ok());
 }
 
 fn next_links(script: &mut Script) -> Links {

@@ -1,6 +1,5 @@
 //! One connected client, and its requests in the form that every interface shares.
 
-mod comeback;
 mod derives;
 mod reads;
 mod watch;
@@ -159,12 +158,12 @@ impl Client {
     ) -> Result<(Lease, RosterUpdate), Error> {
         let (gate, rounds) = (self.gate(), &self.lane.rounds);
         // A new client can do nothing until it has a lease, so it had better try elsewhere.
-        if held.is_none() && gate.is_out_of_touch() {
+        if held.is_none() {
             let refusal = gate.standing().derive_refusal().cloned();
-            return Err(refusal.unwrap_or(Refusal::NoRegistry).into());
-        }
-        if held.is_some() {
-            self.await_comeback().await;
+            if let Some(refusal) = refusal.or(gate.is_out_of_touch().then_some(Refusal::NoRegistry))
+            {
+                return Err(refusal.into());
+            }
         }
         let begun = begun.filter(|begun| begun.nonce == nonce);
         let leasing = begun.unwrap_or_else(|| rounds.begin_lease(nonce));
