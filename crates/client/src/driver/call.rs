@@ -225,6 +225,8 @@ impl Call {
             Code::Unavailable | Code::OutcomeUnknown => u8::MAX,
             // A lease may be asked of a node that is not trusted, or has not heard of a new app.
             Code::Forbidden if self.operation.pace() == Pace::Lease => 1,
+            // Likewise a handshake, whose refusal names no node.
+            Code::Forbidden if error.node.is_none() => 1,
             // Retrying any harder would feed the overload.
             Code::Overloaded => 1,
             // A node that has just restarted remembers few changes.

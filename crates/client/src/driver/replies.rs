@@ -259,12 +259,14 @@ impl Driver {
         self.watches.retain(|&(its, _), _| its != link);
         let lost = self.calls.iter_mut().filter(|(_, call)| call.awaits(link));
         let lost = lost.map(|(&id, call)| {
-            call.in_doubt = true;
+            // A node that refused the certificate has read nothing that came after it.
+            call.in_doubt |= error.code != Code::Forbidden;
             (id, call.caller.is_none())
         });
+        let is_alone = (self.pool.links.iter()).all(|it| it.health == Health::Untried);
         for (id, is_lease) in lost.collect::<Vec<_>>() {
             // One link's refusal of a new certificate is no verdict on a call that others can serve.
-            let code = if is_lease {
+            let code = if is_lease || is_alone {
                 error.code
             } else {
                 Code::Unavailable
