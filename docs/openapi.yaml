@@ -191,7 +191,7 @@ paths:
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
     delete:
       operationId: deleteSecret
-      summary: Delete a secret and its previous value
+      summary: Erase a secret with all its history
       parameters:
         - {$ref: "#/components/parameters/IdempotencyKey"}
       responses:
@@ -209,6 +209,41 @@ paths:
         "429": {$ref: "#/components/responses/TooMany"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
+  /v1/history/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string, minLength: 1}}
+    get:
+      operationId: getHistory
+      summary: List a secret's versions, newest first
+      responses:
+        "200":
+          description: Times are Unix seconds
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, version, expires, versions]
+                properties:
+                  name: {type: string}
+                  version: {type: integer, description: Of the last change to any of this}
+                  expires: {type: [integer, "null"]}
+                  versions:
+                    type: array
+                    items:
+                      type: object
+                      required: [version, number, state, written, writer, deleted]
+                      properties:
+                        version: {type: integer}
+                        number: {type: integer, description: What Vault's interface calls it}
+                        state: {enum: [current, kept, deleted, destroyed]}
+                        written: {type: [integer, "null"]}
+                        writer: {type: [string, "null"]}
+                        deleted: {type: [integer, "null"]}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "429": {$ref: "#/components/responses/TooMany"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /v1/watch:
     get:
       operationId: watch

@@ -93,11 +93,17 @@ def test_any_run_of_requests_gets_vaults_answers(agent, real_vault, folder):
                 assert comparable(got) == comparable(expected), step
 
 
-def test_a_put_counts_and_is_timed_and_keeps_only_the_previous(agent, direct, folder):
-    for value in "abc":
-        direct.put(folder, value)
+def test_a_put_counts_and_is_timed_and_keeps_ten(agent, direct, folder):
+    versions = [direct.put(folder, value) for value in "abcdefghijk"]
     metadata = send(agent, "GET", f"metadata/{folder}").json()["data"]
-    assert (list(metadata["versions"]), metadata["max_versions"]) == (["2", "3"], 2)
+    assert sorted(map(int, metadata["versions"])) == list(range(2, 12))
+    assert metadata["max_versions"] == 10
+    history = direct.history(folder)
+    assert [kept.version for kept in history] == versions[:0:-1]
+    assert [kept.state for kept in history] == ["current"] + ["kept"] * 9
+    assert direct.get(folder, history[-1].version).value == b"b"
+    assert all(kept.writer for kept in history)
+    assert history[0].written == datetime.fromisoformat(metadata["updated_time"])
     written = datetime.fromisoformat(metadata["updated_time"]).timestamp()
     assert abs(written - time.time()) < 60
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use hyper::http::request::Parts;
 use kedge_api::{self as api, BodyReader, DeriveJson, Response, Route, render};
 use kedge_client::Watch;
-use kedge_core::{error::Error, frames::Page};
+use kedge_core::{error::Error, frames::Page, query::Values};
 use tokio::{
     sync::{mpsc, watch},
     time::Instant,
@@ -68,6 +68,10 @@ async fn follow(
         } => {
             let secret = backend.get(&name, which).await?;
             render::secret(secret.version, secret.value, &preconditions)?
+        }
+        Route::History(name) => {
+            let history = client.history(&name, Values::Writers).await?;
+            render::json(&api::describe_history(&name, history.as_ref())?)
         }
         Route::List {
             prefix,

@@ -34,6 +34,7 @@ pub enum Route {
         which: Which,
         preconditions: Preconditions,
     },
+    History(String),
     List {
         prefix: String,
         after: Option<String>,
@@ -74,6 +75,12 @@ impl Route {
         let reads = matches!(head.method, Method::GET | Method::HEAD);
         let posts = head.method == Method::POST;
         let bare = |route| decode_query(query, []).map(|[]| route);
+        if let Some(name) = path.strip_prefix("/v1/history/") {
+            return match reads {
+                true => Ok(bare(Self::History(secret_name(name)?))?),
+                false => Err(Rejection::Method("GET, HEAD")),
+            };
+        }
         let route = match (path, path.strip_prefix("/v1/secrets/")) {
             ("/v1/derive", _) if posts => bare(Self::Derive),
             ("/v1/derive/batch", _) if posts => bare(Self::Batch),
@@ -95,7 +102,7 @@ impl Route {
             },
             (_, None) => Err(Error::new(
                 Code::NotFound,
-                "no such route; try /v1/derive, /v1/derive/batch, /v1/secrets, /v1/read, /v1/watch or /v1/status",
+                "no such route; try /v1/derive, /v1/derive/batch, /v1/secrets, /v1/read, /v1/history/NAME, /v1/watch or /v1/status",
             )),
         };
         Ok(route?)

@@ -222,7 +222,8 @@ impl Client {
         }
     }
 
-    /// A secret's revisions, deleted ones too, or `None` if it has no history.
+    /// A secret's versions, deleted ones too, or `None` if it has no history. [`Values::Writers`] says
+    /// who wrote each, and [`Self::get_version`] reads any of them.
     pub async fn history(&self, name: &str, values: Values) -> Result<Option<History>, Error> {
         let name = name.into();
         match self.query(Query::History { name, values }).await? {

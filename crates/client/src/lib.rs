@@ -3,12 +3,13 @@
 //!
 //! ```no_run
 //! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
-//! use kedge_client::{Client, Profile};
+//! use kedge_client::{Client, Profile, Values};
 //!
 //! let client = Client::from_profile(&Profile::load("demo.toml")?)?;
 //! let key = client.derive("db/main", "tenant-7", 32).await?;
 //! client.put("db/password", "hunter2").await?;
 //! let secret = client.get("db/password").await?;
+//! let history = client.history("db/password", Values::Writers).await?;
 //! # Ok(())
 //! # }
 //! ```
@@ -30,8 +31,10 @@ pub use client::{Client, Config, patiently};
 pub use kedge_core::{
     derive::DeriveRequest,
     error::Code,
-    frames::{Change, Listed, Which},
-    query::{Named, Secrets, Selection},
+    frames::{Change, Listed, Page, Which},
+    log::Settings,
+    query::{History, Kept, Named, Secrets, Selection, Values},
+    revise::{Added, Revise, SettingsChange},
     write::{Action, Condition, Write},
 };
 pub use kedge_files as files;

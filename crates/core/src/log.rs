@@ -2,12 +2,14 @@
 
 mod record;
 mod record_wire;
+mod steps;
 
 use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
 pub use record::{Details, Record, Revision, Revisions, Settings, ValueRef};
 use serde::{Deserialize, Serialize};
+pub use steps::Steps;
 
 use crate::{
     crypto::SecretKey,
@@ -139,6 +141,14 @@ impl Effect {
         }
     }
 
+    /// The same without its writer's name.
+    pub fn secret(&self) -> Option<Bytes> {
+        match self {
+            Self::Put { record, value } => Some(record.brought()?.split(value.clone()).0),
+            Self::Delete { .. } | Self::Erase { .. } => None,
+        }
+    }
+
     /// Whether the secret exists after it. `None` if it changes nothing that a watch reports.
     pub fn leaves_secret(&self) -> Option<bool> {
         match self {
@@ -195,12 +205,8 @@ impl DigestKey {
 
     /// Whether these are the bytes that `value` stands for.
     pub fn matches(&self, value: &ValueRef, bytes: &[u8]) -> bool {
-        let actual = ValueRef {
-            version: value.version,
-            len: bytes.len() as u32,
-            hash: self.value_hash(bytes),
-        };
-        *value == actual || *value == actual.shortened()
+        bytes.len() == value.len as usize
+            && value.has_hash(self.value_hash(&bytes[..value.secret_len()]))
     }
 }
 

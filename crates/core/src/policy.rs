@@ -24,8 +24,9 @@ pub use standing::{Moment, Standing, Subject};
 use crate::{
     custody::{Custody, CustodyChange},
     error::{Code, Error},
-    format::since_2,
+    format::{Format, since_2, since_3},
     ids::{AppId, AppName, Hash, NodeId, PublicKey},
+    revise::KEPT_BY_REVISE,
     trust::{AdminSet, Succession, TrustRoot},
 };
 
@@ -134,11 +135,14 @@ pub struct Rates {
     pub writes: Option<u32>,
 }
 
-/// What an app may store, counting current values only.
+/// What an app may store.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quota {
     pub secrets: u64,
     pub bytes: u64,
+    /// How many a secret keeps while there is room. 0 is as in format 2: see [`crate::revise::KEPT_BY_PUT`].
+    #[serde(with = "since_3")]
+    pub versions: u32,
 }
 
 impl fmt::Display for UriScheme {
@@ -176,11 +180,32 @@ impl fmt::Display for Rates {
     }
 }
 
+impl fmt::Display for Quota {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} secrets and {} bytes", self.secrets, self.bytes)?;
+        match self.versions {
+            0 => Ok(()),
+            versions => write!(f, ", with {versions} versions of each secret"),
+        }
+    }
+}
+
+impl Quota {
+    pub fn of_new_app(format: Format) -> Self {
+        let has_room = format >= Format::V3;
+        Self {
+            versions: if has_room { KEPT_BY_REVISE } else { 0 },
+            ..Self::default()
+        }
+    }
+}
+
 impl Default for Quota {
     fn default() -> Self {
         Self {
             secrets: 1_000_000,
             bytes: 2 << 30,
+            versions: 0,
         }
     }
 }
@@ -284,6 +309,11 @@ impl Policy {
         }
         if !self.client_cas.contains_key(&caller.ca) || self.has_revoked_issuer(caller) {
             return forbid("this certificate's CA is no longer trusted; ask for a new certificate");
+        }
+        if self.has_nearer_ca(caller) {
+            return forbid(
+                "a listed intermediate CA now decides who this is; connect again, or have its present certificate added",
+            );
         }
         self.remapped(caller)?;
         if time_ms > caller.expires_ms

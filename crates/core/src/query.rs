@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     error::{Code, Error},
+    format::since_3,
     frames::Page,
     limits,
     log::Settings,
@@ -45,6 +46,8 @@ pub enum Values {
     Number(u64),
     /// From the newest back, as far as they fit.
     All,
+    /// None does, but [`Kept::writer`] and [`History::expires_ms`] are filled in. Nodes before release 0.3.0 can't read this.
+    Writers,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +89,9 @@ pub struct History {
     pub labels: Bytes,
     pub created_s: u32,
     pub updated_s: u32,
+    /// When the secret's lifetime ends, if it has one and [`Values::Writers`] was asked for.
+    #[serde(with = "since_3")]
+    pub expires_ms: Option<u64>,
 }
 
 /// A [`Revision`](crate::log::Revision), as clients see it.
@@ -97,6 +103,9 @@ pub struct Kept {
     pub deleted_s: Option<u32>,
     pub is_destroyed: bool,
     pub value: Option<Bytes>,
+    /// The instance that wrote it, if that is known and [`Values::Writers`] was asked for.
+    #[serde(with = "since_3")]
+    pub writer: Option<String>,
 }
 
 impl Found {
@@ -104,7 +113,10 @@ impl Found {
     pub fn weight(&self) -> usize {
         match self {
             Self::History(Some(history)) => {
-                let weight = |it: &Kept| 32 + it.value.as_ref().map_or(0, Bytes::len);
+                let weight = |it: &Kept| {
+                    32 + it.value.as_ref().map_or(0, Bytes::len)
+                        + it.writer.as_ref().map_or(0, String::len)
+                };
                 history.labels.len() + history.revisions.iter().map(weight).sum::<usize>()
             }
             Self::Names(page) => page.secrets.iter().map(|it| 256 + it.name.len()).sum(),

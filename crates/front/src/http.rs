@@ -10,7 +10,7 @@ use kedge_api::{
 use kedge_core::{
     audit::Verb,
     error::{Code, Error},
-    query::{Found, Query},
+    query::{Found, Query, Values},
 };
 use kedge_service::{Call, Client, Held, Op, Watch, Writer};
 use tokio::{sync::mpsc, time::timeout};
@@ -152,6 +152,7 @@ impl<'a> Exchange<'a> {
                 let page = client.list(&prefix, after.as_deref(), limit, call).await?;
                 Ok(render::json(&page))
             }
+            Route::History(name) => self.history(name).await,
             Route::Put(pending) => {
                 // † Confirmed before the value is read, so that it never enters a revoked node.
                 let writing = client.begin_write(Verb::Put, &pending.name, call).await?;
@@ -200,6 +201,18 @@ impl<'a> Exchange<'a> {
             true => render(),
             false => client.parse_aside(call, render).await,
         }
+    }
+
+    async fn history(&self, name: String) -> Result<Response, Error> {
+        let query = Query::History {
+            name: name.clone(),
+            values: Values::Writers,
+        };
+        let Found::History(history) = self.client.query(&query, self.call).await? else {
+            unreachable!("a query's answer is of its kind")
+        };
+        let described = kedge_api::describe_history(&name, history.as_ref())?;
+        Ok(render::json(&described))
     }
 
     async fn batch(&self, body: Bytes) -> Result<Response, Error> {
@@ -300,7 +313,7 @@ fn op_of(route: &Route) -> Op {
         Route::Batch => Op::Batch,
         Route::Put(_) => Op::Put,
         Route::Delete(_) => Op::Delete,
-        Route::Get { .. } | Route::Read => Op::Get,
+        Route::Get { .. } | Route::Read | Route::History(_) => Op::Get,
         Route::List { .. } => Op::List,
         Route::Watch { .. } => Op::Watch,
         Route::Status => Op::Status,

@@ -14,10 +14,10 @@ use crate::report;
 pub const HELP: &str = "Exit codes: 1 failed, 2 usage, 3 not found, 4 conflict, 5 unavailable, \
 6 outcome unknown, 7 forbidden, 8 awaits more signatures";
 
-const FAILED: u8 = 1;
+pub const FAILED: u8 = 1;
 const USAGE: u8 = 2;
-const NOT_FOUND: u8 = 3;
-const CONFLICT: u8 = 4;
+pub const NOT_FOUND: u8 = 3;
+pub const CONFLICT: u8 = 4;
 pub const UNAVAILABLE: u8 = 5;
 const OUTCOME_UNKNOWN: u8 = 6;
 pub const FORBIDDEN: u8 = 7;

@@ -433,19 +433,14 @@ impl fmt::Display for Action {
         match self {
             Self::CreateApps(apps) => {
                 write!(f, "create app{}", plural(apps.len()))?;
+                let usual = [Quota::default(), Quota::of_new_app(Format::NEWEST)];
                 apps.iter()
-                    .try_for_each(|(app, quota)| match *quota == Quota::default() {
+                    .try_for_each(|(app, quota)| match usual.contains(quota) {
                         true => write!(f, " {app}"),
-                        false => write!(
-                            f,
-                            " {app} ({} secrets, {} bytes)",
-                            quota.secrets, quota.bytes
-                        ),
+                        false => write!(f, " {app} ({quota})"),
                     })
             }
-            Self::SetQuota(app, Quota { secrets, bytes }) => {
-                write!(f, "limit app {app} to {secrets} secrets and {bytes} bytes")
-            }
+            Self::SetQuota(app, quota) => write!(f, "limit app {app} to {quota}"),
             Self::AllowRelease(release) => write!(f, "allow release {release}"),
             Self::DeprecateRelease(release) => write!(f, "deprecate release {release}"),
             Self::AddClientCa(ca) => {

@@ -21,6 +21,8 @@ use crate::{
 };
 
 const QUICK_READS: usize = 64;
+/// A writer's name is read with its value. This holds 128 of the largest.
+const READ_FOR_WRITERS: usize = 8 * MAX_ANSWER_BYTES;
 
 /// What one read of many secrets asks of one app, by the names that they are stored under.
 pub struct Wanted<'a> {
@@ -87,7 +89,7 @@ impl Reader {
         picked.sort_by(|a, b| a.name.cmp(&b.name));
         let mut bytes = 0;
         let fitting = picked.iter().take(most).take_while(|it| {
-            bytes += it.located.slot.value.len as usize;
+            bytes += it.located.slot.value.secret_len();
             bytes <= MAX_ANSWER_BYTES
         });
         let fitting = fitting.count();
@@ -102,7 +104,7 @@ impl Reader {
         };
         let read = |it: Picked| {
             Ok(Named {
-                value: self.value(&it.key, &it.located)?,
+                value: self.value(&it.key, &it.located)?.0,
                 name: it.name,
                 version: it.version,
             })
@@ -139,7 +141,7 @@ impl Reader {
                 let current = entry.held.current();
                 match current.and_then(|it| Some((it.version, entry.slot(it.readable()?)?))) {
                     Some((version, slot)) => {
-                        let len = slot.value.len as usize;
+                        let len = slot.value.secret_len();
                         is_full = picked.len() == full || len > room;
                         if is_full {
                             return false;
@@ -182,34 +184,46 @@ impl Reader {
         let (record, details) = (&entry.held, entry.held.details.as_deref());
         let locate = |value: ValueRef| Some(state.locate(entry.slot(value)?));
         let labels = details.and_then(|details| locate(details.labels?));
-        let (newest, mut room) = (record.revisions.last(), MAX_ANSWER_BYTES);
+        let (newest, for_writers) = (record.revisions.last(), values == Values::Writers);
+        if for_writers && self.2 == Source::Cache && record.revisions.len() > QUICK_READS / 4 {
+            return Err(ReadError::NotCached);
+        }
+        let mut room = if for_writers {
+            READ_FOR_WRITERS
+        } else {
+            MAX_ANSWER_BYTES
+        };
         let wanted = |revision: &Revision| {
-            let is_wanted = match values {
-                Values::None => false,
-                Values::Newest => Some(revision) == newest,
-                Values::Number(number) => revision.number == number,
-                Values::All => true,
-            };
-            let value = revision.readable().filter(|_| is_wanted)?;
+            let value = match values {
+                Values::None => None,
+                Values::Newest => revision.readable().filter(|_| Some(revision) == newest),
+                Values::Number(number) => revision.readable().filter(|_| revision.number == number),
+                Values::All => revision.readable(),
+                Values::Writers => revision.value.filter(|it| it.writer_len() > 0),
+            }?;
             // A kilobyte at the least, which bounds the reads from disk too.
-            room = room.checked_sub((value.len as usize).max(1 << 10))?;
+            room = room.checked_sub(value.secret_len().max(1 << 10))?;
             locate(value)
         };
         let located: Vec<_> = record.revisions.iter().rev().map(wanted).collect();
         drop(state);
 
-        let read = |located: Option<Located>| -> Result<Option<Bytes>, ReadError> {
-            let read = |located| self.value(&key, &located);
-            located.map(read).transpose()
+        let read = |located: Option<Located>| -> Result<_, ReadError> {
+            let read = located.map(|located| self.value(&key, &located));
+            Ok(read.transpose()?.unzip())
         };
         let kept = |(revision, located): (&Revision, _)| {
+            let (value, writer): (Option<Bytes>, Option<Bytes>) = read(located)?;
+            let writer = writer.filter(|_| for_writers);
             Ok(Kept {
                 number: revision.number,
                 version: revision.version,
                 created_s: revision.created_s,
                 deleted_s: revision.deleted_s,
                 is_destroyed: revision.value.is_none(),
-                value: read(located)?,
+                // † Deleted values were read too, for their writers' names.
+                value: value.filter(|_| !for_writers),
+                writer: writer.map(|name| String::from_utf8_lossy(&name).into()),
             })
         };
         let revisions = record.revisions.iter().zip(located.into_iter().rev());
@@ -218,7 +232,8 @@ impl Reader {
             version: record.version,
             revisions: revisions.map(kept).collect::<Result<_, _>>()?,
             settings: details.map(|details| details.settings),
-            labels: read(labels)?.unwrap_or_default(),
+            labels: read(labels)?.0.unwrap_or_default(),
+            expires_ms: record.expires_ms.filter(|_| for_writers),
             created_s: details.map_or(time(record.revisions.first()), |it| it.created_s),
             updated_s: details.map_or(time(newest), |it| it.updated_s),
         }))

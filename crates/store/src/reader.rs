@@ -50,12 +50,14 @@ impl Reader {
         Self(self.0, self.1, Source::Cache)
     }
 
-    pub(crate) fn value(&self, key: &[u8], located: &Located) -> Result<Bytes, ReadError> {
-        match self.2 {
+    /// The secret, and its writer's name.
+    pub(crate) fn value(&self, key: &[u8], located: &Located) -> Result<(Bytes, Bytes), ReadError> {
+        let stored = match self.2 {
             // A read from the disk then finds out if it is damaged.
             Source::Cache => located.read_from(Source::Cache).ok_or(ReadError::NotCached),
             Source::Disk => self.0.read(key, located).ok_or(ReadError::Damaged),
-        }
+        };
+        Ok(located.slot.value.split(stored?))
     }
 
     pub(crate) fn as_seen(&self, mut entry: Entry) -> Entry {
@@ -86,7 +88,7 @@ impl Reader {
         };
         let located = state.locate(slot);
         drop(state);
-        let value = self.value(&key, &located)?;
+        let (value, _) = self.value(&key, &located)?;
         Ok(Some((version, value)))
     }
 

@@ -1,6 +1,6 @@
 """Keys and secrets from a Kedge cluster, through `kedge agent` or straight from its nodes."""
 
-from ._client import Change, Client, Derivation, Listing, Secret, Secrets
+from ._client import Change, Client, Derivation, Listing, Secret, Secrets, Version
 from ._errors import (
     Conflict,
     Forbidden,
@@ -29,4 +29,5 @@ __all__ = [
     "Secrets",
     "TooOld",
     "Unavailable",
+    "Version",
 ]

@@ -6,6 +6,7 @@ import os
 import uuid
 from collections.abc import Generator, Iterable, Sequence
 from dataclasses import asdict, dataclass, field
+from datetime import UTC, datetime
 from email.utils import formatdate
 from http.client import HTTPConnection, HTTPSConnection
 from pathlib import Path
@@ -52,6 +53,17 @@ class Secrets:
     secrets: dict[str, Secret]
     missing: list[str]
     version: int
+
+
+@dataclass(frozen=True)
+class Version:
+    """`get` reads it by its `version` if it is current or kept. Vault calls it by its `number`."""
+
+    version: int
+    number: int
+    state: Literal["current", "kept", "deleted", "destroyed"]
+    written: datetime | None
+    writer: str | None
 
 
 @dataclass(frozen=True)
@@ -146,6 +158,20 @@ class Client:
             "GET", _secret(name) + _query(version=version)
         )
         return Secret(value, int(response.headers["ETag"].strip('"')))
+
+    def history(self, name: str) -> Sequence[Version]:
+        """The versions that are kept, newest first."""
+        history = self._json("GET", "/v1/history/" + quote(name, safe=""))
+        return [
+            Version(
+                kept["version"],
+                kept["number"],
+                kept["state"],
+                kept["written"] and datetime.fromtimestamp(kept["written"], UTC),
+                kept["writer"],
+            )
+            for kept in history["versions"]
+        ]
 
     def read(self, names: Iterable[str] = (), *, prefix: str | None = None) -> Secrets:
         """The secrets with these names or this prefix.

@@ -30,13 +30,20 @@ pub(super) async fn read(backend: &Backend, name: &str) -> Answer {
     let history = history.ok_or_else(missing)?;
     let revisions = history.revisions.iter();
     let versions: BTreeMap<_, _> = revisions.map(|it| (it.number, of_revision(it))).collect();
+    // Only the nodes know the app's usual number. It shows once a version has been dropped.
+    let has_dropped = versions.keys().next() > Some(&1);
+    let usual = if has_dropped {
+        (versions.len() as u32).max(KEPT_BY_PUT)
+    } else {
+        0
+    };
     Ok(answer::data(&json!({
         "cas_required": history.settings.is_some_and(|it| it.must_follow),
         "created_time": time(history.created_s),
         "current_version": versions.keys().last().unwrap_or(&0),
         "custom_metadata": labels(&history),
         "delete_version_after": "0s",
-        "max_versions": history.settings.map_or(KEPT_BY_PUT, |it| it.keep),
+        "max_versions": history.settings.map_or(usual, |it| it.keep),
         // Vault gives 0 until it has dropped a version.
         "oldest_version": versions.keys().next().filter(|it| **it > 1).unwrap_or(&0),
         "updated_time": time(history.updated_s),

@@ -28,7 +28,7 @@ pub(crate) fn is_meant(head: &Parts) -> bool {
     let path = head.uri.path().strip_prefix("/v1/").unwrap_or_default();
     match path.split('/').next().unwrap_or_default() {
         "secret" | "sys" | "auth" => true,
-        "derive" | "secrets" | "read" | "watch" | "status" => false,
+        "derive" | "secrets" | "read" | "history" | "watch" | "status" => false,
         _ => ["x-vault-request", "x-vault-token"]
             .iter()
             .any(|name| head.headers.contains_key(*name)),

@@ -1,5 +1,6 @@
 //! What the state holds for one key: a secret's history, without the values' bytes.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -45,8 +46,9 @@ pub struct Revision {
 pub struct ValueRef {
     /// Of the effect that brought the bytes.
     pub version: u64,
+    /// Of what is stored, which from format 3 on ends with the writer's name.
     pub len: u32,
-    /// From [`DigestKey::value_hash`](super::DigestKey::value_hash).
+    /// From [`DigestKey::value_hash`](super::DigestKey::value_hash). After a short one comes the length of that name.
     pub hash: [u8; 16],
 }
 
@@ -146,6 +148,11 @@ impl<K> Record<K> {
         kept.chain(labels)
     }
 
+    /// Only format 3 can hold such a record.
+    pub fn names_a_writer(&self) -> bool {
+        self.values().any(|value| value.writer_len() > 0)
+    }
+
     /// The value whose bytes came with the effect that made this record, if any did.
     pub fn brought(&self) -> Option<ValueRef> {
         self.values().find(|value| value.version == self.version)
@@ -153,7 +160,7 @@ impl<K> Record<K> {
 
     /// What it takes of its app's quota. The value before the newest is free.
     pub fn charged_bytes(&self) -> u64 {
-        let len = |value: ValueRef| u64::from(value.len);
+        let len = |value: ValueRef| value.secret_len() as u64;
         let free = self.revisions.iter().nth_back(1).and_then(|it| it.value);
         self.values().map(len).sum::<u64>() - free.map_or(0, len)
             + REVISION_BYTES * self.revisions.len().saturating_sub(2) as u64
@@ -164,10 +171,53 @@ impl ValueRef {
     /// How much of the hash format 2 keeps. The rest is zero.
     pub const SHORT_HASH_BYTES: usize = 4;
 
-    /// Format 2's form of it.
+    /// Format 2's form of it, unless its hash is short already.
     pub fn shortened(mut self) -> Self {
-        self.hash[Self::SHORT_HASH_BYTES..].fill(0);
+        if !self.is_short() {
+            self.hash[Self::SHORT_HASH_BYTES..].fill(0);
+        }
         self
+    }
+
+    /// Whether `whole` agrees with as much of the hash as it keeps.
+    pub fn has_hash(&self, whole: [u8; 16]) -> bool {
+        let kept = if self.is_short() {
+            Self::SHORT_HASH_BYTES
+        } else {
+            16
+        };
+        self.hash[..kept] == whole[..kept]
+    }
+
+    fn is_short(&self) -> bool {
+        self.hash[Self::SHORT_HASH_BYTES + 1..] == [0; 11]
+    }
+
+    /// Format 3's form of it, with the bytes to store. The writer's name stays on disk with the value,
+    /// so it takes no memory, is sent once, and goes when the value does.
+    pub fn written_by(self, secret: &[u8], writer: &str) -> (Self, Bytes) {
+        let writer = &writer[..writer.floor_char_boundary(u8::MAX.into())];
+        let mut value = self.shortened();
+        value.hash[Self::SHORT_HASH_BYTES] = writer.len() as u8;
+        value.len += writer.len() as u32;
+        (value, [secret, writer.as_bytes()].concat().into())
+    }
+
+    pub fn writer_len(&self) -> usize {
+        match self.is_short() {
+            true => usize::from(self.hash[Self::SHORT_HASH_BYTES]).min(self.len as usize),
+            false => 0,
+        }
+    }
+
+    pub fn secret_len(&self) -> usize {
+        self.len as usize - self.writer_len()
+    }
+
+    /// Parts the stored bytes into the secret and its writer's name.
+    pub fn split(&self, mut stored: Bytes) -> (Bytes, Bytes) {
+        let writer = stored.split_off(self.secret_len().min(stored.len()));
+        (stored, writer)
     }
 }
 

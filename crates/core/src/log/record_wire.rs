@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Details, Key, Record, Revision, Space, ValueRef};
+use super::{Details, Key, Record, Revision, Space, Steps, ValueRef};
 use crate::ids::AppId;
 
 /// It follows the app's id. The first two variants are numbered as format 1 numbers its spaces.
@@ -20,6 +20,15 @@ enum Layout<'a> {
         expires_ms: Option<u64>,
         expired: bool,
         details: Option<Details>,
+    },
+    /// Format 3's, for a secret with a value that names its writer.
+    Stepped {
+        name: Cow<'a, str>,
+        version: u64,
+        steps: Steps<'a>,
+        expires_ms: Option<u64>,
+        expired: bool,
+        details: Option<Cow<'a, Details>>,
     },
 }
 
@@ -43,6 +52,14 @@ impl Serialize for Record {
         let layout = match (plain, space) {
             (Some(plain), Space::Secret) => Layout::PlainSecret(plain),
             (Some(plain), Space::Idempotency) => Layout::PlainIdempotency(plain),
+            (_, Space::Secret) if self.names_a_writer() => Layout::Stepped {
+                name: Cow::Borrowed(name),
+                version: self.version,
+                steps: Steps::Lent(&self.revisions),
+                expires_ms: self.expires_ms,
+                expired: self.expired,
+                details: self.details.as_deref().map(Cow::Borrowed),
+            },
             _ => Layout::History {
                 space: *space,
                 name: Cow::Borrowed(name),
@@ -86,6 +103,21 @@ impl<'de> Deserialize<'de> for Record {
                 expires_ms,
                 expired,
                 details: details.map(Box::new),
+            },
+            Layout::Stepped {
+                name,
+                version,
+                steps,
+                expires_ms,
+                expired,
+                details,
+            } => Self {
+                key: key(Space::Secret, name),
+                version,
+                revisions: steps.into_revisions(),
+                expires_ms,
+                expired,
+                details: details.map(|it| Box::new(it.into_owned())),
             },
         })
     }

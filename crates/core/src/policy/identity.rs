@@ -136,6 +136,16 @@ impl Policy {
         Ok(Some(access.ok_or_else(unmapped)?.1))
     }
 
+    /// † The nearest CA's mappings decide, also for a client that came in by its root before they did.
+    pub(super) fn has_nearer_ca(&self, caller: &Caller) -> bool {
+        let issuers = &caller.chain.issuers;
+        let decides = |ca: &Arc<ClientCa>| {
+            ca.key().is_some_and(|key| issuers.contains(&key))
+                && ca.uris.grant(&caller.instance).is_some()
+        };
+        !issuers.is_empty() && self.client_cas.values().any(decides)
+    }
+
     /// † A revoked intermediate's clients must not come in by way of its root.
     pub(super) fn has_revoked_issuer(&self, caller: &Caller) -> bool {
         let issuers = &caller.chain.issuers;

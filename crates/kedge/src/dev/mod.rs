@@ -18,7 +18,6 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, value_parser};
-use kedge_core::policy::Quota;
 use kedge_registry::admin::Status;
 use kedge_server::{files, overview::Overview};
 use serde_json::{Value, json};
@@ -161,7 +160,7 @@ fn await_service(
                     .to_vec();
                 missing.retain(|name| !status.view.policy.apps.contains_key(name));
                 if status.confirmed && !missing.is_empty() {
-                    app::create(&mut operator, missing, Quota::default())?;
+                    app::create(&mut operator, missing, app::Limits::default())?;
                     continue;
                 }
                 if status.confirmed {

@@ -3,11 +3,12 @@
 use std::num::NonZeroU32;
 
 use anyhow::Result;
-use clap::{Args, Subcommand};
+use clap::{Args, Subcommand, value_parser};
 use kedge_core::{
     error::{Code, Error},
     ids::AppName,
     policy::{App, Fate, Quota, Rates, RevokedClients, Scope},
+    revise::{KEPT_BY_PUT, MAX_KEPT},
     view::View,
 };
 use kedge_registry::admin::{Action, Status};
@@ -66,14 +67,17 @@ pub enum Command {
     List,
 }
 
-#[derive(Args)]
+#[derive(Args, Default)]
 pub struct Limits {
     /// How many secrets it may store [at first: 1000000]
     #[arg(long, value_name = "N")]
     max_secrets: Option<u64>,
-    /// How many bytes its current values may take [at first: 2 GiB]
+    /// How many bytes its values may take [at first: 2 GiB]
     #[arg(long, value_name = "N")]
     max_bytes: Option<u64>,
+    /// How many versions of each secret it keeps, as far as there is room [at first: 10]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(2..=i64::from(MAX_KEPT)))]
+    versions: Option<u32>,
 }
 
 #[derive(Args)]
@@ -94,7 +98,7 @@ pub struct NewRates {
 impl Command {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
         match self {
-            Self::Create { apps, limits } => create(operator, apps, limits.over(Quota::default())),
+            Self::Create { apps, limits } => create(operator, apps, limits),
             Self::Issue(issue) => issue.run(operator),
             Self::Revoke(revoke) => revoke.run(operator),
             Self::Restore(target) => target.restore(operator),
@@ -114,7 +118,9 @@ impl Command {
     }
 }
 
-pub fn create(operator: &mut Operator, apps: Vec<AppName>, quota: Quota) -> Result<Report> {
+pub fn create(operator: &mut Operator, apps: Vec<AppName>, limits: Limits) -> Result<Report> {
+    let status = Registry::connect(operator)?.status(operator)?;
+    let quota = limits.over(Quota::of_new_app(status.view.format));
     let apps = apps.into_iter().map(|app| (app, quota)).collect();
     proposal::order(operator, Action::CreateApps(apps))
 }
@@ -156,6 +162,7 @@ fn list(status: &Status) -> Report {
             state.into(),
             app.quota.secrets.to_string(),
             app.quota.bytes.to_string(),
+            app.quota.versions.max(KEPT_BY_PUT).to_string(),
             revoked.to_string(),
             rates.join("/"),
         ]);
@@ -165,6 +172,7 @@ fn list(status: &Status) -> Report {
         "STATE",
         "MAX SECRETS",
         "MAX BYTES",
+        "VERSIONS",
         "REVOKED CLIENTS",
         "DERIVES/READS/WRITES",
     ];
@@ -181,6 +189,7 @@ impl Limits {
         Quota {
             secrets: self.max_secrets.unwrap_or(quota.secrets),
             bytes: self.max_bytes.unwrap_or(quota.bytes),
+            versions: self.versions.unwrap_or(quota.versions),
         }
     }
 }

@@ -4,6 +4,7 @@ mod agent;
 mod exec;
 mod import;
 pub mod patience;
+mod rollback;
 mod secrets;
 
 use std::{fmt::Display, process::ExitCode};
@@ -22,9 +23,13 @@ pub enum Command {
     Put(secrets::Put),
     /// Print a secret, byte for byte
     Get(secrets::Get),
+    /// Print a secret's versions, with their times and writers
+    History(secrets::History),
+    /// Make the secrets under a prefix as they were at some time
+    Rollback(rollback::Rollback),
     /// Print many secrets, read in one round trip: each name, version and value in base64
     Read(secrets::ReadMany),
-    /// Delete a secret, and its previous value
+    /// Erase a secret with all its history
     Delete(secrets::Delete),
     /// Print the names of secrets
     List(secrets::List),
@@ -45,6 +50,8 @@ impl Command {
                 Self::Derive(derive) => derive.run(&client, json).await?,
                 Self::Put(put) => put.run(&client, json).await?,
                 Self::Get(get) => get.run(&client, json).await?,
+                Self::History(history) => history.run(&client, json).await?,
+                Self::Rollback(rollback) => return rollback.run(&client, json).await,
                 Self::Read(read) => read.run(&client, json).await?,
                 Self::Delete(delete) => delete.run(&client, json).await?,
                 Self::List(list) => list.run(&client, json).await?,

@@ -1,16 +1,18 @@
-//! `derive`, `put`, `get`, `read`, `delete`, `list` and `watch`.
+//! `derive`, `put`, `get`, `history`, `read`, `delete`, `list` and `watch`.
 
 use std::io::{ErrorKind, IsTerminal, Read, Write as _, stdin, stdout};
 
 use anyhow::{Context, Result};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
-use kedge_client::{Action, Client, Code, Condition, Error, Named, Selection, Which, Write};
+use kedge_client::{
+    Action, Client, Code, Condition, Error, Named, Selection, Values, Which, Write,
+};
 use kedge_core::limits;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{invalid, print_line};
-use crate::report;
+use crate::report::{self, Report};
 
 #[derive(Args)]
 pub struct Derive {
@@ -52,9 +54,14 @@ pub struct Put {
 #[derive(Args)]
 pub struct Get {
     name: String,
-    /// A version number, or `previous` for the value before the last overwrite
+    /// A version that `kedge history` shows, or `previous` for the value before the last overwrite
     #[arg(long = "version", value_name = "VERSION", value_parser = parse_which)]
     which: Option<Which>,
+}
+
+#[derive(Args)]
+pub struct History {
+    name: String,
 }
 
 #[derive(Args)]
@@ -149,6 +156,28 @@ impl Get {
         }
         let value = BASE64_STANDARD.encode(&secret.value);
         print_line(json!({"name": self.name, "version": secret.version, "value": value}))
+    }
+}
+
+impl History {
+    pub async fn run(self, client: &Client, json: bool) -> Result<()> {
+        let history = client.history(&self.name, Values::Writers).await?;
+        let described = kedge_api::describe_history(&self.name, history.as_ref())?;
+        let text = |it: &Value| it.as_str().unwrap_or("-").to_owned();
+        let row = |it: &Value| {
+            let written = it["written"].as_u64();
+            [
+                it["version"].to_string(),
+                it["number"].to_string(),
+                written.map_or("-".into(), |seconds| report::timestamp(1000 * seconds)),
+                text(&it["writer"]),
+                text(&it["state"]),
+            ]
+        };
+        let rows = described["versions"].as_array().into_iter().flatten();
+        let header = ["VERSION", "NUMBER", "WRITTEN", "WRITER", "STATE"];
+        let report = Report::new(report::table(header, rows.map(row)), described);
+        report.print(json).map(drop)
     }
 }
 

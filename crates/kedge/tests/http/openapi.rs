@@ -17,6 +17,8 @@ pub fn check_exchange(method: &str, target: &str, sent: &[u8], answer: &Answer) 
     let path = target.split('?').next().unwrap();
     let path = if path.starts_with("/v1/secrets/") {
         "/v1/secrets/{name}"
+    } else if path.starts_with("/v1/history/") {
+        "/v1/history/{name}"
     } else {
         path
     };
@@ -129,5 +131,5 @@ fn each_documented_operation_takes_each_of_its_query_parameters() {
             operations += 1;
         }
     }
-    assert_eq!(operations, 9);
+    assert_eq!(operations, 10);
 }

@@ -319,8 +319,9 @@ fn conditions_retries_and_the_previous_value_hold_across_nodes() {
     let third = c.put("s", "three");
     assert_eq!(a.put_with("s", &swap, "two").version(), second.version());
     assert_eq!(b.get("s").ok(), b"three");
-    b.get(&format!("s?version={}", first.version()))
-        .fails(404, "not_found");
+    let at = |version: u64| format!("s?version={version}");
+    assert_eq!(b.get(&at(first.version())).ok(), b"one");
+    b.get(&at(third.version() + 1)).fails(404, "not_found");
     Plain::new(&cluster, "other", 0)
         .put_with("s", &swap[1..], "its own")
         .ok();

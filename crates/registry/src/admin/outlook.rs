@@ -84,10 +84,10 @@ impl Action {
             }
             Self::SetQuota(name, new) => {
                 let now = app(name).map(|it| it.quota);
-                let lost = now.filter(|it| it.secrets > new.secrets || it.bytes > new.bytes);
-                Outlook::of_setting(now, *new).taking(lost.map(|it| {
-                    format!("its quota of {} secrets and {} bytes", it.secrets, it.bytes)
-                }))
+                let lost = now.filter(|it| {
+                    it.secrets > new.secrets || it.bytes > new.bytes || it.versions > new.versions
+                });
+                Outlook::of_setting(now, *new).taking(lost.map(|it| format!("its quota of {it}")))
             }
             Self::SetRates(name, new) => Outlook::of_setting(app(name).map(|it| it.rates), *new),
             Self::CreateApps(apps) => Outlook::on((), apps.iter().any(|it| app(&it.0).is_none())),

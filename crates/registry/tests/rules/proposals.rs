@@ -61,7 +61,16 @@ fn a_proposal_to_restore_lapses_with_the_next_word_on_its_subject_and_no_other()
 #[test]
 fn a_proposal_lapses_though_its_setting_has_come_back_to_what_it_was() {
     let mut world = with_app();
-    let quota = |secrets| Action::SetQuota(pay(), Quota { secrets, bytes: 9 });
+    let quota = |secrets| {
+        Action::SetQuota(
+            pay(),
+            Quota {
+                secrets,
+                bytes: 9,
+                versions: 0,
+            },
+        )
+    };
     world.must(quota(1));
     let stale = propose(&mut world, quota(2));
     world.must(quota(2));

@@ -1,7 +1,8 @@
 //! One entry's bytes in a leaf: the lengths of its middle and its body, the middle of its key, and the body.
 
-use kedge_core::log::{Details, Record, Revision, ValueRef};
+use kedge_core::log::{Details, Record, Revision, Steps, ValueRef};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::entry::{Entry, Place, Slot};
 
@@ -11,9 +12,9 @@ pub struct Cell<'a> {
     body: &'a [u8],
 }
 
-/// Nearly all entries have one of the first three shapes, which leave out what can be inferred.
+/// Each shape but `Whole` leaves out what can be inferred.
 #[derive(Serialize, Deserialize)]
-enum Body {
+enum Body<'a> {
     /// After the variant's byte, these are format 1's bytes.
     Plain {
         current: Slot,
@@ -24,6 +25,17 @@ enum Body {
     /// The second put's version and time count from the first's, whose number is given.
     PutAgain(u64, Put, Put),
     Whole(Box<Whole>),
+    /// From here on, a value names its writer. This one gives that name's length.
+    WrittenOnce(Put, u8),
+    Stepped {
+        /// How far the record's version is beyond its newest revision's.
+        since: u64,
+        steps: Steps<'a>,
+        expires_ms: Option<u64>,
+        expired: bool,
+        details: Option<Box<Details>>,
+        places: SmallVec<[Place; 2]>,
+    },
 }
 
 const PLAIN: u8 = 0;
@@ -84,7 +96,7 @@ impl<'a> Cell<'a> {
 }
 
 pub fn write(middle: &[u8], entry: &Entry, out: &mut Vec<u8>) {
-    let (body, mut small) = (Body::from(entry), [0; 96]);
+    let (body, mut small) = (Body::from(entry), [0; 320]);
     match postcard::to_slice(&body, &mut small) {
         Ok(body) => write_parts(middle, [body, &[]], out),
         Err(_) => {
@@ -112,8 +124,8 @@ fn write_parts(middle: &[u8], body: [&[u8]; 2], out: &mut Vec<u8>) {
     }
 }
 
-impl From<&Entry> for Body {
-    fn from(Entry { held, places }: &Entry) -> Self {
+impl<'a> From<&'a Entry> for Body<'a> {
+    fn from(Entry { held, places }: &'a Entry) -> Self {
         if let Some((current, previous)) = held.as_plain() {
             let slot = |value, place| Slot { value, place };
             return Self::Plain {
@@ -123,6 +135,16 @@ impl From<&Entry> for Body {
             };
         }
         Self::of_puts(held, places).unwrap_or_else(|| {
+            if let Some(newest) = held.revisions.last().filter(|_| held.names_a_writer()) {
+                return Self::Stepped {
+                    since: held.version.wrapping_sub(newest.version),
+                    steps: Steps::Lent(&held.revisions),
+                    expires_ms: held.expires_ms,
+                    expired: held.expired,
+                    details: held.details.clone(),
+                    places: places.clone(),
+                };
+            }
             Self::Whole(Box::new(Whole {
                 version: held.version,
                 revisions: held.revisions.to_vec(),
@@ -135,16 +157,23 @@ impl From<&Entry> for Body {
     }
 }
 
-impl Body {
+impl Body<'_> {
     fn of_puts(held: &Record<()>, places: &[Place]) -> Option<Self> {
         let has_more = held.details.is_some() || held.expires_ms.is_some() || held.expired;
         if has_more || held.revisions.last()?.version != held.version {
             return None;
         }
         match (&held.revisions[..], places) {
-            ([only], [place]) if only.number == 1 => Some(Self::PutOnce(Put::of(only, *place)?)),
+            ([only], [place]) if only.number == 1 => {
+                let writer_len = only.value?.writer_len() as u8;
+                let put = Put::of(only, *place, writer_len)?;
+                Some(match writer_len {
+                    0 => Self::PutOnce(put),
+                    _ => Self::WrittenOnce(put, writer_len),
+                })
+            }
             ([first, second], [a, b]) if first.number.checked_add(1) == Some(second.number) => {
-                let (older, mut newer) = (Put::of(first, *a)?, Put::of(second, *b)?);
+                let (older, mut newer) = (Put::of(first, *a, 0)?, Put::of(second, *b, 0)?);
                 newer.version = newer.version.checked_sub(older.version)?;
                 newer.created_s = newer.created_s.checked_sub(older.created_s)?;
                 Some(Self::PutAgain(first.number, older, newer))
@@ -154,8 +183,8 @@ impl Body {
     }
 }
 
-impl From<Body> for Entry {
-    fn from(body: Body) -> Self {
+impl From<Body<'_>> for Entry {
+    fn from(body: Body<'_>) -> Self {
         let mut entry = Self {
             held: Record::empty(()),
             places: Default::default(),
@@ -175,12 +204,32 @@ impl From<Body> for Entry {
                 slots.for_each(|slot| add(Revision::plain(slot.value), slot.place));
                 entry.held.expires_ms = expires_ms;
             }
-            Body::PutOnce(only) => add(only.revision(1), only.place),
+            Body::PutOnce(only) => add(only.revision(1, 0), only.place),
+            Body::WrittenOnce(only, writer_len) => add(only.revision(1, writer_len), only.place),
             Body::PutAgain(number, older, mut newer) => {
                 newer.version += older.version;
                 newer.created_s += older.created_s;
-                add(older.revision(number), older.place);
-                add(newer.revision(number + 1), newer.place);
+                add(older.revision(number, 0), older.place);
+                add(newer.revision(number + 1, 0), newer.place);
+            }
+            Body::Stepped {
+                since,
+                steps,
+                expires_ms,
+                expired,
+                details,
+                places,
+            } => {
+                let revisions = steps.into_revisions();
+                entry.places = places;
+                entry.held = Record {
+                    key: (),
+                    version: since.wrapping_add(revisions.last().map_or(0, |it| it.version)),
+                    revisions,
+                    expires_ms,
+                    expired,
+                    details,
+                };
             }
             Body::Whole(whole) => {
                 entry.places = whole.places.into();
@@ -199,7 +248,7 @@ impl From<Body> for Entry {
 }
 
 impl Put {
-    fn of(revision: &Revision, place: Place) -> Option<Self> {
+    fn of(revision: &Revision, place: Place, writer_len: u8) -> Option<Self> {
         let value = revision.value?;
         let put = Self {
             version: value.version,
@@ -208,16 +257,17 @@ impl Put {
             created_s: revision.created_s,
             place,
         };
-        (put.revision(revision.number) == *revision).then_some(put)
+        (put.revision(revision.number, writer_len) == *revision).then_some(put)
     }
 
-    fn revision(&self, number: u64) -> Revision {
+    fn revision(&self, number: u64, writer_len: u8) -> Revision {
         let mut value = ValueRef {
             version: self.version,
             len: self.len,
             hash: [0; 16],
         };
         value.hash[..self.hash.len()].copy_from_slice(&self.hash);
+        value.hash[self.hash.len()] = writer_len;
         Revision {
             number,
             created_s: self.created_s,

@@ -202,7 +202,7 @@ impl History {
         }
         (self.ends).extend(record.expires_ms.map(|end_ms| (record.version, end_ms)));
         let kept = self.expired.remove(name);
-        effect.value().cloned().or(kept.map(|it| it.0))
+        effect.secret().or(kept.map(|it| it.0))
     }
 
     fn p2_at_most_once(&mut self, block: &Block) -> Checked {

@@ -205,7 +205,7 @@ impl Draft {
         self.lifetimes
             .on_write(app.id, app.quota, clock_ms, facts.time_ms);
         let Some(name) = &job.hashed.write.idempotency_key else {
-            return self.write(app.id, app.quota, &job.hashed, facts);
+            return self.write(app.id, app.quota, job, facts);
         };
         let key = Key {
             app: app.id,
@@ -232,7 +232,7 @@ impl Draft {
         let expires_ms = self
             .lifetimes
             .end_after(IDEMPOTENCY_WINDOW.as_secs(), facts)?;
-        let outcome = self.write(app.id, app.quota, &job.hashed, facts)?;
+        let outcome = self.write(app.id, app.quota, job, facts)?;
         // Remembering this refusal would take the room that is lacking, and bar a retry.
         if outcome == Outcome::DisksFull {
             return Some(outcome);

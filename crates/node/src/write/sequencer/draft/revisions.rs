@@ -9,6 +9,8 @@ use kedge_core::{
 pub(super) struct Edit {
     pub record: Record,
     pub now_s: u32,
+    /// The app's [`Quota::versions`](kedge_core::policy::Quota::versions).
+    pub usual: u32,
 }
 
 impl Edit {
@@ -25,6 +27,12 @@ impl Edit {
     pub fn add(&mut self, value: ValueRef, app: Settings) {
         self.details();
         self.count(value, self.kept(app));
+    }
+
+    /// Whether it keeps the app's usual number, since no setting names one.
+    pub fn keeps_as_room_allows(&self, app: Settings) -> bool {
+        let own = self.record.details.as_ref().map(|it| it.settings.keep);
+        self.usual > 0 && own.unwrap_or(0).max(app.keep) == 0
     }
 
     pub fn newest_number(&self) -> u64 {
@@ -105,6 +113,7 @@ impl Edit {
     fn kept(&self, app: Settings) -> u32 {
         let own = self.record.details.as_ref().map(|it| it.settings.keep);
         match (own.unwrap_or(0).max(app.keep), own) {
+            (0, _) if self.usual > 0 => self.usual,
             (0, None) => KEPT_BY_PUT,
             (0, Some(_)) => KEPT_BY_REVISE,
             (chosen, _) => chosen,

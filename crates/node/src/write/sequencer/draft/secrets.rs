@@ -6,13 +6,13 @@ use kedge_core::{
     ids::AppId,
     log::{Effect, Key, Record, Revision, Settings, ValueRef},
     policy::Quota,
-    revise::{Added, MAX_KEPT, Revise, copy_name},
+    revise::{Added, KEPT_BY_PUT, MAX_KEPT, Revise, copy_name},
     status::DiskSpace,
     write::{Action, Outcome},
 };
 
 use super::{Draft, Facts, revisions::Edit};
-use crate::HashedWrite;
+use crate::{HashedWrite, message::ClientWrite};
 
 /// Roughly what each kept revision adds to a block.
 const REVISION_BYTES: usize = 40;
@@ -33,11 +33,12 @@ impl Draft {
         &mut self,
         app: AppId,
         quota: Quota,
-        HashedWrite {
-            write, value_hash, ..
-        }: &HashedWrite,
+        job: &ClientWrite,
         facts: &Facts<'_>,
     ) -> Option<Outcome> {
+        let HashedWrite {
+            write, value_hash, ..
+        } = &*job.hashed;
         self.settle(app, write, facts)?;
         let key = match write.action {
             Action::Revise(Revise::ConfigureApp(_)) => Key::settings(app),
@@ -56,9 +57,18 @@ impl Draft {
             len: bytes.len() as u32,
             hash: *value_hash,
         };
+        let is_new = matches!(
+            write.action,
+            Action::Put { .. } | Action::Revise(Revise::Add { .. })
+        );
+        let (stored, bytes) = match is_new && facts.format >= Format::V3 {
+            true => value.written_by(&bytes, &job.caller.instance),
+            false => (value.shortened(), bytes),
+        };
         let mut edit = Edit {
             record: seen.cloned().unwrap_or_else(|| Record::empty(key)),
             now_s: facts.now_s(),
+            usual: quota.versions,
         };
         edit.record.version = version;
         let verdict = match &write.action {
@@ -72,13 +82,19 @@ impl Draft {
                 };
                 match facts.format {
                     Format::V1 => edit.put_plain(value),
-                    _ => edit.put(value.shortened(), self.settings(app, facts)),
+                    _ => {
+                        let settings = self.settings(app, facts);
+                        edit.put(stored, settings);
+                        if edit.keeps_as_room_allows(settings) {
+                            self.make_room(quota, old.as_ref(), &mut edit.record, facts);
+                        }
+                    }
                 }
                 Verdict::Store(Outcome::Done { version })
             }
             // Its node knew of the raise before this sequencer did.
             Action::Revise(_) if facts.format == Format::V1 => return None,
-            Action::Revise(revise) => self.revise(revise, &mut edit, seen, value, facts),
+            Action::Revise(revise) => self.revise(revise, &mut edit, seen, [value, stored], facts),
         };
         let (record, is_moved) = (
             edit.record,
@@ -116,10 +132,10 @@ impl Draft {
         revise: &Revise,
         edit: &mut Edit,
         old: Option<&Record>,
-        whole: ValueRef,
+        [whole, value]: [ValueRef; 2],
         facts: &Facts<'_>,
     ) -> Verdict {
-        let (app, value, version) = (edit.record.key.app, whole.shortened(), whole.version);
+        let (app, version) = (edit.record.key.app, whole.version);
         let (now_s, newest) = (edit.now_s, edit.newest_number());
         let current = old.and_then(Record::current).map(|it| it.version);
         let mismatch = Verdict::Leave(Outcome::VersionMismatch { current });
@@ -178,7 +194,7 @@ impl Draft {
         let Key { app, name, .. } = &edit.record.key;
         let copy = self.record(&Key::secret(*app, &copy_name(name, from)), facts);
         let held = copy.and_then(|copy| copy.current()?.value);
-        let is_same = |held: ValueRef| [whole.hash, whole.shortened().hash].contains(&held.hash);
+        let is_same = |held: ValueRef| held.has_hash(whole.hash);
         if !held.is_some_and(is_same) || !(1..whole.version).contains(&from) {
             return Verdict::Leave(Outcome::NotFound);
         }
@@ -195,6 +211,26 @@ impl Draft {
         Verdict::Store(Outcome::Done {
             version: whole.version,
         })
+    }
+
+    /// Versions that nobody has asked for leave a quarter of the quota to current values, and get no
+    /// write refused. So when room is short a secret's history stops growing.
+    fn make_room(
+        &mut self,
+        quota: Quota,
+        old: Option<&Record>,
+        new: &mut Record,
+        facts: &Facts<'_>,
+    ) {
+        let spare = Quota {
+            bytes: quota.bytes / 4 * 3,
+            ..quota
+        };
+        while new.revisions.len() > KEPT_BY_PUT as usize
+            && !(self.fits(spare, old, new, facts) && self.has_disk_for(old, new, facts))
+        {
+            new.revisions.remove(0);
+        }
     }
 
     /// An app over its quota may still shrink or replace what it has.

@@ -1,0 +1,357 @@
+//! `kedge rollback`: makes the secrets under a prefix as they were at some time, by new writes.
+//!
+//! Each write is on the condition that its secret is still as the plan showed it. Nothing is erased,
+//! so a rollback can itself be rolled back.
+
+mod plan;
+
+use std::{
+    collections::BTreeMap,
+    io::{IsTerminal, stderr, stdin},
+    process::ExitCode,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use futures_util::{StreamExt as _, TryStreamExt as _, stream};
+use kedge_client::{Action, Client, Code, Condition, Error, History, Kept, Values, Write};
+use kedge_core::revise::{COPIES_FOLDER, Revise};
+use serde_json::{Value, json};
+
+use self::plan::{Bracket, Loss, Step, is_live};
+use super::patience::Patience;
+use crate::{
+    exit,
+    report::{Report, count, table, timestamp},
+};
+
+const AT_ONCE: usize = 64;
+
+#[derive(Args)]
+pub struct Rollback {
+    /// The secrets whose names start so; '' is all
+    prefix: String,
+    /// A time as `kedge history` shows it, such as 2030-01-31T14:05:00Z, or how long ago, such as 20m
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    to: u32,
+    /// Only show what it would do
+    #[arg(long)]
+    dry_run: bool,
+    /// Don't ask first
+    #[arg(long, conflicts_with = "dry_run")]
+    yes: bool,
+}
+
+struct Asker<'a> {
+    client: &'a Client,
+    patience: Patience,
+}
+
+#[derive(Default)]
+struct Plan {
+    /// Each history is empty if the secret has been erased.
+    entries: BTreeMap<String, (Step, History)>,
+    unchanged: usize,
+    /// Why it can't say which secrets have been erased.
+    blind: Option<Error>,
+}
+
+/// By name. A write's error, or its version.
+type Outcomes<'a> = BTreeMap<&'a str, Result<u64, Error>>;
+
+impl Rollback {
+    pub async fn run(self, client: &Client, json: bool) -> Result<ExitCode> {
+        let patience = Patience::new();
+        let asker = Asker { client, patience };
+        let plan = asker.plan(&self.prefix, self.to).await?;
+        let (shown, writes) = (plan.report(self.to, None), plan.writes().count());
+        if self.dry_run || writes == 0 {
+            return shown.print(json);
+        }
+        if !self.yes {
+            shown.print(json)?;
+            confirm(writes)?;
+        }
+        let write = async |(name, (step, history)): (_, &(Step, History))| {
+            (name, asker.carry_out(name, *step, history).await)
+        };
+        let outcomes = stream::iter(plan.writes()).map(write);
+        let outcomes = outcomes.buffer_unordered(AT_ONCE).collect().await;
+        plan.report(self.to, Some(&outcomes)).print(json)
+    }
+}
+
+impl Asker<'_> {
+    async fn plan(&self, prefix: &str, time_s: u32) -> Result<Plan, Error> {
+        let (mut plan, mut bracket) = (Plan::default(), Bracket::OPEN);
+        let mut after = None::<String>;
+        let listed_at = loop {
+            let names = || self.client.names(prefix, after.as_deref());
+            let page = self.patience.persist(names).await?;
+            let names = page.secrets.into_iter().map(|it| it.name);
+            let names = names.filter(|name| !name.starts_with(COPIES_FOLDER));
+            let judge = async |name: String| {
+                let history = self.history(&name, Values::Writers).await?;
+                let step = self.needed(&name, &history, time_s).await?;
+                Ok::<_, Error>((name, step, history))
+            };
+            let mut judged = stream::iter(names).map(judge).buffer_unordered(AT_ONCE);
+            while let Some((name, step, history)) = judged.try_next().await? {
+                bracket.narrow(&history, time_s);
+                match step {
+                    Some(step) => drop(plan.entries.insert(name, (step, history))),
+                    None => plan.unchanged += 1,
+                }
+            }
+            after = page.next;
+            if after.is_none() {
+                break page.version;
+            }
+        };
+        let mut deletes = self.deletes(prefix, bracket.before, listed_at).await;
+        if let Err(error) = deletes {
+            plan.blind = Some(error);
+            deletes = (self.deletes(prefix, bracket.after.min(listed_at), listed_at)).await;
+        }
+        for (name, version) in deletes.unwrap_or_default() {
+            let history = self.history(&name, Values::None).await?;
+            if let Some(loss) = bracket.loss(version, Some(&history), time_s) {
+                plan.entries.insert(name, (Step::Lost(loss), history));
+            }
+        }
+        Ok(plan)
+    }
+
+    /// A value that is the same again needs no write, so a second run does only what is left.
+    async fn needed(
+        &self,
+        name: &str,
+        history: &History,
+        time_s: u32,
+    ) -> Result<Option<Step>, Error> {
+        let step = plan::step(history, time_s);
+        if let (Some(Step::Restore(number)), Some(now)) = (step, current(history)) {
+            let then = self.value(name, number).await?;
+            if then.is_some() && then == self.value(name, now.number).await? {
+                return Ok(None);
+            }
+        }
+        Ok(step)
+    }
+
+    /// A delete leaves no history, so only the nodes' recent changes tell of it. Gives each name's last.
+    async fn deletes(
+        &self,
+        prefix: &str,
+        after: u64,
+        through: u64,
+    ) -> Result<BTreeMap<String, u64>, Error> {
+        let mut watch = self.client.watch(prefix, Some(after)).await?;
+        let mut deletes = BTreeMap::new();
+        while watch.version() < through {
+            let changes = watch.next().await?.changes.into_iter();
+            let changes = changes.filter(|it| it.deleted && !it.name.starts_with(COPIES_FOLDER));
+            deletes.extend(changes.map(|it| (it.name, it.version)));
+        }
+        Ok(deletes)
+    }
+
+    async fn carry_out(&self, name: &str, step: Step, history: &History) -> Result<u64, Error> {
+        let unchanged =
+            current(history).map_or(Condition::Absent, |it| Condition::Version(it.version));
+        let write = async |action: Action| {
+            // A second try after an unknown outcome must not be taken for another's change.
+            let write = Write {
+                idempotency_key: Some(format!("rollback-{:032x}", rand::random::<u128>())),
+                ..Write::new(name, action, unchanged)
+            };
+            let written = self.patience.persist(|| self.client.write(write.clone()));
+            Ok::<_, Error>(written.await?.version)
+        };
+        let Step::Restore(number) = step else {
+            return write(Action::Revise(Revise::Delete(None))).await;
+        };
+        let changed = || Error::new(Code::VersionMismatch, "its history has changed");
+        let newest = history.revisions.last().map_or(0, |it| it.number);
+        let is_hidden = |it: &Kept| it.number == number && it.deleted_s.is_some();
+        if history.revisions.iter().any(is_hidden) {
+            // No condition tells one hidden version from another.
+            if self.history(name, Values::None).await?.version != history.version {
+                return Err(changed());
+            }
+            let version = write(Action::Revise(Revise::Undelete(vec![number]))).await?;
+            if number == newest {
+                return Some(version).filter(|it| *it > 0).ok_or_else(changed);
+            }
+        }
+        let value = self.value(name, number).await?.ok_or_else(changed)?;
+        if current(history).is_none() {
+            let follows = Some(newest);
+            return write(Action::Revise(Revise::Add { value, follows })).await;
+        }
+        let left_s = |end_ms: u64| (end_ms / 1000).saturating_sub(now().as_secs()).max(1);
+        let ttl_seconds = (history.expires_ms).map(|it| left_s(it).try_into().unwrap_or(u32::MAX));
+        write(Action::Put { value, ttl_seconds }).await
+    }
+
+    async fn history(&self, name: &str, values: Values) -> Result<History, Error> {
+        let history = self.patience.persist(|| self.client.history(name, values));
+        Ok(history.await?.unwrap_or_default())
+    }
+
+    async fn value(&self, name: &str, number: u64) -> Result<Option<bytes::Bytes>, Error> {
+        let history = self.history(name, Values::Number(number)).await?;
+        Ok(history.revisions.into_iter().find_map(|it| it.value))
+    }
+}
+
+impl Plan {
+    fn writes(&self) -> impl Iterator<Item = (&str, &(Step, History))> {
+        let entries = self.entries.iter().map(|(name, it)| (name.as_str(), it));
+        entries.filter(|(_, (step, _))| !matches!(step, Step::Lost(_)))
+    }
+
+    /// Without outcomes, it says what would be done.
+    fn report(&self, time_s: u32, outcomes: Option<&Outcomes<'_>>) -> Report {
+        let describe = |(name, (step, history)): (&String, &(Step, History))| {
+            let numbered = |number| history.revisions.iter().find(|it| it.number == number);
+            let (mut action, mut detail) = match *step {
+                Step::Restore(number) => {
+                    let then = numbered(number).map(origin).unwrap_or_default();
+                    ("restore", format!("to {then}"))
+                }
+                Step::Hide => ("hide", "it did not exist then".into()),
+                Step::Lost(loss @ Loss::PerhapsErased) => ("perhaps_lost", loss.why().into()),
+                Step::Lost(loss) => ("lost", loss.why().into()),
+            };
+            let outcome = outcomes.and_then(|it| it.get(name.as_str()));
+            match (outcome, current(history)) {
+                (Some(Err(error)), _) if error.code == Code::VersionMismatch => {
+                    (action, detail) = ("left_alone", "it was changed meanwhile".into());
+                }
+                (Some(Err(error)), _) => (action, detail) = ("failed", error.message.clone()),
+                (_, Some(now)) => detail += &format!("; it was at {}", origin(now)),
+                _ => {}
+            }
+            let version = outcome.and_then(|it| it.as_ref().ok());
+            json!({"name": name, "action": action, "detail": detail, "version": version})
+        };
+        let secrets = Vec::from_iter(self.entries.iter().map(describe));
+        let total = |action: &str| secrets.iter().filter(|it| it["action"] == action).count();
+        let cell = |it: &Value| it.as_str().unwrap_or_default().to_owned();
+        let row = |it: &Value| {
+            [
+                cell(&it["name"]),
+                cell(&it["action"]).replace('_', " "),
+                cell(&it["detail"]),
+            ]
+        };
+        let mut text = match secrets.is_empty() {
+            true => String::new(),
+            false => table(["NAME", "ACTION", "DETAIL"], secrets.iter().map(row)),
+        };
+        let verbs = outcomes.map_or(["To restore", "to hide"], |_| ["Restored", "hidden"]);
+        text += &format!(
+            "{}: {}; {}: {}; can't be brought back: {}; as at {} already: {}.\n",
+            verbs[0],
+            total("restore"),
+            verbs[1],
+            total("hide"),
+            total("lost"),
+            timestamp(1000 * u64::from(time_s)),
+            self.unchanged,
+        );
+        let (left_alone, failed) = (total("left_alone"), total("failed"));
+        if left_alone + failed > 0 {
+            text += &format!(
+                "Changed meanwhile: {left_alone}; failed: {failed}. To include them, run it again.\n"
+            );
+        }
+        if let Some(error) = &self.blind {
+            text += &format!("Secrets that a delete has erased may be missing here: {error}.");
+        }
+        let exit = match (failed, left_alone, total("lost")) {
+            (1.., ..) => exit::FAILED,
+            (_, 1.., _) => exit::CONFLICT,
+            (.., 1..) => exit::NOT_FOUND,
+            _ => 0,
+        };
+        let json = json!({
+            "to": time_s,
+            "done": outcomes.is_some(),
+            "secrets": secrets,
+            "unchanged": self.unchanged,
+            "shows_all_erased": self.blind.is_none(),
+        });
+        Report { text, json, exit }
+    }
+}
+
+fn current(history: &History) -> Option<&Kept> {
+    history.revisions.last().filter(|it| is_live(it))
+}
+
+fn origin(it: &Kept) -> String {
+    let time =
+        (it.created_s > 0).then(|| format!(" of {}", timestamp(1000 * u64::from(it.created_s))));
+    let writer = it.writer.as_ref().map(|writer| format!(" by {writer}"));
+    format!(
+        "version {}{}",
+        it.version,
+        String::from_iter(time.into_iter().chain(writer))
+    )
+}
+
+fn confirm(writes: usize) -> Result<()> {
+    ensure!(
+        stdin().is_terminal() && stderr().is_terminal(),
+        "nothing was changed, since there is no terminal to ask at; to go ahead, add --yes"
+    );
+    eprint!("Change {}? Type yes: ", count(writes, "secret"));
+    let mut typed = String::new();
+    stdin().read_line(&mut typed)?;
+    ensure!(typed.trim() == "yes", "nothing was changed");
+    Ok(())
+}
+
+fn now() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+fn parse_time(text: &str) -> Result<u32> {
+    let how = "give a time in UTC, such as 2030-01-31T14:05:00Z, Unix seconds, or how long ago, such as 20m";
+    let text = text.trim();
+    let time = if let Ok(seconds) = text.parse::<u32>() {
+        // Nobody means 1970 by `--to 30`.
+        (seconds >= 1_000_000_000).then(|| Duration::from_secs(seconds.into()))
+    } else if let Ok(ago) = humantime::parse_duration(text.trim_end_matches(" ago")) {
+        now().checked_sub(ago)
+    } else {
+        // The weak form would take a time without a zone for UTC.
+        let time = humantime::parse_rfc3339(text).ok();
+        time.and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok())
+    };
+    let time = time.context(how)?;
+    ensure!(
+        time < now() + Duration::from_secs(60),
+        "that is in the future; times are in UTC"
+    );
+    Ok(time.as_secs().try_into()?)
+}
+
+#[test]
+fn a_time_is_never_guessed_at() {
+    assert_eq!(parse_time("2020-01-01T00:00:00Z").unwrap(), 1_577_836_800);
+    assert_eq!(parse_time(" 1577836800\r").unwrap(), 1_577_836_800);
+    assert!(u64::from(parse_time("20m ago").unwrap()).abs_diff(now().as_secs() - 1200) < 100);
+    for unclear in [
+        "30",
+        "",
+        "2020-01-01 00:00:00",
+        "2020-01-01T00:00:00+02:00",
+        "2100-01-01T00:00:00Z",
+    ] {
+        assert!(parse_time(unclear).is_err(), "{unclear}");
+    }
+}
