@@ -138,12 +138,12 @@ impl Policy {
 
     /// † The nearest CA's mappings decide, also for a client that came in by its root before they did.
     pub(super) fn has_nearer_ca(&self, caller: &Caller) -> bool {
-        let issuers = &caller.chain.issuers;
+        let below = &caller.chain.issuers;
         let decides = |ca: &Arc<ClientCa>| {
-            ca.key().is_some_and(|key| issuers.contains(&key))
+            ca.key().is_some_and(|key| below.contains(&key))
                 && ca.uris.grant(&caller.instance).is_some()
         };
-        !issuers.is_empty() && self.client_cas.values().any(decides)
+        !below.is_empty() && self.client_cas.values().any(decides)
     }
 
     /// † A revoked intermediate's clients must not come in by way of its root.

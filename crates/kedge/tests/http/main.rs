@@ -7,6 +7,7 @@ mod audit;
 mod common;
 mod framing;
 mod load;
+mod model;
 mod openapi;
 mod plain;
 mod requests;

@@ -23,7 +23,7 @@ use rustls::{
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
-    net::TcpStream,
+    net::{TcpStream, UnixStream},
     runtime::Runtime,
     time::timeout,
 };
@@ -199,6 +199,17 @@ impl Plain {
         })
     }
 
+    /// To an agent.
+    pub fn through(socket: &Path) -> Self {
+        let (sender, url) = block_on(async {
+            let stream = TokioIo::new(UnixStream::connect(socket).await.unwrap());
+            let (sender, connection) = http1::handshake(stream).await.unwrap();
+            tokio::spawn(connection);
+            (Sender::One(sender), String::new())
+        });
+        Self { sender, url }
+    }
+
     pub fn is_closed(&self) -> bool {
         match &self.sender {
             Sender::One(sender) => sender.is_closed(),
@@ -255,8 +266,16 @@ impl Plain {
     }
 
     pub fn watch(&mut self, query: &str, headers: Headers) -> Result<Events, Answer> {
+        self.try_watch(query, headers).unwrap()
+    }
+
+    pub fn try_watch(
+        &mut self,
+        query: &str,
+        headers: Headers,
+    ) -> hyper::Result<Result<Events, Answer>> {
         let target = format!("/v1/watch?{query}");
-        let response = self.send("GET", &target, headers, b"").unwrap();
+        let response = self.send("GET", &target, headers, b"")?;
         let (status, headers) = (response.status().as_u16(), response.headers().clone());
         let events = match status {
             200 => Ok(Events {
@@ -271,7 +290,7 @@ impl Plain {
             body: Bytes::new(),
         };
         openapi::check_exchange("GET", &target, b"", events.as_ref().err().unwrap_or(&head));
-        events
+        Ok(events)
     }
 
     fn send(

@@ -1,0 +1,176 @@
+//! Secrets, their histories and their changes, as `docs/api.md` and `docs/agent.md` say.
+
+use std::{collections::BTreeMap, time::SystemTime};
+
+use super::{
+    Answer, Model,
+    rights::{Label, Standing},
+};
+
+#[derive(Default)]
+pub struct Data {
+    pub secrets: BTreeMap<(Label, String), Secret>,
+    /// The app, the name, and whether it was deleted.
+    pub changes: Vec<(Label, String, bool)>,
+    /// Versions, each with how many changes there were by then.
+    pub marks: Vec<(u64, usize)>,
+    /// By app and path.
+    pub keys: BTreeMap<(Label, String), String>,
+    /// Every version that was given out.
+    pub versions: Vec<u64>,
+    pub times: Vec<u64>,
+    written: Vec<String>,
+}
+
+#[derive(Default, Clone)]
+pub struct Secret {
+    /// Oldest first.
+    pub kept: Vec<Kept>,
+    /// Vault's `max_versions`.
+    pub keep: Option<usize>,
+}
+
+/// A version or a time is 0 until it has been learnt.
+#[derive(Clone, PartialEq)]
+pub struct Kept {
+    pub number: u64,
+    pub version: u64,
+    pub put_version: u64,
+    pub written: u64,
+    pub writer: String,
+    /// `None` once it is destroyed.
+    pub value: Option<String>,
+    pub deleted: Option<u64>,
+}
+
+impl Kept {
+    pub fn readable(&self) -> Option<&String> {
+        self.value.as_ref().filter(|_| self.deleted.is_none())
+    }
+}
+
+impl Secret {
+    pub fn current(&self) -> Option<&Kept> {
+        self.kept.last().filter(|it| it.readable().is_some())
+    }
+
+    pub fn newest_number(&self) -> u64 {
+        self.kept.last().map_or(0, |it| it.number)
+    }
+}
+
+impl Model {
+    pub fn secret(&self, who: &Standing, asked: &str) -> Option<&Secret> {
+        let (app, name) = self.rights.place(who.app, asked);
+        self.data.secrets.get(&(app, name.into()))
+    }
+
+    /// Those that a listing may show, in order.
+    pub fn under(&self, who: &Standing, prefix: &str) -> Vec<(String, &Secret)> {
+        let all = self.data.secrets.iter();
+        all.filter_map(|((app, name), it)| Some((self.rights.shown(who, prefix, (app, name))?, it)))
+            .collect()
+    }
+
+    /// It keeps at least `least` versions.
+    pub fn add(&mut self, who: &Standing, name: &str, value: &str, least: usize) {
+        let usual = self.rights.versions.get(who.app).copied().unwrap_or(10);
+        self.data.changes.push((who.app, name.into(), false));
+        let secret = self.data.edit(who, name);
+        secret.kept.push(Kept {
+            number: secret.newest_number() + 1,
+            version: 0,
+            put_version: 0,
+            written: 0,
+            writer: who.instance.clone(),
+            value: Some(value.into()),
+            deleted: None,
+        });
+        let keep = secret.keep.unwrap_or(usual).max(least);
+        secret.kept.drain(..secret.kept.len().saturating_sub(keep));
+    }
+}
+
+impl Data {
+    pub fn edit(&mut self, who: &Standing, name: &str) -> &mut Secret {
+        self.written.push(name.into());
+        self.secrets.entry((who.app, name.into())).or_default()
+    }
+
+    /// Says whether there was anything to erase.
+    pub fn erase(&mut self, who: &Standing, name: &str) -> bool {
+        let was_there = self.secrets.remove(&(who.app, name.into())).is_some();
+        self.written.push(name.into());
+        self.changes
+            .extend(was_there.then(|| (who.app, name.into(), true)));
+        was_there
+    }
+
+    /// Changes the versions with these numbers that are not destroyed.
+    pub fn change(&mut self, who: &Standing, name: &str, numbers: &[u64], change: fn(&mut Kept)) {
+        self.written.push(name.into());
+        let Some(secret) = self.secrets.get_mut(&(who.app, name.into())) else {
+            return;
+        };
+        let existed = secret.current().is_some();
+        let meant = secret
+            .kept
+            .iter_mut()
+            .filter(|it| numbers.contains(&it.number));
+        meant.filter(|it| it.value.is_some()).for_each(change);
+        if existed != secret.current().is_some() {
+            secret.kept.last_mut().unwrap().version = 0;
+            self.changes.push((who.app, name.into(), existed));
+        }
+    }
+
+    /// Notes a version that a write returned, from which a watch can start.
+    pub fn mark(&mut self, got: &Answer) -> u64 {
+        let version = got.as_ref().map_or(0, |it| it["version"].as_u64().unwrap());
+        assert!(
+            Some(&version) > self.versions.iter().max(),
+            "{got:?} is no new version"
+        );
+        self.versions.push(version);
+        self.marks.push((version, self.changes.len()));
+        version
+    }
+
+    pub fn take_written(&mut self) -> Vec<String> {
+        self.written.dedup();
+        std::mem::take(&mut self.written)
+    }
+
+    /// Takes from a history what the model could not know, if it is plausible.
+    pub fn learn(&mut self, app: Label, name: &str, history: &Answer) {
+        let (Some(secret), Ok(history)) = (self.secrets.get_mut(&(app, name.into())), history)
+        else {
+            return;
+        };
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        let told = history["versions"].as_array().unwrap();
+        for (kept, told) in secret.kept.iter_mut().rev().zip(told) {
+            let number = |field| told[field].as_u64().unwrap_or(0);
+            if kept.version == 0 {
+                kept.version = number("version");
+                let is_new = kept.version > self.marks.last().map_or(0, |it| it.0);
+                assert!(is_new && !self.versions.contains(&kept.version), "{told}");
+                self.versions.push(kept.version);
+            }
+            if kept.put_version == 0 {
+                kept.put_version = kept.version;
+            }
+            let times = [
+                (Some(&mut kept.written), "written"),
+                (kept.deleted.as_mut(), "deleted"),
+            ];
+            for (time, field) in times {
+                if let Some(time @ 0) = time {
+                    *time = number(field);
+                    assert!(time.abs_diff(now) < 60, "{told}");
+                    self.times.push(*time);
+                }
+            }
+        }
+    }
+}
