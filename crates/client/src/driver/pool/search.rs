@@ -6,7 +6,7 @@ use kedge_core::hello::Need;
 use rand::RngExt;
 use tokio::time::Instant;
 
-use super::{MAX_LINKS, PROBATION, Pool};
+use super::{MAX_LINKS, Pool};
 use crate::{
     driver::{
         beacon::{Beacon, News},
@@ -20,6 +20,8 @@ const MAX_LAPSED_LINKS: usize = 3;
 /// A request is only late until all its nodes have been silent for this long, times their number: the
 /// more are silent at once, the likelier it is that a further one would be too.
 const DOUBT: Duration = Duration::from_millis(250);
+/// The least and the most that each of those is given to come back.
+const LAPSED_TRIAL: (Duration, Duration) = (Duration::from_millis(1500), Duration::from_secs(8));
 /// Three round trips to a far region: by then a dial should have ended.
 const DIAL_PATIENCE: Duration = Duration::from_millis(400);
 /// With no link or no lease, dials overlap sooner, so that a dead or far seed costs little.
@@ -88,7 +90,7 @@ impl Pool {
         self.dial_budget.paused_until = now + patience;
         let (need, has_lapsed) = (self.need(now), !leased && !self.atlas.is_blank());
         let (most, trial) = match has_lapsed {
-            true => (MAX_LAPSED_LINKS, 2 * PROBATION),
+            true => (MAX_LAPSED_LINKS, self.lapsed_trial(now)),
             false => (MAX_LINKS, DIAL_PATIENCE),
         };
         let is_full = self.links.len() + self.dials.len() >= most;
@@ -138,10 +140,17 @@ impl Pool {
         })
     }
 
-    /// Makes room to try another node, once the newest has had its `trial`. Only a node that refuses
+    /// The longer they have all refused, the likelier it is that every other node would too.
+    fn lapsed_trial(&self, now: Instant) -> Duration {
+        let refusers = self.links.iter().filter(|it| it.health >= Health::Refusing);
+        let longest = refusers.map(|link| now - link.since).max();
+        (longest.unwrap_or_default() / 2).clamp(LAPSED_TRIAL.0, LAPSED_TRIAL.1)
+    }
+
+    /// Makes room to try another node, once each link has had its `trial`. Only a node that refuses
     /// is given up: while all are silent, the old links are the quickest way back.
     fn give_up_on_one(&mut self, trial: Duration, now: Instant) -> bool {
-        if !self.dials.is_empty() || self.links.iter().any(|link| now - link.opened < trial) {
+        if !self.dials.is_empty() || self.links.iter().any(|link| now - link.since < trial) {
             return false;
         }
         let refuses = |link: &&mut Link| link.broken.is_none() && link.health >= Health::Refusing;
