@@ -77,8 +77,8 @@ impl Trust {
             .dangerous()
             .with_custom_certificate_verifier(self.nodes.clone())
             .with_client_cert_resolver(Arc::new(identity));
-        // Only the process that gave a ticket can open it, so resuming proves the same key as before.
-        config.resumption = Resumption::in_memory_sessions(64);
+        // A node is known by its key, so each connection must prove that key afresh.
+        config.resumption = Resumption::disabled();
         Arc::new(config)
     }
 }

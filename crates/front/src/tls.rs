@@ -1,4 +1,4 @@
-//! The client port's handshake: TLS 1.3 with a client certificate, or with a ticket from this boot.
+//! The client port's handshake: TLS 1.3 with a client certificate, and no resumption.
 
 use std::{
     fmt, io,
@@ -23,7 +23,7 @@ use rustls::{
     },
     pki_types::{CertificateDer, UnixTime},
     server::{
-        Acceptor, ClientHello, NoServerSessionStorage, ProducesTickets,
+        Acceptor, ClientHello, NoServerSessionStorage,
         danger::{ClientCertVerified, ClientCertVerifier},
     },
     sign::{CertifiedKey, SigningKey, SingleCertAndKey},
@@ -39,8 +39,6 @@ pub struct Tls {
     /// One for each classical key exchange, the cheapest first.
     providers: [Arc<CryptoProvider>; 3],
     key: Arc<dyn SigningKey>,
-    /// Its random keys never leave this process, so no other node, revoked or not, can make or open a ticket.
-    tickets: Option<Arc<dyn ProducesTickets>>,
     certificate: ArcSwapOption<SingleCertAndKey>,
     /// Lets clients ask for the status of a node that has no view yet.
     first_policy: Arc<Policy>,
@@ -66,7 +64,6 @@ impl Tls {
         Self {
             providers: [kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1].map(provider),
             key,
-            tickets: aws_lc_rs::Ticketer::new().ok(),
             certificate: ArcSwapOption::empty(),
             first_policy: Arc::new(Policy::first(root)),
         }
@@ -125,20 +122,10 @@ impl Tls {
         config.alpn_protocols = [frames::ALPN, http2::ALPN, http1::ALPN]
             .map(Vec::from)
             .into();
+        // A resumed session would skip the verifier.
         config.session_storage = Arc::new(NoServerSessionStorage {});
-        config.send_tls13_tickets = usize::from(self.tickets.is_some());
-        if let Some(tickets) = &self.tickets {
-            config.ticketer = tickets.clone();
-        }
+        config.send_tls13_tickets = 0;
         let stream = Box::new(start.into_stream(Arc::new(config)).await?);
-        // A ticket stands only for the proof of the key. The chain must pass today's policy again.
-        let tls = stream.get_ref().1;
-        if let (Some(rustls::HandshakeKind::Resumed), Some([leaf, intermediates @ ..])) =
-            (tls.handshake_kind(), tls.peer_certificates())
-        {
-            (verifier.verify_client_cert(leaf, intermediates, UnixTime::now()))
-                .map_err(io::Error::other)?;
-        }
         let caller = verifier
             .caller
             .get()

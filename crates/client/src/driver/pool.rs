@@ -62,8 +62,6 @@ pub(super) struct Pool {
     pub budget: Budget,
     dial_budget: DialBudget,
     dials: Vec<Dial>,
-    /// Spares that were closed with a ticket in hand. They are dialled again only for a request.
-    parked: Vec<IncarnationId>,
     atlas: Atlas,
     trust: Arc<Trust>,
     tls: Arc<ClientConfig>,
@@ -91,7 +89,6 @@ impl Pool {
             links: Vec::new(),
             trouble: None,
             dials: Vec::new(),
-            parked: Vec::new(),
             atlas: Atlas::new(config.region),
             tls: config.trust.tls(&config.credential),
             trust: config.trust,
@@ -303,7 +300,6 @@ impl Pool {
     fn has(&self, node: IncarnationId) -> bool {
         let mut targets = self.dials.iter().filter_map(|dial| dial.target);
         targets.any(|target| target.0 == node)
-            || self.parked.contains(&node)
             || self.links.iter().any(|link| link.is_current_to(node))
     }
 

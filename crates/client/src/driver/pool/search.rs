@@ -48,7 +48,6 @@ impl Pool {
             self.unpolled = true;
         }
         self.beacon.take_if(|_| !is_adrift);
-        self.parked.clear();
         self.dial_further(leased, now);
         if let Some(beacon) = &self.beacon {
             let dials = self.dials.iter().rev().map(|dial| &dial.address[..]);

@@ -46,10 +46,7 @@ impl Pool {
             .links
             .iter()
             .filter(|link| is_wanted(link) && sound(link))
-            .count()
-            + wanted.iter().filter(|it| self.parked.contains(it)).count();
-        let is_served = |link: &Link| sound(link) && now - link.used < LINGER / 2;
-        let is_served = self.links.iter().any(is_served);
+            .count();
         // One departing node is enough to be going on with. More would leave no room to look further.
         let leaving = self
             .links
@@ -79,14 +76,6 @@ impl Pool {
                 link.broken = Some(Error::new(Code::Unavailable, why));
             } else if !is_wanted(link) && !is_refuge && done && !is_awaited(link.id) {
                 link.retire();
-            } else if is_served
-                && sound(link)
-                && now - link.used > LINGER / 2
-                && wanted.first() != Some(&link.connection.incarnation)
-                && !is_awaited(link.id)
-            {
-                self.parked.push(link.connection.incarnation);
-                link.retire();
             } else if now - link.pinged.max(link.since) > PROBATION && unsure
                 || now - link.pinged > KEEPALIVE / 2
             {
@@ -111,7 +100,6 @@ impl Pool {
             return;
         }
         let before = self.dials.len();
-        self.parked.clear();
         match self.wanted(now).into_iter().find(|&node| !self.has(node)) {
             Some(node) if self.links.len() + self.dials.len() < WARM_LINKS => {
                 self.dial_node(node, Need::Extra, now);
