@@ -220,3 +220,14 @@ async fn a_frozen_region_and_a_lost_node_make_next_to_nobody_late() {
     let (frozen, lost) = (fleet.share(frozen).await, fleet.share(lost).await);
     assert!(frozen > 0.999 && lost > 0.999, "{frozen} and {lost}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_small_fleet_is_served_at_once_after_a_stall_that_outlasts_its_leases() {
+    let mut fleet = Fleet::new();
+    fleet.grow(CLIENTS / 6);
+    fleet.run(20, USUAL).await;
+    fleet.stall(|_| true, 10);
+    let span = fleet.run(13, USUAL).await;
+    let share = fleet.share(span.start + 10..span.end).await;
+    assert!(share > 0.99, "{share}");
+}

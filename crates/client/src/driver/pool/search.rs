@@ -17,8 +17,8 @@ use crate::{
 
 /// The most links for a client whose lease has lapsed, which has no sign that any node serves.
 const MAX_LAPSED_LINKS: usize = 3;
-/// A request is only late until all its nodes have been silent for this long, times their number: the
-/// more are silent at once, the likelier it is that a further one would be too.
+/// A request is only late until all its nodes have been silent for this long, times the square of their
+/// number: the more are silent at once, the likelier it is that a further one would be too.
 const DOUBT: Duration = Duration::from_millis(250);
 /// The least and the most that each of those is given to come back.
 const LAPSED_TRIAL: (Duration, Duration) = (Duration::from_millis(1500), Duration::from_secs(8));
@@ -32,7 +32,7 @@ impl Pool {
     pub fn doubts_at(&self, waiting: &[LinkId], sent: Instant, now: Instant) -> Option<Instant> {
         let links = waiting.iter().filter_map(|&id| self.link(id));
         let silent_since = links.map(|link| link.heard.max(sent) + link.queue_patience(now));
-        Some(silent_since.max()? + DOUBT * waiting.len() as u32)
+        Some(silent_since.max()? + DOUBT * waiting.len().pow(2) as u32)
     }
 
     /// Opens one more link, for a request that has tried them all. Returns when to ask again.
