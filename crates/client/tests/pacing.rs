@@ -74,38 +74,6 @@ async fn retries_that_bring_nothing_run_dry_and_those_that_win_do_not() {
 }
 
 #[tokio::test]
-async fn callers_that_retry_an_overloaded_write_at_once_are_kept_from_the_nodes() {
-    const CALLERS: usize = 200;
-    const TRIES: usize = 20;
-    let cluster = Cluster::start(&["a", "a"]).await;
-    let client = cluster.client();
-    client.ready().await.unwrap();
-    let set = |mood| cluster.nodes.iter().for_each(|node| node.set(mood));
-    let flood = async |tries| {
-        let mut callers = JoinSet::new();
-        for client in vec![client.clone(); CALLERS] {
-            callers.spawn(async move {
-                let mut codes = Vec::new();
-                for _ in 0..tries {
-                    codes.extend(client.put("name", "value").await.err().map(|it| it.code));
-                }
-                codes
-            });
-        }
-        callers.join_all().await.concat()
-    };
-
-    set(Mood::Refusing(Code::Overloaded));
-    assert_eq!(flood(TRIES).await, [Code::Overloaded; CALLERS * TRIES]);
-    let asked = cluster.nodes.iter().map(|node| node.seen.lock().requests);
-    assert!(asked.sum::<usize>() < CALLERS * TRIES / 2);
-
-    set(Mood::Well);
-    client.put("name", "value").await.unwrap();
-    until("none is held back", async || flood(1).await.is_empty()).await;
-}
-
-#[tokio::test]
 async fn a_client_whose_own_nodes_refuse_settles_on_another_at_home() {
     let cluster = Cluster::start(&["a", "a", "a", "a", "b"]).await;
     cluster.nodes[4].set(Mood::Far(Duration::from_millis(30)));

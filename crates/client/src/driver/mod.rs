@@ -15,7 +15,6 @@ mod link;
 mod operation;
 mod pool;
 mod replies;
-mod throttle;
 
 use std::{
     future::poll_fn,
@@ -25,7 +24,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{error::Code, lease::LEASE_LIFETIME};
+use kedge_core::lease::LEASE_LIFETIME;
 pub(crate) use operation::{Answer, Derive, Operation};
 pub(crate) use pool::replicas_among;
 use rand::RngExt;
@@ -39,9 +38,8 @@ use self::{
     beacon::{Beacon, News},
     call::{Call, Caller},
     lease::Leaseholder,
-    link::{LinkId, Pace},
+    link::LinkId,
     pool::Pool,
-    throttle::{Throttle, Turn},
 };
 use crate::{Changes, Config, Credential, Error, Trust, surroundings::random};
 
@@ -70,7 +68,6 @@ pub(crate) fn spawn(config: Config) -> mpsc::Sender<Command> {
         lease: Leaseholder::new(config.trust.clone(), now),
         pool: Pool::new(config, now),
         calls: FxHashMap::default(),
-        throttle: Throttle::default(),
         watches: FxHashMap::default(),
         last_id: 0,
         next_call: None,
@@ -94,7 +91,6 @@ struct Driver {
     lease: Leaseholder,
     pool: Pool,
     calls: FxHashMap<u64, Call>,
-    throttle: Throttle,
     watches: FxHashMap<(LinkId, u64), mpsc::Sender<Changes>>,
     last_id: u64,
     /// No call is due before this.
@@ -128,10 +124,7 @@ impl Driver {
                 Command::Call(operation, caller, at) => {
                     let deadline = at + self.timeout;
                     let call = Call::new(operation, Some(caller), now, deadline);
-                    match call.operation.pace() {
-                        Pace::Write => self.throttle.push(call, now),
-                        _ => self.start(call, now),
-                    }
+                    self.start(call, now);
                 }
                 Command::Credential(credential) => {
                     self.pool.set_credential(&credential, now);
@@ -143,10 +136,9 @@ impl Driver {
             self.wake_starved(now);
         }
         self.run_timers(now);
-        self.release_writes(now);
         again |= self.pool.flush(cx) || (room == 0 && self.room() > 0);
 
-        let due = [self.next_call, self.throttle.due(), self.lease.renew_at()]
+        let due = [self.next_call, self.lease.renew_at()]
             .into_iter()
             .flatten();
         let due = due.fold(self.pool.upkeep_at(), Instant::min);
@@ -175,19 +167,7 @@ impl Driver {
     }
 
     fn room(&self) -> usize {
-        MAX_CALLS.saturating_sub(self.calls.len() + self.throttle.held())
-    }
-
-    fn release_writes(&mut self, now: Instant) {
-        while let Some(turn) = self.throttle.pop(now) {
-            match turn {
-                Turn::Go(write) => self.start(write, now),
-                Turn::Refused(Call { caller, .. }) => {
-                    let why = "the cluster is overloaded, so this write was not sent; slow down and try again";
-                    caller.map(|caller| caller.send(Err(Error::new(Code::Overloaded, why))));
-                }
-            }
-        }
+        MAX_CALLS.saturating_sub(self.calls.len())
     }
 
     fn start(&mut self, mut call: Call, now: Instant) {

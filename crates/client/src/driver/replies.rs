@@ -54,10 +54,6 @@ impl Driver {
         let Some(mut call) = self.calls.remove(&id) else {
             return;
         };
-        if call.operation.pace() == Pace::Write {
-            let code = result.as_ref().err().map(|error| error.code);
-            self.throttle.ended(code == Some(Code::Overloaded), now);
-        }
         match (call.caller.take(), result) {
             (Some(caller), Err(error)) if call.may_have_applied() => {
                 let why =
