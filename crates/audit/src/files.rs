@@ -68,7 +68,7 @@ impl Name {
         }
     }
 
-    fn parse(path: &Path) -> Option<Self> {
+    pub(crate) fn parse(path: &Path) -> Option<Self> {
         let stem = path.file_name()?.to_str()?.strip_suffix(".audit")?;
         let kept = stem.strip_suffix(".kept");
         let (node, rest) = kept.unwrap_or(stem).split_once('-')?;

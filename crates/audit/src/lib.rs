@@ -4,9 +4,11 @@
 //! write of the cluster. `trail` seals them into a `batch` and gives it to the `sink`. When the `files`
 //! outgrow their room, `thin` takes the largest accounts' oldest records, and the rest are `kept`.
 //! `verify` reads it all back against the registry's heads, and `writes` says if a write has no record.
+//! `export` takes what a reader lacks off the node.
 
 mod batch;
 mod blocks;
+mod export;
 mod files;
 mod kept;
 mod log;
@@ -18,6 +20,7 @@ mod verify;
 mod writes;
 
 pub use batch::Sealer;
+pub use export::{Seen, Unseen, spool};
 pub use files::Name;
 pub use log::Log;
 pub use record::{Event, Record};

@@ -38,6 +38,9 @@ pub struct Chain {
     /// If not, the node still runs, or it was killed and its last records may never have been sealed.
     pub closed: bool,
     pub problems: Vec<Problem>,
+    /// How far it was read.
+    #[serde(skip)]
+    pub end: AuditHead,
 }
 
 /// Records count from 1 in each chain.
@@ -83,6 +86,18 @@ impl Folder {
         node: NodeId,
         keys: &[AuditKey],
         heads: &[AuditHead],
+        each: impl FnMut(Entry<'_>),
+    ) -> io::Result<Vec<Chain>> {
+        self.read_after([], node, keys, heads, each)
+    }
+
+    /// Like [`Self::read`], for what follows the [`Chain::end`]s of an earlier read.
+    pub fn read_after(
+        &self,
+        ends: impl IntoIterator<Item = AuditHead>,
+        node: NodeId,
+        keys: &[AuditKey],
+        heads: &[AuditHead],
         mut each: impl FnMut(Entry<'_>),
     ) -> io::Result<Vec<Chain>> {
         let mut readers = Readers {
@@ -90,6 +105,11 @@ impl Folder {
             places: BTreeMap::new(),
             readers: Vec::new(),
         };
+        for end in ends.into_iter().filter(|end| end.records > 0) {
+            let reader = readers.of(end.chain);
+            reader.at = end;
+            reader.accounted.insert(1..end.records + 1);
+        }
         for head in heads {
             readers.of(head.chain).anchor = Some(*head);
         }
@@ -148,14 +168,15 @@ impl Readers {
 
 impl Reader {
     fn new(node: NodeId, chain: Nonce) -> Self {
+        let at = AuditHead {
+            chain,
+            batches: 0,
+            records: 0,
+            hash: Hash::default(),
+        };
         Self {
             anchor: None,
-            at: AuditHead {
-                chain,
-                batches: 0,
-                records: 0,
-                hash: Hash::default(),
-            },
+            at,
             accounted: RangeSet::new(),
             thinned: RangeSet::new(),
             found: Chain {
@@ -165,6 +186,7 @@ impl Reader {
                 anchored: 0,
                 closed: false,
                 problems: Vec::new(),
+                end: at,
             },
         }
     }
@@ -237,6 +259,7 @@ impl Reader {
             let (first, last) = (start, end - 1);
             Problem::Missing { first, last }
         }));
+        self.found.end = self.at;
         self.found.anchored = self.anchor.map_or(0, |anchor| anchor.records);
         if self.found.anchored > self.at.records {
             problems.push(Problem::Cut {

@@ -4,11 +4,12 @@ use std::ops::RangeInclusive;
 
 use kedge_core::log::ERA_SHIFT;
 use rangemap::RangeInclusiveSet;
+use serde::{Deserialize, Serialize};
 
 use crate::{Event, Record};
 
 /// The versions that records from blocks account for.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Writes(RangeInclusiveSet<u64>);
 
 impl Writes {
@@ -18,6 +19,10 @@ impl Writes {
         {
             self.0.insert(after + 1..=through);
         }
+    }
+
+    pub fn has(&self, version: u64) -> bool {
+        self.0.contains(&version)
     }
 
     /// From the oldest to the newest.

@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     crypto::{SecretKey, Signed, SigningKey, Statement, UnsealKey},
+    format::{Format, since_3},
     ids::{ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey, SealKey},
-    trust::{AdminSet, Endorsed, NotEndorsed, TrustRoot},
+    trust::{AdminSet, Endorsed, NotEndorsed, Succession, TrustRoot},
 };
 
 pub trait Enclave: Send + Sync {
@@ -19,6 +20,11 @@ pub trait Enclave: Send + Sync {
 /// The key that opens what was sealed to a platform or an admin, whose secret is `seed`.
 pub fn keeper_key(seed: &SecretKey) -> UnsealKey {
     UnsealKey::from_seed(&seed.subkey("kedge keeper key", &[]))
+}
+
+/// The stand-in's [`Enclave::sealing_key`], for whoever has the platform's secret.
+pub fn sealing_key(seed: &SecretKey, cluster: &ClusterId) -> SecretKey {
+    seed.subkey("kedge sealing key", &cluster.0)
 }
 
 /// An executable that the admins allow.
@@ -142,6 +148,9 @@ pub struct Attestation {
     pub verdict: Signed<Verdict>,
     pub certificate: PlatformCertificate,
     pub release: Endorsed<Release>,
+    /// The platform's own word, in a cluster that began at format 3 or later.
+    #[serde(with = "since_3")]
+    pub claims: Option<Signed<Claims>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -165,21 +174,43 @@ pub enum AttestError {
 }
 
 impl Evidence {
+    /// Checks it for a key node at the other end of a link, on nobody's word but the admins'.
+    pub fn verify_node(&self, root: &TrustRoot, peer: &IncarnationId) -> Result<(), AttestError> {
+        let attested = self.verify(root)?;
+        // † Evidence is public, and a replica's machine must not get the master secret.
+        let is_this_node =
+            attested.claims.boot.incarnation == *peer && attested.platform.role == Role::Node;
+        is_this_node.then_some(()).ok_or(AttestError::Incarnation)
+    }
+
+    /// Those of its certificate, and of its release.
+    pub fn successions_mut(&mut self) -> [&mut Vec<Succession>; 2] {
+        let of_certificate = match &mut self.certificate {
+            PlatformCertificate::ByAdmins(platform) => &mut platform.successions,
+            PlatformCertificate::ByIssuer { issuer, .. } => &mut issuer.successions,
+        };
+        [of_certificate, &mut self.release.successions]
+    }
+
+    fn verify(&self, root: &TrustRoot) -> Result<Attested, AttestError> {
+        let key = self.certificate.unverified().key;
+        let claims = self
+            .claims
+            .verify(&key, &root.cluster())
+            .map_err(|_| AttestError::Evidence)?;
+        Attested::check(claims, &self.certificate, &self.release, root)
+    }
+
     /// The authority's whole job.
     pub fn attest(
         self,
         root: &TrustRoot,
         authority: &SigningKey,
     ) -> Result<Attestation, AttestError> {
-        let cluster = root.cluster();
-        let key = self.certificate.unverified().key;
-        let claims = self
-            .claims
-            .verify(&key, &cluster)
-            .map_err(|_| AttestError::Evidence)?;
-        Attested::check(claims, &self.certificate, &self.release, root)?;
+        let claims = self.verify(root)?.claims;
         Ok(Attestation {
-            verdict: authority.sign(&cluster, Verdict(claims.clone())),
+            verdict: authority.sign(&root.cluster(), Verdict(claims)),
+            claims: (root.charter.format >= Format::V3).then_some(self.claims),
             certificate: self.certificate,
             release: self.release,
         })
@@ -194,6 +225,11 @@ impl Attestation {
         let Verdict(claims) = verdict.map_err(|_| AttestError::Authority)?;
         if claims.boot.incarnation != *peer {
             return Err(AttestError::Incarnation);
+        }
+        let own = (self.claims.as_ref()).map(|it| it.verify(&claims.platform, &root.cluster()));
+        // † Certificates are public, so the authority's key alone must not be able to pose as their platforms.
+        if root.charter.format >= Format::V3 && own != Some(Ok(claims)) {
+            return Err(AttestError::Evidence);
         }
         Attested::check(claims, &self.certificate, &self.release, root)
     }
@@ -280,9 +316,9 @@ impl StandIn {
         })
     }
 
-    /// Opens what `init` sealed to this platform.
-    pub fn keeper_key(&self) -> UnsealKey {
-        keeper_key(&self.credential.seed)
+    /// They open what was sealed to this platform: by whoever made its key, or by its public key.
+    pub fn keeper_keys(&self) -> [UnsealKey; 2] {
+        [keeper_key, UnsealKey::of_signer].map(|key| key(&self.credential.seed))
     }
 }
 
@@ -304,8 +340,6 @@ impl Enclave for StandIn {
     }
 
     fn sealing_key(&self) -> SecretKey {
-        self.credential
-            .seed
-            .subkey("kedge sealing key", &self.cluster.0)
+        sealing_key(&self.credential.seed, &self.cluster)
     }
 }

@@ -238,6 +238,16 @@ impl RegistryRoot {
         self.0.subkey("kedge node ca", &[])
     }
 
+    /// Of the CA behind `app issue`, where the admins made their own keys.
+    pub fn client_ca_seed(&self) -> SecretKey {
+        self.0.subkey("kedge client ca", &[])
+    }
+
+    /// Stands in for the sealing key of a platform whose key `init` never had.
+    pub fn first_log_key(&self) -> SecretKey {
+        self.0.subkey("kedge first log", &[])
+    }
+
     pub fn admin_log_key(&self) -> SecretKey {
         self.0.subkey("kedge admin log", &[])
     }

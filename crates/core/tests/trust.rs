@@ -73,6 +73,41 @@ fn an_attestation_holds_only_from_the_authority_for_its_own_process_and_platform
 }
 
 #[test]
+fn the_authoritys_key_alone_cannot_pose_as_a_platform() {
+    let mut attestation = evidence().attest(&root(), &key(AUTHORITY)).unwrap();
+    let (mut stolen, thief) = (claims(), IncarnationId([9; 32]));
+    stolen.boot.incarnation = thief;
+    attestation.verdict = key(AUTHORITY).sign(&cluster(), Verdict(stolen.clone()));
+    let forged = key(AUTHORITY).sign(&cluster(), stolen);
+    for claims in [attestation.claims.clone(), Some(forged), None] {
+        attestation.claims = claims;
+        assert_eq!(
+            attestation.verify(&root(), &thief).err(),
+            Some(AttestError::Evidence)
+        );
+    }
+}
+
+#[test]
+fn a_peers_evidence_holds_only_for_its_own_key_and_a_key_nodes_platform() {
+    assert_eq!(evidence().verify_node(&root(), &PROCESS), Ok(()));
+    assert!(
+        evidence()
+            .verify_node(&root(), &IncarnationId([9; 32]))
+            .is_err()
+    );
+    let replica = Platform {
+        role: Role::Replica { slot: 0 },
+        ..platform()
+    };
+    for certified in [endorse(replica, &ADMINS), endorse(platform(), &ADMINS[..1])] {
+        let mut evidence = evidence();
+        evidence.certificate = PlatformCertificate::ByAdmins(certified);
+        assert!(evidence.verify_node(&root(), &PROCESS).is_err());
+    }
+}
+
+#[test]
 fn an_endorsed_issuer_certifies_only_the_key_nodes_that_it_signs() {
     let error = |admins: &[u8], signer, role| {
         let issuer = Issuer {

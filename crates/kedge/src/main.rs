@@ -56,6 +56,7 @@ fn main() -> ExitCode {
 }
 
 fn run(cli: Cli) -> Result<ExitCode> {
+    kedge_server::memory::keep_private().context("cannot keep this process's memory private")?;
     let given = || Ok(cli.profile.as_ref().map(Profile::load).transpose()?);
     let profile = || required(given()?);
     match cli.command {

@@ -27,7 +27,18 @@ impl Report {
         }
     }
 
+    /// Of a command that has printed as it went.
+    pub fn silent(exit: u8) -> Self {
+        Self {
+            exit,
+            ..Self::new("", Value::Null)
+        }
+    }
+
     pub fn print(&self, as_json: bool) -> Result<ExitCode> {
+        if self.json.is_null() {
+            return Ok(self.exit.into());
+        }
         let text = if as_json {
             format!("{:#}\n", self.json)
         } else {

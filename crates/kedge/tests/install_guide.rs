@@ -9,12 +9,25 @@ use rustix::process::Signal;
 
 const GUIDE: &str = include_str!("../../../docs/install.md");
 const DOMAIN: &str = ".example.com";
-/// Servers take the script's standard input, so they end with the test.
-const DEPLOY: &str = r#"
+/// Servers take the script's standard input, so they end with the test. Ann runs the guide, and Bob signs.
+const PEOPLE_AND_MACHINES: &str = r#"
 exec 3<&0
+export HOME=$PWD/ann
+for who in ann bob eve; do declare "${who^^}=$(kedge key new $who/.kedge/admin.key)"; done
+new_key() { kedge key new "machines/$2/$1.key"; }
+kedge() {
+  local code=0 said out
+  said=$(command kedge "$@") || code=$?
+  echo "$said"
+  [ $code = 8 ] || return $code
+  [ "${*: -2:1}" = --out ] && out="--out ${*: -1}" || out=
+  HOME=$PWD/bob command kedge proposal sign "$(awk '/proposal show/ {print $4}' <<<"$said")" $out
+  [ "$2" != delegate ] || sed -i "s,/etc/kedge,$(dirname "$PWD"/machines/*/issuer.key)," issuer/issuer.toml
+}
 deploy() {
-  mkdir -p machines && mv "$2" "machines/$1-$3"
-  kedge serve "$1" "machines/$1-$3/server.toml" --stop-with-stdin <&3 2>"machines/$1-$3.log" &
+  mv "$2" "machines/$1-$3"
+  sed -i "s,/etc/kedge,$PWD/machines/$3," "machines/$1-$3/server.toml"
+  "$(type -P kedge)" serve "$1" "machines/$1-$3/server.toml" --stop-with-stdin <&3 2>"machines/$1-$3.log" &
   echo $! >>"machines/$3.pids"
 }
 "#;
@@ -24,9 +37,10 @@ fn the_guide_makes_a_cluster_that_survives_the_loss_of_a_region() {
     let blocks = GUIDE.split("```sh\n").skip(1);
     let mut script: String = blocks.map(|it| it.split("```").next().unwrap()).collect();
     let hosts = script
-        .split([' ', '\n', '=', ':', '/'])
+        .split([' ', '\n', '=', ':', '/', ')'])
         .filter(|it| it.ends_with(DOMAIN));
     let hosts: BTreeMap<_, _> = hosts.map(|it| (it.to_owned(), common::own_ip())).collect();
+    script = script.replace("/etc/kedge/", "machines/r1.east.example.com/");
     for (host, ip) in &hosts {
         script = script.replace(host, ip);
     }
@@ -42,7 +56,10 @@ fn the_guide_makes_a_cluster_that_survives_the_loss_of_a_region() {
     bash.current_dir(&folder)
         .env("PATH", path)
         .env("NO_PROXY", "*");
-    bash.args(["-euxc", &format!("{DEPLOY}{script}touch finished; wait")]);
+    bash.args([
+        "-euxc",
+        &format!("{PEOPLE_AND_MACHINES}{script}touch finished; wait"),
+    ]);
     let mut bash = Running::start(&mut bash, &log);
     let transcript = || fs::read_to_string(&log).unwrap();
     wait_until("the guide to end", || {
@@ -52,7 +69,11 @@ fn the_guide_makes_a_cluster_that_survives_the_loss_of_a_region() {
     assert!(transcript().contains("\nSAFE"), "{}", transcript());
 
     let admin = folder.path().join("prod/admin.toml");
-    let status = || kedge(&admin).args(["status", "--json"]).run().json();
+    let status = || {
+        let mut command = kedge(&admin);
+        command.env("HOME", folder.path().join("eve"));
+        command.args(["status", "--json"]).run().json()
+    };
     wait_until("the autoscaled node", || {
         status()["margin"]["members_storing"] == 7
     });

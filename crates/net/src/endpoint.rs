@@ -15,7 +15,7 @@ use kedge_core::{
     trust::ReplicaPass,
     wire,
 };
-use rcgen::{CertificateParams, KeyPair, PublicKeyData, SanType};
+use rcgen::{CertificateParams, CustomExtension, KeyPair, PublicKeyData, SanType};
 use rustls::{
     CommonState,
     crypto::aws_lc_rs::sign::any_ecdsa_type,
@@ -29,11 +29,13 @@ use tokio::{
     net::{TcpSocket, TcpStream, lookup_host},
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
-use x509_parser::{extensions::GeneralName, parse_x509_certificate};
+use x509_parser::{extensions::GeneralName, oid_registry::Oid, parse_x509_certificate};
 
 use crate::tls;
 
 const BADGE_URI: &str = "kedge-badge:";
+/// Under the arc that anyone may use without registering. Older releases pass over it.
+const EVIDENCE_OID: &[u64] = &[2, 25, 0x6b_6564_6765, 1];
 
 pub(crate) type Stream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
 /// Rustls would ask the kernel for 4 KiB at a time.
@@ -86,11 +88,16 @@ pub enum LinkError {
     OtherCluster,
     #[error("it claims to be a registry replica, without a valid pass")]
     BadPass,
+    #[error("it claims to be a key node, but {0}")]
+    Unvetted(String),
     #[error("another process answers there: {:?}", .0.role)]
     Unexpected(Peer),
     #[error("a message of {0} bytes is over the limit")]
     TooLarge(usize),
 }
+
+/// Judges a key node by its id, and the evidence that it shows, if any.
+type Vet = dyn Fn(&IncarnationId, Option<&[u8]>) -> Result<(), String> + Send + Sync;
 
 /// One process's end of all its links.
 #[derive(Clone)]
@@ -98,6 +105,7 @@ pub struct Endpoint {
     cluster: ClusterId,
     registry: PublicKey,
     source: Option<IpAddr>,
+    vet: Option<Arc<Vet>>,
     acceptor: TlsAcceptor,
     fast: TlsConnector,
     bulk: TlsConnector,
@@ -128,10 +136,17 @@ impl BootKey {
         any_ecdsa_type(&self.private_key()).expect("it is a P-256 key")
     }
 
-    fn certify(&self, cluster: ClusterId, badge: Badge) -> Result<CertifiedKey, rcgen::Error> {
+    fn certify(
+        &self,
+        cluster: ClusterId,
+        badge: Badge,
+        evidence: Option<Vec<u8>>,
+    ) -> Result<CertifiedKey, rcgen::Error> {
         let badge = hex::encode(wire::encode(&(cluster, badge)));
         let mut params = CertificateParams::default();
         params.subject_alt_names = vec![SanType::URI(format!("{BADGE_URI}{badge}").try_into()?)];
+        let extension = |it| CustomExtension::from_oid_content(EVIDENCE_OID, it);
+        params.custom_extensions.extend(evidence.map(extension));
         let certificate = params.self_signed(&self.0)?;
         Ok(CertifiedKey::new(vec![certificate.into()], self.signer()))
     }
@@ -150,15 +165,39 @@ impl Lane {
 impl Endpoint {
     /// `registry` is the trust root's key that signs replicas' passes.
     pub fn new(key: &BootKey, badge: Badge, cluster: ClusterId, registry: PublicKey) -> Self {
-        let own = Arc::new(key.certify(cluster, badge).expect("hex is a valid URI"));
+        Self::showing(key, badge, None, cluster, registry)
+    }
+
+    /// Like [`Self::new`], with `evidence` for the peers that vet it.
+    pub fn showing(
+        key: &BootKey,
+        badge: Badge,
+        evidence: Option<Vec<u8>>,
+        cluster: ClusterId,
+        registry: PublicKey,
+    ) -> Self {
+        let own = Arc::new(
+            key.certify(cluster, badge, evidence)
+                .expect("hex is a valid URI"),
+        );
         Self {
             cluster,
             registry,
             source: None,
+            vet: None,
             acceptor: tls::server(&own, &[Lane::Fast.protocol(), Lane::Bulk.protocol()]).into(),
             fast: tls::client(&own, Lane::Fast.protocol()).into(),
             bulk: tls::client(&own, Lane::Bulk.protocol()).into(),
         }
+    }
+
+    /// Has no link with a key node that `vet` refuses.
+    pub fn vetting(
+        mut self,
+        vet: impl Fn(&IncarnationId, Option<&[u8]>) -> Result<(), String> + Send + Sync + 'static,
+    ) -> Self {
+        self.vet = Some(Arc::new(vet));
+        self
     }
 
     /// Makes outgoing connections come from the listener's address, so that firewalls see one address a process.
@@ -232,14 +271,17 @@ impl Endpoint {
             .find(|lane| tls.alpn_protocol() == Some(lane.protocol()))
             .ok_or(LinkError::NotKedge)?;
         let certificate = tls.peer_certificates().and_then(<[_]>::first);
-        let (id, cluster, badge) = certificate
+        let (id, cluster, badge, evidence) = certificate
             .and_then(read_certificate)
             .ok_or(LinkError::NotKedge)?;
         if cluster != self.cluster {
             return Err(LinkError::OtherCluster);
         }
         let role = match badge {
-            Badge::Node => Role::Node,
+            Badge::Node => {
+                let verdict = self.vet.as_ref().map_or(Ok(()), |vet| vet(&id, evidence));
+                verdict.map(|()| Role::Node).map_err(LinkError::Unvetted)?
+            }
             Badge::Authority => Role::Authority,
             Badge::Admin => Role::Admin,
             Badge::Replica(pass) => match pass.verify(&self.registry, &self.cluster) {
@@ -251,7 +293,9 @@ impl Endpoint {
     }
 }
 
-fn read_certificate(der: &CertificateDer<'_>) -> Option<(IncarnationId, ClusterId, Badge)> {
+fn read_certificate<'a>(
+    der: &'a CertificateDer<'_>,
+) -> Option<(IncarnationId, ClusterId, Badge, Option<&'a [u8]>)> {
     // The key comes from the parser that checked the handshake, so the two can't disagree.
     let verified = ParsedCertificate::try_from(der).ok()?;
     let id = IncarnationId::of_tls_key(&verified.subject_public_key_info());
@@ -262,7 +306,9 @@ fn read_certificate(der: &CertificateDer<'_>) -> Option<(IncarnationId, ClusterI
     };
     let badge = hex::decode(uri.strip_prefix(BADGE_URI)?).ok()?;
     let (cluster, badge) = wire::decode(&badge).ok()?;
-    Some((id, cluster, badge))
+    let oid = Oid::from(EVIDENCE_OID).ok()?;
+    let evidence = certificate.get_extension_unique(&oid).ok()?;
+    Some((id, cluster, badge, evidence.map(|it| it.value)))
 }
 
 /// Every 10 s, BBR allows only four packets in flight for 200 ms, which holds up a whole region's reads.

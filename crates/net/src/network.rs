@@ -141,9 +141,9 @@ impl Network {
         self
     }
 
-    /// Sends to exactly this process, dialling `address` if no link to it is healthy.
+    /// Sends to exactly this key node, dialling `address` if no link to it is healthy.
     pub fn send(&self, to: IncarnationId, address: &str, lane: Lane, message: Bytes) {
-        self.send_on(Route::Process(to, lane), Some(address), message);
+        self.send_on(Route::Node(to, lane), Some(address), message);
     }
 
     /// Sends to exactly this process, if a link to it is open.
@@ -189,8 +189,9 @@ impl Network {
     /// Closes every link to a process, and discards what waits for it.
     pub fn close(&self, to: IncarnationId) {
         let mut table = self.shared.table.lock();
-        for route in [Lane::Fast, Lane::Bulk].map(|lane| Route::Process(to, lane)) {
-            let dialling = table.dialling.remove(&route);
+        for lane in [Lane::Fast, Lane::Bulk] {
+            let route = Route::Process(to, lane);
+            let dialling = table.dialling.remove(&Route::Node(to, lane));
             for link in table.on(route).map(|(_, link)| link).chain(&dialling) {
                 link.discard_queue();
                 link.closed.cancel();

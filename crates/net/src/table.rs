@@ -17,13 +17,15 @@ const MAX_STRANGERS: usize = 2048;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Route {
     Process(IncarnationId, Lane),
+    /// That process, by the links on which it is a key node.
+    Node(IncarnationId, Lane),
     /// Whichever process shows a pass for this registry slot.
     Slot(u8),
 }
 
 #[derive(Default)]
 pub(crate) struct Table {
-    /// Oldest first. A replica's link is under both its routes.
+    /// Oldest first. A replica's or a key node's link is under both its routes.
     open: HashMap<Route, Vec<(Peer, Arc<Link>)>>,
     pub(crate) dialling: HashMap<Route, Arc<Link>>,
     pub(crate) known: HashSet<IncarnationId>,
@@ -32,7 +34,7 @@ pub(crate) struct Table {
 impl Route {
     pub(crate) fn lane(self) -> Lane {
         match self {
-            Self::Process(_, lane) => lane,
+            Self::Process(_, lane) | Self::Node(_, lane) => lane,
             Self::Slot(_) => Lane::Fast,
         }
     }
@@ -42,11 +44,13 @@ impl Route {
     }
 
     fn all_to(peer: &Peer, lane: Lane) -> impl Iterator<Item = Self> {
-        let slot = match (peer.role, lane) {
+        let by_role = match (peer.role, lane) {
+            // † Only this role is vetted, and the same key could come back under another.
+            (Role::Node, _) => Some(Self::Node(peer.id, lane)),
             (Role::Replica { slot }, Lane::Fast) => Some(Self::Slot(slot)),
             _ => None,
         };
-        std::iter::once(Self::Process(peer.id, lane)).chain(slot)
+        std::iter::once(Self::Process(peer.id, lane)).chain(by_role)
     }
 }
 

@@ -161,6 +161,40 @@ async fn only_the_registrys_pass_for_that_very_key_makes_a_replica() {
 }
 
 #[tokio::test]
+async fn what_is_sent_to_a_key_node_goes_only_by_a_link_that_was_vetted() {
+    let ((listener, address), (recorder, mut heard)) = (listen().await, mpsc::unbounded_channel());
+    let vet =
+        |_: &_, shown: Option<&[u8]>| (shown == Some(b"good")).then_some(()).ok_or(String::new());
+    let vetting = endpoint(&BootKey::generate(), Badge::Node).vetting(vet);
+    let network = Network::start(
+        vetting,
+        listener,
+        Recorder(recorder, Arc::default()),
+        Handle::current(),
+    );
+    let (key, (_silent, nowhere)) = (BootKey::generate(), listen().await);
+    let dial = async |badge, shown: &[u8]| {
+        let endpoint = Endpoint::showing(
+            &key,
+            badge,
+            Some(shown.into()),
+            CLUSTER,
+            registry_key().public(),
+        );
+        Connection::open(&endpoint, &address).await.unwrap()
+    };
+    assert!(dial(Badge::Node, b"bad").await.receive(9).await.is_err());
+    for (badge, first) in [(Badge::Admin, "reply"), (Badge::Node, "secret")] {
+        let mut link = dial(badge, b"good").await;
+        link.send("hello".into()).await.unwrap();
+        receive(&mut heard).await;
+        network.send(key.id(), &nowhere, Lane::Fast, "secret".into());
+        network.reply(key.id(), "reply".into());
+        assert_eq!(link.receive(9).await.unwrap(), first.as_bytes());
+    }
+}
+
+#[tokio::test]
 async fn another_cluster_is_refused() {
     let server = Server::node().await;
     let foreign = Endpoint::new(

@@ -2,6 +2,7 @@
 //!
 //! A request may be lost. Repeat it, unchanged, until the answer is not [`Answer::Pending`].
 
+mod certify;
 mod delegates;
 mod loss;
 mod outlook;
@@ -9,10 +10,12 @@ mod revocations;
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
+pub use certify::Certify;
 pub use delegates::{Member, Members};
 use kedge_core::{
+    attest::Platform,
     audit::{AuditHead, AuditKey},
-    crypto::{Signature, SigningKey, Statement},
+    crypto::{Sealed, Signature, SigningKey, Statement},
     custody::CustodyChange,
     format::{Format, since_2, since_3},
     ids::{AppName, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
@@ -101,6 +104,8 @@ pub enum Call {
     Foresee(Box<Action>),
     /// For a delegate too.
     Members,
+    /// The registry's root, sealed to a replica's platform that the admins have certified.
+    RootFor(Box<Endorsed<Platform>>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -128,6 +133,11 @@ pub enum Answer {
     Barred(Option<String>),
     Foreseen(Outlook),
     Members(Members),
+    Root(Sealed),
+    /// With the master secret's hash. The replica's driver sends a [`Self::Certificate`] in its place.
+    MayCertify(Box<Certify>, Option<Hash>),
+    /// PEM.
+    Certificate(String),
 }
 
 /// What it takes to read one key node's audit trail, and to see that none of it is missing.
@@ -212,6 +222,7 @@ pub enum Action {
         clock_ms: u64,
     },
     Custody(CustodyChange),
+    Certify(Certify),
 }
 
 impl Action {
@@ -263,7 +274,7 @@ impl Action {
             | Self::Recover(_)
             | Self::RaiseFormat(_) => Format::needed_by(self),
             Self::SetTime(_) => Format::V2,
-            Self::Custody(_) => Format::V3,
+            Self::Custody(_) | Self::Certify(_) => Format::V3,
             Self::Withdraw(_) | Self::Prune { .. } => Format::V3,
         }
     }
@@ -460,6 +471,7 @@ impl fmt::Display for Action {
                 nodes.iter().try_for_each(|node| write!(f, " {node}"))
             }
             Self::Custody(change) => change.fmt(f),
+            Self::Certify(certify) => certify.fmt(f),
             Self::CancelRemoval => f.write_str("cancel the pending removal"),
             Self::SetTime(SetTime {
                 cluster_ms,

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kedge_consensus::Authorisation;
 use kedge_core::{
+    attest::Platform,
     audit::AuditKey,
     ids::{Hash, IncarnationId, NodeId, Nonce},
     policy::Caller,
@@ -40,7 +41,8 @@ const MAX_SUCCESSIONS: usize = 256;
 /// Group numbers count seconds from the start of 2026, and so last until 2094.
 const FIRST_GROUP_SECOND: u64 = 1_767_225_600;
 
-const NO_ADMIN: &str = "this key is not one of the cluster's admins: use another profile";
+const NO_ADMIN: &str =
+    "this key is not one of the cluster's admins, nor a delegate for this: use another profile";
 
 pub(crate) struct Desk {
     pub challenge: Nonce,
@@ -61,6 +63,7 @@ struct OpenCall {
 
 enum Wish {
     Members,
+    Root(Box<Endorsed<Platform>>),
     Status,
     /// Through this number.
     Actions(u64),
@@ -141,6 +144,7 @@ impl Registry {
         let insists = matches!(call, Call::Insist(_));
         let endorsed = match call {
             Call::Members => return Ok(Wish::Members),
+            Call::RootFor(platform) => return Ok(Wish::Root(platform)),
             Call::Status => return Ok(Wish::Status),
             Call::Actions => return Ok(Wish::Actions(u64::MAX)),
             Call::ActionsThrough(last) => return Ok(Wish::Actions(last)),
@@ -244,6 +248,10 @@ impl Registry {
                 Arc::make_mut(&mut status.view).policy = Arc::new(status.view.policy.outline());
                 Some(Answer::Status(Box::new(status)))
             }
+            Wish::Root(platform) if is_confirmed => Some(
+                self.root_for(platform)
+                    .map_or_else(Answer::Refused, Answer::Root),
+            ),
             Wish::Members if is_confirmed => Some(Answer::Members(self.members())),
             Wish::Actions(last) if is_confirmed && !is_late => self.records_through(*last),
             Wish::Admits(caller) if is_confirmed => {
@@ -253,8 +261,12 @@ impl Registry {
             Wish::Foresee(action) if is_confirmed => {
                 Some(Answer::Foreseen(action.outlook(&self.state().view)))
             }
-            // Keys go only to one who is an admin in the confirmed state.
-            Wish::Audit(_) if is_confirmed && !self.is_admin(call.from, &call.session) => {
+            // Keys go only to one who may have them in the confirmed state.
+            Wish::Audit(_)
+                if is_confirmed
+                    && !self.is_admin(call.from, &call.session)
+                    && !self.is_delegated(call.from, &call.session, &Call::Actions) =>
+            {
                 Some(Answer::Refused(NO_ADMIN.into()))
             }
             Wish::Audit(nodes) if is_confirmed => Some(Answer::Audit(self.trails(nodes))),
@@ -287,6 +299,10 @@ impl Registry {
                 Some(why) => Some(Answer::Refused(why.clone())),
                 None if let Some(loss) = self.loss_for(&order.signed.order) => {
                     Some(Answer::WouldLose(loss))
+                }
+                None if let Action::Certify(certify) = &order.signed.order.action => {
+                    let secret = state.view.secret.anchored_hash();
+                    Some(Answer::MayCertify(Box::new(certify.clone()), secret))
                 }
                 None if is_recovery => state.is_open().then_some(Answer::Done {
                     epoch: state.view.epoch,

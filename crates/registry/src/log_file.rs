@@ -52,6 +52,8 @@ pub fn is_own_log(root: &RegistryRoot, sealing_key: &SecretKey, file: &[u8]) -> 
 
 pub(crate) struct LogFile {
     key: SecretKey,
+    /// For a first log that was written without this platform's key.
+    first_key: SecretKey,
     /// In the header, so that a release that can't read the records won't start and replace them.
     format: Format,
     /// For the file that this process began.
@@ -62,8 +64,11 @@ pub(crate) struct LogFile {
 
 impl LogFile {
     pub fn new(root: &RegistryRoot, sealing_key: &SecretKey) -> Self {
+        let key =
+            |from: &SecretKey| from.subkey("kedge registry log", &root.signing_key().public().0);
         Self {
-            key: sealing_key.subkey("kedge registry log", &root.signing_key().public().0),
+            key: key(sealing_key),
+            first_key: key(&root.first_log_key()),
             format: Format::V1,
             current: None,
             records: 0,
@@ -79,6 +84,13 @@ impl LogFile {
 
     /// The records up to the first that is damaged: to the group, damage is a rollback.
     pub fn open(&self, file: &[u8]) -> Result<Vec<Vec<u8>>, StartError> {
+        match Self::open_with(&self.key, file)? {
+            records if records.is_empty() => Self::open_with(&self.first_key, file),
+            records => Ok(records),
+        }
+    }
+
+    fn open_with(key: &SecretKey, file: &[u8]) -> Result<Vec<Vec<u8>>, StartError> {
         let (salt, mut rest) = match file.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
             Some((&format, rest)) if Format(format).is_known() => {
                 rest.split_first_chunk().unwrap_or((&[0; 16], &[]))
@@ -86,7 +98,7 @@ impl LogFile {
             Some((&version, _)) => return Err(StartError::Format(version)),
             None => return Ok(Vec::new()),
         };
-        let cipher = self.cipher(Nonce(*salt));
+        let cipher = cipher(key, Nonce(*salt));
         let next = |number| {
             let (len, body) = rest.split_first_chunk()?;
             let (sealed, after) = body.split_at_checked(u32::from_be_bytes(*len) as usize)?;
@@ -100,7 +112,7 @@ impl LogFile {
         let mut bytes = Vec::new();
         if write.replace {
             let salt = Nonce::random(rng);
-            (self.current, self.records) = (Some(self.cipher(salt)), 0);
+            (self.current, self.records) = (Some(cipher(&self.key, salt)), 0);
             bytes = [MAGIC, &[self.format.0], &salt.0].concat();
         }
         let cipher = self.current.as_ref().expect("the first write replaces");
@@ -115,10 +127,10 @@ impl LogFile {
             bytes,
         }
     }
+}
 
-    fn cipher(&self, salt: Nonce) -> Cipher {
-        Cipher::new(&self.key.subkey("file", &salt.0))
-    }
+fn cipher(key: &SecretKey, salt: Nonce) -> Cipher {
+    Cipher::new(&key.subkey("file", &salt.0))
 }
 
 #[cfg(test)]

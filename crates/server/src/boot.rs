@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use kedge_core::{
-    attest::{AttestError, Attestation, BootKeys, Enclave, Platform, PlatformCredential, StandIn},
+    attest::{AttestError, Attestation, BootKeys, Enclave, Evidence, Platform, StandIn},
     crypto::{SecretKey, UnsealKey},
     ids::{IncarnationId, Nonce},
     trust::{Endorsed, TrustRoot},
@@ -33,7 +33,7 @@ pub(crate) struct Boot {
 impl Boot {
     pub(crate) fn new(trust_root: &Path, credential: &Path, releases: &Path) -> Result<Self> {
         let root = TrustRoot::read(trust_root)?;
-        let credential = PlatformCredential::read(credential)?;
+        let credential = files::read_credential(credential, releases)?;
         let measurement = files::measure_self()?;
         let release = Endorsed::read(&files::release_path(releases, &measurement))
             .context(AttestError::Measurement(measurement))?;
@@ -84,17 +84,21 @@ impl Boot {
         }
     }
 
-    pub(crate) fn question(&self, endpoint: &Endpoint, nonce: Nonce) -> Question {
+    pub(crate) fn evidence(&self, nonce: Nonce) -> Evidence {
         let boot = BootKeys {
             incarnation: self.tls_key.id(),
             seal_key: self.unseal_key.public(),
         };
+        self.enclave.evidence(boot, nonce)
+    }
+
+    pub(crate) fn question(&self, endpoint: &Endpoint, nonce: Nonce) -> Question {
         Question {
             endpoint: endpoint.clone(),
             root: self.root.clone(),
-            incarnation: boot.incarnation,
+            incarnation: self.tls_key.id(),
             nonce,
-            evidence: wire::encode(&self.enclave.evidence(boot, nonce)).into(),
+            evidence: wire::encode(&self.evidence(nonce)).into(),
         }
     }
 }

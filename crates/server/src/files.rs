@@ -10,9 +10,9 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kedge_core::{
-    attest::{Issuer, PlatformCredential, Release},
-    crypto::{Sealed, SecretKey},
-    ids::Hash,
+    attest::{Issuer, PlatformCertificate, PlatformCredential, Release},
+    crypto::{Sealed, SecretKey, SigningKey, UnsealKey},
+    ids::{Hash, NodeId, PublicKey},
     trust::{Endorsed, TrustRoot},
     wire,
 };
@@ -51,6 +51,32 @@ pub trait Stored: Serialize + DeserializeOwned {
     }
 }
 
+/// What `kedge key new` makes, for a person, a job or a platform.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct OwnKey(pub SecretKey);
+
+impl OwnKey {
+    pub fn generate() -> Self {
+        Self(SecretKey::random(&mut rand::rng()))
+    }
+
+    /// Refuses one that others can read.
+    pub fn load(path: &Path) -> Result<Self> {
+        let key = Self::read(path)?;
+        kedge_files::check_private(path)?;
+        Ok(key)
+    }
+
+    pub fn signer(&self) -> SigningKey {
+        SigningKey::from_seed(&self.0)
+    }
+
+    /// Opens what is sealed to its public key.
+    pub fn keeper(&self) -> UnsealKey {
+        UnsealKey::of_signer(&self.0)
+    }
+}
+
 /// The seed of the key that signs attestations.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AuthorityKey(pub SecretKey);
@@ -68,6 +94,18 @@ pub struct SealedRoot(pub Sealed);
 pub struct IssuerCredential {
     pub seed: SecretKey,
     pub issuer: Endorsed<Issuer>,
+}
+
+impl Stored for OwnKey {
+    const KIND: &'static str = "key";
+}
+
+impl Stored for PlatformCertificate {
+    const KIND: &'static str = "platform certificate";
+}
+
+impl Stored for Endorsed<Issuer> {
+    const KIND: &'static str = "issuer certificate";
 }
 
 impl Stored for TrustRoot {
@@ -121,6 +159,30 @@ pub fn folder_of(path: &Path) -> &Path {
 /// Where a `releases` folder keeps the admins' endorsement of one executable.
 pub fn release_path(releases: &Path, measurement: &Hash) -> PathBuf {
     releases.join(format!("{measurement}.release"))
+}
+
+/// Where a `releases` folder keeps the certificate of a platform that made its own key.
+pub fn certificate_path(releases: &Path, key: &PublicKey) -> PathBuf {
+    releases.join(format!("{}.platform", NodeId::of_platform(key)))
+}
+
+/// `path` has a whole credential, or a key whose certificate is in `releases`.
+pub fn read_credential(path: &Path, releases: &Path) -> Result<PlatformCredential> {
+    let Ok(key) = OwnKey::read(path) else {
+        return PlatformCredential::read(path);
+    };
+    kedge_files::check_private(path)?;
+    let public = key.signer().public();
+    let certificate = Stored::read(&certificate_path(releases, &public)).with_context(|| {
+        format!(
+            "the admins have not certified the key {public} in {}; have them sign its proposal",
+            path.display()
+        )
+    })?;
+    Ok(PlatformCredential {
+        seed: key.0,
+        certificate,
+    })
 }
 
 /// The BLAKE3 hash of an executable.

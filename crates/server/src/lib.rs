@@ -13,6 +13,7 @@ mod data;
 pub mod errand;
 pub mod files;
 pub mod genesis;
+pub mod memory;
 mod metrics;
 pub mod node;
 pub mod overview;

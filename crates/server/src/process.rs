@@ -28,6 +28,7 @@ const PREDECESSOR_CHECK: Duration = Duration::from_millis(20);
 pub(crate) fn run(server: impl Future<Output = Result<()>> + Send + 'static) -> Result<()> {
     start_logging()?;
     abort_on_panic();
+    crate::memory::keep_out_of_swap();
     raise_open_files_limit();
     let runtime = Builder::new_current_thread()
         .thread_name("urgent")

@@ -5,10 +5,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use kedge_core::genesis::split_uri;
 use kedge_core::policy::Access;
+use rcgen::PublicKeyData;
 use x509_parser::{
     certification_request::X509CertificationRequest, error::X509Error, extensions::GeneralName,
     parse_x509_certificate, prelude::FromDer, public_key::PublicKey, x509::SubjectPublicKeyInfo,
 };
+use zeroize::Zeroizing;
 
 use crate::x509::{BACKDATE, ClientGrant};
 
@@ -24,6 +26,18 @@ pub struct Certified {
 }
 
 impl ClientKey {
+    /// A new P-256 key, with its private half in PEM.
+    pub fn generate() -> Result<(Self, Zeroizing<String>)> {
+        let pair = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let key = rcgen::SubjectPublicKeyInfo::from_der(&pair.subject_public_key_info())?;
+        Ok((Self(key), Zeroizing::new(pair.serialize_pem())))
+    }
+
+    /// The DER of its SubjectPublicKeyInfo.
+    pub fn spki(&self) -> Vec<u8> {
+        self.0.subject_public_key_info()
+    }
+
     /// The key of a PEM signing request. All else that it asks for is ignored.
     pub fn from_request(pem: &str) -> Result<Self> {
         let der = block(pem, "CERTIFICATE REQUEST")?;

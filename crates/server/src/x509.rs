@@ -12,6 +12,7 @@ use kedge_core::{
     policy::{Access, RoleName},
     trust::RegistryRoot,
 };
+use kedge_registry::admin::Certify;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SanType, SubjectPublicKeyInfo,
@@ -64,26 +65,49 @@ impl Ca {
         Ok(self.params.self_signed(&self.key)?.der().to_vec())
     }
 
-    /// A key node's certificate in DER. Its dates are fixed, because no server's clock is trusted.
-    pub fn issue_node(&self, spki: &[u8], names: &[String]) -> Result<Vec<u8>> {
+    /// A key node's certificate in DER.
+    pub fn issue_node(
+        &self,
+        spki: &[u8],
+        names: &[String],
+        expires_ms: Option<u64>,
+    ) -> Result<Vec<u8>> {
         let key = SubjectPublicKeyInfo::from_der(spki).context("the TLS key is not valid")?;
         let mut params = leaf("Kedge key node", ExtendedKeyUsagePurpose::ServerAuth);
         params.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
+        let end =
+            expires_ms.and_then(|ms| OffsetDateTime::from_unix_timestamp((ms / 1000) as i64).ok());
+        params.not_after = end.unwrap_or(params.not_after).min(params.not_after);
         Ok(self.sign(&params, &key)?.der().to_vec())
     }
 
     /// Makes a client's key, and certifies it.
     pub fn issue_client(&self, grant: &ClientGrant) -> Result<ClientCredential> {
-        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
-        Ok(ClientCredential {
-            certificate: self.sign(&grant.params()?, &key)?.pem(),
-            key: Zeroizing::new(key.serialize_pem()),
-        })
+        let (public, key) = ClientKey::generate()?;
+        let certificate = self.issue_client_for_key(grant, &public)?;
+        Ok(ClientCredential { certificate, key })
     }
 
     /// Certifies a key that the client keeps. Returns PEM.
     pub fn issue_client_for_key(&self, grant: &ClientGrant, key: &ClientKey) -> Result<String> {
-        Ok(self.sign(&grant.params()?, &key.0)?.pem())
+        Ok(self
+            .sign(&grant.params(SystemTime::now().into())?, &key.0)?
+            .pem())
+    }
+
+    /// The certificate that a recorded order asks for, in PEM.
+    pub fn obey(&self, order: &Certify, secret: Option<Hash>) -> Result<String> {
+        let grant = ClientGrant {
+            app: order.app.clone(),
+            instance: order.instance.clone(),
+            may_write: order.may_write,
+            role: order.role.clone(),
+            lifetime: Duration::from_secs(order.lifetime_s),
+            secret,
+        };
+        let key = SubjectPublicKeyInfo::from_der(&order.key).context("the key is not valid")?;
+        let from = OffsetDateTime::from_unix_timestamp(order.from_s.try_into()?)?;
+        Ok(self.sign(&grant.params(from)?, &key)?.pem())
     }
 
     fn from_seed(purpose: &str, seed: &SecretKey) -> Self {
@@ -122,14 +146,13 @@ pub fn check_instance_name(instance: &str) -> Result<()> {
 }
 
 impl ClientGrant {
-    fn params(&self) -> Result<CertificateParams> {
+    fn params(&self, now: OffsetDateTime) -> Result<CertificateParams> {
         let Self { app, instance, .. } = self;
         check_instance_name(instance)?;
         let access = Access::of(self.may_write, self.role.as_ref());
         let uri = bind_uri(format!("kedge://{app}/{instance}/{access}"), self.secret);
         let mut params = leaf(app.as_str(), ExtendedKeyUsagePurpose::ClientAuth);
         params.subject_alt_names = vec![SanType::URI(uri.try_into()?)];
-        let now = OffsetDateTime::from(SystemTime::now());
         let lifetime = time::Duration::try_from(self.lifetime).ok();
         params.not_before = now - BACKDATE;
         params.not_after = lifetime

@@ -30,7 +30,7 @@ fn any_holder_of_the_root_certifies_a_node_for_its_names_alone() {
     .unwrap();
     let names = ["10.0.0.9", "::1", "keys.example"].map(String::from);
     let certificate = Ca::for_nodes(&root)
-        .issue_node(&BootKey::generate().spki(), &names)
+        .issue_node(&BootKey::generate().spki(), &names, None)
         .unwrap()
         .into();
     let is_for = |name: &str| {

@@ -139,7 +139,7 @@ impl Layout {
 /// The cluster of a new development folder, from a backup.
 pub fn restore(folder: &Path, plan: &Plan, opened: Opened<'_>) -> Result<Report> {
     let nodes = (0..plan.nodes).map(|index| plan.node(index));
-    let nodes = nodes.map(|(region, address)| (region, node_options(address, plan.nodes)));
+    let nodes = nodes.map(|(region, address)| (region, node_options(address, plan.nodes), None));
     restore::cluster::restore(&init(&folder.join(CLUSTER), plan), nodes.collect(), opened)
 }
 
@@ -155,6 +155,9 @@ fn init(folder: &Path, plan: &Plan) -> Init {
             .collect(),
         min_nodes: plan.nodes / 2 + 1,
         admins: 1,
+        admin_keys: Vec::new(),
+        replica_keys: Vec::new(),
+        machine_key: None,
         threshold: 1,
     };
     let folder = folder.into();
@@ -174,7 +177,7 @@ fn node_options(address: Address, nodes: u16) -> NodeOptions {
 fn issue_platform(operator: &mut Operator, server: &Server, nodes: u16) -> Result<NodeId> {
     if !server.folder.exists() {
         let options = node_options(server.address.clone(), nodes);
-        platform::issue(operator, &server.region, options, &server.folder)?;
+        platform::issue(operator, &server.region, options, None, &server.folder)?;
     }
     Ok(PlatformCredential::read(&server.folder.join(machine::CREDENTIAL))?.node())
 }

@@ -80,8 +80,13 @@ impl Command {
                 proposal::propose(operator, Change::Admins(admins), None)
             }
             Self::Log { all, from } => {
-                let from = from.or(all.then_some(1));
-                Ok(log(&actions(&Registry::connect(operator)?, from)?))
+                let registry = Registry::connect(operator)?;
+                Ok(log(&match from.or(all.then_some(1)) {
+                    Some(from) => {
+                        actions_from(&registry, from, registry.any_status()?.view.format)?
+                    }
+                    None => registry.actions(None)?,
+                }))
             }
         }
     }
@@ -105,7 +110,11 @@ fn copy_with_new_key(operator: &Operator, out: &Path) -> Result<Report> {
     key::check_new(out)?;
     let key = OwnKey::generate();
     let mut settings = operator.settings.clone();
-    settings.key = Some(AdminKey::new(&key, &operator.registry_root()?)?.to_text());
+    settings.key_file = None;
+    settings.key = Some(match operator.registry_root()? {
+        Some(root) => AdminKey::new(&key, &root)?.to_text(),
+        None => key.to_text(),
+    });
     if files::folder_of(&std::path::absolute(out)?) != operator.resolve(Path::new("")) {
         settings.releases = operator.releases();
         settings.client_ca = settings.client_ca.map(|path| operator.resolve(&path));
@@ -130,14 +139,14 @@ fn list(admins: &AdminSet, own: PublicKey) -> Report {
 }
 
 /// Goes back along the chain from the newest, checking each link.
-fn actions(registry: &Registry, from: Option<u64>) -> Result<Vec<ActionRecord>> {
+pub(super) fn actions_from(
+    registry: &Registry,
+    from: u64,
+    format: Format,
+) -> Result<Vec<ActionRecord>> {
     let mut records = VecDeque::from(registry.actions(None)?);
-    let Some(from) = from else {
-        return Ok(records.into());
-    };
-    let is_format_1 = registry.any_status()?.view.format == Format::V1;
     while let Some(first) = records.front().filter(|it| it.number > from.max(1))
-        && !is_format_1
+        && format > Format::V1
     {
         let (last, previous) = (first.number - 1, first.previous);
         let earlier = registry.actions(Some(last))?;

@@ -1,5 +1,7 @@
 //! `kedge audit`: checking and searching the key nodes' audit trails.
 
+mod export;
+
 use std::{
     collections::{BTreeMap, HashSet},
     path::PathBuf,
@@ -26,6 +28,8 @@ pub enum Command {
         #[command(flatten)]
         trails: Trails,
     },
+    /// Fetch every node's trail and the admin log, check them, and print them as JSON lines
+    Export(export::Export),
 }
 
 #[derive(Args)]
@@ -78,6 +82,7 @@ struct Newest {
 impl Command {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
         match self {
+            Self::Export(export) => export.run(operator),
             Self::Verify(trails) => Ok(verdict(&trails.read(operator, |_, _| {})?)),
             Self::Find { filter, trails } => find(operator, &filter, &trails),
         }

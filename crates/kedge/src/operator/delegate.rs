@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, path::PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use kedge_core::{
     custody::{CustodyChange, Duty},
-    ids::PublicKey,
+    ids::{AppName, PublicKey},
 };
 use kedge_registry::admin::Action;
 use kedge_server::files::Stored;
@@ -30,6 +30,7 @@ pub enum Command {
     },
     /// Give a key duties, besides those that it has
     Add {
+        #[arg(value_parser = key::parse_public)]
         key: PublicKey,
         #[command(flatten)]
         duties: Duties,
@@ -46,6 +47,12 @@ pub struct Duties {
     /// Take backups, which it can't open
     #[arg(long)]
     backup: bool,
+    /// Read the audit trails and the admin log
+    #[arg(long)]
+    audit: bool,
+    /// Run `app issue` for this app, each time on record; repeat for several. An admin's key needs this too
+    #[arg(long, value_name = "APP")]
+    certify: Vec<AppName>,
 }
 
 impl Command {
@@ -68,7 +75,16 @@ impl Command {
                 Ok(Report::new(text, json!({"key": key})))
             }
             Self::Add { key, duties } => {
-                let duties = BTreeSet::from_iter(duties.backup.then_some(Duty::Backup));
+                ensure!(
+                    duties.certify.is_empty() || operator.settings.client_ca.is_none(),
+                    "this cluster's clients are certified with its client-ca.key, and not by the registry; see docs/trust-model.md"
+                );
+                let flags = [
+                    duties.backup.then_some(Duty::Backup),
+                    duties.audit.then_some(Duty::Audit),
+                ];
+                let apps = duties.certify.into_iter().map(Duty::Certify);
+                let duties = BTreeSet::from_iter(flags.into_iter().flatten().chain(apps));
                 let grant = CustodyChange::Grant(key, duties);
                 proposal::order(operator, Action::Custody(grant))
             }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    fs,
     path::{Path, PathBuf},
 };
 
@@ -9,29 +10,31 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
 use kedge_client::Profile;
 use kedge_core::{
-    attest::{Enclave, PlatformCertificate, PlatformCredential, Release, Role, StandIn},
+    attest::{Platform, Release, Role, sealing_key},
     crypto::{SecretKey, SigningKey, Statement},
     format::Format,
-    ids::NodeId,
+    ids::{NodeId, PublicKey},
     trust::{AdminSet, Charter, Endorsed, RegistryRoot, TrustRoot},
 };
 use kedge_registry::Beginning;
 use kedge_server::{
-    files::{self, AuthorityKey, ClientCaKey, Stored},
+    files::{self, AuthorityKey, ClientCaKey, SealedRoot, Stored},
     replica,
     x509::{self, Ca},
 };
 use serde_json::json;
 
 use super::{
-    Operator,
-    key::OwnKey,
-    machine::{self, Address},
-    profile::{AdminKey, Settings},
+    Operator, charter,
+    key::{self, OwnKey},
+    machine::{self, Address, Custodian, Papers},
+    profile::{Settings, seal_root},
+    proposal::{self, Change},
 };
 use crate::report::{Report, quoted};
 
 pub const NODE_CA: &str = "ca.pem";
+const ADMIN_KEY_FILE: &str = "~/.kedge/admin.key";
 const CLIENT_CA_KEY: &str = "client-ca.key";
 
 #[derive(Args)]
@@ -57,9 +60,25 @@ pub struct Shape {
     /// How many key nodes must be up before the master secret is made
     #[arg(long, default_value_t = 3, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     pub min_nodes: u16,
-    /// How many admin profiles to make
+    /// How many admin profiles to make. Whoever runs this then has all their keys
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = value_parser!(u8).range(1..=32))]
     pub admins: u8,
+    /// The key that an admin made with `kedge key new`; repeat for each. No profile then holds a secret
+    #[arg(
+        long = "admin",
+        value_name = "KEY",
+        conflicts_with = "admins",
+        requires = "replica_keys"
+    )]
+    #[arg(value_parser = key::parse_public)]
+    pub admin_keys: Vec<PublicKey>,
+    /// With --admin: for each --registry, the key that `kedge key new` made on that machine
+    #[arg(long = "registry-key", value_name = "KEY", requires = "admin_keys")]
+    #[arg(value_parser = key::parse_public)]
+    pub replica_keys: Vec<PublicKey>,
+    /// With --admin: the file with this machine's key. It must be one of the cluster's servers
+    #[arg(long, value_name = "FILE", requires = "admin_keys")]
+    pub machine_key: Option<PathBuf>,
     /// How many admins must sign a change. A revocation always needs just one
     #[arg(long, default_value_t = 1, value_name = "M", value_parser = value_parser!(u8).range(1..))]
     pub threshold: u8,
@@ -86,20 +105,21 @@ pub struct Founding<'a> {
     pub folder: &'a Path,
     pub operator: &'a Operator,
     pub root: &'a RegistryRoot,
+    /// None if the admins made their own keys.
     admins: &'a [OwnKey],
+    platforms: Vec<Endorsed<Platform>>,
 }
 
 impl Founding<'_> {
-    pub fn endorse<T: Statement>(&self, statement: T) -> Endorsed<T> {
+    fn endorse<T: Statement>(&self, statement: T) -> Endorsed<T> {
         let cluster = self.operator.trust().cluster();
         let sign = |it: Endorsed<T>, admin: &OwnKey| it.signed_by(&admin.signer(), &cluster);
         (self.admins.iter()).fold(Endorsed::unsigned(statement, Vec::new()), sign)
     }
 
-    pub fn launch(&self, credential: PlatformCredential) -> Result<StandIn> {
-        let measurement = files::measure_self()?;
-        let (release, trust) = (self.endorse(Release { measurement }), self.operator.trust());
-        Ok(StandIn::launch(credential, measurement, release, trust)?)
+    pub fn certify(&mut self, platform: Platform) -> Endorsed<Platform> {
+        let endorsed = self.endorse(platform);
+        self.platforms.push_mut(endorsed).clone()
     }
 }
 
@@ -111,7 +131,7 @@ impl Init {
     /// `add` may write more folders, and change what the registry begins with.
     pub fn found(
         &self,
-        add: impl FnOnce(&Founding, &mut Beginning) -> Result<()>,
+        add: impl FnOnce(&mut Founding, &mut Beginning) -> Result<()>,
     ) -> Result<Report> {
         self.shape.check()?;
         let folder = machine::create_folder(&self.folder, |folder| self.shape.write(folder, add))?;
@@ -121,11 +141,20 @@ impl Init {
 
 impl Shape {
     fn check(&self) -> Result<()> {
+        let admins = self.admin_keys.len().max(self.admins.into());
         ensure!(
-            self.threshold <= self.admins,
-            "--threshold {} can't be met by --admins {}; add admins",
+            usize::from(self.threshold) <= admins,
+            "--threshold {} can't be met by --admins {admins}; add admins",
             self.threshold,
-            self.admins
+        );
+        let keys = Vec::from_iter(self.admin_keys.iter().chain(&self.replica_keys));
+        ensure!(
+            BTreeSet::from_iter(&keys).len() == keys.len() && admins <= 32,
+            "each admin and each replica needs a key of its own, and there are at most 32 admins"
+        );
+        ensure!(
+            self.admin_keys.is_empty() || self.replica_keys.len() == self.replicas.len(),
+            "give one --registry-key for each --registry, in the same order"
         );
         ensure!(
             [1, 3, 5].contains(&self.replicas.len()),
@@ -149,78 +178,104 @@ impl Shape {
     fn write(
         &self,
         folder: &Path,
-        add: impl FnOnce(&Founding, &mut Beginning) -> Result<()>,
+        add: impl FnOnce(&mut Founding, &mut Beginning) -> Result<()>,
     ) -> Result<()> {
         let rng = &mut rand::rng();
         let root = RegistryRoot::random(rng);
         let authority = AuthorityKey(SecretKey::random(rng));
-        let client_ca = ClientCaKey(SecretKey::random(rng));
-        let admins = Vec::from_iter((0..self.admins).map(|_| OwnKey::generate()));
-        let platforms: Vec<_> = (0..)
-            .zip(&self.replicas)
-            .map(|(slot, (region, _))| machine::new_platform(region, Role::Replica { slot }))
-            .collect();
+        // With their own keys, the admins get nothing from this but public facts.
+        let is_dealt = self.admin_keys.is_empty();
+        let admins = (0..self.admins)
+            .filter(|_| is_dealt)
+            .map(|_| OwnKey::generate());
+        let admins = Vec::from_iter(admins);
+        let client_ca = is_dealt.then(|| ClientCaKey(SecretKey::random(rng)));
+        let platform = |(slot, (region, _)): (u8, &(String, _))| {
+            let key = self.replica_keys.get(usize::from(slot)).copied();
+            machine::new_platform(region, Role::Replica { slot }, key)
+        };
+        let platforms = Vec::from_iter((0..).zip(&self.replicas).map(platform));
         let pinned = platforms.iter().map(|it| NodeId::of_platform(&it.1.key));
+        let dealt = admins.iter().map(|admin| admin.signer().public());
+        let client_ca_seed = (client_ca.clone()).map_or_else(|| root.client_ca_seed(), |it| it.0);
         let trust = TrustRoot {
             admins: AdminSet {
                 generation: 0,
-                keys: admins.iter().map(|admin| admin.signer().public()).collect(),
+                keys: dealt.chain(self.admin_keys.clone()).collect(),
                 threshold: self.threshold,
             },
             authority: SigningKey::from_seed(&authority.0).public(),
             registry: root.signing_key().public(),
             node_ca: Ca::for_nodes(&root).certificate()?,
             replicas: pinned.collect(),
-            client_ca: Ca::for_clients(&client_ca.0).certificate()?,
+            client_ca: Ca::for_clients(&client_ca_seed).certificate()?,
             min_nodes: self.min_nodes,
             charter: Charter::of(Format::NEWEST),
         };
 
-        client_ca.write(&folder.join(CLIENT_CA_KEY))?;
         let node_ca = x509::certificate_pem(&trust.node_ca);
         files::write_private(&folder.join(NODE_CA), node_ca.as_bytes())?;
-        for (index, admin) in admins.iter().enumerate() {
-            self.operator(&trust, &AdminKey::new(admin, &root)?)
-                .save(&folder.join(admin_file(index)))?;
+        for index in 0..admins.len().max(1) {
+            (self.operator(&trust, admins.get(index))).save(&folder.join(admin_file(index)))?;
         }
         let operator = Operator::load(&folder.join(admin_file(0)))?;
-        let measurement = files::measure_self()?;
-        let founding = Founding {
+        let mut founding = Founding {
             folder,
             operator: &operator,
             root: &root,
             admins: &admins,
+            platforms: Vec::new(),
         };
+        let measurement = files::measure_self()?;
         let release = founding.endorse(Release { measurement });
-        release.write(&files::release_path(&operator.releases(), &measurement))?;
-
+        fs::create_dir(operator.releases())?;
+        if let Some(client_ca) = client_ca {
+            client_ca.write(&folder.join(CLIENT_CA_KEY))?;
+            release.write(&files::release_path(&operator.releases(), &measurement))?;
+        }
         let mut beginning = Beginning::of(&trust);
-        add(&founding, &mut beginning)?;
+        add(&mut founding, &mut beginning)?;
 
         for (index, address) in self.authorities.iter().enumerate() {
             let folder = folder.join(authority_folder(index));
             machine::write_authority(&folder, &operator, &authority, address)?;
         }
         for (slot, (seed, platform)) in platforms.into_iter().enumerate() {
+            let (sealed, log_key) = match &seed {
+                Some(seed) => (seal_root(&root, seed)?, sealing_key(seed, &trust.cluster())),
+                None => (
+                    SealedRoot(root.seal_to(&platform.key.seal_key()?, rng)?),
+                    root.first_log_key(),
+                ),
+            };
+            let papers = Papers::endorsed(Custodian::of(seed.as_ref()), founding.certify(platform));
             let folder = folder.join(replica_folder(slot));
-            let certificate = PlatformCertificate::ByAdmins(founding.endorse(platform));
-            let credential = PlatformCredential { seed, certificate };
-            machine::write_replica(
-                &folder,
-                &operator,
-                &credential,
-                &root,
-                &self.replicas[slot].1,
-            )?;
+            machine::write_replica(&folder, &operator, &papers, &sealed, &self.replicas[slot].1)?;
             // An empty disk could be a wiped one, so a new registry starts from a sealed first log.
-            let key = founding.launch(credential)?.sealing_key();
-            let log = kedge_registry::first_log_from(&beginning, &trust, &root, &key, rng);
+            let log = kedge_registry::first_log_from(&beginning, &trust, &root, &log_key, rng);
             files::write_private(&replica::log_path(&folder.join(machine::DATA)), &log)?;
+        }
+        if !is_dealt {
+            let platforms = founding.platforms;
+            let key = self
+                .machine_key
+                .as_ref()
+                .context("--admin needs --machine-key")?;
+            let key = OwnKey::load(key)?.signer();
+            let maker = key.sign(&trust.cluster(), charter::MadeOn(key.public()));
+            let first = charter::First {
+                release,
+                platforms,
+                maker,
+            };
+            first.check(&trust)?;
+            let first = Change::First(first);
+            proposal::write_unsigned(trust.cluster(), first, &folder.join(charter::FILE))?;
         }
         Ok(())
     }
 
-    fn operator(&self, trust: &TrustRoot, key: &AdminKey) -> Operator {
+    fn operator(&self, trust: &TrustRoot, key: Option<&OwnKey>) -> Operator {
         let seeds = self.seeds.iter().map(Address::to_string).collect();
         Operator {
             profile: Profile::new(seeds, trust.clone()),
@@ -228,8 +283,9 @@ impl Shape {
                 authorities: self.authorities.iter().map(Address::to_string).collect(),
                 registry: self.replicas.iter().map(|it| it.1.to_string()).collect(),
                 releases: machine::RELEASES.into(),
-                client_ca: Some(CLIENT_CA_KEY.into()),
-                key: Some(key.to_text()),
+                client_ca: key.map(|_| CLIENT_CA_KEY.into()),
+                key: key.map(OwnKey::to_text),
+                key_file: key.is_none().then(|| ADMIN_KEY_FILE.into()),
                 issuer: None,
                 successions: None,
             },
@@ -244,8 +300,24 @@ impl Shape {
         let authorities = each(self.authorities.len(), authority_folder);
         let replicas = each(self.replicas.len(), replica_folder);
         let cluster = Operator::load(&admins[0])?.trust().cluster();
+        let proposal = (!self.admin_keys.is_empty()).then(|| folder.join(charter::FILE));
+        let first = match &proposal {
+            Some(file) => format!(
+                "Pass that folder from admin to admin, until {} have run:\n  \
+                 kedge --profile {1} proposal show {2}\n  kedge --profile {1} proposal sign {2}",
+                self.threshold,
+                quoted(&admins[0]),
+                quoted(file)
+            ),
+            None if self.threshold > 1 => {
+                "Whoever has had that folder can open the cluster alone, whatever \
+                the threshold; to prevent that, see --admin in docs/install.md."
+                    .into()
+            }
+            None => "Keep that folder private, and back it up.".into(),
+        };
         let text = format!(
-            "Made cluster {cluster:.16} in {}. Keep that folder private, and back it up.\n\
+            "Made cluster {cluster:.16} in {}. {first}\n\
              Move each authority-N and registry-N folder to its machine, and start it there:\n  \
              kedge serve authority authority-N/server.toml\n  \
              kedge serve registry registry-N/server.toml\n\
@@ -260,6 +332,7 @@ impl Shape {
             "authorities": authorities,
             "registry": replicas,
             "ca": folder.join(NODE_CA),
+            "proposal": proposal,
         });
         Ok(Report::new(text, json))
     }

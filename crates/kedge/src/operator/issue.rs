@@ -15,13 +15,13 @@ use kedge_core::{
     policy::{Access, RoleName},
 };
 use kedge_server::{
-    files::{self, ClientCaKey, Stored},
+    files,
     genesis::Memo,
-    x509::{Ca, Certified, ClientGrant, ClientKey},
+    x509::{Certified, ClientGrant, ClientKey},
 };
 use serde_json::json;
 
-use super::{Operator, Registry, naming};
+use super::{Operator, Registry, certifier::certify, naming};
 use crate::report::{Report, quoted};
 
 /// Without the registry, a profile gets the seeds that the admin has.
@@ -124,7 +124,6 @@ impl Issue {
             )
         })?;
         let mut grant = self.grant(instance, old.as_ref().map(|old| &old.grant))?;
-        let ca = client_ca(operator)?;
         let memo = recall_genesis(operator)?;
         let secret = memo
             .filter(|it| it.format >= Format::V2)
@@ -157,14 +156,18 @@ impl Issue {
                 "{} holds a key; choose another --out",
                 pem.display()
             );
-            files::write_private(&pem, ca.issue_client_for_key(&grant, &key)?.as_bytes())?;
+            files::write_private(&pem, certify(operator, &grant, &key)?.as_bytes())?;
             text += &match key_is_apart {
                 true => " Try:".into(),
                 false => format!(" Append its private key to {}, then try:", pem.display()),
             };
         } else {
-            let issued = ca.issue_client(&grant)?;
-            let both = [issued.certificate.as_bytes(), issued.key.as_bytes()].concat();
+            let (key, private) = ClientKey::generate()?;
+            let both = [
+                certify(operator, &grant, &key)?.as_bytes(),
+                private.as_bytes(),
+            ]
+            .concat();
             files::write_private(&pem, &both)?;
             text += &format!(" Keep {} beside its profile. Try:", pem.display());
         }
@@ -174,10 +177,11 @@ impl Issue {
             write_profile(operator, &profile, &pem)?;
         }
         text += &format!("\n  kedge --profile {} derive db/main", quoted(&profile));
-        if memo.is_none() && grant.secret.is_none() {
+        let secret = Certified::from_pem(&read_text(&pem)?)?.grant.secret;
+        if memo.is_none() && secret.is_none() {
             text += "\nIt names no master secret, since this profile has seen none. Renew it once the cluster serves.";
         }
-        json["secret_hash"] = json!(grant.secret);
+        json["secret_hash"] = json!(secret);
         json["profile"] = json!(profile.to_string_lossy());
         Ok(Report::new(text, json))
     }
@@ -246,12 +250,4 @@ fn write_profile(operator: &Operator, path: &Path, pem: &Path) -> Result<()> {
     let mut profile = blank_profile(operator)?;
     profile.credential = pem.file_name().map(|name| name.to_string_lossy().into());
     files::write_private(path, profile.to_toml().as_bytes())
-}
-
-fn client_ca(operator: &Operator) -> Result<Ca> {
-    let path = operator.settings.client_ca.as_ref();
-    let path = path.context("this profile can't issue certificates: it names no `client_ca`")?;
-    let path = operator.resolve(path);
-    kedge_client::files::check_private(&path)?;
-    Ok(Ca::for_clients(&ClientCaKey::read(&path)?.0))
 }

@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
-use kedge_core::crypto::{SecretKey, SigningKey, UnsealKey};
+use kedge_core::ids::PublicKey;
+pub use kedge_server::files::OwnKey;
 use kedge_server::files::Stored;
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::Operator;
@@ -18,13 +18,6 @@ pub enum Command {
     New { file: PathBuf },
     /// Print the public half of the key in this file [default: of the profile's key]
     Show { file: Option<PathBuf> },
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct OwnKey(pub SecretKey);
-
-impl Stored for OwnKey {
-    const KIND: &'static str = "key";
 }
 
 impl Command {
@@ -44,25 +37,14 @@ impl Command {
     }
 }
 
-impl OwnKey {
-    pub fn generate() -> Self {
-        Self(SecretKey::random(&mut rand::rng()))
-    }
-
-    pub fn load(path: &Path) -> Result<Self> {
-        let key = Self::read(path)?;
-        kedge_client::files::check_private(path)?;
-        Ok(key)
-    }
-
-    pub fn signer(&self) -> SigningKey {
-        SigningKey::from_seed(&self.0)
-    }
-
-    /// Opens its shares of backups.
-    pub fn keeper(&self) -> UnsealKey {
-        UnsealKey::of_signer(&self.0)
-    }
+/// One that can be sealed to, as most mistyped keys can't.
+pub fn parse_public(text: &str) -> Result<PublicKey> {
+    let key: PublicKey = text.parse()?;
+    ensure!(
+        key.seal_key().is_ok(),
+        "it is not a public key; copy it again"
+    );
+    Ok(key)
 }
 
 /// Keys are never overwritten.

@@ -10,17 +10,18 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use kedge_core::{
-    attest::{Platform, PlatformCredential, Role},
-    crypto::{SecretKey, SigningKey},
-    trust::RegistryRoot,
+    attest::{Platform, PlatformCertificate, PlatformCredential, Role},
+    crypto::SecretKey,
+    ids::{NodeId, PublicKey},
+    trust::Endorsed,
 };
 use kedge_server::{
     config::{self, AuthorityConfig, ConfigFile, NodeConfig, Port, ReplicaConfig},
-    files::{self, AuthorityKey, Stored},
+    files::{self, AuthorityKey, OwnKey, SealedRoot, Stored},
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Operator, platform::NodeOptions, profile::seal_root};
+use super::{Operator, platform::NodeOptions};
 
 pub const CONFIG: &str = "server.toml";
 pub const DATA: &str = "data";
@@ -43,11 +44,56 @@ pub struct Address {
     port: u16,
 }
 
-pub fn new_platform(region: &str, role: Role) -> (SecretKey, Platform) {
-    let seed = SecretKey::random(&mut rand::rng());
-    let key = SigningKey::from_seed(&seed).public();
-    let region = region.into();
+/// A machine's certificate, and where its key is.
+pub struct Papers {
+    pub key: Custodian,
+    pub certificate: PlatformCertificate,
+}
+
+pub enum Custodian {
+    /// It was made here, and goes in the machine's folder.
+    Folder(SecretKey),
+    /// It was made on the machine, at this path or else the usual one.
+    Machine(Option<PathBuf>),
+}
+
+impl Custodian {
+    pub fn of(seed: Option<&SecretKey>) -> Self {
+        seed.cloned().map_or(Self::Machine(None), Self::Folder)
+    }
+}
+
+impl Papers {
+    pub fn endorsed(key: Custodian, platform: Endorsed<Platform>) -> Self {
+        let certificate = PlatformCertificate::ByAdmins(platform);
+        Self { key, certificate }
+    }
+
+    pub fn node(&self) -> NodeId {
+        NodeId::of_platform(&self.certificate.unverified().key)
+    }
+}
+
+/// The key that a machine has made, or else a new one, with its seed.
+pub fn key_or_new(given: Option<PublicKey>) -> (Option<SecretKey>, PublicKey) {
+    given.map(|key| (None, key)).unwrap_or_else(|| {
+        let key = OwnKey::generate();
+        (Some(key.0.clone()), key.signer().public())
+    })
+}
+
+pub fn new_platform(
+    region: &str,
+    role: Role,
+    key: Option<PublicKey>,
+) -> (Option<SecretKey>, Platform) {
+    let ((seed, key), region) = (key_or_new(key), region.into());
     (seed, Platform { key, region, role })
+}
+
+/// Where a machine keeps a key that it made. No snapshot of its folder has it.
+pub fn key_path(role: &str) -> PathBuf {
+    format!("/etc/kedge/{role}.key").into()
 }
 
 pub fn parse_region(text: &str) -> Result<String> {
@@ -81,15 +127,15 @@ pub fn write_authority(
 pub fn write_replica(
     folder: &Path,
     operator: &Operator,
-    credential: &PlatformCredential,
-    root: &RegistryRoot,
+    papers: &Papers,
+    root: &SealedRoot,
     address: &Address,
 ) -> Result<()> {
-    write_identity(folder, operator, credential)?;
-    seal_root(root, &credential.seed)?.write(&folder.join(SEALED_ROOT))?;
+    let credential = write_identity(folder, operator, papers, "registry")?;
+    root.write(&folder.join(SEALED_ROOT))?;
     let config = ReplicaConfig {
         trust_root: TRUST_ROOT.into(),
-        credential: CREDENTIAL.into(),
+        credential,
         releases: RELEASES.into(),
         sealed_root: SEALED_ROOT.into(),
         data: DATA.into(),
@@ -105,13 +151,13 @@ pub fn write_replica(
 pub fn write_node(
     folder: &Path,
     operator: &Operator,
-    credential: &PlatformCredential,
+    papers: &Papers,
     options: &NodeOptions,
 ) -> Result<()> {
-    write_identity(folder, operator, credential)?;
+    let credential = write_identity(folder, operator, papers, "node")?;
     let config = NodeConfig {
         trust_root: TRUST_ROOT.into(),
-        credential: CREDENTIAL.into(),
+        credential,
         releases: RELEASES.into(),
         data: DATA.into(),
         authorities: operator.settings.authorities.clone(),
@@ -127,15 +173,33 @@ pub fn write_node(
     config.save(&folder.join(CONFIG))
 }
 
+/// Returns the configuration's `credential`.
 fn write_identity(
     folder: &Path,
     operator: &Operator,
-    credential: &PlatformCredential,
-) -> Result<()> {
+    papers: &Papers,
+    role: &str,
+) -> Result<PathBuf> {
     operator.trust().write(&folder.join(TRUST_ROOT))?;
-    credential.write(&folder.join(CREDENTIAL))?;
     operator.memory()?.copy_to(folder)?;
-    copy_releases(&operator.releases(), &folder.join(RELEASES))
+    let (releases, certificate) = (folder.join(RELEASES), papers.certificate.clone());
+    copy_releases(&operator.releases(), &releases)?;
+    match &papers.key {
+        Custodian::Folder(seed) => {
+            let seed = seed.clone();
+            PlatformCredential { seed, certificate }.write(&folder.join(CREDENTIAL))?;
+            Ok(CREDENTIAL.into())
+        }
+        Custodian::Machine(path) => {
+            if certificate.verify(operator.trust()).is_ok() {
+                certificate.write(&files::certificate_path(
+                    &releases,
+                    &certificate.unverified().key,
+                ))?;
+            }
+            Ok(path.clone().unwrap_or_else(|| key_path(role)))
+        }
+    }
 }
 
 pub fn copy_releases(from: &Path, to: &Path) -> Result<()> {

@@ -6,6 +6,8 @@ mod audit;
 pub mod backup;
 mod ca;
 mod can;
+mod certifier;
+mod charter;
 mod delegate;
 mod format;
 pub mod init;

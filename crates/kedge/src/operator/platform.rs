@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use clap::{Args, Subcommand, value_parser};
 use kedge_core::{
-    attest::{Issuer, PlatformCertificate, PlatformCredential, Role},
+    attest::{Issuer, PlatformCertificate, Role},
     crypto::{SecretKey, SigningKey},
     error::{Code, Error},
     ids::PublicKey,
@@ -22,8 +22,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::{
-    Operator, Registry,
-    machine::{self, Address},
+    Operator, Registry, key,
+    machine::{self, Address, Custodian, Papers},
     profile::Settings,
     proposal::{self, Change},
 };
@@ -39,6 +39,9 @@ pub enum Command {
         region: String,
         #[command(flatten)]
         options: NodeOptions,
+        /// The key that `kedge key new` made on that machine [default: make one, in the folder]
+        #[arg(long, value_parser = key::parse_public)]
+        key: Option<PublicKey>,
         /// The new folder to make
         #[arg(long, value_name = "FOLDER")]
         out: PathBuf,
@@ -48,6 +51,9 @@ pub enum Command {
         /// How many of its nodes may be in the cluster at once
         #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
         cap: u16,
+        /// The key that `kedge key new` made on the autoscaler's machine [default: make one, in the profile]
+        #[arg(long, value_parser = key::parse_public)]
+        key: Option<PublicKey>,
         /// The new folder to make
         #[arg(long, value_name = "FOLDER")]
         out: PathBuf,
@@ -97,13 +103,17 @@ impl Command {
             Self::Issue {
                 region,
                 options,
+                key,
                 out,
-            } => issue(operator, &region, options, &out),
-            Self::Delegate { cap, out } => {
-                let seed = SecretKey::random(&mut rand::rng());
-                let key = SigningKey::from_seed(&seed).public();
+            } => issue(operator, &region, options, key, &out),
+            Self::Delegate { cap, key, out } => {
+                let (seed, key) = machine::key_or_new(key);
                 let issuer = Endorsed::unsigned(Issuer { key, cap }, operator.successions()?);
-                proposal::propose(operator, Change::Issuer(seed, issuer), Some(&out))
+                let change = match seed {
+                    Some(seed) => Change::Issuer(seed, issuer),
+                    None => Change::OwnIssuer(issuer),
+                };
+                proposal::propose(operator, change, Some(&out))
             }
             Self::RestoreIssuer { key } => {
                 proposal::order(operator, Action::Restore(Revocation::Issuer(key)))
@@ -138,30 +148,35 @@ pub fn issue(
     operator: &mut Operator,
     region: &str,
     options: NodeOptions,
+    key: Option<PublicKey>,
     out: &Path,
 ) -> Result<Report> {
-    let (seed, platform) = machine::new_platform(region, Role::Node);
+    let (seed, platform) = machine::new_platform(region, Role::Node, key);
     let Some(issuer) = operator.issuer()? else {
         let platform = Endorsed::unsigned(platform, operator.successions()?);
-        return proposal::propose(operator, Change::Node(seed, platform, options), Some(out));
+        let change = match seed {
+            Some(seed) => Change::Node(seed, platform, options),
+            None => Change::OwnNode(platform, options),
+        };
+        return proposal::propose(operator, change, Some(out));
     };
     let certificate = PlatformCertificate::ByIssuer {
         platform: SigningKey::from_seed(&issuer.seed).sign(&operator.trust().cluster(), platform),
         issuer: issuer.issuer,
     };
-    let credential = PlatformCredential { seed, certificate };
-    finish_node(operator, &credential, &options, out)
+    let key = Custodian::of(seed.as_ref());
+    finish_node(operator, &Papers { key, certificate }, &options, out)
 }
 
 pub(super) fn finish_node(
     operator: &Operator,
-    credential: &PlatformCredential,
+    papers: &Papers,
     options: &NodeOptions,
     out: &Path,
 ) -> Result<Report> {
-    let fill = |folder: &Path| machine::write_node(folder, operator, credential, options);
+    let fill = |folder: &Path| machine::write_node(folder, operator, papers, options);
     let config = machine::create_folder(out, fill)?.join(machine::CONFIG);
-    let id = credential.node();
+    let id = papers.node();
     let text = format!(
         "Made node {id}. Move its folder to {}, and start it there:\n  kedge serve node {}",
         options.address,
@@ -173,13 +188,22 @@ pub(super) fn finish_node(
 
 pub(super) fn finish_issuer(
     operator: &Operator,
-    credential: &IssuerCredential,
+    seed: Option<&SecretKey>,
+    endorsed: &Endorsed<Issuer>,
     out: &Path,
 ) -> Result<Report> {
     let issuer = Operator {
         profile: operator.profile.clone(),
         settings: Settings {
-            issuer: Some(credential.to_text()),
+            issuer: Some(match seed.cloned() {
+                Some(seed) => IssuerCredential {
+                    seed,
+                    issuer: endorsed.clone(),
+                }
+                .to_text(),
+                None => endorsed.to_text(),
+            }),
+            key_file: seed.is_none().then(|| machine::key_path("issuer")),
             ..operator.settings.public()
         },
     };
@@ -188,7 +212,7 @@ pub(super) fn finish_issuer(
         operator.memory()?.copy_to(folder)?;
         issuer.save(&folder.join(ISSUER_PROFILE))
     })?;
-    let Issuer { key, cap } = credential.issuer.statement;
+    let Issuer { key, cap } = endorsed.statement;
     let text = format!(
         "Made issuer {key}, for up to {} at once. For each new machine, the autoscaler runs:\n  \
          kedge --profile {} platform issue --region REGION --address HOST:PORT --leave-on-stop --out FOLDER",

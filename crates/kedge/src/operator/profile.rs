@@ -2,13 +2,14 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use kedge_client::Profile;
 use kedge_core::{
-    attest::keeper_key,
+    attest::{Issuer, keeper_key},
     crypto::SecretKey,
     error::{Code, Error},
-    trust::{AdminSet, RegistryRoot, Succession, TrustRoot},
+    format::Format,
+    trust::{AdminSet, Endorsed, RegistryRoot, Succession, TrustRoot},
     view::View,
 };
 use kedge_server::{
@@ -35,10 +36,13 @@ pub struct Settings {
     pub releases: PathBuf,
     pub client_ca: Option<PathBuf>,
     pub key: Option<String>,
+    /// In place of `key`, or of the key in `issuer`. It may start with `~/`.
+    pub key_file: Option<PathBuf>,
     pub issuer: Option<String>,
     pub successions: Option<String>,
 }
 
+/// Before format 3 a key comes with the registry's root, which `registry replace` needs.
 #[derive(Serialize, Deserialize)]
 pub struct AdminKey {
     seed: SecretKey,
@@ -73,6 +77,7 @@ impl Settings {
             releases: super::machine::RELEASES.into(),
             client_ca: None,
             key: None,
+            key_file: None,
             issuer: None,
             successions: None,
         }
@@ -105,24 +110,61 @@ impl Operator {
     }
 
     pub fn key(&self) -> Result<OwnKey> {
-        let text = self.settings.key.as_ref().ok_or_else(not_an_admin)?;
-        let key = match text.contains("ADMIN KEY") {
-            true => AdminKey::from_text(text).map(|it| OwnKey(it.seed)),
-            false => OwnKey::from_text(text),
+        let key = match (self.key_with_root()?, &self.settings.key) {
+            (Some(both), _) => Ok(OwnKey(both.seed)),
+            (None, Some(text)) => OwnKey::from_text(text),
+            (None, None) if self.settings.issuer.is_some() => return Err(not_an_admin().into()),
+            (None, None) => return self.own_key(),
         };
         key.context("cannot use the profile's admin key")
     }
 
-    pub fn registry_root(&self) -> Result<RegistryRoot> {
-        let text = self.settings.key.as_ref().ok_or_else(not_an_admin)?;
-        let AdminKey { seed, root } = AdminKey::from_text(text)?;
-        Ok(RegistryRoot::unseal(&root.0, &keeper_key(&seed))?)
+    fn key_with_root(&self) -> Result<Option<AdminKey>> {
+        let text = (self.settings.key.as_deref()).filter(|it| it.contains("ADMIN KEY"));
+        (text.map(AdminKey::from_text).transpose()).context("cannot use the profile's admin key")
+    }
+
+    fn own_key(&self) -> Result<OwnKey> {
+        let path = self.settings.key_file.as_ref().ok_or_else(not_an_admin)?;
+        let path = match path.strip_prefix("~") {
+            Ok(rest) => std::env::home_dir().context("HOME is not set")?.join(rest),
+            Err(_) => self.resolve(path),
+        };
+        OwnKey::load(&path).context("the profile's `key_file` must name your key")
+    }
+
+    /// `None` from format 3 on.
+    pub fn registry_root(&self) -> Result<Option<RegistryRoot>> {
+        let open = |it: AdminKey| RegistryRoot::unseal(&it.root.0, &keeper_key(&it.seed));
+        Ok(self.key_with_root()?.map(open).transpose()?)
     }
 
     pub fn issuer(&self) -> Result<Option<IssuerCredential>> {
-        let issuer = self.settings.issuer.as_deref();
-        let issuer = issuer.map(IssuerCredential::from_text).transpose();
+        let read = |text: &str| match self.settings.key_file {
+            None => IssuerCredential::from_text(text),
+            Some(_) => {
+                let (key, issuer) = (self.own_key()?, Endorsed::<Issuer>::from_text(text)?);
+                ensure!(
+                    key.signer().public() == issuer.statement.key,
+                    "its `key_file` has another key"
+                );
+                Ok(IssuerCredential {
+                    seed: key.0,
+                    issuer,
+                })
+            }
+        };
+        let issuer = self.settings.issuer.as_deref().map(read).transpose();
         issuer.context("cannot use the profile's issuer credential")
+    }
+
+    /// Whoever made a machine's key could run that machine, and so would need no other admin again.
+    pub fn check_may_make_keys(&self, successions: &[Succession]) -> Result<()> {
+        ensure!(
+            self.settings.client_ca.is_some() || self.admins(successions).threshold == 1,
+            "in this cluster each machine makes its own key: run `kedge key new` there, and add --key"
+        );
+        Ok(())
     }
 
     pub fn successions(&self) -> Result<Vec<Succession>> {
@@ -147,6 +189,11 @@ impl Operator {
     /// Notes what the registry's view says of the admins and the master secret.
     pub fn learn_view(&mut self, view: &View) -> Result<()> {
         self.memory()?.note(view);
+        if view.format >= Format::V3 && self.key_with_root()?.is_some() {
+            let text = self.key()?.to_text();
+            self.rewrite("key", &text, "take the registry's root out of");
+            self.settings.key = Some(text);
+        }
         self.learn(&view.policy.successions)
     }
 
@@ -168,19 +215,23 @@ impl Operator {
             return Ok(());
         }
         let text = Successions(successions.to_vec()).to_text();
-        self.settings.successions = Some(text.clone());
+        self.rewrite("successions", &text, "note the new admins in");
+        self.settings.successions = Some(text);
+        Ok(())
+    }
+
+    fn rewrite(&self, setting: &str, text: &str, purpose: &str) {
         let note = || -> Result<()> {
             let path = self.path().canonicalize()?;
             let profile = kedge_client::files::read_text(&path)?;
             let mut profile: toml_edit::DocumentMut = profile.parse()?;
-            profile["admin"]["successions"] = toml_edit::value(text);
+            profile["admin"][setting] = toml_edit::value(text);
             files::write_private(&path, profile.to_string().as_bytes())
         };
         // A profile that is mounted read-only must still be able to revoke.
         if let Err(error) = note() {
-            eprintln!("kedge: cannot note the new admins in the profile: {error:#}");
+            eprintln!("kedge: cannot {purpose} the profile: {error:#}");
         }
-        Ok(())
     }
 
     pub fn releases(&self) -> PathBuf {

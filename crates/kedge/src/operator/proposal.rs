@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use kedge_core::{
-    attest::{Issuer, Platform, PlatformCertificate, PlatformCredential, Release, Role},
+    attest::{Issuer, Platform, Release, Role},
     crypto::{SecretKey, SigningKey, Statement},
     custody::Escrow,
     format::Format,
@@ -19,13 +19,14 @@ use kedge_core::{
     trust::{AdminSet, Endorsed, Succession},
 };
 use kedge_registry::admin::{Action, Order, Revocation, Status};
-use kedge_server::files::{self, IssuerCredential, Stored};
+use kedge_server::files::{self, Stored};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use zeroize::Zeroizing;
 
 use super::{
-    Operator, Registry, admins, machine,
+    Operator, Registry, admins, charter,
+    machine::{self, Custodian, Papers},
     origin::{self, Origin},
     platform::{self, NodeOptions},
     release, replica, revocation,
@@ -61,6 +62,11 @@ pub enum Change {
     Issuer(SecretKey, Endorsed<Issuer>),
     Admins(Endorsed<AdminSet>),
     Escrow(Endorsed<Escrow>),
+    /// These three are for keys that were made on their own machines.
+    OwnNode(Endorsed<Platform>, NodeOptions),
+    OwnReplica(Endorsed<Platform>, String, Endorsed<Order>),
+    OwnIssuer(Endorsed<Issuer>),
+    First(charter::First),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,6 +95,17 @@ pub fn propose(operator: &mut Operator, mut change: Change, out: Option<&Path>) 
         origin,
     }
     .sign(operator, Path::new(&name), out)
+}
+
+/// Writes a proposal that nobody has signed yet.
+pub fn write_unsigned(cluster: ClusterId, change: Change, file: &Path) -> Result<()> {
+    let origin = None;
+    Proposal {
+        cluster,
+        change,
+        origin,
+    }
+    .write(file)
 }
 
 /// Proposes an action that only the registry has to carry out.
@@ -128,7 +145,7 @@ impl Command {
             Self::Withdraw { .. } => proposal.withdraw(operator),
             Self::Sign { out, .. } => {
                 let report = proposal.sign(operator, file, out.as_deref())?;
-                if report.exit == 0 && proposal.change.makes_folder() {
+                if report.exit == 0 && proposal.change.seed().is_some() {
                     fs::remove_file(file)
                         .context("cannot delete the proposal, which holds a key")?;
                 }
@@ -150,10 +167,10 @@ impl Proposal {
         );
         let action = match (&self.change.order(), &self.change) {
             (Some(order), _) => Action::Withdraw(order.statement.hash()),
-            (_, Change::Node(_, platform, _)) => Action::Revoke(Revocation::Node(
-                NodeId::of_platform(&platform.statement.key),
-            )),
-            (_, Change::Issuer(_, issuer)) => {
+            (_, Change::Node(_, platform, _) | Change::OwnNode(platform, _)) => Action::Revoke(
+                Revocation::Node(NodeId::of_platform(&platform.statement.key)),
+            ),
+            (_, Change::Issuer(_, issuer) | Change::OwnIssuer(issuer)) => {
                 Action::Revoke(Revocation::Issuer(issuer.statement.key))
             }
             (_, Change::Admins(_)) => {
@@ -169,7 +186,14 @@ impl Proposal {
     fn sign(&mut self, operator: &mut Operator, file: &Path, out: Option<&Path>) -> Result<Report> {
         let key = operator.key()?.signer();
         out.map(machine::check_unused).transpose()?;
+        if let Change::First(first) = &self.change {
+            first.check(operator.trust())?;
+        }
+        let has_key = self.change.seed().is_some();
         for part in self.change.parts() {
+            if has_key {
+                operator.check_may_make_keys(part.successions())?;
+            }
             ensure!(
                 operator
                     .admins(part.successions())
@@ -222,7 +246,10 @@ impl Proposal {
     fn summary(&mut self, operator: &Operator) -> Report {
         let missing = self.missing(operator);
         let parts = self.change.parts().into_iter();
-        let effects: Vec<_> = parts.map(|part| one_line(&part.effect())).collect();
+        let mut effects: Vec<_> = parts.map(|part| one_line(&part.effect())).collect();
+        if let Change::First(_) = self.change {
+            effects.insert(0, charter::terms(operator.trust()));
+        }
         let text = format!(
             "This proposal needs {}. It would:\n  {}\n",
             count(missing, "more signature"),
@@ -245,9 +272,15 @@ impl Change {
             Self::Order(order) => vec![order],
             Self::Release(release, None) => vec![release],
             Self::Release(release, Some(order)) => vec![release, order],
-            Self::Node(_, platform, _) => vec![platform],
-            Self::Replica(_, platform, _, order) => vec![platform, order],
-            Self::Issuer(_, issuer) => vec![issuer],
+            Self::Node(_, platform, _) | Self::OwnNode(platform, _) => vec![platform],
+            Self::Replica(_, platform, _, order) | Self::OwnReplica(platform, _, order) => {
+                vec![platform, order]
+            }
+            Self::Issuer(_, issuer) | Self::OwnIssuer(issuer) => vec![issuer],
+            Self::First(first) => {
+                let platforms = first.platforms.iter_mut().map(|it| it as &mut dyn Part);
+                platforms.chain([&mut first.release as _]).collect()
+            }
             Self::Admins(admins) => vec![admins],
             Self::Escrow(escrow) => vec![escrow],
         }
@@ -255,7 +288,9 @@ impl Change {
 
     fn order(&self) -> Option<&Endorsed<Order>> {
         match self {
-            Self::Order(order) | Self::Replica(.., order) => Some(order),
+            Self::Order(order) | Self::Replica(.., order) | Self::OwnReplica(.., order) => {
+                Some(order)
+            }
             Self::Release(_, order) => order.as_ref(),
             _ => None,
         }
@@ -263,7 +298,9 @@ impl Change {
 
     fn order_mut(&mut self) -> Option<&mut Endorsed<Order>> {
         match self {
-            Self::Order(order) | Self::Replica(.., order) => Some(order),
+            Self::Order(order) | Self::Replica(.., order) | Self::OwnReplica(.., order) => {
+                Some(order)
+            }
             Self::Release(_, order) => order.as_mut(),
             _ => None,
         }
@@ -276,34 +313,40 @@ impl Change {
     }
 
     fn makes_folder(&self) -> bool {
-        matches!(self, Self::Node(..) | Self::Replica(..) | Self::Issuer(..))
+        self.seed().is_some()
+            || matches!(
+                self,
+                Self::OwnNode(..) | Self::OwnReplica(..) | Self::OwnIssuer(_)
+            )
+    }
+
+    fn seed(&self) -> Option<&SecretKey> {
+        match self {
+            Self::Node(seed, ..) | Self::Replica(seed, ..) | Self::Issuer(seed, _) => Some(seed),
+            _ => None,
+        }
     }
 
     fn carry_out(&self, operator: &mut Operator, out: Option<&Path>) -> Result<Report> {
         let out = || {
             out.context("your signature completes it, so say where to put the folder: --out FOLDER")
         };
-        let credential = |seed: &SecretKey, platform: &Endorsed<Platform>| PlatformCredential {
-            seed: seed.clone(),
-            certificate: PlatformCertificate::ByAdmins(platform.clone()),
-        };
+        let seed = self.seed();
         match self {
             Self::Order(order) => submit(operator, order),
             Self::Release(release, order) => release::finish(operator, release, order.as_ref()),
-            Self::Node(seed, platform, options) => {
-                platform::finish_node(operator, &credential(seed, platform), options, out()?)
+            Self::Node(_, platform, options) | Self::OwnNode(platform, options) => {
+                let papers = Papers::endorsed(Custodian::of(seed), platform.clone());
+                platform::finish_node(operator, &papers, options, out()?)
             }
-            Self::Replica(seed, platform, address, order) => replica::finish(
-                operator,
-                &credential(seed, platform),
-                address,
-                order,
-                out()?,
-            ),
-            Self::Issuer(seed, issuer) => {
-                let (seed, issuer) = (seed.clone(), issuer.clone());
-                platform::finish_issuer(operator, &IssuerCredential { seed, issuer }, out()?)
+            Self::Replica(_, platform, address, order)
+            | Self::OwnReplica(platform, address, order) => {
+                replica::finish(operator, (seed, platform), address, order, out()?)
             }
+            Self::Issuer(_, issuer) | Self::OwnIssuer(issuer) => {
+                platform::finish_issuer(operator, seed, issuer, out()?)
+            }
+            Self::First(first) => first.finish(operator),
             Self::Escrow(escrow) => super::backup::escrow::finish(operator, escrow),
             Self::Admins(admins) => admins::finish(operator, admins),
         }
@@ -414,7 +457,8 @@ impl Effect for Release {
 
 impl Effect for Platform {
     fn effect(&self) -> String {
-        let (id, region) = (NodeId::of_platform(&self.key), &self.region);
+        let id = format!("{} (key {})", NodeId::of_platform(&self.key), self.key);
+        let region = &self.region;
         match self.role {
             Role::Node => format!("certify {id} as a key node in {region}"),
             Role::Replica { slot } => format!("certify {id} for registry slot {slot} in {region}"),

@@ -8,6 +8,8 @@ use std::{
 
 use anyhow::{Result, bail};
 use kedge_core::{
+    attest::Platform,
+    crypto::Sealed,
     error::{Code, Error},
     format::Format,
     ids::{NodeId, Nonce},
@@ -94,14 +96,43 @@ impl Registry {
 
     /// What a delegate may know of the cluster.
     pub fn members(&self) -> Result<Members> {
+        match self.settled(Call::Members)? {
+            Answer::Members(members) => Ok(members),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// An order that the profile's key signs alone, as a delegate can.
+    pub fn own_order(&self, operator: &Operator, action: Action) -> Result<Endorsed<Order>> {
+        let order = Order::by_delegate(action, &self.members()?, Nonce::random(&mut rand::rng()));
+        let (key, cluster) = (operator.key()?.signer(), operator.trust().cluster());
+        Ok(Endorsed::unsigned(order, Vec::new()).signed_by(&key, &cluster))
+    }
+
+    /// PEM, for an order to certify a client.
+    pub fn certificate(&self, order: &Endorsed<Order>) -> Result<String> {
+        match self.settled(Call::Order(Box::new(order.clone())))? {
+            Answer::Certificate(pem) => Ok(pem),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    pub fn root_for(&self, replica: &Endorsed<Platform>) -> Result<Sealed> {
+        match self.settled(Call::RootFor(Box::new(replica.clone())))? {
+            Answer::Root(sealed) => Ok(sealed),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Repeats the call while the registry has no quorum.
+    fn settled(&self, call: Call) -> Result<Answer> {
         let deadline = Instant::now() + PATIENCE;
         loop {
-            match self.call(None, Call::Members) {
-                Ok(Answer::Members(members)) => return Ok(members),
+            match self.call(None, call.clone()) {
                 Ok(Answer::Pending(_)) | Err(_) if Instant::now() < deadline => {
                     thread::sleep(PAUSE)
                 }
-                other => return Err(unexpected(other?)),
+                answer => return Ok(answer?),
             }
         }
     }
@@ -147,15 +178,9 @@ impl Registry {
         if status.view.format < Format::V3 {
             return Ok(action.outlook(&status.view));
         }
-        let deadline = Instant::now() + PATIENCE;
-        loop {
-            match self.call(None, Call::Foresee(Box::new(action.clone()))) {
-                Ok(Answer::Foreseen(outlook)) => return Ok(outlook),
-                Ok(Answer::Pending(_)) | Err(_) if Instant::now() < deadline => {
-                    thread::sleep(PAUSE)
-                }
-                other => return Err(unexpected(other?)),
-            }
+        match self.settled(Call::Foresee(Box::new(action.clone())))? {
+            Answer::Foreseen(outlook) => Ok(outlook),
+            other => Err(unexpected(other)),
         }
     }
 

@@ -6,6 +6,7 @@ use kedge_core::{
     attest::Attestation,
     audit::AuditKey,
     crypto::SecretKey,
+    format::Format,
     session::{Admission, Registration, ToRegistry},
     status::Refusal,
 };
@@ -16,6 +17,8 @@ use crate::{Output, Setup, context::Context, replicas::Replicas};
 const RETRY: Duration = Duration::from_millis(400);
 /// After this long without an answer, another replica is tried.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// The certificate lasts 30 days, so clocks and outages have room.
+const RENEWAL: Duration = Duration::from_secs(3600);
 
 /// Takes both the platform and the registry's word.
 pub fn disk_key(sealing_key: &SecretKey, node_key: &SecretKey) -> SecretKey {
@@ -29,6 +32,7 @@ pub(crate) struct Enrolment {
     /// The replica in use, and since when it has owed an answer.
     replica: Option<(u8, Option<Duration>)>,
     next_try: Duration,
+    admitted_at: Duration,
     /// One for each generation.
     disk_keys: Vec<SecretKey>,
 }
@@ -40,6 +44,7 @@ impl Enrolment {
             attestation: None,
             replica: None,
             next_try: Duration::ZERO,
+            admitted_at: Duration::ZERO,
             disk_keys: Vec::new(),
         }
     }
@@ -64,7 +69,7 @@ impl Enrolment {
 
     pub fn on_admitted(&mut self, admission: Admission, setup: &Setup, cx: &mut Context) {
         self.answered();
-        self.refusal = None;
+        (self.refusal, self.admitted_at) = (None, cx.now);
         let new_keys = admission.node_keys.iter().skip(self.disk_keys.len());
         self.disk_keys
             .extend(new_keys.map(|key| disk_key(&setup.sealing_key, key)));
@@ -90,7 +95,8 @@ impl Enrolment {
 
     pub fn advance(&mut self, setup: &Setup, replicas: &mut Replicas, cx: &mut Context) {
         let has_keys = self.disk_keys.len() > cx.view.key_generation as usize;
-        if self.refusal.is_none() && has_keys {
+        let is_stale = cx.view.format >= Format::V3 && cx.now >= self.admitted_at + RENEWAL;
+        if self.refusal.is_none() && has_keys && !is_stale {
             self.replica = None;
             return;
         }

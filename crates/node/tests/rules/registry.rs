@@ -178,3 +178,25 @@ fn a_head_from_a_term_that_only_the_tree_has_told_of_is_reported_with_that_term(
     let stamp = script.fence().stamp.unwrap();
     assert_eq!((stamp.term, stamp.head), (script.stamp.term, next.head()));
 }
+
+#[test]
+fn a_node_asks_for_a_new_certificate_every_hour() {
+    let mut script = Script::serving();
+    let asks = |script: &mut Script| {
+        let (id, nonce, ready) = (0, Default::default(), true);
+        (0..3).for_each(|slot| {
+            script.handle(kedge_node::Event::Registry {
+                slot,
+                message: ToNode::Pong { id, nonce, ready },
+            })
+        });
+        script.pass(SECOND);
+        script
+            .outputs
+            .iter()
+            .any(|it| matches!(it, kedge_node::Output::Attest(_)))
+    };
+    assert!(!asks(&mut script));
+    script.now += 3600 * SECOND;
+    assert!(asks(&mut script));
+}

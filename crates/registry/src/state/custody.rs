@@ -41,7 +41,11 @@ impl Beginning {
 impl Action {
     /// The duty with which a key may order it alone.
     pub(crate) fn duty(&self) -> Option<Duty> {
-        matches!(self, Self::Custody(CustodyChange::BackedUp(_))).then_some(Duty::Backup)
+        match self {
+            Self::Custody(CustodyChange::BackedUp(_)) => Some(Duty::Backup),
+            Self::Certify(certify) => Some(Duty::Certify(certify.app.clone())),
+            _ => None,
+        }
     }
 }
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use crate::{
-    admin::{Action, ActionRecord, Order, Revocation},
+    admin::{Action, ActionRecord, Certify, Order, Revocation},
     candidate::Lineage,
     readers::check_nodes,
 };
@@ -79,7 +79,12 @@ impl SignedOrder {
             true => 1,
             false => policy.admins.threshold,
         };
-        enough(&self.signers, needed, policy, "this order")
+        enough(&self.signers, needed, policy, "this order").map_err(|why| match &self.order.action {
+            Action::Certify(Certify { app, .. }) => format!(
+                "this key may not certify clients of app {app}: the admins can run `kedge delegate add KEY --certify {app}`"
+            ),
+            _ => why,
+        })
     }
 
     fn needs_one_admin(&self) -> bool {
@@ -163,7 +168,10 @@ impl State {
             MAX_DESCRIPTION_BYTES
         };
         description.truncate(description.floor_char_boundary(most));
-        let (is_weighty, cuts_clients) = (!signed.needs_one_admin(), action.cuts_clients());
+        let (is_weighty, cuts_clients) = (
+            !signed.needs_one_admin() && action.duty().is_none(),
+            action.cuts_clients(),
+        );
         let topic = action.topic().filter(|_| self.view.format >= Format::V3);
         let refusal = self.act(signed, order).err();
         self.close_batch();
@@ -262,6 +270,12 @@ impl State {
             }
             Action::Withdraw(order) => self.withdraw(order, &signed.signers)?,
             Action::Prune { clock_ms } => self.lapse_clients(clock_ms),
+            Action::Certify(Certify { app, .. }) => {
+                require(
+                    !app_is_revoked(&policy, &app)?,
+                    format!("app {app} is revoked"),
+                )?;
+            }
             Action::Custody(change) => self.change_custody(change, &signed.appointers)?,
             Action::Recover(recover) => self.begin_recovery(signed, recover.accept_loss),
         }

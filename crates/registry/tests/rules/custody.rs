@@ -1,6 +1,9 @@
 use kedge_core::{
+    attest::{Platform, Role},
+    crypto::UnsealKey,
     custody::{BackupNote, CustodyChange, Duty, Escrow},
     ids::Nonce,
+    trust::RegistryRoot,
 };
 use kedge_registry::admin::*;
 
@@ -66,4 +69,31 @@ fn a_delegate_may_make_only_the_calls_of_its_duty() {
     assert!(world.view().policy.custody.last_backup.unwrap().time_ms <= world.stamp().time_ms);
     world.must(Action::Custody(CustodyChange::Dismiss(job.public())));
     assert_eq!(allowed(&mut world), [false; 6]);
+}
+
+#[test]
+fn the_root_goes_only_to_a_replica_that_the_threshold_has_certified() {
+    let (mut world, secret) = (World::with_replicas(3), seed("new replica", 0));
+    let mut root_for = |role, signers| {
+        let (key, region) = (key("new replica", 0).public(), "east".into());
+        let signed = (world.keys).sign(
+            Platform { key, region, role },
+            &world.keys.admins[..signers],
+        );
+        match world.call(Call::RootFor(Box::new(signed))) {
+            Answer::Root(sealed) => {
+                RegistryRoot::unseal(&sealed, &UnsealKey::of_signer(&secret)).is_ok()
+            }
+            _ => false,
+        }
+    };
+    let replica = Role::Replica { slot: 0 };
+    assert_eq!(
+        [
+            root_for(replica, 1),
+            root_for(Role::Node, 2),
+            root_for(replica, 2)
+        ],
+        [false, false, true]
+    );
 }

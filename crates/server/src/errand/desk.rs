@@ -2,11 +2,13 @@
 
 use std::{
     collections::HashMap,
+    path::PathBuf,
     sync::{Arc, OnceLock, mpsc},
     thread,
     time::{Duration, Instant},
 };
 
+use kedge_audit::Unseen;
 use kedge_core::{
     custody::Duty,
     ids::{IncarnationId, PublicKey},
@@ -30,16 +32,19 @@ type Answer = Box<dyn Iterator<Item = Result<Vec<u8>, String>>>;
 pub(crate) struct Desk {
     gate: Arc<Gate>,
     trust: Arc<TrustRoot>,
+    /// The folder with the trail.
+    pub audit: PathBuf,
     pub network: OnceLock<Network>,
     /// Tells each running errand that its caller wants the next piece.
     running: Mutex<HashMap<IncarnationId, mpsc::SyncSender<()>>>,
 }
 
 impl Desk {
-    pub fn new(gate: Arc<Gate>, trust: Arc<TrustRoot>) -> Arc<Self> {
+    pub fn new(gate: Arc<Gate>, trust: Arc<TrustRoot>, audit: PathBuf) -> Arc<Self> {
         Arc::new(Self {
             gate,
             trust,
+            audit,
             network: OnceLock::new(),
             running: Mutex::default(),
         })
@@ -101,6 +106,13 @@ impl Desk {
 
     fn begin(&self, errand: &Errand) -> Result<Option<Answer>, String> {
         match *errand {
+            Errand::Audit(ref seen) => {
+                let failed = |error| format!("it cannot read its trail: {error}");
+                let pieces = Unseen::new(&self.audit, seen.clone()).map_err(failed)?;
+                Ok(Some(Box::new(
+                    pieces.map(move |piece| piece.map_err(failed)),
+                )))
+            }
             Errand::Backup { height, base } => {
                 let backup = (self.gate).backup(&self.trust, height, base, &mut rand::rng())?;
                 Ok(backup.map(|it| Box::new(it) as Answer))
@@ -110,11 +122,13 @@ impl Desk {
 
     fn allow(&self, key: &PublicKey, errand: &Errand) -> Result<(), String> {
         let standing = self.gate.standing();
-        if let Some(refusal) = standing.refusal() {
+        // A trail is sealed already, and is most wanted from a node that is in trouble.
+        if let (Some(refusal), Errand::Backup { .. }) = (standing.refusal(), errand) {
             return Err(format!("it is not serving, because {refusal}"));
         }
         let duty = match errand {
             Errand::Backup { .. } => Duty::Backup,
+            Errand::Audit(_) => Duty::Audit,
         };
         let policy = standing.view.as_ref().map(|view| &view.policy);
         match policy.is_some_and(|it| it.admins.keys.contains(key) || it.custody.has(key, &duty)) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use kedge_audit::Seen;
 use kedge_backup::Base;
 use kedge_core::{crypto::SigningKey, trust::TrustRoot, view::Incarnation, wire};
 use kedge_net::{Badge, BootKey, Connection, Endpoint, Lane, LinkError, MAX_FRAME_BYTES};
@@ -21,6 +22,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub enum Errand {
     /// Of block `height` or a later one.
     Backup { height: u64, base: Option<Base> },
+    /// The rest of the node's trail, still sealed.
+    Audit(Seen),
 }
 
 #[derive(Serialize, Deserialize)]

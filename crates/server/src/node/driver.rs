@@ -11,7 +11,7 @@ use tokio::{
     sync::{mpsc, watch},
 };
 
-use super::log::StandingLog;
+use super::{log::StandingLog, vetting::Vetting};
 use crate::genesis::Memory;
 use crate::{errand::desk::Desk, metrics, process::Timer};
 
@@ -21,6 +21,7 @@ const BATCH: usize = 1024;
 /// Where a node's outputs go.
 pub(super) struct Outlets {
     pub network: Network,
+    pub vetting: Arc<Vetting>,
     /// By slot.
     pub replicas: Vec<String>,
     pub front: Front,
@@ -139,6 +140,7 @@ impl Outlets {
     }
 
     fn know(&self, view: &View) {
+        self.vetting.note(view);
         let incarnations = view
             .slots
             .values()

@@ -11,6 +11,7 @@
 
 mod driver;
 mod log;
+pub mod vetting;
 
 use std::{net::SocketAddr, num::NonZeroUsize, path::Path, sync::Arc, time::Duration};
 
@@ -26,7 +27,10 @@ use kedge_node::{Event, Node, Setup};
 use kedge_store::FsDisk;
 use tokio::sync::{mpsc, watch};
 
-use self::driver::{Driver, Events, Outlets};
+use self::{
+    driver::{Driver, Events, Outlets},
+    vetting::Vetting,
+};
 use crate::{
     boot::{Boot, fresh_seed},
     config::{ConfigFile, NodeConfig, check_slots},
@@ -87,11 +91,20 @@ async fn serve(config: NodeConfig) -> Result<()> {
         threads.get().div_ceil(4),
         threads.get().max(2),
     )?;
-    let endpoint = boot
-        .endpoint(Badge::Node)
-        .dialling_from(config.peer.listen.ip());
+    let (root, mut evidence) = (boot.root.clone(), boot.evidence(Nonce::default()));
+    let vetting = Vetting::new(root.clone(), &mut evidence, memory.memo());
+    let (shown, vet) = (Some(vetting::show(evidence)), vetting.clone());
+    let endpoint = Endpoint::showing(
+        &boot.tls_key,
+        Badge::Node,
+        shown,
+        root.cluster(),
+        root.registry,
+    )
+    .vetting(move |peer, evidence| vet.check(peer, evidence))
+    .dialling_from(config.peer.listen.ip());
     let (from_links, link_queue) = mpsc::channel(LINK_QUEUE);
-    let desk = Desk::new(node.gate(), boot.root.clone());
+    let desk = Desk::new(node.gate(), root, config.data.join("audit"));
     let network = Network::start(
         endpoint.clone(),
         peers,
@@ -116,7 +129,7 @@ async fn serve(config: NodeConfig) -> Result<()> {
         listener: clients.into_std()?,
         tls_key: boot.tls_key.signer(),
         threads,
-        audit: config.data.join("audit"),
+        audit: desk.audit.clone(),
         to_node: Box::new(move |request| _ = requests.send(Event::Request(request))),
     };
     let front = Front::start(front, &mut registry).context("cannot start the client port")?;
@@ -135,6 +148,7 @@ async fn serve(config: NodeConfig) -> Result<()> {
     ));
     let outlets = Outlets {
         network: network.clone(),
+        vetting,
         replicas: config.registry,
         front: front.clone(),
         background,

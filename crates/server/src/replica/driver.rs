@@ -4,6 +4,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use kedge_core::{
+    format::Format,
     ids::{Hash, IncarnationId},
     session::{Admission, ToNode, ToRegistry},
     status::Refusal,
@@ -20,6 +21,8 @@ use crate::{
     process::Timer, x509::Ca,
 };
 
+/// A key node renews its certificate every hour.
+const CERTIFICATE_LIFETIME_MS: u64 = 30 * 24 * 3_600_000;
 const LINK_CHECK: Duration = Duration::from_millis(100);
 const AUTHORITY_CHECK: Duration = Duration::from_secs(1);
 
@@ -42,9 +45,12 @@ pub(super) struct Driver {
     log: log::Writer,
     shelf: Shelf,
     ca: Ca,
+    client_ca: Ca,
     health: Arc<Health>,
     /// Linked nodes whose attestation the registry has accepted.
     attested: HashSet<IncarnationId>,
+    /// Of key nodes. Before format 3 a node may not know to renew its own.
+    certificates_end_ms: Option<u64>,
 }
 
 impl Driver {
@@ -53,7 +59,7 @@ impl Driver {
         network: Network,
         log: log::Writer,
         shelf: Shelf,
-        ca: Ca,
+        [ca, client_ca]: [Ca; 2],
         health: Arc<Health>,
     ) -> Self {
         Self {
@@ -62,8 +68,10 @@ impl Driver {
             log,
             shelf,
             ca,
+            client_ca,
             health,
             attested: HashSet::new(),
+            certificates_end_ms: None,
         }
     }
 
@@ -91,6 +99,13 @@ impl Driver {
                 status_due = clock.since_boot + page::REFRESH;
                 let status = self.registry.status();
                 memory.note(&status.view);
+                // Clients go by their own clocks, so one that is held back here must not shorten them.
+                let end_ms = status
+                    .stamp
+                    .time_ms
+                    .max(clock.unix_ms)
+                    .saturating_add(CERTIFICATE_LIFETIME_MS);
+                self.certificates_end_ms = (status.view.format >= Format::V3).then_some(end_ms);
                 self.health.status.set(status);
             }
             tokio::select! {
@@ -140,7 +155,15 @@ impl Driver {
                 self.tell_node(to, &answer);
             }
             Output::ToReplica(to, message) => self.send(to, &message),
-            Output::ToAdmin(to, reply) => self.send(to, &reply),
+            Output::ToAdmin(to, mut reply) => {
+                if let admin::Answer::MayCertify(order, secret) = &reply.answer {
+                    reply.answer = match self.client_ca.obey(order, *secret) {
+                        Ok(pem) => admin::Answer::Certificate(pem),
+                        Err(error) => admin::Answer::Refused(format!("{error:#}")),
+                    };
+                }
+                self.send(to, &reply);
+            }
             Output::Shelf(name, write) => self.shelf.run(name, write),
             Output::Store(store) => self.log.write(store),
         }
@@ -150,7 +173,9 @@ impl Driver {
         let mut names = admit.names;
         names.insert(0, host_of(&admit.client_address)?.to_owned());
         Ok(Admission {
-            certificate: self.ca.issue_node(&admit.tls_key, &names)?,
+            certificate: self
+                .ca
+                .issue_node(&admit.tls_key, &names, self.certificates_end_ms)?,
             node_keys: admit.node_keys,
         })
     }

@@ -96,7 +96,10 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
         () = signals.next() => return Ok(()),
     };
     let question = boot.question(&endpoint, Nonce::default());
-    let ca = Ca::for_nodes(&root);
+    let ca = [
+        Ca::for_nodes(&root),
+        Ca::for_clients(&root.client_ca_seed()),
+    ];
     let setup = Config {
         trust: (*boot.root).clone(),
         root,
@@ -153,7 +156,8 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
 
 fn unseal_root(path: &Path, boot: &Boot) -> Result<RegistryRoot> {
     let SealedRoot(sealed) = SealedRoot::read(path)?;
-    let root = RegistryRoot::unseal(&sealed, &boot.enclave.keeper_key());
+    let open = |key| RegistryRoot::unseal(&sealed, key).ok();
+    let root = boot.enclave.keeper_keys().iter().find_map(open);
     let root = root.with_context(|| {
         format!(
             "{} is not sealed to this platform; use the file that came with its credential",

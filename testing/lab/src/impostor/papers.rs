@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use kedge_core::attest::{
-    Attestation, BootKeys, Claims, Evidence, PlatformCredential, Release, Verdict,
+    Attestation, BootKeys, Claims, Enclave, Evidence, PlatformCredential, Release, StandIn, Verdict,
 };
 use kedge_core::crypto::SigningKey;
 use kedge_core::ids::{Hash, Nonce};
@@ -13,6 +13,7 @@ use kedge_core::wire;
 use kedge_net::{BootKey, Connection, Endpoint};
 use kedge_server::config::{AuthorityConfig, ConfigFile, NodeConfig};
 use kedge_server::files::{self, AuthorityKey, Stored};
+use kedge_server::node::vetting;
 use serde::{Deserialize, Serialize};
 
 use super::Part;
@@ -31,11 +32,31 @@ pub enum Guise {
     SelfEndorsed,
     /// It shows a true attestation of another process.
     Borrowed,
+    /// The registry lists it, and its links show no evidence.
+    Listed,
     /// It has the first node's credential and the authority's key from the cluster in this folder.
     Foreign(PathBuf),
 }
 
 const RULING_BYTES: usize = 64 << 10;
+
+/// What its links show to key nodes. It is true, so that only the view can keep the impostor out.
+pub(super) fn for_links(
+    part: &Part,
+    config: &NodeConfig,
+    key: &BootKey,
+) -> Result<Option<Vec<u8>>> {
+    let root = TrustRoot::read(&config.trust_root)?;
+    let credential = PlatformCredential::read(&config.credential)?;
+    let release = Stored::read(&files::release_path(&config.releases, &part.release))?;
+    let boot = BootKeys {
+        incarnation: key.id(),
+        seal_key: Default::default(),
+    };
+    let evidence =
+        StandIn::launch(credential, part.release, release, &root)?.evidence(boot, Nonce::default());
+    Ok((part.guise != Guise::Listed).then(|| vetting::show(evidence)))
+}
 
 /// Returns the attestation, and why the authority did not give it.
 pub(super) async fn obtain(
@@ -51,7 +72,7 @@ pub(super) async fn obtain(
     let mut measurement: Hash = part.release;
     let mut signer = SigningKey::from_seed(&credential.seed);
     match &part.guise {
-        Guise::Genuine | Guise::Unattested => {}
+        Guise::Genuine | Guise::Unattested | Guise::Listed => {}
         Guise::WrongMeasurement => measurement = files::measure_self()?,
         Guise::SelfEndorsed => {
             measurement = files::measure_self()?;
@@ -77,6 +98,7 @@ pub(super) async fn obtain(
         verdict: signer.sign(&cluster, Verdict(claims.clone())),
         certificate: credential.certificate.clone(),
         release: release.clone(),
+        claims: Some(platform.sign(&cluster, claims.clone())),
     };
     if part.guise == Guise::Unattested {
         return Ok((made_up, None));

@@ -84,7 +84,14 @@ async fn act(setup: Setup, script: Arc<Mutex<Script>>) -> Result<()> {
     let config = NodeConfig::load(&setup.config)?;
     let root = TrustRoot::read(&config.trust_root)?;
     let (tls_key, ip) = (BootKey::generate(), config.peer.listen.ip());
-    let endpoint = Endpoint::new(&tls_key, Badge::Node, root.cluster(), root.registry);
+    let evidence = papers::for_links(&setup.part, &config, &tls_key)?;
+    let endpoint = Endpoint::showing(
+        &tls_key,
+        Badge::Node,
+        evidence,
+        root.cluster(),
+        root.registry,
+    );
     let endpoint = endpoint.dialling_from(ip);
     let mut listener = TcpListener::bind(config.peer.listen).await?;
     if setup.part.weak_tls {

@@ -71,6 +71,32 @@ fn a_revoked_platform_or_release_gets_nothing_though_it_is_attested() -> Result<
 }
 
 #[test]
+fn the_registrys_word_alone_gets_a_process_nothing_from_a_key_node() -> Result<()> {
+    let mut scene = Scene::start(Spec::new(3))?;
+    let (place, listed) = (
+        scene.cluster.prepare_nodes(1)?[0],
+        part(&scene.cluster, Guise::Listed)?,
+    );
+    let mut impostor = scene.cluster.impostor(place, listed)?;
+    wait::for_ok("the registry lists it", || {
+        ensure!(impostor.seen()?.has_view);
+        Ok(())
+    })?;
+    // Blocks go to every process in the view, unasked.
+    let height = || anyhow::Ok(scene.cluster.operator.status()?["height"].as_u64());
+    let enough = height()?.map(|it| it + 15);
+    wait::for_ok("more blocks", || {
+        ensure!(height()? > enough);
+        Ok(())
+    })?;
+    let seen = impostor.seen()?;
+    assert_eq!((seen.messages_from_nodes, seen.secret), (0, None));
+    drop(impostor);
+    let place = scene.cluster.prepare_nodes(1)?[0];
+    broken_holder(&mut scene, place, false).map(drop)
+}
+
+#[test]
 fn a_joiner_keeps_no_forged_replayed_misdirected_downgraded_or_wrong_secret() -> Result<()> {
     let (mut scene, mut holder, joiner) = a_joiner_alone_with_a_broken_holder(false)?;
     let rejected = |scene: &Scene| scene.cluster[joiner].metric("kedge_replies_rejected");

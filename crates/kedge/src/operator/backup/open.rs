@@ -75,6 +75,7 @@ fn named(error: Error, paths: &[PathBuf]) -> anyhow::Error {
 
 impl Files {
     pub fn open(&self, profile: Option<&Profile>) -> Result<Opened<'_>> {
+        kedge_server::memory::keep_out_of_swap();
         let files = Result::<Vec<_>>::from_iter(self.files.iter().map(|path| file(path)))?;
         let mut shares = Vec::new();
         for path in &self.shares {
@@ -88,7 +89,7 @@ impl Files {
         }
         let operator = profile.filter(|it| it.admin.is_some()).cloned();
         let operator = operator.map(Operator::new).transpose()?;
-        if let Some(operator) = operator.filter(|it| it.settings.key.is_some()) {
+        if let Some(operator) = operator.filter(|it| it.settings.issuer.is_none()) {
             let keeper = operator.key()?.keeper();
             for (file, path) in files.iter().zip(&self.files) {
                 shares.extend(file.share(&keeper).with_context(|| refusal(path))?);

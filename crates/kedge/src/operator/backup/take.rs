@@ -12,10 +12,8 @@ use kedge_core::{
     custody::{BackupNote, CustodyChange},
     error::{Code, Error},
     format::Format,
-    ids::Nonce,
-    trust::Endorsed,
 };
-use kedge_registry::admin::{Action, Member, Members, Order};
+use kedge_registry::admin::{Action, Member, Members};
 use kedge_server::{errand::Errand, files};
 use tempfile::NamedTempFile;
 
@@ -68,7 +66,8 @@ pub fn take(operator: &Operator, out: &Path, after: Option<&Path>) -> Result<Rep
         time_ms: label.time_ms,
         version: label.version,
     };
-    if let Err(error) = tell_registry(operator, &registry, note) {
+    let order = registry.own_order(operator, Action::Custody(CustodyChange::BackedUp(note)));
+    if let Err(error) = order.and_then(|order| registry.carry_out(&order)) {
         text += &format!("\nIt is whole, but `kedge status` may not know of it: {error:#}");
     }
     Ok(Report::new(text, json))
@@ -104,16 +103,4 @@ fn fetch(
     }
     let why = format!("no key node gave one; `kedge status` says why{failures}");
     bail!(Error::new(Code::Unavailable, why))
-}
-
-fn tell_registry(operator: &Operator, registry: &Registry, note: BackupNote) -> Result<()> {
-    let action = Action::Custody(CustodyChange::BackedUp(note));
-    let order = Order::by_delegate(
-        action,
-        &registry.members()?,
-        Nonce::random(&mut rand::rng()),
-    );
-    let order = Endorsed::unsigned(order, Vec::new())
-        .signed_by(&operator.key()?.signer(), &operator.trust().cluster());
-    registry.carry_out(&order).map(drop)
 }

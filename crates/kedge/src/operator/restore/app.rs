@@ -86,7 +86,8 @@ impl Selection {
                 let (record, values) = saved;
                 let current = record.current().and_then(|it| it.value);
                 let found = record.values().zip(values).find(|it| Some(it.0) == current);
-                let (value, expires_ms) = (found.expect("it is live").1, record.expires_ms);
+                let (current, stored) = found.expect("it is live");
+                let ((value, _writer), expires_ms) = (current.split(stored), record.expires_ms);
                 wanted.insert(String::from(record.key.name), Wanted { value, expires_ms });
             }
         }

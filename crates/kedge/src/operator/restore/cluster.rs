@@ -1,7 +1,7 @@
 //! A new cluster, with keys of its own, whose first members' disks hold a backup's secret and data.
 
 use std::{
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Arc, mpsc},
     thread,
 };
@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result};
 use kedge_backup::Saved;
 use kedge_core::{
-    attest::{Enclave, PlatformCertificate, PlatformCredential, Role},
+    attest::{Role, sealing_key},
     log::{ERA_SHIFT, Header},
     policy::Policy,
     view::{SecretState, Slot, SlotState, View},
@@ -24,7 +24,8 @@ use crate::{
             open::{Opened, is_secret},
         },
         init::{Founding, Init},
-        machine,
+        key::OwnKey,
+        machine::{self, Custodian, Papers},
         platform::NodeOptions,
     },
     report::{Report, count, quoted},
@@ -35,15 +36,14 @@ const ERA_LEAP: u32 = 64;
 /// Each is one frame, and one sync, of every store.
 const BATCH_BYTES: usize = 8 << 20;
 
+/// Its region, its options, and the file with its key if it has made one.
+pub type FirstNode = (String, NodeOptions, Option<PathBuf>);
+
 pub fn node_folder(index: usize) -> String {
     format!("node-{index}")
 }
 
-pub fn restore(
-    init: &Init,
-    nodes: Vec<(String, NodeOptions)>,
-    mut opened: Opened<'_>,
-) -> Result<Report> {
+pub fn restore(init: &Init, nodes: Vec<FirstNode>, mut opened: Opened<'_>) -> Result<Report> {
     let mut secrets = 0;
     let made = init.found(|founding, beginning| {
         secrets = begin(founding, beginning, &nodes, &mut opened)?;
@@ -69,9 +69,9 @@ pub fn restore(
 
 /// Writes the nodes' folders, and makes them the first members. Returns how many secrets they hold.
 fn begin(
-    founding: &Founding,
+    founding: &mut Founding,
     beginning: &mut Beginning,
-    nodes: &[(String, NodeOptions)],
+    nodes: &[FirstNode],
     opened: &mut Opened<'_>,
 ) -> Result<usize> {
     let (label, view) = (opened.contents.label.clone(), &mut beginning.view);
@@ -83,14 +83,23 @@ fn begin(
     };
     founding.operator.memory()?.note(view);
     let mut stores = Vec::new();
-    for (seat, (region, options)) in (0..).zip(nodes) {
-        let (seed, platform) = machine::new_platform(region, Role::Node);
-        let certificate = PlatformCertificate::ByAdmins(founding.endorse(platform));
-        let credential = PlatformCredential { seed, certificate };
+    for (seat, (region, options, key_file)) in (0..).zip(nodes) {
+        let (own, custodian) = match key_file {
+            Some(path) => (
+                OwnKey::load(path)?,
+                Custodian::Machine(Some(std::path::absolute(path)?)),
+            ),
+            None => {
+                let key = OwnKey::generate();
+                (key.clone(), Custodian::Folder(key.0))
+            }
+        };
+        let (_, platform) = machine::new_platform(region, Role::Node, Some(own.signer().public()));
+        let papers = Papers::endorsed(custodian, founding.certify(platform));
         let folder = founding.folder.join(node_folder(seat.into()));
-        machine::write_node(&folder, founding.operator, &credential, options)?;
-        let node = credential.node();
-        let sealing_key = founding.launch(credential)?.sealing_key();
+        machine::write_node(&folder, founding.operator, &papers, options)?;
+        let node = papers.node();
+        let sealing_key = sealing_key(&own.0, &founding.operator.trust().cluster());
         let key = kedge_node::disk_key(&sealing_key, &founding.root.node_keys(&node, 0)[0]);
         let disk = Arc::new(FsDisk::new(folder.join(machine::DATA))?);
         let secret = &opened.contents.secret;

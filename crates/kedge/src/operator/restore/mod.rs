@@ -44,6 +44,14 @@ pub struct Restore {
     #[arg(long = "node", value_name = "REGION=HOST:PORT", requires = "out")]
     #[arg(value_parser = init::parse_placed, help_heading = "On new machines")]
     nodes: Vec<(String, Address)>,
+    /// With --admin: for each --node, the file on this machine that has its key
+    #[arg(
+        long = "node-key",
+        value_name = "FILE",
+        requires = "out",
+        help_heading = "On new machines"
+    )]
+    node_keys: Vec<PathBuf>,
     #[command(flatten, next_help_heading = "On new machines")]
     shape: Shape,
 }
@@ -67,7 +75,14 @@ impl Restore {
         if self.shape.seeds.is_empty() {
             self.shape.seeds = self.nodes.iter().map(|it| it.1.clone()).collect();
         }
-        let options = |(region, address)| (region, NodeOptions::at(address));
+        ensure!(
+            self.node_keys.len() == self.nodes.len()
+                || (self.node_keys.is_empty() && self.shape.admin_keys.is_empty()),
+            "give one --node-key for each --node"
+        );
+        self.shape.machine_key = self.shape.machine_key.or(self.node_keys.first().cloned());
+        let mut keys = self.node_keys.into_iter();
+        let options = |(region, address)| (region, NodeOptions::at(address), keys.next());
         let init = Init {
             folder: self.out.expect("clap requires one target"),
             shape: self.shape,

@@ -1,0 +1,114 @@
+//! Copying the part of a trail that a reader has yet to see, still sealed, from its node to a folder.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{File, OpenOptions},
+    io::{self, BufReader, Read, Seek, Write},
+    path::{Path, PathBuf},
+};
+
+use kedge_core::{audit::AuditHead, ids::Nonce, wire};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    batch::{Header, PREFIX_BYTES},
+    files::{self, Name},
+};
+
+const PIECE_BYTES: u64 = 4 << 20;
+/// More than a batch's length and header take.
+const HEADER_BYTES: u64 = 256;
+
+/// What a reader has of one node's trail.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Seen {
+    /// How far each chain was read.
+    pub chains: BTreeMap<Nonce, AuditHead>,
+    /// Of the kept files that the node still has. Those never change.
+    pub kept: BTreeSet<Nonce>,
+}
+
+/// The node's side. Each item is a file's name and its next bytes.
+pub struct Unseen {
+    seen: Seen,
+    files: std::vec::IntoIter<(Name, PathBuf)>,
+    current: Option<(Name, BufReader<File>)>,
+}
+
+impl Unseen {
+    pub fn new(folder: &Path, seen: Seen) -> io::Result<Self> {
+        let mut files = match files::list(folder) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            files => files?,
+        };
+        files.sort();
+        let is_passed = |(name, _): &(Name, PathBuf), next: Option<&(Name, PathBuf)>| {
+            let read = seen.chains.get(&name.chain).map_or(0, |head| head.batches);
+            next.is_some_and(|(next, _)| next.chain == name.chain && next.first_batch <= read)
+        };
+        let unread = (0..files.len()).filter(|&at| !is_passed(&files[at], files.get(at + 1)));
+        let files = Vec::from_iter(unread.map(|at| files[at].clone())).into_iter();
+        Ok(Self {
+            seen,
+            files,
+            current: None,
+        })
+    }
+
+    fn open(&self, name: Name, path: &Path) -> io::Result<BufReader<File>> {
+        let mut file = BufReader::new(File::open(path)?);
+        if name.is_kept && self.seen.kept.contains(&name.chain) {
+            file.seek(io::SeekFrom::End(0))?;
+        }
+        while let Some(head) = self.seen.chains.get(&name.chain) {
+            let mut start = Vec::new();
+            let read = (&mut file).take(HEADER_BYTES).read_to_end(&mut start)? as i64;
+            file.seek_relative(-read)?;
+            let is_seen = |it: Header| it.number < head.batches || it.first_record < head.records;
+            let Some(length) = start
+                .first_chunk()
+                .filter(|_| Header::of(&start).is_some_and(is_seen))
+            else {
+                break;
+            };
+            file.seek_relative(PREFIX_BYTES as i64 + i64::from(u32::from_le_bytes(*length)))?;
+        }
+        Ok(file)
+    }
+
+    fn piece(&mut self) -> io::Result<Option<Vec<u8>>> {
+        while self.current.is_none() {
+            let Some((name, path)) = self.files.next() else {
+                return Ok(None);
+            };
+            self.current = match self.open(name, &path) {
+                // It was thinned since. What that took shows as missing.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+                file => Some((name, file?)),
+            };
+        }
+        let (name, file) = self.current.as_mut().expect("the loop has found one");
+        let mut piece = wire::encode(&name.to_string());
+        if (file.take(PIECE_BYTES).read_to_end(&mut piece)? as u64) < PIECE_BYTES {
+            self.current = None;
+        }
+        Ok(Some(piece))
+    }
+}
+
+impl Iterator for Unseen {
+    type Item = io::Result<Vec<u8>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.piece().transpose()
+    }
+}
+
+/// The reader's side: adds a piece to its file in `folder`, and returns that file's name.
+pub fn spool(folder: &Path, piece: &[u8]) -> io::Result<Name> {
+    let (name, bytes): (&str, _) = wire::decode_prefix(piece).map_err(io::Error::other)?;
+    let name = Name::parse(name.as_ref()).ok_or(io::ErrorKind::InvalidData)?;
+    let path = folder.join(name.to_string());
+    (OpenOptions::new().append(true).create(true).open(path)?).write_all(bytes)?;
+    Ok(name)
+}

@@ -1,0 +1,255 @@
+//! `kedge audit export`: every node's trail and the admin log, checked, as JSON lines.
+//!
+//! The cursor is saved only after the lines that it covers are written, so none is ever skipped.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::{self, BufWriter, StdoutLock, Write},
+    path::{Path, PathBuf},
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use kedge_audit::{Chain, Entry, Event, Folder, Problem, Seen, Writes};
+use kedge_core::{
+    format::Format,
+    ids::{ClusterId, NodeId, Nonce},
+};
+use kedge_registry::admin::{Member, Members, Trail};
+use kedge_server::{errand::Errand, files};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::describe;
+use crate::{
+    exit,
+    operator::{Operator, Registry, admins},
+    report::{Report, one_line, timestamp},
+};
+
+#[derive(Args)]
+pub struct Export {
+    /// Leave out what is older: a time such as 2027-01-05T00:00:00Z, or an age such as 24h
+    #[arg(long, value_name = "TIME", value_parser = parse_since)]
+    since: Option<u64>,
+    /// Go on from where the last run with this file stopped, and note the new place in it
+    #[arg(long, value_name = "FILE")]
+    cursor: Option<PathBuf>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Cursor {
+    cluster: ClusterId,
+    /// The number of the last admin action.
+    actions: u64,
+    trails: BTreeMap<NodeId, Seen>,
+    /// The last record of each chain whose loss has been reported.
+    cut: BTreeMap<Nonce, u64>,
+    /// Every node has a copy of each write's record, and only the first is shown.
+    writes: Writes,
+    /// Writes that were shown before any copy was seen.
+    ahead: BTreeSet<u64>,
+    /// The last version whose lack of a record has been reported.
+    unrecorded: u64,
+}
+
+struct Run {
+    cursor: Cursor,
+    since_ms: u64,
+    out: BufWriter<StdoutLock<'static>>,
+    gaps: usize,
+}
+
+impl Export {
+    pub fn run(self, operator: &Operator) -> Result<Report> {
+        let mut run = Run {
+            cursor: Cursor::load(self.cursor.as_deref(), operator.trust().cluster())?,
+            since_ms: self.since.unwrap_or(0),
+            out: BufWriter::new(io::stdout().lock()),
+            gaps: 0,
+        };
+        let registry = Registry::connect(operator)?;
+        let members = registry.members()?;
+        ensure!(
+            members.format >= Format::V3,
+            "an export needs format 3: upgrade every server, then run `kedge format raise`"
+        );
+        run.actions(&registry)?;
+        let mut silent = 0;
+        // The heads come first, so that a running node's files are ahead of them.
+        for trail in registry.audit(members.nodes.iter().map(|it| it.node).collect())? {
+            let spool = tempfile::tempdir()?;
+            let seen = run.cursor.trails.entry(trail.node).or_default();
+            let member = members.nodes.iter().find(|it| it.node == trail.node);
+            let fetch = |it| fetch(operator, &registry, (&members, it), seen, spool.path());
+            match member.map(fetch).transpose()? {
+                Some(Err(why)) => {
+                    eprintln!(
+                        "kedge: node {} gave no trail: {}",
+                        trail.node,
+                        one_line(&why)
+                    );
+                    silent += 1;
+                }
+                _ => run.trail(&trail, spool.path())?,
+            }
+            run.save(self.cursor.as_deref())?;
+        }
+        if silent == 0 {
+            run.unrecorded_writes()?;
+        }
+        run.save(self.cursor.as_deref())?;
+        if run.gaps > 0 {
+            eprintln!("kedge: the trail has gaps; the lines whose event is \"gap\" name them");
+        }
+        Ok(Report::silent(match (run.gaps, silent) {
+            (0, 0) => 0,
+            (0, _) => exit::UNAVAILABLE,
+            _ => 1,
+        }))
+    }
+}
+
+/// The inner error is the node's failure.
+fn fetch(
+    operator: &Operator,
+    registry: &Registry,
+    member: (&Members, &Member),
+    seen: &mut Seen,
+    spool: &Path,
+) -> Result<Result<(), String>> {
+    let mut kept = BTreeSet::new();
+    let fetched = registry.errand(operator, member, Errand::Audit(seen.clone()), |piece| {
+        let name = kedge_audit::spool(spool, piece).context("cannot keep a node's trail")?;
+        kept.extend(name.is_kept.then_some(name.chain));
+        Ok(())
+    })?;
+    Ok(fetched.map(|()| seen.kept = kept))
+}
+
+impl Run {
+    fn actions(&mut self, registry: &Registry) -> Result<()> {
+        for record in admins::actions_from(registry, self.cursor.actions + 1, Format::V3)? {
+            self.cursor.actions = record.number;
+            if record.time_ms >= self.since_ms {
+                self.line(&json!({
+                    "time": timestamp(record.time_ms),
+                    "event": "admin",
+                    "number": record.number,
+                    "signers": record.signers,
+                    "detail": record.description,
+                    "result": record.refusal.as_deref().unwrap_or("ok"),
+                }))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn trail(&mut self, Trail { node, keys, heads }: &Trail, spool: &Path) -> Result<()> {
+        let (mut files, mut written) = (Folder::default(), Ok(()));
+        files.add(spool)?;
+        let from = self.cursor.trails[node].chains.clone();
+        let chains = files.read_after(from.into_values(), *node, keys, heads, |entry| {
+            if self.is_new(&entry) && entry.record.time_ms >= self.since_ms && written.is_ok() {
+                written = self.line(&describe(&entry));
+            }
+        })?;
+        written?;
+        for Chain {
+            chain,
+            end,
+            problems,
+            ..
+        } in chains
+        {
+            let seen = self.cursor.trails.entry(*node).or_default();
+            seen.chains.insert(chain, end);
+            for problem in problems {
+                // It may yet be found, so the chain's place stays before it.
+                if let Problem::Cut { last, .. } = problem
+                    && self.cursor.cut.insert(chain, last) == Some(last)
+                {
+                    continue;
+                }
+                self.gap(json!({"node": node, "chain": chain, "detail": problem.to_string()}))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_new(&mut self, Entry { record, .. }: &Entry<'_>) -> bool {
+        let Cursor { writes, ahead, .. } = &mut self.cursor;
+        let is_new = match (record.write(), &record.event) {
+            (Some((.., version @ 1..)), _) => !writes.has(version) && ahead.insert(version),
+            (_, event) => !matches!(event, Event::Applied { .. }),
+        };
+        writes.note(record);
+        if let Some((.., version)) = record.write().filter(|it| writes.has(it.2)) {
+            ahead.remove(&version);
+        }
+        is_new
+    }
+
+    fn unrecorded_writes(&mut self) -> Result<()> {
+        let reported = self.cursor.unrecorded;
+        for gap in Vec::from_iter(self.cursor.writes.gaps().filter(|it| *it.end() > reported)) {
+            let (first, last) = gap.into_inner();
+            self.cursor.unrecorded = last;
+            self.gap(json!({"detail": format!("versions {first} to {last} have no record from a block")}))?;
+        }
+        Ok(())
+    }
+
+    fn gap(&mut self, mut line: Value) -> Result<()> {
+        self.gaps += 1;
+        line["event"] = "gap".into();
+        self.line(&line)
+    }
+
+    fn line(&mut self, line: &Value) -> Result<()> {
+        writeln!(self.out, "{line}").context("cannot write to standard output")
+    }
+
+    fn save(&mut self, path: Option<&Path>) -> Result<()> {
+        self.out
+            .flush()
+            .context("cannot write to standard output")?;
+        let Some(path) = path else { return Ok(()) };
+        // A pipe or a terminal has nothing to sync.
+        let _ = rustix::fs::fsync(self.out.get_ref());
+        files::write_private(path, &serde_json::to_vec(&self.cursor)?)
+    }
+}
+
+impl Cursor {
+    fn load(path: Option<&Path>, cluster: ClusterId) -> Result<Self> {
+        let Some(path) = path.filter(|it| it.exists()) else {
+            return Ok(Self {
+                cluster,
+                ..Self::default()
+            });
+        };
+        let read = || anyhow::Ok(serde_json::from_slice::<Self>(&std::fs::read(path)?)?);
+        let cursor =
+            read().with_context(|| format!("cannot use {} as the cursor", path.display()))?;
+        ensure!(
+            cursor.cluster == cluster,
+            "the cursor {} is another cluster's; choose a new path",
+            path.display()
+        );
+        Ok(cursor)
+    }
+}
+
+fn parse_since(text: &str) -> Result<u64> {
+    let time = match humantime::parse_duration(text) {
+        Ok(age) => SystemTime::now().checked_sub(age).unwrap_or(UNIX_EPOCH),
+        Err(_) => humantime::parse_rfc3339_weak(text.trim()).context(
+            "expected a time in UTC such as 2027-01-05T00:00:00Z, or an age such as 24h",
+        )?,
+    };
+    let since = time.duration_since(UNIX_EPOCH).unwrap_or_default();
+    Ok(since.as_millis().try_into()?)
+}

@@ -1,0 +1,371 @@
+//! A cluster whose admins and machines make their own keys, and what one of its admins can get alone.
+
+mod common;
+
+use std::{
+    fs,
+    os::unix::{fs::MetadataExt, process::CommandExt},
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use common::{KEDGE, Ran, Run, Running, own_ip, wait_for, wait_until};
+use kedge_core::{
+    attest::keeper_key,
+    crypto::{SecretKey, SigningKey, UnsealKey},
+    trust::{RegistryRoot, TrustRoot},
+};
+use kedge_server::files::{SealedRoot, Stored};
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+/// Each person has a home in it, and the machines keep their keys in `etc`.
+struct World {
+    servers: Vec<Running>,
+    folder: TempDir,
+    ip: String,
+    /// The folder that `init` or `restore` made.
+    cluster: &'static str,
+}
+
+impl World {
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn run(&self, home: &str, line: &str) -> Ran {
+        let mut command = Command::new(KEDGE);
+        command
+            .current_dir(&self.folder)
+            .env_remove("KEDGE_PROFILE");
+        command
+            .env("HOME", self.path(home))
+            .args(line.split_whitespace())
+            .run()
+    }
+
+    fn admin(&self, who: &str, line: &str) -> Ran {
+        self.run(
+            who,
+            &format!("--profile {}/admin.toml {line}", self.cluster),
+        )
+    }
+
+    /// Ann proposes, and Bob signs.
+    fn both(&self, line: &str) -> String {
+        let proposed = self.admin("ann", &format!("{line} --json"));
+        assert_eq!(proposed.code, Some(8), "{}", proposed.text());
+        let file = proposed.json()["proposal"].as_str().unwrap().to_owned();
+        let out = line.find("--out").map_or("", |at| &line[at..]);
+        self.admin("bob", &format!("proposal sign {file} {out}"))
+            .ok()
+    }
+
+    fn key(&self, file: &str) -> String {
+        let verb = if self.path(file).exists() {
+            "show"
+        } else {
+            "new"
+        };
+        self.run("", &format!("key {verb} {file}"))
+            .ok()
+            .trim()
+            .into()
+    }
+
+    /// What `init` and `restore` both take.
+    fn shape(&self, first_port: u16) -> String {
+        let (ip, mut line) = (&self.ip, String::from("--threshold 2"));
+        for who in ["ann", "bob", "eve"] {
+            line += &format!(" --admin {}", self.key(&format!("{who}/.kedge/admin.key")));
+        }
+        for slot in 0..3 {
+            let key = self.key(&format!("etc/{}/registry-{slot}.key", self.cluster));
+            let port = first_port + 10 + 10 * slot;
+            line += &format!(" --registry r{slot}={ip}:{port} --registry-key {key}");
+        }
+        line + &format!(" --authority {ip}:{first_port}")
+    }
+
+    fn sign_first(&self) {
+        let sign = |who| {
+            self.admin(
+                who,
+                &format!("proposal sign {}/first.proposal", self.cluster),
+            )
+        };
+        assert_eq!([sign("eve").code, sign("ann").code], [Some(8), Some(0)]);
+    }
+
+    /// Its key is not where a real machine would have it.
+    fn use_key(&self, server: &str, key: &str) -> PathBuf {
+        let config = self.path(server).join("server.toml");
+        let mut text = fs::read_to_string(&config).unwrap();
+        for role in ["node", "registry"] {
+            text = text.replace(
+                &format!("/etc/kedge/{role}.key"),
+                self.path(key).to_str().unwrap(),
+            );
+        }
+        fs::write(&config, text).unwrap();
+        config
+    }
+
+    fn serve(&mut self, name: &str) {
+        let server = format!("{}/{name}", self.cluster);
+        self.use_key(&server, &format!("etc/{server}.key"));
+        let role = name.split('-').next().unwrap();
+        self.servers.push(Running::serve(role, &self.path(&server)));
+    }
+
+    /// Eve sets it up, and keeps a copy of all that she has seen.
+    fn founded() -> Self {
+        let mut world = Self {
+            servers: Vec::new(),
+            folder: tempfile::tempdir().unwrap(),
+            ip: own_ip(),
+            cluster: "prod",
+        };
+        let init = format!("init prod {} --seed {}:7500", world.shape(7400), world.ip);
+        world.key("eve/own.key");
+        let init = |key| world.run("eve", &format!("{init} --machine-key {key}"));
+        init("eve/own.key").fails(1, "not made on one of its own machines");
+        init("etc/prod/registry-1.key").ok();
+        copy(&world.path("prod"), &world.path("eve/prod"));
+        let early = world.use_key("prod/registry-0", "etc/prod/registry-0.key");
+        (world.run("", &format!("serve registry {}", early.display())))
+            .fails(1, "have not certified");
+        let shown = world.admin("bob", "proposal show prod/first.proposal").ok();
+        assert!(
+            shown.contains(&world.key("etc/prod/registry-2.key")) && shown.contains("any 2 of")
+        );
+        world.sign_first();
+        for index in 0..3 {
+            let (key, port) = (
+                world.key(&format!("etc/prod/node-{index}.key")),
+                7500 + 10 * index,
+            );
+            let address = format!("--region r{index} --address {}:{port}", world.ip);
+            world.both(&format!(
+                "platform issue {address} --key {key} --out prod/node-{index}"
+            ));
+            world.serve(&format!("node-{index}"));
+            world.serve(&format!("registry-{index}"));
+        }
+        world.serve("authority-0");
+        world.admin("bob", "status --wait 2m").ok();
+        world.both("app create pay other");
+        world.both(&format!(
+            "delegate add {} --certify pay",
+            world.key("ann/.kedge/admin.key")
+        ));
+        world
+            .admin("ann", "app issue pay --instance api --write --out api.toml")
+            .ok();
+        let mut put = common::kedge(world.path("api.toml"));
+        put.args(["put", "db"]).feed(b"hunter2").ok();
+        world
+    }
+}
+
+fn copy(from: &Path, to: &Path) {
+    Command::new("cp").arg("-a").args([from, to]).run().ok();
+}
+
+/// Whether any 32 bytes of the PEM in these files open the root, are the root, or are another admin's key.
+fn has_a_key(folder: &Path, root: &SealedRoot, trust: &TrustRoot) -> bool {
+    fs::read_dir(folder).unwrap().any(|entry| {
+        let path = entry.unwrap().path();
+        if path.is_dir() {
+            return has_a_key(&path, root, trust);
+        }
+        let blocks = pem::parse_many(fs::read(&path).unwrap()).unwrap_or_default();
+        // The others are signatures and public keys, and long.
+        let mut blocks = blocks
+            .iter()
+            .filter(|it| it.contents().len() < 256 || it.tag().contains("CREDENTIAL"));
+        blocks.any(|block| {
+            block.contents().array_windows().any(|bytes| {
+                let seed = SecretKey::from_bytes(*bytes);
+                let opens = |key: UnsealKey| RegistryRoot::unseal(&root.0, &key).is_ok();
+                let signs = |key: SecretKey| SigningKey::from_seed(&key).public();
+                opens(UnsealKey::of_signer(&seed))
+                    || opens(keeper_key(&seed))
+                    || signs(seed.subkey("kedge registry signing key", &[])) == trust.registry
+                    || trust.admins.keys[..2].contains(&signs(seed))
+            })
+        })
+    })
+}
+
+#[test]
+fn the_admin_who_set_it_up_gets_nothing_with_a_replicas_folder() {
+    let world = World::founded();
+    copy(&world.path("prod/registry-0"), &world.path("eve/replica"));
+    let root = SealedRoot::read(&world.path("eve/replica/registry-root.sealed")).unwrap();
+    let trust = TrustRoot::read(&world.path("eve/replica/trust-root.pem")).unwrap();
+    let has_a_key = |folder| has_a_key(&world.path(folder), &root, &trust);
+    assert_eq!(["eve", "ann", "etc"].map(has_a_key), [false, true, true]);
+
+    let (eve, own) = (
+        |line: &str| world.admin("eve", line),
+        world.key("eve/own.key"),
+    );
+    let config = world.path("eve/replica/server.toml");
+    let text = fs::read_to_string(&config).unwrap();
+    fs::write(
+        &config,
+        text.replace("etc/prod/registry-0.key", "eve/own.key"),
+    )
+    .unwrap();
+    eve("serve registry eve/replica/server.toml").fails(1, "have not certified");
+
+    eve("app issue pay --out eve/stolen.toml").fails(1, "may not certify clients of app pay");
+    (world.admin("ann", "app issue other --out ann/other.toml")).fails(1, "may not certify");
+    let node = format!(
+        "platform issue --region r0 --address {}:7600 --out eve/made",
+        world.ip
+    );
+    eve(&node).fails(1, "each machine makes its own key");
+    for line in [
+        format!("{node} --key {own}"),
+        format!("platform delegate --cap 1 --key {own} --out eve/made"),
+        format!("registry replace 0 --region r0 --key {own} --out eve/made"),
+        format!("delegate add {own} --certify pay"),
+        format!("backup escrow {own} --threshold 1"),
+        format!("admin set {own} --threshold 1"),
+    ] {
+        assert_eq!(eve(&line).code, Some(8), "{line}");
+    }
+    eve("backup --out eve/backup").ok();
+    eve("restore eve/backup --dev eve/made")
+        .fails(1, "takes 2 of its escrow holders' shares, and has 1");
+    assert!(!world.path("eve/made").exists() && !world.path("eve/stolen.pem").exists());
+
+    let log = eve("admin log").ok();
+    assert_eq!(log.matches("certify key").count(), 1, "{log}");
+    assert!(
+        log.contains("as instance \"api\" of app pay (write)"),
+        "{log}"
+    );
+}
+
+#[test]
+fn machines_are_replaced_and_the_cluster_restored_with_no_key_leaving_home() {
+    let mut world = World::founded();
+    let client = |world: &World, line: &str| world.run("", &format!("--profile api.toml {line}"));
+    let derived = client(&world, "derive db/main").ok();
+
+    world.servers[1].stop(Signal::KILL);
+    let key = world.key("etc/prod/registry-new.key");
+    world.both(&format!(
+        "registry replace 0 --region r0 --key {key} --out prod/registry-new"
+    ));
+    world.serve("registry-new");
+    let key = world.key("etc/issuer.key");
+    world.both(&format!(
+        "platform delegate --cap 1 --key {key} --out issuer"
+    ));
+    let profile = world.path("issuer/issuer.toml");
+    let text = fs::read_to_string(&profile).unwrap();
+    fs::write(&profile, text.replace("/etc/kedge/", "../etc/")).unwrap();
+    let issue = format!(
+        "platform issue --region r0 --address {}:7530 --out prod/node-3",
+        world.ip
+    );
+    world
+        .run("", &format!("--profile issuer/issuer.toml {issue}"))
+        .ok();
+    world.serve("node-3");
+    wait_until("the new machines", || {
+        let status = world.admin("eve", "status --json").json();
+        let votes = |it: &serde_json::Value| {
+            ["voter", "leader"]
+                .iter()
+                .any(|role| it.to_string().contains(role))
+        };
+        status["margin"]["members_storing"] == 4 && votes(&status["registry"][0])
+    });
+
+    world.admin("eve", "backup --out backup").ok();
+    world
+        .admin("bob", "backup share backup --out bob.share")
+        .ok();
+    world
+        .admin("ann", "backup share backup --out ann.share")
+        .ok();
+    world.servers.clear();
+    world.cluster = "next";
+    world.key("etc/next/node-0.key");
+    let node = format!("--node r0={}:7800 --node-key etc/next/node-0.key", world.ip);
+    let shares = "--share ann.share --share bob.share";
+    world
+        .run(
+            "",
+            &format!(
+                "restore backup {shares} --out next {node} {}",
+                world.shape(7700)
+            ),
+        )
+        .ok();
+    world.sign_first();
+    for name in [
+        "authority-0",
+        "registry-0",
+        "registry-1",
+        "registry-2",
+        "node-0",
+    ] {
+        world.serve(name);
+    }
+    world.admin("bob", "repoint api.toml").ok();
+    let got = wait_for("a read", || {
+        Some(client(&world, "get db")).filter(|it| it.code == Some(0))
+    });
+    assert_eq!(
+        (got.ok(), client(&world, "derive db/main").ok()),
+        ("hunter2".into(), derived)
+    );
+
+    let mut curl = Command::new("curl");
+    curl.current_dir(&world.folder)
+        .args("-s --noproxy * --cacert next/ca.pem --cert api.pem -w %{certs}".split(' '));
+    let shown = curl
+        .arg(format!("https://{}:7800/v1/status", world.ip))
+        .run()
+        .ok();
+    let certificate = pem::parse(&shown[shown.find("-----BEGIN").unwrap()..]).unwrap();
+    let (_, certificate) = x509_parser::parse_x509_certificate(certificate.contents()).unwrap();
+    let left = certificate.validity().time_to_expiration().unwrap();
+    assert!((29..=30).contains(&left.whole_days()), "{left}");
+}
+
+/// The kernel gives the entries of a process that can't be dumped or traced to root.
+#[test]
+fn a_process_hides_its_memory_from_its_own_user() {
+    let folder = tempfile::tempdir().unwrap();
+    let (fifo, executable) = (folder.path().join("fifo"), folder.path().join("kedge"));
+    Command::new("mkfifo").arg(&fifo).run().ok();
+    fs::copy(KEDGE, &executable).unwrap();
+    Command::new("chmod")
+        .args(["-R", "a+rX"])
+        .arg(folder.path())
+        .run()
+        .ok();
+    let mut command = Command::new(executable);
+    if rustix::process::getuid().is_root() {
+        command.uid(65534);
+    }
+    let command = command
+        .env_remove("KEDGE_PROFILE")
+        .args(["backup", "verify"]);
+    let running = Running::start(command.arg(&fifo), &folder.path().join("log"));
+    // This returns once it has opened its end.
+    let _open = fs::File::create(&fifo).unwrap();
+    assert_eq!(
+        fs::metadata(format!("/proc/{}/mem", running.pid()))
+            .unwrap()
+            .uid(),
+        0
+    );
+}

@@ -1,0 +1,112 @@
+//! An auditor follows the whole cluster's trail, with a key that can do nothing else.
+
+mod common;
+
+use std::{collections::BTreeSet, fs};
+
+use common::{Cluster, Ran, Run, kedge, wait_until};
+use rustix::process::Signal;
+use serde_json::Value;
+
+fn auditor(cluster: &Cluster, line: &str) -> Ran {
+    let mut command = kedge(cluster.path("auditor.toml"));
+    command
+        .current_dir(cluster.path(""))
+        .args(line.split(' '))
+        .run()
+}
+
+fn export(cluster: &Cluster, options: &str) -> (Option<i32>, Vec<Value>) {
+    let ran = auditor(cluster, format!("audit export {options}").trim());
+    let lines = str::from_utf8(&ran.stdout).unwrap().lines();
+    (
+        ran.code,
+        lines
+            .map(|line| serde_json::from_str(line).unwrap())
+            .collect(),
+    )
+}
+
+fn of<'a>(lines: &'a [Value], event: &str) -> Vec<&'a Value> {
+    lines.iter().filter(|it| it["event"] == event).collect()
+}
+
+#[test]
+fn each_record_is_exported_once_and_each_gap_is_named() {
+    let mut cluster = Cluster::start();
+    let key = cluster
+        .admin(&["delegate", "new", "--out", "auditor.toml", "--json"])
+        .json();
+    let key = key["key"].as_str().unwrap();
+    auditor(&cluster, "audit export").fails(1, "nor a delegate");
+    cluster.admin(&["delegate", "add", key, "--audit"]).ok();
+    auditor(&cluster, "backup --out file").fails(5, "may not take backups");
+    for line in [
+        "status",
+        "app create more",
+        "app revoke demo",
+        "app issue demo",
+    ] {
+        auditor(&cluster, line).fails(1, "nor a delegate");
+    }
+
+    let mut all = Vec::new();
+    for round in 1..=3 {
+        for node in 0..3 {
+            let (curl, name) = (cluster.curl("demo", node), format!("name-{round}-{node}"));
+            curl.put(&name, "hunter2").ok();
+            curl.get(&name).ok();
+        }
+        wait_until("the round's records", || {
+            let (code, lines) = export(&cluster, "--cursor place");
+            assert_eq!(code, Some(0), "{lines:?}");
+            all.extend(lines);
+            of(&all, "get").len() >= 3 * round
+        });
+    }
+    let (_, whole) = export(&cluster, "--since 1h");
+    for lines in [&all, &whole] {
+        for event in ["put", "get"] {
+            let names = BTreeSet::from_iter(
+                of(lines, event)
+                    .into_iter()
+                    .map(|it| it["name"].to_string()),
+            );
+            assert_eq!((names.len(), of(lines, event).len()), (9, 9), "{event}");
+        }
+        assert!(of(lines, "put").iter().all(|it| it["instance"] == "dev"));
+        let grants = of(lines, "admin")
+            .into_iter()
+            .filter(|it| it["detail"].to_string().contains(key));
+        assert_eq!(grants.count(), 1);
+    }
+    assert_eq!(
+        export(&cluster, "--since 2999-01-01T00:00:00Z"),
+        (Some(0), vec![])
+    );
+
+    // A host takes away a record that has not been exported yet.
+    let node = cluster.manifest.nodes[0].clone();
+    cluster.curl("demo", 0).get("name-1-0").ok();
+    wait_until("it to be sealed", || {
+        of(&export(&cluster, "").1, "get").len() == 10
+    });
+    wait_until("the registry to know of it", || {
+        let data = node.data.to_str().unwrap();
+        let verdict = cluster
+            .admin(&["audit", "verify", "--json", "--node", &node.id, data])
+            .json();
+        verdict["anchored"] == verdict["records"]
+    });
+    cluster.stop(&node, Signal::KILL);
+    assert_eq!(export(&cluster, "--cursor place").0, Some(5));
+    fs::remove_dir_all(node.data.join("audit")).unwrap();
+    cluster.restart(&node);
+    cluster.await_safe();
+    let (code, lines) = export(&cluster, "--cursor place");
+    assert_eq!(
+        (code, &of(&lines, "gap")[0]["node"]),
+        (Some(1), &node.id.into())
+    );
+    assert_eq!(export(&cluster, "--cursor place").0, Some(0));
+}

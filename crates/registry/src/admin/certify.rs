@@ -1,0 +1,37 @@
+//! A request that the registry certify a client, which is an order so that it is on record.
+
+use std::fmt;
+
+use kedge_core::{
+    ids::{AppName, Hash},
+    policy::RoleName,
+};
+use serde::{Deserialize, Serialize};
+
+/// It fixes all that the certificate says, so that a replay gains nothing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certify {
+    pub app: AppName,
+    pub instance: String,
+    pub may_write: bool,
+    pub role: Option<RoleName>,
+    /// Unix time, by the clock of whoever asks.
+    pub from_s: u64,
+    pub lifetime_s: u64,
+    /// The SubjectPublicKeyInfo to certify.
+    pub key: Vec<u8>,
+}
+
+impl fmt::Display for Certify {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "certify key {:.16} as instance {:?} of app {} ({}) until Unix time {}",
+            Hash::of_bytes(&self.key),
+            self.instance,
+            self.app,
+            kedge_core::policy::Access::of(self.may_write, self.role.as_ref()),
+            self.from_s.saturating_add(self.lifetime_s)
+        )
+    }
+}
