@@ -13,7 +13,7 @@ use kedge_core::{
     audit::{AuditHead, AuditKey, Verb, WriteRecord},
     crypto::SecretKey,
     ids::{AppId, AppName, NodeId},
-    log::{Block, ERA_SHIFT, Effect, Header, Key},
+    log::{Block, Contents, ERA_SHIFT, Effect, Header, Key},
     write::{Outcome, Receipt},
 };
 use tempfile::TempDir;
@@ -125,7 +125,15 @@ fn blocks(count: u64, has_records: bool) -> Vec<Block> {
             ..Header::default()
         };
         let effects = vec![delete("expired", version - 1), delete("old", version)];
-        let block = Block::with_audit(header, effects, vec![receipt], section.into());
+        let block = Block::of(
+            header,
+            Contents {
+                effects: Vec::into(effects),
+                receipts: vec![receipt],
+                audit: section.into(),
+                ..Contents::default()
+            },
+        );
         *parent = block.header().clone();
         Some(block)
     };

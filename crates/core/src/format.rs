@@ -61,9 +61,10 @@ impl Format {
 
     /// Serde hands a field no context, so the format in hand is kept for the length of one call.
     pub(crate) fn during<R>(self, work: impl FnOnce() -> R) -> R {
-        let outer = IN_HAND.replace(self);
+        let outer = (IN_HAND.replace(self), LEFT_OUT.take());
         let result = work();
-        IN_HAND.set(outer);
+        IN_HAND.set(outer.0);
+        LEFT_OUT.set(outer.1);
         result
     }
 }
@@ -83,6 +84,8 @@ impl fmt::Display for Format {
 thread_local! {
     /// Other encodings, such as JSON, see every field.
     static IN_HAND: Cell<Format> = const { Cell::new(Format::NEWEST) };
+    /// The oldest format that has a field which has been left out so far.
+    static LEFT_OUT: Cell<Option<Format>> = const { Cell::new(None) };
 }
 
 /// Defines a module for `#[serde(with = "...")]`, for a field that older formats lack.
@@ -124,11 +127,17 @@ where
     if IN_HAND.get() >= since {
         return value.serialize(serializer);
     }
+    let left_out = LEFT_OUT.get();
     // † A field that is left out would be lost, and no hash or signature would cover it.
     if *value == T::default() {
-        serializer.serialize_unit()
-    } else {
-        Err(S::Error::custom("this value needs a newer format"))
+        LEFT_OUT.set(Some(left_out.map_or(since, |it| it.min(since))));
+        return serializer.serialize_unit();
+    }
+    IN_HAND.set(since);
+    // † The bytes so far are also the newer format's, unless they lack one of its fields.
+    match left_out.is_some_and(|it| it <= since) {
+        true => Err(S::Error::custom("this value must be written again")),
+        false => value.serialize(serializer),
     }
 }
 
@@ -146,39 +155,65 @@ where
 
 /// Appends the number of the oldest format that holds the value, then the value as postcard.
 pub(crate) fn write_oldest<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    let start = buffer.len();
-    let is_written = Format::all().any(|format| {
+    write_around(value, &[], buffer);
+}
+
+/// The same, but leaves out `lent`, which is within the value, and returns where it belongs.
+///
+/// The format rises as fields ask for it, so nearly every value takes one pass.
+pub(crate) fn write_around<T: Serialize + ?Sized>(
+    value: &T,
+    lent: &[u8],
+    buffer: &mut Vec<u8>,
+) -> Option<usize> {
+    let (start, mut format) = (buffer.len(), Format::V1);
+    loop {
+        buffer.push(0);
+        let gap = None;
+        let (written, needed) = format.during(|| {
+            let written = postcard::serialize_with_flavor(value, Appended { buffer, lent, gap });
+            (written, IN_HAND.get())
+        });
+        if let Ok(gap) = written {
+            buffer[start] = needed.0;
+            return gap;
+        }
+        assert!(needed > format, "Kedge's types always encode");
         buffer.truncate(start);
-        buffer.push(format.0);
-        let write = || postcard::serialize_with_flavor(value, Appended(buffer));
-        format.during(write).is_ok()
-    });
-    assert!(is_written, "Kedge's types always encode");
+        format = needed;
+    }
 }
 
 /// Postcard's own writers either start a new buffer or call `memcpy` for each byte of a hash.
-struct Appended<'a>(&'a mut Vec<u8>);
+struct Appended<'a> {
+    buffer: &'a mut Vec<u8>,
+    lent: &'a [u8],
+    gap: Option<usize>,
+}
 
 impl postcard::ser_flavors::Flavor for Appended<'_> {
-    type Output = ();
+    type Output = Option<usize>;
 
     #[inline]
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
+        self.buffer.push(byte);
         Ok(())
     }
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        // Most are numbers, for which a call to `memcpy` costs more than the copy.
         match bytes.len() {
-            ..8 => bytes.iter().for_each(|&byte| self.0.push(byte)),
-            _ => self.0.extend_from_slice(bytes),
+            // Most are numbers, for which a call to `memcpy` costs more than the copy.
+            ..8 => bytes.iter().for_each(|&byte| self.buffer.push(byte)),
+            _ if std::ptr::eq(bytes, self.lent) && self.gap.is_none() => {
+                self.gap = Some(self.buffer.len())
+            }
+            _ => self.buffer.extend_from_slice(bytes),
         }
         Ok(())
     }
 
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
+    fn finalize(self) -> postcard::Result<Option<usize>> {
+        Ok(self.gap)
     }
 }

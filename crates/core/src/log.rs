@@ -1,11 +1,13 @@
 //! The data log: hash-chained blocks of effects, and the digest of the state that they make.
 
+mod block;
 mod record;
 mod record_wire;
 mod steps;
 
-use std::{fmt, sync::Arc};
+use std::fmt;
 
+pub use block::{Block, Contents, Packed};
 use bytes::Bytes;
 pub use record::{Details, Record, Revision, Revisions, Settings, ValueRef};
 use serde::{Deserialize, Serialize};
@@ -13,11 +15,8 @@ pub use steps::Steps;
 
 use crate::{
     crypto::SecretKey,
-    format::since_2,
-    frozen,
     ids::{AppId, Hash},
-    wire::{self, DecodeError},
-    write::Receipt,
+    wire,
 };
 
 /// Versions resume at `era << ERA_SHIFT` after a recovery, above all that were given out.
@@ -133,6 +132,14 @@ impl Effect {
         }
     }
 
+    /// The key's record after it.
+    pub fn record(&self) -> Option<&Record> {
+        match self {
+            Self::Put { record, .. } => Some(record),
+            Self::Delete { .. } | Self::Erase { .. } => None,
+        }
+    }
+
     /// The bytes that it brings, if any.
     pub fn value(&self) -> Option<&Bytes> {
         match self {
@@ -196,7 +203,8 @@ impl DigestKey {
     }
 
     pub fn record(&self, record: &Record) -> Digest {
-        Digest(keyed(&self.records, &frozen::encode(record)))
+        let room = Vec::with_capacity(128 + record.key.name.len() + 64 * record.revisions.len());
+        Digest(keyed(&self.records, &wire::encode_onto(record, room)))
     }
 
     pub fn value_hash(&self, value: &[u8]) -> [u8; 16] {
@@ -212,185 +220,4 @@ impl DigestKey {
 
 fn keyed(key: &SecretKey, bytes: &[u8]) -> [u8; 16] {
     Hash(blake3::keyed_hash(key.expose(), bytes).into()).truncated()
-}
-
-/// A block whose body matches its header. Cheap to clone.
-///
-/// Its bytes are the header, then the body: the entries, receipts and audit records, then the values in order.
-#[derive(Clone)]
-pub struct Block(Arc<Parsed>);
-
-struct Parsed {
-    header: Header,
-    head: Head,
-    effects: Vec<Effect>,
-    receipts: Vec<Receipt>,
-    audit: Bytes,
-    bytes: Bytes,
-}
-
-/// A body up to its values.
-#[derive(Serialize, Deserialize)]
-struct Body<E> {
-    entries: Vec<E>,
-    receipts: Vec<Receipt>,
-    #[serde(with = "since_2")]
-    audit: Bytes,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Entry<R, K> {
-    Put(R),
-    Delete(K, u64),
-    Erase(K, u64),
-}
-
-impl Block {
-    /// Fills in `header.body`.
-    pub fn new(header: Header, effects: Vec<Effect>, receipts: Vec<Receipt>) -> Self {
-        Self::with_audit(header, effects, receipts, Bytes::new())
-    }
-
-    /// Format 1 has no room for `audit`.
-    pub fn with_audit(
-        mut header: Header,
-        effects: Vec<Effect>,
-        receipts: Vec<Receipt>,
-        audit: Bytes,
-    ) -> Self {
-        let entries = effects.iter().map(|effect| match effect {
-            Effect::Put { record, .. } => Entry::Put(record),
-            Effect::Delete { key, version } => Entry::Delete(key, *version),
-            Effect::Erase { key, version } => Entry::Erase(key, *version),
-        });
-        // The body's hash has a fixed width, so the header can be written again in place.
-        let bytes = wire::encode(&header);
-        let body_start = bytes.len();
-        let body = Body {
-            entries: entries.collect(),
-            receipts,
-            audit,
-        };
-        let mut bytes = wire::encode_onto(&body, bytes);
-        let rest = (body.receipts, body.audit);
-        let values_start = bytes.len();
-        bytes.reserve_exact(values(&effects).map(Bytes::len).sum());
-        values(&effects).for_each(|value| bytes.extend_from_slice(value));
-        header.body = Hash::of_bytes(&bytes[body_start..]);
-        bytes[..body_start].copy_from_slice(&wire::encode(&header));
-        Self::assemble(header, effects, rest, bytes.into(), values_start)
-            .expect("each record gives its value's length")
-    }
-
-    pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
-        let (header, body): (Header, _) = wire::decode_prefix(&bytes)?;
-        if Hash::of_bytes(body) != header.body {
-            return Err(DecodeError::Malformed);
-        }
-        let (body, values): (Body<_>, _) = wire::decode_prefix(body)?;
-        let effects = body.entries.into_iter().map(|entry| match entry {
-            Entry::Put(record) => Effect::Put {
-                record,
-                value: Bytes::new(),
-            },
-            Entry::Delete(key, version) => Effect::Delete { key, version },
-            Entry::Erase(key, version) => Effect::Erase { key, version },
-        });
-        let values_start = bytes.len() - values.len();
-        let rest = (body.receipts, body.audit);
-        Self::assemble(header, effects.collect(), rest, bytes, values_start)
-    }
-
-    /// Points each value into `bytes`.
-    fn assemble(
-        header: Header,
-        mut effects: Vec<Effect>,
-        (receipts, audit): (Vec<Receipt>, Bytes),
-        bytes: Bytes,
-        values_start: usize,
-    ) -> Result<Self, DecodeError> {
-        let mut rest = bytes.slice(values_start..);
-        for effect in &mut effects {
-            if let Effect::Put { record, value } = effect {
-                let len = record.brought().map_or(0, |value| value.len as usize);
-                if len > rest.len() {
-                    return Err(DecodeError::Malformed);
-                }
-                *value = rest.split_to(len);
-            }
-        }
-        if !rest.is_empty() {
-            return Err(DecodeError::Malformed);
-        }
-        Ok(Self(Arc::new(Parsed {
-            head: header.head(),
-            header,
-            effects,
-            receipts,
-            audit,
-            bytes,
-        })))
-    }
-
-    pub fn header(&self) -> &Header {
-        &self.0.header
-    }
-
-    pub fn head(&self) -> Head {
-        self.0.head
-    }
-
-    pub fn effects(&self) -> &[Effect] {
-        &self.0.effects
-    }
-
-    pub fn receipts(&self) -> &[Receipt] {
-        &self.0.receipts
-    }
-
-    /// Who asked for its writes, in the audit trail's encoding.
-    pub fn audit(&self) -> &Bytes {
-        &self.0.audit
-    }
-
-    /// Whether it only shows that a majority is there.
-    pub fn is_empty(&self) -> bool {
-        self.effects().is_empty() && self.receipts().is_empty()
-    }
-
-    pub fn bytes(&self) -> &Bytes {
-        &self.0.bytes
-    }
-
-    /// Where the first value starts in [`Self::bytes`]. The others follow it without gaps.
-    pub fn values_start(&self) -> usize {
-        self.0.bytes.len() - values(self.effects()).map(Bytes::len).sum::<usize>()
-    }
-}
-
-fn values(effects: &[Effect]) -> impl Iterator<Item = &Bytes> {
-    effects.iter().filter_map(Effect::value)
-}
-
-impl fmt::Debug for Block {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "Block({:?}, {} effects)",
-            self.head(),
-            self.effects().len()
-        )
-    }
-}
-
-impl Serialize for Block {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.bytes().serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Block {
-    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::decode(Bytes::deserialize(deserializer)?).map_err(serde::de::Error::custom)
-    }
 }

@@ -3,7 +3,10 @@
 //! Postcard names nothing, so an enum may only gain variants at its end, and a struct only fields
 //! that are marked as [`format`](mod@format) describes.
 
-use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::format::{self, Format};
 
@@ -25,11 +28,46 @@ pub fn encode_onto<T: Serialize + ?Sized>(value: &T, mut buffer: Vec<u8>) -> Vec
     buffer
 }
 
+/// The encoding in three parts. If the value holds `lent`, that is the middle one, and is not copied.
+pub fn encode_around<T: Serialize + ?Sized>(value: &T, lent: &Bytes) -> [Bytes; 3] {
+    let mut buffer = Vec::with_capacity(256);
+    let gap = format::write_around(value, lent, &mut buffer);
+    let mut rest = Bytes::from(buffer);
+    match gap {
+        Some(gap) => [rest.split_to(gap), lent.clone(), rest],
+        None => [rest, Bytes::new(), Bytes::new()],
+    }
+}
+
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     match decode_prefix(bytes)? {
         (value, []) => Ok(value),
         _ => Err(DecodeError::Malformed),
     }
+}
+
+thread_local! {
+    /// Serde hands a field no context, so what [`decode_sharing`] reads is kept for the length of the call.
+    static SOURCE: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
+}
+
+/// Blocks and writes' values are then not copied, and so keep all of `bytes` in memory.
+pub fn decode_sharing<'a, T: Deserialize<'a>>(bytes: &'a Bytes) -> Result<T, DecodeError> {
+    let outer = SOURCE.replace(bytes.clone());
+    let decoded = decode(bytes);
+    SOURCE.set(outer);
+    decoded
+}
+
+/// For `#[serde(deserialize_with)]`, on a field that [`decode_sharing`] need not copy.
+pub(crate) fn shared<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+    let part = <&[u8]>::deserialize(deserializer)?;
+    Ok(SOURCE.with_borrow(
+        |source| match source.as_ptr_range().contains(&part.as_ptr()) {
+            true => source.slice_ref(part),
+            false => Bytes::copy_from_slice(part),
+        },
+    ))
 }
 
 /// Decodes one value, and returns the bytes after it.

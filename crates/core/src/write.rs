@@ -23,6 +23,7 @@ pub struct Write {
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action {
     Put {
+        #[serde(deserialize_with = "crate::wire::shared")]
         value: Bytes,
         ttl_seconds: Option<u32>,
     },

@@ -69,7 +69,7 @@ struct Queue(mpsc::Sender<(Peer, Bytes)>);
 impl Inbox for Queue {
     const STRANGER_MESSAGE_BYTES: usize = 100;
 
-    async fn deliver(&self, from: Peer, message: &[u8], _: Charge) {
+    async fn deliver(&self, from: Peer, message: &Bytes, _: Charge) {
         let _ = self.0.send((from, Bytes::copy_from_slice(message))).await;
     }
 }

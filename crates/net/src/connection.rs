@@ -44,7 +44,7 @@ impl Connection {
         if message.len() > MAX_FRAME_BYTES {
             return Err(LinkError::TooLarge(message.len()));
         }
-        self.write(Frame::Message(message)).await
+        self.write(Frame::Message(frame::whole(message))).await
     }
 
     /// Waits for the next message, of at most `limit` bytes.

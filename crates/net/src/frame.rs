@@ -2,7 +2,7 @@
 
 use std::io;
 
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Room for the registry's whole state in one message.
@@ -15,8 +15,19 @@ pub(crate) const RECORD_BYTES: usize = 16 << 10;
 const PING: u32 = u32::MAX;
 const PONG: u32 = u32::MAX - 1;
 
+/// A message. Its middle may be shared with other messages, as a block is among a relay's children.
+pub type Parts = [Bytes; 3];
+
+pub(crate) fn whole(message: Bytes) -> Parts {
+    [message, Bytes::new(), Bytes::new()]
+}
+
+pub(crate) fn len(message: &Parts) -> usize {
+    message.iter().map(Bytes::len).sum()
+}
+
 #[derive(Debug)]
-pub(crate) enum Frame<Body = Bytes> {
+pub(crate) enum Frame<Body = Parts> {
     Ping,
     Pong,
     Message(Body),
@@ -29,8 +40,10 @@ impl Frame {
             Self::Ping => writer.write_u32(PING).await,
             Self::Pong => writer.write_u32(PONG).await,
             Self::Message(body) => {
-                writer.write_u32(body.len() as u32).await?;
-                writer.write_all(body).await
+                let header = (len(body) as u32).to_be_bytes();
+                let [first, middle, last] = body.each_ref().map(|part| &part[..]);
+                let mut all = Buf::chain(Buf::chain(&header[..], first), Buf::chain(middle, last));
+                writer.write_all_buf(&mut all).await
             }
         }
     }
@@ -52,7 +65,10 @@ pub(crate) async fn read_piece(
     remaining: usize,
     body: &mut Vec<u8>,
 ) -> io::Result<usize> {
-    let (start, size) = (body.len(), remaining.min(RECORD_BYTES));
-    body.resize(start + size, 0);
-    reader.read_exact(&mut body[start..]).await
+    let most = remaining.min(RECORD_BYTES);
+    body.reserve(most);
+    match reader.read_buf(&mut body.limit(most)).await? {
+        0 => Err(io::ErrorKind::UnexpectedEof.into()),
+        size => Ok(size),
+    }
 }

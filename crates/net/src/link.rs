@@ -5,7 +5,8 @@
 //! pause of this process does not make every peer look silent.
 //!
 //! A link has two writers, which take turns at one queue. Small messages leave from the link's own thread, which saves
-//! a wake-up. Large ones leave from another, since encrypting and sending them would hold up the protocol.
+//! a wake-up. Large ones leave from another, since encrypting and sending them would hold up the protocol. For the same
+//! reason a large message is read and decoded there.
 
 use std::{
     collections::VecDeque,
@@ -17,7 +18,6 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter},
@@ -28,7 +28,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use crate::{
     Charge, Inbox, Peer,
     endpoint::Stream,
-    frame::{self, Frame, HEADER_BYTES, RECORD_BYTES},
+    frame::{self, Frame, HEADER_BYTES, Parts, RECORD_BYTES},
     network::Shared,
 };
 
@@ -42,10 +42,10 @@ const DEAD_TICKS: u32 = 100;
 const IDLE_TICKS: u32 = 1200;
 /// A ping can wait behind megabytes on a slow path, so the receiver also reports progress this often.
 const PROGRESS_BYTES: usize = 128 << 10;
-/// What a link that carries blocks keeps of its buffer, so that it need not grow again for each.
-const KEPT_BYTES: usize = 256 << 10;
 /// Sending this much takes about as long as waking another thread.
 const MUCH_BYTES: usize = 16 << 10;
+/// Reading and decoding this much takes about as long as a turn on another thread.
+const MUCH_READ_BYTES: usize = 32 << 10;
 /// What a queued message costs beyond its bytes.
 const MESSAGE_OVERHEAD: usize = 64;
 
@@ -66,7 +66,7 @@ pub(crate) struct Link {
 
 #[derive(Default)]
 struct Queue {
-    messages: VecDeque<Bytes>,
+    messages: VecDeque<Parts>,
     bytes: usize,
     ping: bool,
     pong: bool,
@@ -75,13 +75,13 @@ struct Queue {
 
 impl Link {
     /// Refuses once `limit` bytes wait, so that an empty queue takes a message of any size.
-    pub(crate) fn push(&self, message: Bytes, limit: usize) -> bool {
+    pub(crate) fn push(&self, message: Parts, limit: usize) -> bool {
         let _ = self.unanswered.compare_exchange(0, 1, Relaxed, Relaxed);
         self.idle.store(0, Relaxed);
         self.enqueue(|queue| {
             let fits = queue.bytes < limit;
             if fits {
-                queue.bytes += message.len() + MESSAGE_OVERHEAD;
+                queue.bytes += frame::len(&message) + MESSAGE_OVERHEAD;
                 queue.messages.push_back(message);
             }
             fits
@@ -141,7 +141,7 @@ impl Link {
         stream: Stream,
         peer: Peer,
         shared: &Arc<Shared>,
-        inbox: &impl Inbox,
+        inbox: &Arc<impl Inbox>,
     ) -> io::Result<()> {
         let (reader, writer) = tokio::io::split(stream);
         let writer = Arc::new(AsyncMutex::new(BufWriter::with_capacity(
@@ -174,10 +174,10 @@ impl Link {
     ) -> io::Result<()> {
         loop {
             let mut writer = writer.lock().await;
-            while let Some(frame) = self.pop() {
+            while let Some(frame) = self.pop(wanted) {
                 frame.write(&mut *writer).await?;
                 let body = match &frame {
-                    Frame::Message(body) => body.len(),
+                    Frame::Message(body) => frame::len(body),
                     Frame::Ping | Frame::Pong => 0,
                 };
                 shared.count_sent(HEADER_BYTES + body);
@@ -190,51 +190,33 @@ impl Link {
     }
 
     async fn read_frames<I: Inbox>(
-        &self,
-        reader: impl AsyncRead + Unpin,
+        self: &Arc<Self>,
+        reader: impl AsyncRead + Unpin + Send + 'static,
         peer: Peer,
-        shared: &Shared,
-        inbox: &I,
+        shared: &Arc<Shared>,
+        inbox: &Arc<I>,
     ) -> io::Result<()> {
-        let mut reader = BufReader::with_capacity(RECORD_BYTES / 4, reader);
-        let (mut body, mut unreported, mut is_known) = (Vec::new(), 0, false);
+        let mut reading = Box::new(Reading {
+            link: self.clone(),
+            shared: shared.clone(),
+            inbox: inbox.clone(),
+            peer,
+            reader: BufReader::with_capacity(RECORD_BYTES / 4, reader),
+            unreported: 0,
+            is_known: false,
+        });
         loop {
-            let header = frame::read_header(&mut reader).await?;
-            self.heard(HEADER_BYTES, &mut unreported, shared);
-            let mut remaining = match header {
-                Frame::Message(length) => length,
-                Frame::Pong => continue,
-                Frame::Ping => {
-                    self.pong();
-                    continue;
+            let header = frame::read_header(&mut reading.reader).await?;
+            self.heard(HEADER_BYTES, &mut reading.unreported, shared);
+            match (header, shared.senders.get()) {
+                (Frame::Message(length @ MUCH_READ_BYTES..), Some(senders)) => {
+                    let read = async move { reading.message(length).await.map(|()| reading) };
+                    reading = AbortOnDropHandle::new(senders.spawn(read)).await??;
                 }
-            };
-            // A process that has been known is attested, and its links close when it goes.
-            is_known = is_known || shared.knows(&peer);
-            // Skipped, not fatal: the sender may be a member that this process has yet to hear of.
-            let allowed = is_known || remaining <= I::STRANGER_MESSAGE_BYTES;
-            let _room =
-                (allowed && !is_known).then(|| shared.strangers.make_room(remaining, &self.closed));
-            while remaining > 0 {
-                let size = frame::read_piece(&mut reader, remaining, &mut body).await?;
-                remaining -= size;
-                self.heard(size, &mut unreported, shared);
-                if !allowed {
-                    body.clear();
-                }
+                (Frame::Message(length), _) => reading.message(length).await?,
+                (Frame::Ping, _) => self.pong(),
+                (Frame::Pong, _) => {}
             }
-            self.idle.store(0, Relaxed);
-            if allowed {
-                let charge = match is_known {
-                    true => Charge::default(),
-                    false => shared.strangers.charge(body.len()).await,
-                };
-                inbox.deliver(peer, &body, charge).await;
-            } else {
-                shared.count_dropped();
-            }
-            body.clear();
-            body.shrink_to(KEPT_BYTES);
         }
     }
 
@@ -258,7 +240,7 @@ impl Link {
     fn enqueue<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> T {
         let mut queue = self.queue.lock();
         let outcome = change(&mut queue);
-        let wanted = match queue.has_second_writer && queue.bytes >= MUCH_BYTES {
+        let wanted = match queue.has_much() {
             true => &self.queued_much,
             false => &self.queued,
         };
@@ -267,8 +249,12 @@ impl Link {
         outcome
     }
 
-    fn pop(&self) -> Option<Frame> {
+    fn pop(&self, writer: &Notify) -> Option<Frame> {
         let mut queue = self.queue.lock();
+        // Whatever made it much has woken the second writer.
+        if queue.has_much() && std::ptr::eq(writer, &self.queued) {
+            return None;
+        }
         if std::mem::take(&mut queue.pong) {
             return Some(Frame::Pong);
         }
@@ -276,12 +262,65 @@ impl Link {
             return Some(Frame::Ping);
         }
         let message = queue.messages.pop_front()?;
-        queue.bytes -= message.len() + MESSAGE_OVERHEAD;
+        queue.bytes -= frame::len(&message) + MESSAGE_OVERHEAD;
         Some(Frame::Message(message))
     }
 }
 
+/// A link's reading end, which any thread can take for one message.
+struct Reading<R, I> {
+    link: Arc<Link>,
+    shared: Arc<Shared>,
+    inbox: Arc<I>,
+    peer: Peer,
+    reader: BufReader<R>,
+    unreported: usize,
+    is_known: bool,
+}
+
+impl<R: AsyncRead + Unpin, I: Inbox> Reading<R, I> {
+    async fn message(&mut self, mut remaining: usize) -> io::Result<()> {
+        let Self {
+            link,
+            shared,
+            peer,
+            is_known,
+            ..
+        } = self;
+        // A process that has been known is attested, and its links close when it goes.
+        *is_known = *is_known || shared.knows(peer);
+        // Skipped, not fatal: the sender may be a member that this process has yet to hear of.
+        let allowed = *is_known || remaining <= I::STRANGER_MESSAGE_BYTES;
+        let _room =
+            (allowed && !*is_known).then(|| shared.strangers.make_room(remaining, &link.closed));
+        let mut body = Vec::with_capacity(if *is_known { remaining } else { 0 });
+        while remaining > 0 {
+            let size = frame::read_piece(&mut self.reader, remaining, &mut body).await?;
+            remaining -= size;
+            link.heard(size, &mut self.unreported, shared);
+            if !allowed {
+                body.clear();
+            }
+        }
+        link.idle.store(0, Relaxed);
+        if allowed {
+            let charge = match is_known {
+                true => Charge::default(),
+                false => shared.strangers.charge(body.len()).await,
+            };
+            self.inbox.deliver(*peer, &body.into(), charge).await;
+        } else {
+            shared.count_dropped();
+        }
+        Ok(())
+    }
+}
+
 impl Queue {
+    fn has_much(&self) -> bool {
+        self.has_second_writer && self.bytes >= MUCH_BYTES
+    }
+
     fn is_empty(&self) -> bool {
         self.messages.is_empty() && !self.ping && !self.pong
     }

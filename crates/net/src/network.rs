@@ -25,6 +25,7 @@ use crate::{
     Charge, Endpoint, Lane, LinkError, MAX_FRAME_BYTES, Peer,
     dial::{HANDSHAKE_TIMEOUT, dial},
     endpoint::Stream,
+    frame::{self, Parts},
     link::{Link, TICK},
     strangers::Strangers,
     table::{Route, Table},
@@ -44,11 +45,11 @@ pub trait Inbox: Send + Sync + 'static {
     /// The largest message taken from a process that is neither a replica nor in [`Network::set_known`].
     const STRANGER_MESSAGE_BYTES: usize;
 
-    /// Runs on the link's own task, which reads no more until this returns.
+    /// The link reads no more until this returns.
     fn deliver(
         &self,
         from: Peer,
-        message: &[u8],
+        message: &Bytes,
         charge: Charge,
     ) -> impl Future<Output = ()> + Send;
 
@@ -120,7 +121,7 @@ impl Network {
         let stop = CancellationToken::new();
         let tasks = Arc::new(Tasks {
             shared: shared.clone(),
-            inbox,
+            inbox: Arc::new(inbox),
             stop: stop.clone(),
             foreground: Handle::current(),
             background,
@@ -135,7 +136,7 @@ impl Network {
         }
     }
 
-    /// Links that come up from now on encrypt and send their large messages on `senders`.
+    /// Links that come up from now on send and read their large messages on `senders`.
     pub fn with_senders(self, senders: Handle) -> Self {
         self.shared.senders.get_or_init(|| senders);
         self
@@ -143,6 +144,10 @@ impl Network {
 
     /// Sends to exactly this key node, dialling `address` if no link to it is healthy.
     pub fn send(&self, to: IncarnationId, address: &str, lane: Lane, message: Bytes) {
+        self.send_parts(to, address, lane, frame::whole(message));
+    }
+
+    pub fn send_parts(&self, to: IncarnationId, address: &str, lane: Lane, message: Parts) {
         self.send_on(Route::Node(to, lane), Some(address), message);
     }
 
@@ -152,12 +157,12 @@ impl Network {
     }
 
     pub fn reply_on(&self, lane: Lane, to: IncarnationId, message: Bytes) {
-        self.send_on(Route::Process(to, lane), None, message);
+        self.send_on(Route::Process(to, lane), None, frame::whole(message));
     }
 
     /// Sends to one process that holds a pass for the registry slot.
     pub fn send_to_slot(&self, slot: u8, address: &str, message: Bytes) {
-        self.send_on(Route::Slot(slot), Some(address), message);
+        self.send_on(Route::Slot(slot), Some(address), frame::whole(message));
     }
 
     /// Dials the registry slot, unless a link to it is healthy.
@@ -208,7 +213,7 @@ impl Network {
         }
     }
 
-    fn send_on(&self, route: Route, address: Option<&str>, message: Bytes) {
+    fn send_on(&self, route: Route, address: Option<&str>, message: Parts) {
         let mut table = self.shared.table.lock();
         let open = match address {
             Some(_) => table.healthy(route),
@@ -226,8 +231,8 @@ impl Network {
         self.push(&link, message, limit);
     }
 
-    fn push(&self, link: &Link, message: Bytes, limit: usize) {
-        if message.len() > MAX_FRAME_BYTES || !link.push(message, limit) {
+    fn push(&self, link: &Link, message: Parts, limit: usize) {
+        if frame::len(&message) > MAX_FRAME_BYTES || !link.push(message, limit) {
             self.shared.count_dropped();
         }
     }
@@ -267,7 +272,7 @@ impl Shared {
 
 struct Tasks<I> {
     shared: Arc<Shared>,
-    inbox: I,
+    inbox: Arc<I>,
     stop: CancellationToken,
     foreground: Handle,
     background: Handle,

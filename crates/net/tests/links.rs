@@ -290,7 +290,7 @@ struct Recorder(
 impl Inbox for Recorder {
     const STRANGER_MESSAGE_BYTES: usize = STRANGER_LIMIT;
 
-    async fn deliver(&self, from: Peer, message: &[u8], charge: Charge) {
+    async fn deliver(&self, from: Peer, message: &Bytes, charge: Charge) {
         if let Some(unhandled) = &mut *self.1.lock() {
             unhandled.push(charge);
         }

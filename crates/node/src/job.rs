@@ -1,4 +1,4 @@
-//! Work that waits on the disk, which the driver runs away from the protocol's thread.
+//! Work that waits on the disk or takes long, which the driver runs away from the protocol's thread.
 
 use std::{fmt, sync::Arc};
 
@@ -17,7 +17,7 @@ use crate::{
     aside::Tidying,
     catch_up::{Outcome, Task},
     kept_file,
-    write::sequencer::{RecallJob, Recalled},
+    write::sequencer::{Batch, PackedBatch, RecallJob, Recalled},
 };
 
 pub struct Job(pub(crate) Work);
@@ -48,6 +48,7 @@ pub(crate) enum Work {
     Tidy(Tidying),
     CatchUp(Task),
     Recall(RecallJob),
+    Pack(Box<Batch>),
 }
 
 pub(crate) enum Finished {
@@ -61,6 +62,7 @@ pub(crate) enum Finished {
     Tidied,
     CatchUp(Outcome),
     Recalled(Recalled),
+    Packed(Box<PackedBatch>),
 }
 
 pub(crate) struct Opened {
@@ -74,7 +76,7 @@ pub(crate) struct Opened {
 impl Job {
     /// Whether writes wait for it, so that it must not queue behind the other kind.
     pub fn is_urgent(&self) -> bool {
-        matches!(self.0, Work::Sync(_) | Work::Recall(_))
+        matches!(self.0, Work::Sync(_) | Work::Recall(_) | Work::Pack(_))
     }
 
     /// Whether it reads the whole store, so that a simulation can make it take as long as a large one does.
@@ -130,6 +132,7 @@ impl Job {
             Work::Sync(job) => Finished::Synced(job.run()),
             Work::Maintain(job) => Finished::Maintained(job.run()),
             Work::Recall(job) => Finished::Recalled(job.run()),
+            Work::Pack(batch) => Finished::Packed(Box::new(batch.pack())),
             Work::Tidy(tidying) => {
                 tidying.run();
                 Finished::Tidied

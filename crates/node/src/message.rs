@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use kedge_core::{
     crypto::Sealed,
     format::{since_2, since_3},
@@ -38,8 +39,18 @@ impl Envelope {
         )
     }
 
+    /// A relay's children all get the one copy of a block.
+    pub fn encode_in_parts(&self) -> [Bytes; 3] {
+        match &self.message {
+            Message::Spread(Spread {
+                block: Some(block), ..
+            }) => wire::encode_around(self, block.bytes()),
+            _ => [self.encode().into(), Bytes::new(), Bytes::new()],
+        }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
-        // A buffer that had to grow would copy a block once more for each child.
+        // A buffer that had to grow would copy the values once more.
         let is_large = matches!(
             self.message,
             Message::Forward { .. } | Message::FosteredForward { .. } | Message::Spread(_)

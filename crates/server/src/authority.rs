@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use kedge_api::monitor::Monitor;
 use kedge_core::{
     attest::{Attestation, Evidence},
@@ -88,7 +89,7 @@ struct Requests(mpsc::Sender<(Peer, Evidence, Charge)>);
 impl Inbox for Requests {
     const STRANGER_MESSAGE_BYTES: usize = MESSAGE_BYTES;
 
-    async fn deliver(&self, from: Peer, message: &[u8], charge: Charge) {
+    async fn deliver(&self, from: Peer, message: &Bytes, charge: Charge) {
         if let Ok(evidence) = wire::decode(message) {
             let _ = self.0.send((from, evidence, charge)).await;
         }

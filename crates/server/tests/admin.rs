@@ -1,5 +1,6 @@
 //! Whom an admin believes, and about what.
 
+use bytes::Bytes;
 use kedge_core::{
     crypto::{SecretKey, SigningKey},
     format::Format,
@@ -16,7 +17,7 @@ struct Callers(mpsc::UnboundedSender<(Peer, Request)>);
 impl Inbox for Callers {
     const STRANGER_MESSAGE_BYTES: usize = 1 << 16;
 
-    async fn deliver(&self, from: Peer, bytes: &[u8], _: Charge) {
+    async fn deliver(&self, from: Peer, bytes: &Bytes, _: Charge) {
         self.0.send((from, wire::decode(bytes).unwrap())).unwrap();
     }
 }

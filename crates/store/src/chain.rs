@@ -26,6 +26,7 @@ pub struct Chain {
 
 pub struct Stored {
     pub header: Header,
+    /// Only a replay fills this in.
     pub changes: Vec<Change>,
     /// Of each put's value.
     pub places: Vec<Place>,
@@ -71,7 +72,7 @@ impl Chain {
     }
 
     /// Takes in a block's frame, which the log has at `extent` with its values at `places`.
-    pub fn add(&mut self, frame: Frame, extent: Extent, places: Vec<Place>, block: Option<Block>) {
+    pub fn add(&mut self, frame: Frame, extent: Extent, places: Vec<Place>) {
         if let Frame::Block {
             header, changes, ..
         } = frame
@@ -81,7 +82,7 @@ impl Chain {
                 changes,
                 places,
                 extent,
-                block,
+                block: None,
             });
         }
     }
@@ -105,8 +106,12 @@ impl Chain {
     pub fn advance(&mut self, state: &mut State, header: &Header, tuning: &Tuning) -> Vec<Stored> {
         let (head, values) = (header.head(), state.index.totals().value_bytes);
         let path = self.take_path(state.head, head, values, tuning);
+        let mut before = (state.head.hash, state.applied.digest);
         for stored in &path {
-            frame::apply_changes(&mut state.index, &stored.changes, &stored.places);
+            let block = stored.block.as_ref().expect("an open store has its blocks");
+            let is_exact = before == (stored.header.parent, state.index.totals().digest);
+            frame::apply_block(&mut state.index, block, &stored.places, is_exact);
+            before = (block.head().hash, stored.header.digest);
         }
         (state.applied, state.head) = (header.clone(), head);
         path

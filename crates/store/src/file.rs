@@ -9,7 +9,7 @@ use std::{
     io,
     ops::Range,
     sync::{
-        Arc,
+        Arc, LazyLock,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
 };
@@ -25,7 +25,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     Disk, File,
-    frame::Frame,
+    frame::{Frame, Unsealed},
     index::{Place, Slot},
 };
 
@@ -36,7 +36,8 @@ const HEADER_BYTES: usize = 16;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 /// Reading over this much costs about as much as another call.
 const MAX_GAP_BYTES: usize = 4 << 10;
-const WRITE_BYTES: usize = 1 << 20;
+/// Smaller frames are joined, since copying them costs less than a call for each.
+const WRITE_BYTES: usize = 64 << 10;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
@@ -66,14 +67,17 @@ pub struct DataFile {
     pub order: u64,
     /// Random, so that a place never points into a file from before a rollback.
     pub id: u32,
-    cipher: Cipher,
+    cipher: Arc<Cipher>,
     /// Starts each frame, so that a reader finds the next one after damage.
     marker: [u8; 8],
     file: RwLock<Option<Arc<dyn File>>>,
     durable: AtomicU64,
-    /// The frames after `durable`, by offset.
-    tail: Mutex<VecDeque<(u64, Bytes)>>,
+    /// The frames after `durable`, and where each will lie.
+    tail: Mutex<VecDeque<(Range<u64>, Arc<Sealed>)>>,
 }
+
+/// A frame is sealed by the first to need its bytes. That is nearly always the job that syncs it.
+type Sealed = LazyLock<Vec<u8>, Box<dyn FnOnce() -> Vec<u8> + Send>>;
 
 /// How far a read may go.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -123,7 +127,7 @@ impl DataFile {
             kind,
             order,
             id: (u64::from_le_bytes(id) as u32).max(1),
-            cipher: Cipher::new(&key),
+            cipher: Arc::new(Cipher::new(&key)),
             marker,
             file: RwLock::default(),
             durable: AtomicU64::new(0),
@@ -154,9 +158,7 @@ impl DataFile {
 
     pub fn size(&self) -> u64 {
         let tail = self.tail.lock();
-        tail.back().map_or(self.durable(), |(offset, bytes)| {
-            offset + bytes.len() as u64
-        })
+        tail.back().map_or(self.durable(), |(at, _)| at.end)
     }
 
     pub fn place(&self, offset: u64) -> Place {
@@ -166,28 +168,34 @@ impl DataFile {
         }
     }
 
-    /// Seals a frame and its values into memory. Returns the values' places.
-    pub fn append<'a>(&self, frame: &Frame, values: impl Iterator<Item = &'a Bytes>) -> Vec<Place> {
-        let (offset, refs) = (self.size(), frame.values());
-        let values_len: usize = refs
-            .iter()
-            .map(|value| value.len as usize + TAG_BYTES)
-            .sum();
-        let mut bytes = wire::encode_onto(frame, vec![0; HEADER_BYTES]);
-        let lengths = [bytes.len() - HEADER_BYTES + TAG_BYTES, values_len]
-            .map(|len| (len as u32).to_le_bytes());
-        let header = [&self.marker, lengths.as_flattened()].concat();
-        bytes[..HEADER_BYTES].copy_from_slice(&header);
-        bytes.reserve_exact(TAG_BYTES + values_len);
-        self.seal_from(HEADER_BYTES, offset, &header, &mut bytes);
-        let seal = |(value, plain): (&ValueRef, &Bytes)| {
-            let start = bytes.len();
-            bytes.extend_from_slice(plain);
-            self.seal_from(start, offset, &binding(value), &mut bytes);
+    /// Adds a frame and its values in memory. Returns the values' places.
+    pub fn append(&self, Unsealed { frame, values, .. }: Unsealed) -> Vec<Place> {
+        let (offset, frame_len) = (self.size(), frame.len() + TAG_BYTES);
+        let mut len = HEADER_BYTES + frame_len;
+        let place = |(_, plain): &(_, Bytes)| {
+            let start = len;
+            len += plain.len() + TAG_BYTES;
             self.place(offset + start as u64)
         };
-        let places = refs.iter().zip(values).map(seal).collect();
-        self.tail.lock().push_back((offset, bytes.into()));
+        let places = values.iter().map(place).collect();
+        let lengths =
+            [frame_len, len - HEADER_BYTES - frame_len].map(|it| (it as u32).to_le_bytes());
+        let header = [&self.marker, lengths.as_flattened()].concat();
+        let cipher = self.cipher.clone();
+        let seal = move || {
+            let mut bytes = Vec::with_capacity(len);
+            bytes.extend_from_slice(&header);
+            let mut add = |plain: &[u8], bound: &[u8]| {
+                let start = bytes.len();
+                bytes.extend_from_slice(plain);
+                cipher.seal(offset + start as u64, bound, &mut bytes, start);
+            };
+            add(&frame, &header);
+            (values.iter()).for_each(|(value, plain)| add(plain, &binding(value)));
+            bytes
+        };
+        let sealed = Arc::new(Sealed::new(Box::new(seal)));
+        (self.tail.lock()).push_back((offset..offset + len as u64, sealed));
         places
     }
 
@@ -197,7 +205,7 @@ impl DataFile {
             .tail
             .lock()
             .iter()
-            .take_while(|(offset, _)| *offset < end)
+            .take_while(|(at, _)| at.start < end)
             .cloned()
             .collect::<Vec<_>>();
         let (mut offset, is_new) = (self.durable(), self.durable() == 0);
@@ -211,19 +219,14 @@ impl DataFile {
         if file.size()? < offset {
             return Err(FlushError::Lost);
         }
-        let mut buffer = Vec::new();
-        for (start, frame) in &frames {
-            let is_last = start + frame.len() as u64 >= end;
-            let mut bytes = &frame[..];
-            if !buffer.is_empty() || !(is_last || frame.len() >= WRITE_BYTES) {
-                buffer.extend_from_slice(frame);
-                bytes = &buffer;
+        let is_small = |(at, _): &(Range<u64>, _)| at.end - at.start < WRITE_BYTES as u64;
+        for run in frames.chunk_by(|a, b| is_small(a) && is_small(b)) {
+            let parts = Vec::from_iter(run.iter().map(|(_, frame)| &frame[..]));
+            match parts[..] {
+                [only] => file.write_at(offset, only)?,
+                _ => file.write_at(offset, &parts.concat())?,
             }
-            if is_last || bytes.len() >= WRITE_BYTES {
-                file.write_at(offset, bytes)?;
-                offset += bytes.len() as u64;
-                buffer.clear();
-            }
+            offset = run[run.len() - 1].0.end;
         }
         file.sync()?;
         if is_new {
@@ -381,11 +384,17 @@ impl DataFile {
         if offset >= self.durable() {
             let tail = self.tail.lock();
             if let Some(index) = tail
-                .partition_point(|(start, _)| *start <= offset)
+                .partition_point(|(at, _)| at.start <= offset)
                 .checked_sub(1)
             {
-                let (start, frame) = &tail[index];
-                return Some(frame.get((offset - start) as usize..)?.get(..len)?.to_vec());
+                let (at, frame) = tail[index].clone();
+                drop(tail);
+                return Some(
+                    frame
+                        .get((offset - at.start) as usize..)?
+                        .get(..len)?
+                        .to_vec(),
+                );
             }
         }
         let mut bytes = vec![0; len];
@@ -398,11 +407,6 @@ impl DataFile {
             Source::Disk => self.file.read().as_ref()?.read_at(offset, &mut bytes),
         };
         read.ok().map(|()| bytes)
-    }
-
-    /// Seals `bytes[start..]`, where `bytes` will lie at `offset`.
-    fn seal_from(&self, start: usize, offset: u64, bound: &[u8], bytes: &mut Vec<u8>) {
-        self.cipher.seal(offset + start as u64, bound, bytes, start);
     }
 }
 
@@ -428,7 +432,7 @@ mod tests {
         let (version, len, hash) = (7, 3, [9; 16]);
         let sealed = ValueRef { version, len, hash }.shortened();
         let bytes = Bytes::from("old");
-        let places = file.append(&Frame::Loose(vec![sealed]), [&bytes].into_iter());
+        let places = file.append(Frame::Loose(vec![sealed]).with_values([&bytes].into_iter()));
         let read = |version| {
             let value = ValueRef { version, ..sealed };
             file.read_value(places[0].offset.into(), &value, Source::Disk)

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use kedge_core::{
-    format::since_2,
-    log::{Block, Effect, Header, Key, Record, ValueRef},
+    format::{since_2, since_3},
+    log::{Block, Contents, Effect, Header, Key, Record, ValueRef},
+    wire,
     write::Receipt,
 };
 use serde::{Deserialize, Serialize};
@@ -16,13 +17,15 @@ use crate::{
 /// Replaying a frame over a state that already includes it does no harm.
 #[derive(Serialize, Deserialize)]
 pub enum Frame {
-    /// Followed by the value of each put that brings one.
+    /// Followed by the value of each put that brings one. Its fields are encoded as in the block itself.
     Block {
         header: Header,
         changes: Vec<Change>,
         receipts: Vec<Receipt>,
         #[serde(with = "since_2")]
         audit: Bytes,
+        #[serde(with = "since_3")]
+        shifts: Bytes,
     },
     /// The state moves to this anchored header, through whichever of its ancestors are stored.
     Applied(Header),
@@ -52,20 +55,45 @@ pub enum Change {
     Erase(Key, u64),
 }
 
-impl Frame {
+/// A frame and its values, as they will lie in a file but for the sealing.
+pub struct Unsealed {
+    pub frame: Vec<u8>,
+    pub values: Vec<(ValueRef, Bytes)>,
+    /// See [`Frame::weight`].
+    pub weight: u64,
+}
+
+impl Unsealed {
+    /// A [`Frame::Block`], made of the bytes that the block came in.
     pub fn of_block(block: &Block) -> Self {
-        let change = |effect: &Effect| match effect {
-            Effect::Put { record, .. } => Change::Put(record.clone()),
-            Effect::Delete { key, version } => Change::Delete(key.clone(), *version),
-            Effect::Erase { key, version } => Change::Erase(key.clone(), *version),
+        const VARIANT: u8 = 0;
+        let [header, body] = block.listing();
+        let brought = |effect: &Effect| match effect {
+            Effect::Put { record, value } => Some((record.brought()?, value.clone())),
+            Effect::Delete { .. } | Effect::Erase { .. } => None,
         };
-        let changes = block.effects().iter().map(change).collect();
-        Self::Block {
-            header: block.header().clone(),
-            changes,
-            receipts: block.receipts().to_vec(),
-            audit: block.audit().clone(),
+        let mut values = Vec::with_capacity(block.effects().len());
+        values.extend(block.effects().iter().filter_map(brought));
+        Self {
+            // Each of the two starts with its format, and a header is the same in all.
+            frame: [&[body[0], VARIANT], &header[1..], &body[1..]].concat(),
+            values,
+            weight: 1 + block.effects().len() as u64,
         }
+    }
+}
+
+impl Frame {
+    pub fn with_values<'a>(&self, values: impl Iterator<Item = &'a Bytes>) -> Unsealed {
+        Unsealed {
+            frame: wire::encode(self),
+            values: self.values().into_iter().zip(values.cloned()).collect(),
+            weight: self.weight(),
+        }
+    }
+
+    pub fn alone(&self) -> Unsealed {
+        self.with_values([].into_iter())
     }
 
     pub fn into_block(self, values: Vec<Bytes>) -> Option<Block> {
@@ -74,6 +102,7 @@ impl Frame {
             changes,
             receipts,
             audit,
+            shifts,
         } = self
         else {
             return None;
@@ -89,10 +118,19 @@ impl Frame {
             Change::Delete(key, version) => Some(Effect::Delete { key, version }),
             Change::Erase(key, version) => Some(Effect::Erase { key, version }),
         };
-        let effects = changes.into_iter().map(effect).collect::<Option<_>>()?;
+        let effects = changes
+            .into_iter()
+            .map(effect)
+            .collect::<Option<Vec<_>>>()?
+            .into();
         let head = header.head();
-        Some(Block::with_audit(header, effects, receipts, audit))
-            .filter(|block| block.head() == head)
+        let contents = Contents {
+            effects,
+            receipts,
+            audit,
+            shifts,
+        };
+        Some(Block::of(header, contents)).filter(|block| block.head() == head)
     }
 
     /// The values that follow this frame, in order.
@@ -153,6 +191,20 @@ pub fn with_places<'a>(
 
 pub fn apply_changes(index: &mut Index, changes: &[Change], places: &[Place]) {
     with_places(changes, places).for_each(|(change, place)| change.apply(index, place));
+}
+
+/// `is_exact` says that the index holds just the records of the block's parent.
+pub fn apply_block(index: &mut Index, block: &Block, places: &[Place], is_exact: bool) {
+    let mut places = places.iter().copied();
+    // † A shift is from the record that the sequencer had. Over any other it would hide the difference.
+    let mut shifts = block.shifts().filter(|_| is_exact);
+    for effect in block.effects() {
+        let new = effect.record().map(|record| {
+            let place = record.brought().and_then(|_| places.next());
+            (record, place.unwrap_or(Place::MISSING))
+        });
+        index.set(effect.key(), new, shifts.next());
+    }
 }
 
 pub fn apply_values(index: &mut Index, values: &[(PackedKey, ValueRef)], places: &[Place]) {

@@ -20,7 +20,7 @@ impl Store {
         }
         assert_eq!(keys.len(), values.len(), "every value must be given");
         frame::apply_changes(&mut self.shared.state.write().index, &changes, &[]);
-        self.log.append(&Frame::Merged(changes), [].into_iter());
+        self.log.append(Frame::Merged(changes).alone());
         self.write_values(keys, &values);
         self.sync_here()
     }

@@ -2,7 +2,6 @@
 
 use std::{io, sync::Arc};
 
-use bytes::Bytes;
 use kedge_core::{crypto::SecretKey, ids::Nonce};
 use rand_chacha::ChaCha20Rng;
 
@@ -10,7 +9,7 @@ use crate::{
     DiskError,
     chain::Extent,
     file::{DataFile, FlushError, Kind},
-    frame::Frame,
+    frame::Unsealed,
     index::Place,
     state::Shared,
 };
@@ -131,25 +130,18 @@ impl Log {
     }
 
     /// Returns where the frame and its values lie.
-    pub fn append<'a>(
-        &mut self,
-        frame: &Frame,
-        values: impl Iterator<Item = &'a Bytes>,
-    ) -> (Extent, Vec<Place>) {
-        let written = self.append_lazily(frame, values);
+    pub fn append(&mut self, frame: Unsealed) -> (Extent, Vec<Place>) {
+        let written = self.append_lazily(frame);
         self.require_all();
         written
     }
 
     /// Like [`Self::append`], but this frame alone is no reason to sync.
-    pub fn append_lazily<'a>(
-        &mut self,
-        frame: &Frame,
-        values: impl Iterator<Item = &'a Bytes>,
-    ) -> (Extent, Vec<Place>) {
+    pub fn append_lazily(&mut self, frame: Unsealed) -> (Extent, Vec<Place>) {
         let segment = self.active();
         let offset = segment.size();
-        let places = segment.append(frame, values);
+        self.replay.weight += frame.weight;
+        let places = segment.append(frame);
         let len = segment.size() - offset;
         let extent = Extent {
             place: segment.place(offset),
@@ -157,7 +149,6 @@ impl Log {
         };
         self.appended += len;
         self.replay.bytes += len;
-        self.replay.weight += frame.weight();
         if self
             .unsynced
             .last()

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kedge_core::{
     crypto::SecretKey,
     ids::{AppId, Hash},
-    log::{Block, DigestKey, Effect, Header, Key, Record, ValueRef},
+    log::{Block, DigestKey, Header, Key, Record, ValueRef},
 };
 
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
     chain::{Chain, Stored},
     copy::Copy,
     file::Source,
-    frame::{self, Frame},
+    frame::{self, Frame, Unsealed},
     index::{PackedKey, pack},
     log::Log,
     maintenance::Maintenance,
@@ -86,10 +86,14 @@ impl Store {
         if head.height <= self.applied.height || self.chain.get(&head.hash).is_some() {
             return;
         }
-        let values = block.effects().iter().filter_map(Effect::value);
-        let frame = Frame::of_block(block);
-        let (extent, places) = self.log.append(&frame, values);
-        self.chain.add(frame, extent, places, Some(block.clone()));
+        let (extent, places) = self.log.append(Unsealed::of_block(block));
+        self.chain.insert(Stored {
+            header: block.header().clone(),
+            changes: Vec::new(),
+            places,
+            extent,
+            block: Some(block.clone()),
+        });
     }
 
     /// `None` while a sync is running, or if [`Self::is_synced`]. Merges and maintenance need
@@ -132,7 +136,7 @@ impl Store {
         let mut snapshots = shared.snapshots.lock();
         snapshots.spare_from(block, &shared);
         for stored in self.advance(block.header()) {
-            self.note_written(stored.header.height, &stored.changes);
+            stored.block.inspect(|block| self.note_written(block));
         }
         self.check_digest();
         if !may_wait {
@@ -247,7 +251,7 @@ impl Store {
         values: &[Bytes],
     ) -> u64 {
         let frame = Frame::Values(keys);
-        let (_, places) = self.log.append(&frame, values.iter());
+        let (_, places) = self.log.append(frame.with_values(values.iter()));
         if let Frame::Values(keys) = &frame {
             // Readers see the same either way, so they need not wait for all of it.
             for (keys, places) in keys.chunks(256).zip(places.chunks(256)) {
@@ -259,7 +263,7 @@ impl Store {
 
     fn advance(&mut self, header: &Header) -> Vec<Stored> {
         self.log
-            .append_lazily(&Frame::Applied(header.clone()), [].into_iter());
+            .append_lazily(Frame::Applied(header.clone()).alone());
         self.applied = header.clone();
         self.chain
             .advance(&mut self.shared.state.write(), header, &self.shared.tuning)

@@ -18,6 +18,8 @@ pub struct Tuning {
     pub(crate) batch_bytes: usize,
     /// During a copy, between this many and twice as many recently written keys are remembered.
     pub(crate) recent_keys: usize,
+    /// Making a block of this many bytes of writes takes longer than handing it to another thread.
+    pub large_batch_bytes: usize,
 }
 
 impl Default for Tuning {
@@ -32,6 +34,7 @@ impl Default for Tuning {
             batch_items: 4096,
             batch_bytes: 3 << 20,
             recent_keys: 400_000,
+            large_batch_bytes: 64 << 10,
         }
     }
 }
@@ -49,6 +52,7 @@ impl Tuning {
             batch_items: 64,
             batch_bytes: 8 << 10,
             recent_keys: 200,
+            large_batch_bytes: 512,
         }
     }
 

@@ -352,6 +352,11 @@ impl Node {
                     sequencer.on_recalled(recalled, &mut self.inbox);
                 }
             }
+            (Finished::Packed(batch), _) => {
+                if let Some(sequencer) = self.role.sequencer_mut() {
+                    sequencer.on_packed(*batch);
+                }
+            }
             (Finished::Synced(_) | Finished::Maintained(_), None) | (Finished::Tidied, _) => {}
         }
     }

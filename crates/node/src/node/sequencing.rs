@@ -102,6 +102,7 @@ impl Node {
                 format: view.format,
                 disk_room: self.disks.room(&ledger.store),
                 receipts_since: self.receipts.since(),
+                large_batch_bytes: self.tuning.large_batch_bytes,
                 time_ms: stamp.time_ms,
                 time_lag: self.knowledge.time_lag(self.cx.now),
             };

@@ -247,7 +247,7 @@ impl Gate {
             let why = "secrets have no history until an admin runs `kedge format raise`; nothing was changed";
             return Err(Error::new(Code::Invalid, why));
         }
-        TakenWrite::new(write, &right.digest_key)
+        TakenWrite::new(write, view.format, &right.digest_key)
     }
 
     /// Oldest first, and none until the node is admitted.

@@ -42,11 +42,16 @@ const SUSPICION_PAUSE: Duration = Duration::from_secs(2);
 const SUSPICION_FANOUT: usize = 6;
 const SWEEP_PERIOD: Duration = Duration::from_millis(50);
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
+/// A message costs the sequencer more than a write does. So new forwards gather until they are this share of
+/// all that wait, which adds about as large a share to their wait, and nothing to a lone write's.
+const GATHERED_DIVISOR: usize = 32;
+const MAX_GATHERING: Duration = Duration::from_millis(10);
 
 pub(crate) struct Forwards {
     next_ticket: u64,
     waiting: BTreeMap<u64, Waiting>,
     unsent: Vec<u64>,
+    sent_at: Duration,
     /// Tickets to send again, each behind the round that it waits for.
     overdue: VecDeque<(u64, u64)>,
     /// Results from anchored blocks that a majority may not have stored yet, in the blocks' order.
@@ -111,6 +116,7 @@ impl Forwards {
             next_ticket: cx.rng.next_u64() >> 1,
             waiting: BTreeMap::new(),
             unsent: Vec::new(),
+            sent_at: Duration::ZERO,
             overdue: VecDeque::new(),
             decided: VecDeque::new(),
             term: 0,
@@ -331,6 +337,11 @@ impl Forwards {
                 return;
             }
         }
+        let is_few = self.unsent.len() < self.waiting.len() / GATHERED_DIVISOR;
+        if self.unsent.is_empty() || (is_few && !cx.due(self.sent_at + MAX_GATHERING)) {
+            return;
+        }
+        self.sent_at = cx.now;
         let way = Uplink {
             term: stamp.term,
             sequencer,

@@ -4,7 +4,8 @@
 
 use std::sync::Arc;
 
-use kedge_core::{error::Error, log::DigestKey, wire, write::Write};
+use bytes::Bytes;
+use kedge_core::{error::Error, format::Format, log::DigestKey, wire, write::Write};
 use serde::{Deserialize, Serialize};
 
 /// A write within the limits. Only [`crate::Gate::take_write`] makes one.
@@ -25,14 +26,9 @@ pub struct HashedWrite {
 }
 
 impl TakenWrite {
-    pub(crate) fn new(write: Write, key: &DigestKey) -> Result<Self, Error> {
+    pub(crate) fn new(write: Write, format: Format, key: &DigestKey) -> Result<Self, Error> {
         write.check()?;
-        let encoded = wire::encode_onto(&write, Vec::with_capacity(write.weight()));
-        let write = Arc::new(HashedWrite {
-            request_hash: key.value_hash(&encoded),
-            value_hash: (write.action.value()).map_or([0; 16], |value| key.value_hash(value)),
-            write,
-        });
+        let write = Arc::new(HashedWrite::new(write, format, key));
         Ok(Self {
             write,
             clock_ms: None,
@@ -41,5 +37,39 @@ impl TakenWrite {
 
     pub fn write(&self) -> &Write {
         &self.write.write
+    }
+}
+
+impl HashedWrite {
+    fn new(write: Write, format: Format, key: &DigestKey) -> Self {
+        let value_hash = (write.action.value()).map_or([0; 16], |value| key.value_hash(value));
+        let mut hashed = Self {
+            write,
+            request_hash: [0; 16],
+            value_hash,
+        };
+        hashed.request_hash = hashed.hash_in(format, key);
+        hashed
+    }
+
+    /// Whether an earlier attempt with this hash asked for the same.
+    pub(crate) fn repeats(&self, request: [u8; 16], key: &DigestKey) -> bool {
+        // † The format may have risen between two attempts, or between their nodes' views.
+        request == self.request_hash
+            || [Format::V2, Format::V3]
+                .map(|it| self.hash_in(it, key))
+                .contains(&request)
+    }
+
+    /// From format 3 the value's hash stands for the value, which so is hashed only once.
+    fn hash_in(&self, format: Format, key: &DigestKey) -> [u8; 16] {
+        if format < Format::V3 {
+            let room = Vec::with_capacity(self.write.weight());
+            return key.value_hash(&wire::encode_onto(&self.write, room));
+        }
+        let value = self.write.action.value();
+        let [before, _, after] = wire::encode_around(&self.write, value.unwrap_or(&Bytes::new()));
+        // No encoding starts with a zero.
+        key.value_hash(&[&[0], &self.value_hash[..], &before, &after].concat())
     }
 }

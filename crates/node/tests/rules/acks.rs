@@ -191,6 +191,23 @@ fn a_parent_that_left_the_view_is_cut_off_and_sent_nothing() {
     assert!(script.sent().all(|(to, _)| to != parent));
 }
 
+#[test]
+fn a_relay_that_is_behind_its_child_holds_back_only_that_ack() {
+    let mut script = Script::serving();
+    let first = child_of(&script.header);
+    let second = child_of(first.header());
+    script.held_syncs = Some(Vec::new());
+    script.hear(script.process(SEQUENCER), via_me(script.news_of(&first)));
+    script.hear(script.process(OTHER), script.ack_of(OTHER, second.head()));
+    script.finish_syncs();
+    script.pass(MOMENT);
+    assert!(script.has_acked(&first) && !script.has_passed_on_ack(OTHER, second.head()));
+
+    script.hear(script.process(SEQUENCER), via_me(script.news_of(&second)));
+    script.pass(2 * MOMENT);
+    assert!(script.has_passed_on_ack(OTHER, second.head()));
+}
+
 /// Makes the node the relay for [`OTHER`].
 fn via_me(spread: Spread) -> Message {
     let route = Route {

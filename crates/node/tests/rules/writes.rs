@@ -4,6 +4,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use kedge_core::{
     error::Code,
+    format::Format,
     ids::{Hash, Nonce},
     log::{Block, Head, Header},
     policy::{Fate, PolicyChange},
@@ -311,6 +312,42 @@ fn a_node_with_many_damaged_values_refuses() {
     script.confirm();
     zero_the_log(&mut script);
     assert_eq!(script.refusal(), Some(Refusal::Copying));
+}
+
+#[test]
+fn a_retry_is_known_although_the_format_has_risen() {
+    let mut script = Script::sequencing();
+    let receipts = [Format::V2, Format::V3].map(|format| {
+        script.view.format = format;
+        script.change_policy(PolicyChange::MinNodes(1));
+        script.confirm();
+        request_write(&mut script);
+        script.pass(MOMENT);
+        script.last_block().unwrap().receipts()[0]
+    });
+    assert_ne!(receipts[0].request, receipts[1].request);
+    assert_eq!(
+        receipts.map(|it| it.outcome),
+        [Outcome::Done { version: 1 }; 2]
+    );
+}
+
+#[test]
+fn a_busy_nodes_forwards_gather_and_a_lone_one_does_not_wait() {
+    let mut script = Script::serving();
+    let sizes = |script: &Script| -> Vec<usize> {
+        let size = |(_, message): (_, &Message)| match message {
+            Message::Forward { writes, .. } => Some(writes.len()),
+            _ => None,
+        };
+        script.sent().filter_map(size).collect()
+    };
+    request_write(&mut script);
+    assert_eq!(sizes(&script), [1]);
+    (1..500).for_each(|number| request_write_of(&mut script, "name", number));
+    script.pass(MOMENT);
+    assert_eq!(sizes(&script).iter().sum::<usize>(), 500);
+    assert!(sizes(&script).len() < 200);
 }
 
 /// Then follows another sequencer until the scrub has been round.

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use kedge_core::{ids::Nonce, view::View, wire};
 use kedge_front::Front;
 use kedge_net::{Charge, Inbox, Lane, Network, Peer, Role};
@@ -110,7 +111,7 @@ impl Outlets {
                     Lane::Fast
                 };
                 self.network
-                    .send(to, &address, lane, envelope.encode().into());
+                    .send_parts(to, &address, lane, envelope.encode_in_parts());
             }
             Output::Registry { slot, message } => {
                 if let Some(address) = self.replicas.get(usize::from(slot)) {
@@ -156,9 +157,11 @@ impl Inbox for Events {
     /// Room for one forwarded write from a member that is newer than this node's view.
     const STRANGER_MESSAGE_BYTES: usize = 128 << 10;
 
-    async fn deliver(&self, Peer { id, role }: Peer, message: &[u8], charge: Charge) {
+    async fn deliver(&self, Peer { id, role }: Peer, message: &Bytes, charge: Charge) {
         let event = match role {
-            Role::Node => wire::decode(message).map(|envelope| Event::Peer { from: id, envelope }),
+            Role::Node => {
+                wire::decode_sharing(message).map(|envelope| Event::Peer { from: id, envelope })
+            }
             Role::Replica { slot } => {
                 wire::decode(message).map(|message| Event::Registry { slot, message })
             }

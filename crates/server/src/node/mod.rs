@@ -3,8 +3,8 @@
 //! | Threads | Work |
 //! |---|---|
 //! | main | the protocol and its fast links |
-//! | its blocking pool | urgent jobs, such as fsync; each gets a thread at once |
-//! | senders | encrypting and sending large messages, such as blocks |
+//! | its blocking pool | urgent jobs, such as packing a block, or sealing and syncing it; each gets a thread at once |
+//! | senders | sending, reading and decoding large messages, such as blocks |
 //! | background | handshakes, bulk links and the metrics port |
 //! | its blocking pool | other jobs, a few at a time |
 //! | the front's | clients |

@@ -3,6 +3,7 @@
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
+use bytes::Bytes;
 use kedge_core::{
     format::Format,
     ids::{Hash, IncarnationId},
@@ -243,7 +244,7 @@ pub(super) struct Inputs(pub mpsc::Sender<Input>);
 impl Inbox for Inputs {
     const STRANGER_MESSAGE_BYTES: usize = STRANGER_MESSAGE_BYTES;
 
-    async fn deliver(&self, Peer { id, role }: Peer, message: &[u8], charge: Charge) {
+    async fn deliver(&self, Peer { id, role }: Peer, message: &Bytes, charge: Charge) {
         let input = match role {
             Role::Node => wire::decode(message).map(|message| Input::Node(id, message, charge)),
             Role::Replica { .. } => {

@@ -129,7 +129,7 @@ impl Store {
     pub(super) fn merge_changes(&mut self, changes: Vec<Change>) {
         if !changes.is_empty() {
             frame::apply_changes(&mut self.shared.state.write().index, &changes, &[]);
-            self.log.append(&Frame::Merged(changes), [].into_iter());
+            self.log.append(Frame::Merged(changes).alone());
             self.copy.is_resting = false;
         }
     }
@@ -157,7 +157,7 @@ impl Store {
         if let Some(comparison) = &mut self.copy.comparison {
             comparison.note_copied(start.clone(), end.clone());
         }
-        (self.log).append(&Frame::Spliced { start, end, leaves }, [].into_iter());
+        (self.log).append(Frame::Spliced { start, end, leaves }.alone());
         self.copy.copied_bytes += new.bytes;
         self.copy.is_resting = false;
         rest

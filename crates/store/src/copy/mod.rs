@@ -18,6 +18,7 @@ use std::{
     sync::Arc,
 };
 
+use kedge_core::log::Block;
 pub use messages::{CopyReply, CopyRequest};
 use messages::{Question, Wanted};
 pub use pool::Pool;
@@ -28,7 +29,6 @@ pub use unpack::{UnpackJob, Unpacked};
 use crate::{
     Store,
     file::DataFile,
-    frame::Change,
     index::{PackedKey, pack},
 };
 
@@ -221,11 +221,12 @@ impl Store {
         self.check_digest();
     }
 
-    pub(crate) fn note_written(&mut self, height: u64, changes: &[Change]) {
+    pub(crate) fn note_written(&mut self, block: &Block) {
         if let Some(comparison) = &mut self.copy.comparison {
-            comparison
-                .recent
-                .add_block(height, changes.iter().map(|change| pack(change.key())));
+            comparison.recent.add_block(
+                block.head().height,
+                block.effects().iter().map(|it| pack(it.key())),
+            );
         }
     }
 

@@ -155,8 +155,8 @@ impl UnpackJob {
             });
         }
         let frame = Frame::Loose(values.iter().map(|(_, value, _)| *value).collect());
-        let places =
-            (self.segment.as_ref()?).append(&frame, values.iter().map(|(.., bytes)| bytes));
+        let places = (self.segment.as_ref()?)
+            .append(frame.with_values(values.iter().map(|(.., bytes)| bytes)));
         let mut placed = values.iter().zip(places).peekable();
         let entry = |(at, (key, record)): (usize, (PackedKey, &Record))| {
             let mut entry = Entry::new(record, Place::MISSING, None);

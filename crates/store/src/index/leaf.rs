@@ -88,22 +88,34 @@ impl Leaf {
     }
 
     pub fn find(&self, key: &[u8]) -> Position {
-        let mut span = self.bytes.len()..self.bytes.len();
-        let tail = self.tail();
-        // Keys differ early, where comparing byte by byte beats a call to memcmp.
-        if let Some(rest) = key.strip_prefix(self.prefix())
-            && let Some((at, cell)) =
-                (self.cells()).find(|(_, cell)| cell.middle.iter().chain(tail).ge(rest))
-        {
-            if rest.strip_suffix(tail) == Some(cell.middle) {
-                return Position {
-                    entry: Some(cell.entry()),
-                    span: at,
-                };
+        let (end, tail) = (self.bytes.len(), self.tail());
+        let mut cells = &self.bytes[usize::from(self.prefix_len + self.tail_len)..];
+        let Some(rest) = key.strip_prefix(self.prefix()) else {
+            return Position {
+                span: end..end,
+                entry: None,
+            };
+        };
+        let mut found = None;
+        while let Some((cell, later)) = Cell::read(cells) {
+            // Keys differ early, where comparing byte by byte beats a call to memcmp.
+            let is_below = match cell.middle.iter().zip(rest).find(|(a, b)| a != b) {
+                Some((held, wanted)) => held < wanted,
+                None => rest
+                    .get(cell.middle.len()..)
+                    .is_some_and(|rest| tail < rest),
+            };
+            if !is_below {
+                found = (rest.strip_suffix(tail) == Some(cell.middle)).then_some((cell, later));
+                break;
             }
-            span = at.start..at.start;
+            cells = later;
         }
-        Position { span, entry: None }
+        let after = found.as_ref().map_or(cells, |(_, later)| later);
+        Position {
+            span: end - cells.len()..end - after.len(),
+            entry: found.map(|(cell, _)| cell.entry()),
+        }
     }
 
     /// Puts `new` where [`Self::find`] found `key`. The caller keeps the digest.
@@ -126,7 +138,13 @@ impl Leaf {
             self.bytes
                 .reserve_exact(size.next_multiple_of(256) - self.bytes.len());
         }
-        self.bytes.splice(at.span, cell);
+        let (after, cell_end) = (at.span.end..self.bytes.len(), at.span.start + cell.len());
+        if cell_end != after.start {
+            self.bytes.resize(size.max(after.end), 0);
+            self.bytes.copy_within(after, cell_end);
+            self.bytes.truncate(size);
+        }
+        self.bytes[at.span.start..cell_end].copy_from_slice(&cell);
         if size < self.bytes.capacity() / 2 {
             self.bytes.shrink_to_fit();
         }

@@ -66,13 +66,18 @@ impl Index {
 
     /// Without a `place`, the value that the record brought stays where it is, or is missing.
     pub fn put(&mut self, record: &Record, place: Place) {
-        self.update(&pack(&record.key), true, |old| {
-            Some(Entry::new(record, place, old))
-        });
+        self.set(&record.key, Some((record, place)), None);
     }
 
     pub fn delete(&mut self, key: &Key) {
-        self.update(&pack(key), true, |_| None);
+        self.set(key, None, None);
+    }
+
+    /// A put or a delete. `shift` is what it does to the digest, if that is known.
+    pub fn set(&mut self, key: &Key, new: Option<(&Record, Place)>, shift: Option<Digest>) {
+        self.update(&pack(key), shift, |old| {
+            new.map(|(record, place)| Entry::new(record, place, old))
+        });
     }
 
     /// Notes a copy of a value, if the key still has that value.
@@ -184,7 +189,7 @@ impl Index {
     }
 
     fn move_slot(&mut self, key: &[u8], place: Place, is_meant: impl Fn(&Slot) -> bool) {
-        self.update(key, false, |old| {
+        self.update(key, Some(Digest::default()), |old| {
             let mut entry = old?.clone();
             for (slot, new) in old?.slots().zip(&mut entry.places) {
                 *new = if is_meant(&slot) { place } else { slot.place };
@@ -196,7 +201,7 @@ impl Index {
     fn update(
         &mut self,
         key: &[u8],
-        changes_record: bool,
+        shift: Option<Digest>,
         change: impl FnOnce(Option<&Entry>) -> Option<Entry>,
     ) {
         let mut below = self.leaves.range_mut::<[u8], _>((Unbounded, Included(key)));
@@ -207,14 +212,19 @@ impl Index {
             return;
         }
         for (entry, sign) in [(&at.entry, -1), (&new, 1)] {
-            let Some(entry) = entry else { continue };
-            self.totals.count(key, entry, sign);
-            if changes_record {
-                let digest = self.digest_key.record(&entry.record(key));
-                leaf.digest ^= digest;
-                self.totals.digest ^= digest;
-            }
+            (entry.iter()).for_each(|entry| self.totals.count(key, entry, sign));
         }
+        let hashed = || {
+            let mut shift = Digest::default();
+            for entry in [&at.entry, &new].into_iter().flatten() {
+                shift ^= self.digest_key.record(&entry.record(key));
+            }
+            shift
+        };
+        debug_assert!(shift.is_none_or(|shift| shift == hashed()));
+        let shift = shift.unwrap_or_else(hashed);
+        leaf.digest ^= shift;
+        self.totals.digest ^= shift;
         let (old_size, old_firsts) = (leaf.size(), leaf.firsts.clone());
         leaf.replace(key, at, new.as_ref());
         self.totals.leaf_bytes = self.totals.leaf_bytes + leaf.size() as u64 - old_size as u64;

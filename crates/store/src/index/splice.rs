@@ -67,7 +67,7 @@ impl Index {
 
     /// Puts back an entry that [`Self::splice`] returned. It takes the places that it lacks from the one it replaces.
     pub fn put_back(&mut self, key: &[u8], mut entry: Entry) {
-        self.update(key, true, |other| {
+        self.update(key, None, |other| {
             for (value, place) in entry.held.values().zip(&mut entry.places) {
                 let slot = other.and_then(|it| it.slot(value));
                 if let Some(slot) = slot.filter(|_| *place == Place::MISSING) {
@@ -79,7 +79,7 @@ impl Index {
     }
 
     pub fn remove(&mut self, key: &[u8]) {
-        self.update(key, true, |_| None);
+        self.update(key, None, |_| None);
     }
 
     /// The leaves whose bounds are in a range.

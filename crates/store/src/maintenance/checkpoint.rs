@@ -131,7 +131,7 @@ impl Store {
     fn start_checkpoint(&mut self) -> u64 {
         let order = self.log.roll();
         self.log
-            .append(&Frame::Applied(self.applied.clone()), [].into_iter());
+            .append(Frame::Applied(self.applied.clone()).alone());
         // † The checkpoint does not cover the blocks that are not applied, so they are written again.
         for block in self
             .chain

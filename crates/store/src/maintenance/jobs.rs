@@ -136,7 +136,7 @@ pub(super) fn draft_name(checkpoint: &DataFile) -> String {
 /// Leaves are saved as they are found, while writes go on. Replaying the log from `start` evens that out.
 fn write_checkpoint(shared: &Shared, file: &DataFile, start: &Frame) -> Result<(), FlushError> {
     let name = draft_name(file);
-    file.append(start, [].into_iter());
+    file.append(start.alone());
     let mut next = Some(Vec::new());
     while let Some(from) = next {
         let leaves;
@@ -145,7 +145,7 @@ fn write_checkpoint(shared: &Shared, file: &DataFile, start: &Frame) -> Result<(
             .read()
             .index
             .save(&from, shared.tuning.checkpoint_frame_bytes);
-        file.append(&Frame::Leaves(leaves), [].into_iter());
+        file.append(Frame::Leaves(leaves).alone());
         if next.is_none() || file.size() - file.durable() >= CHECKPOINT_SYNC_BYTES {
             file.flush(&*shared.disk, &name, file.size())?;
         }

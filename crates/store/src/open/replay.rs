@@ -167,7 +167,7 @@ impl Recovery<'_> {
                         place: file.place(found.offset),
                         len: (found.end - found.offset) as u32,
                     };
-                    self.chain.add(found.frame, extent, places, None);
+                    self.chain.add(found.frame, extent, places);
                 }
             }
             Frame::Applied(header) => {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kedge_core::{
     crypto::SecretKey,
     ids::AppId,
-    log::{Block, DigestKey, Effect, Header, Key, Record, Revision, ValueRef},
+    log::{Block, Contents, DigestKey, Effect, Header, Key, Record, Revision, ValueRef},
     query::Values as Wanted,
     wire,
 };
@@ -54,14 +54,32 @@ pub struct Truth {
     pub blocks: Vec<Block>,
     pub header: Header,
     pub state: Values,
+    /// Whether its next blocks are all as formats 1 and 2 have them. If not, every other one is.
+    pub is_old: bool,
 }
 
 impl Truth {
     pub fn block(&mut self, writes: &[Write]) -> Block {
         let parent = self.header.head();
         (self.header.height, self.header.parent) = (parent.height + 1, parent.hash);
-        let effects = writes.iter().map(|write| self.decide(write)).collect();
-        let block = Block::new(self.header.clone(), effects, Vec::new());
+        let (mut effects, mut shifts) = (Vec::new(), Vec::new());
+        for write in writes {
+            let mut shift = self.header.digest;
+            effects.push(self.decide(write));
+            shift ^= self.header.digest;
+            shifts.extend(
+                shift
+                    .0
+                    .iter()
+                    .filter(|_| !self.is_old && parent.height % 2 == 1),
+            );
+        }
+        let contents = Contents {
+            effects: effects.into(),
+            shifts: shifts.into(),
+            ..Contents::default()
+        };
+        let block = Block::of(self.header.clone(), contents);
         self.header = block.header().clone();
         self.blocks.push(block.clone());
         block
@@ -357,12 +375,18 @@ impl Node {
 
 /// `keys` secrets, each written `times` times, in blocks of 20, and a last empty block.
 pub fn history(keys: u32, times: u32) -> Truth {
-    let mut truth = Truth::default();
+    let mut truth = Truth {
+        is_old: true,
+        ..Truth::default()
+    };
     for writes in puts((0..keys * times).map(|n| n % keys))
         .chunks(20)
         .chain([&[][..]])
     {
         truth.block(writes);
     }
-    truth
+    Truth {
+        is_old: false,
+        ..truth
+    }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use kedge_core::attest::{Attestation, BootKeys};
 use kedge_core::crypto::{SecretKey, UnsealKey};
 use kedge_core::derive::MasterSecret;
@@ -278,7 +279,7 @@ impl Actor {
 impl Inbox for Letters {
     const STRANGER_MESSAGE_BYTES: usize = kedge_net::MAX_FRAME_BYTES;
 
-    async fn deliver(&self, from: Peer, message: &[u8], _: Charge) {
+    async fn deliver(&self, from: Peer, message: &Bytes, _: Charge) {
         _ = self.0.send((from, message.to_vec())).await;
     }
 }

@@ -257,18 +257,17 @@ impl Relay {
     pub fn advance(&mut self, cx: &mut Context) {
         self.fostering.advance(cx);
         let (term, foster) = (self.term, self.fostering.foster());
-        let Some(way_up) = self
-            .way_up()
-            .filter(|_| self.acks.len() + self.fostered.len() > 0)
-        else {
+        // Acks for blocks that came by way of the registry would keep a sequencer that reaches nobody in office.
+        let (height, is_strict) = (
+            self.height,
+            foster.is_none() && cx.view.format >= Format::V2,
+        );
+        let may_pass = |ack: &Ack| !is_strict || ack.head.height <= height;
+        let has_any = self.acks.values().any(may_pass) || !self.fostered.is_empty();
+        let Some(way_up) = self.way_up().filter(|_| has_any) else {
             self.held_since = None;
             return;
         };
-        // Acks for blocks that came by way of the registry would keep a sequencer that reaches nobody in office.
-        let is_unasked = self.acks.values().any(|ack| ack.head.height > self.height);
-        if is_unasked && foster.is_none() && cx.view.format >= Format::V2 {
-            return;
-        }
         let mut awaited = self
             .route
             .below
@@ -281,7 +280,7 @@ impl Relay {
             return;
         }
         self.held_since = None;
-        let acks = std::mem::take(&mut self.acks);
+        let acks: BTreeMap<_, _> = self.acks.extract_if(.., |_, ack| may_pass(ack)).collect();
         if let Some(parent) = self.parent.filter(|_| !acks.is_empty()) {
             let groups = AckGroup::of(&acks);
             cx.send_to(&parent, Message::Acks { term, groups });

@@ -2,19 +2,17 @@
 
 mod decided;
 mod lifetimes;
+mod overlay;
 mod purge;
 mod revisions;
 mod secrets;
 
-use std::{
-    collections::{HashMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use decided::Decided;
+use hashbrown::HashMap;
 use kedge_core::{
-    audit::{Verb, WriteRecord},
     format::Format,
     ids::{AppId, AppName, Hash, Nonce},
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
@@ -25,8 +23,12 @@ use kedge_core::{
 };
 use kedge_store::{Store, Usage};
 use lifetimes::Lifetimes;
+use overlay::Overlay;
 
-use super::recall::Recall;
+use super::{
+    packing::{Batch, Decisions},
+    recall::Recall,
+};
 use crate::{
     message::{ClientWrite, Forwarded},
     write::receipts::Receipts,
@@ -42,6 +44,7 @@ pub(crate) struct Facts<'a> {
     /// What most members' disks can still take.
     pub disk_room: u64,
     pub receipts_since: u64,
+    pub large_batch_bytes: usize,
     pub time_ms: u64,
     /// `None` after an outage, when cluster time is too old to start a lifetime from.
     pub time_lag: Option<Duration>,
@@ -49,15 +52,11 @@ pub(crate) struct Facts<'a> {
 
 pub(super) struct Draft {
     digest_key: DigestKey,
-    /// Of the last block, but with the version and digest of the effects since.
+    /// The last batch's height, and the version of the last effect.
     header: Header,
-    effects: Vec<Effect>,
-    receipts: Vec<Receipt>,
-    /// The block's audit records.
-    audit: Vec<u8>,
+    decisions: Decisions,
     pub bytes: usize,
-    /// The newest record of each key that an unapplied effect touches, with that effect's version.
-    overlay: HashMap<Key, (u64, Option<Record>)>,
+    overlay: Overlay,
     /// The unapplied values of idempotency records, by version.
     answers: VecDeque<(u64, Bytes)>,
     pub recall: Recall,
@@ -75,14 +74,12 @@ impl Draft {
             digest_key,
             header: Header {
                 version: base.version.max(u64::from(era) << ERA_SHIFT),
-                parent: base.head().hash,
-                ..base.clone()
+                height: base.height,
+                ..Header::default()
             },
-            effects: Vec::new(),
-            receipts: Vec::new(),
-            audit: Vec::new(),
+            decisions: Decisions::default(),
             bytes: 0,
-            overlay: HashMap::new(),
+            overlay: Overlay::default(),
             answers: VecDeque::new(),
             recall: Recall::default(),
             usage: HashMap::new(),
@@ -93,12 +90,17 @@ impl Draft {
         }
     }
 
+    /// Of the last batch.
+    pub fn height(&self) -> u64 {
+        self.header.height
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.effects.is_empty() && self.receipts.is_empty()
+        self.overlay.open_len() == 0 && self.decisions.receipts.is_empty()
     }
 
     /// Gives the write a receipt, or none if it can't be decided yet; its sender then asks again.
-    pub fn take(&mut self, forwarded: &Forwarded, facts: &Facts<'_>) {
+    pub fn take(&mut self, forwarded: Forwarded, facts: &Facts<'_>) {
         self.bytes += forwarded.weight();
         let mut receipt = Receipt {
             ticket: forwarded.ticket,
@@ -106,6 +108,7 @@ impl Draft {
             request: [0; 16],
             outcome: Outcome::IdTooOld,
         };
+        let effects = self.overlay.open_len();
         if let Some(job) = &forwarded.job {
             let app = facts
                 .policy
@@ -115,54 +118,49 @@ impl Draft {
             receipt.write = write_key(app_id, job.id.nonce);
             receipt.request = job.hashed.request_hash;
             receipt.outcome = match self.decided.get(&receipt.write) {
-                Some(&(request, outcome)) if request == receipt.request => outcome,
+                Some(&(request, outcome)) if job.hashed.repeats(request, &self.digest_key) => {
+                    outcome
+                }
                 Some(_) => Outcome::IdReused,
                 None if job.id.birth < facts.receipts_since => Outcome::IdTooOld,
                 // † A recovery can lower the head. A receipt at or below the birth could be forgotten unnoticed.
                 None if job.id.birth > self.header.height => Outcome::IdTooOld,
-                None => {
-                    let effects = self.effects.len();
-                    let Some(outcome) = self.decide(job, app, facts) else {
-                        return self.recall.keep(forwarded);
-                    };
-                    if self.effects.len() > effects {
-                        self.record_author(job, outcome, facts);
-                    }
-                    outcome
-                }
+                None => match self.decide(job, app, facts) {
+                    Some(outcome) => outcome,
+                    None => return self.recall.keep(forwarded),
+                },
             };
         }
+        if let Outcome::Done { version } | Outcome::Added { version, .. } = receipt.outcome
+            && self.overlay.open_len() > effects
+        {
+            (self.decisions.authors).extend(forwarded.job.map(|job| (job, version)));
+        }
         self.decided.note(&receipt);
-        self.receipts.push(receipt);
+        self.decisions.receipts.push(receipt);
     }
 
-    pub fn finish(&mut self, term: u64, floor: u64) -> Block {
+    /// `floor` is the epoch of the view that judged its writes.
+    pub fn finish(&mut self, term: u64, floor: u64, facts: &Facts<'_>) -> Batch {
         self.header = Header {
             height: self.header.height + 1,
             term,
             floor,
             ..self.header.clone()
         };
-        let block = Block::with_audit(
-            self.header.clone(),
-            std::mem::take(&mut self.effects),
-            std::mem::take(&mut self.receipts),
-            std::mem::take(&mut self.audit).into(),
-        );
-        (self.header.parent, self.bytes) = (block.head().hash, 0);
-        block
+        self.bytes = 0;
+        Batch {
+            header: self.header.clone(),
+            format: facts.format,
+            key: self.digest_key.clone(),
+            time_ms: facts.time_ms,
+            effects: self.overlay.finish_batch(),
+            decisions: self.decisions.take(),
+        }
     }
 
     pub fn on_applied(&mut self, block: &Block) {
-        for effect in block.effects() {
-            if self
-                .overlay
-                .get(effect.key())
-                .is_some_and(|(version, _)| *version == effect.version())
-            {
-                self.overlay.remove(effect.key());
-            }
-        }
+        self.overlay.on_applied(block.header().version);
         while self
             .answers
             .pop_front_if(|(version, _)| *version <= block.header().version)
@@ -172,24 +170,6 @@ impl Draft {
 
     pub fn forget(&mut self, receipt: &Receipt) {
         self.decided.forget(&receipt.write);
-    }
-
-    /// † A write's audit record is in its own block, so neither outlives the other.
-    fn record_author(&mut self, job: &ClientWrite, outcome: Outcome, facts: &Facts<'_>) {
-        if let Outcome::Done { version } | Outcome::Added { version, .. } = outcome
-            && facts.format >= Format::V2
-        {
-            let (caller, write) = (&job.caller, &job.hashed.write);
-            let record = WriteRecord {
-                time_ms: facts.time_ms,
-                app: caller.app.as_str(),
-                instance: &caller.instance,
-                verb: Verb::of(&write.action),
-                name: &write.name,
-                version,
-            };
-            record.append_to(&mut self.audit);
-        }
     }
 
     fn decide(
@@ -216,7 +196,7 @@ impl Draft {
         if let Some(record) = &old {
             let (first_request, outcome): ([u8; 16], _) =
                 wire::decode(&self.answer(record, facts)?).ok()?;
-            if first_request == request {
+            if job.hashed.repeats(first_request, &self.digest_key) {
                 return Some(outcome);
             }
             // A key that is kept past its end is free for another write, and still stops the first.
@@ -274,13 +254,8 @@ impl Draft {
     }
 
     fn push(&mut self, old: Option<Record>, effect: Effect, facts: &Facts<'_>) -> u64 {
-        let new = match &effect {
-            Effect::Put { record, .. } => Some(record.clone()),
-            Effect::Delete { .. } | Effect::Erase { .. } => None,
-        };
-        for (record, sign) in [(&old, -1), (&new, 1)] {
+        for (record, sign) in [(old.as_ref(), -1), (effect.record(), 1)] {
             if let Some(record) = record {
-                self.header.digest ^= self.digest_key.record(record);
                 let Key { app, space, .. } = record.key;
                 self.usage(app, facts).count(space, record, sign);
             }
@@ -289,15 +264,14 @@ impl Draft {
             self.settings.remove(&effect.key().app);
         }
         self.header.version = effect.version();
-        self.overlay
-            .insert(effect.key().clone(), (effect.version(), new));
-        self.effects.push(effect);
+        self.overlay.push(effect);
+        self.decisions.replaced.push(old);
         self.header.version
     }
 
     fn record(&self, key: &Key, facts: &Facts<'_>) -> Option<Record> {
         match self.overlay.get(key) {
-            Some((_, record)) => record.clone(),
+            Some(effect) => effect.record().cloned(),
             None => facts.store.record(key),
         }
     }

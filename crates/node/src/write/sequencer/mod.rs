@@ -6,6 +6,7 @@
 mod anchoring;
 mod draft;
 mod inbox;
+mod packing;
 mod recall;
 mod tally;
 mod window;
@@ -24,6 +25,8 @@ use kedge_core::{
     session::Stamp,
     write::Receipt,
 };
+use packing::Packing;
+pub(crate) use packing::{Batch, PackedBatch};
 pub(crate) use recall::{RecallJob, Recalled};
 use tally::Tally;
 pub(crate) use window::MAX_FLIGHT_BYTES;
@@ -53,6 +56,7 @@ const STRIPES: u64 = 6;
 pub(crate) struct Sequencer {
     pub term: u64,
     draft: Draft,
+    packing: Packing,
     tally: Tally,
     anchoring: Anchoring,
     /// The blocks that are not yet both anchored and recorded as stored.
@@ -85,6 +89,7 @@ impl Sequencer {
         Self {
             term: stamp.term,
             draft: Draft::new(base, cx.view.era, secret.digest_key(), receipts),
+            packing: Packing::new(base),
             tally: Tally::new(prompt, cx),
             anchoring: Anchoring::new(stamp, secret.carry_key()),
             flight: VecDeque::new(),
@@ -100,7 +105,7 @@ impl Sequencer {
     }
 
     pub fn is_drained(&self) -> bool {
-        self.flight.is_empty() && self.awaited.is_empty()
+        self.packing.is_empty() && self.flight.is_empty() && self.awaited.is_empty()
     }
 
     pub fn on_ack(&mut self, seat: Seat, ack: Ack, way: Way) {
@@ -135,6 +140,13 @@ impl Sequencer {
         inbox.add(self.term, self.draft.recall.on_recalled(recalled));
     }
 
+    pub fn on_packed(&mut self, batch: PackedBatch) {
+        // † The job may be from a term that this process has since given up.
+        if batch.term == self.term {
+            self.packing.on_packed(batch);
+        }
+    }
+
     pub fn forget(&mut self, receipt: &Receipt) {
         self.draft.forget(receipt);
     }
@@ -166,15 +178,23 @@ impl Sequencer {
             self.stirred_at = cx.now;
         }
         self.tally.review(landed, cx.now);
-        let mut block = inbox.and_then(|inbox| self.next_block(inbox, facts, cx));
+        let mut block = self.next_block(cx);
+        if let Some(inbox) = inbox.filter(|_| block.is_none()) {
+            self.decide(inbox, facts, cx);
+            block = self.next_block(cx);
+        }
         if block.is_none()
+            && self.packing.is_empty()
             && !self.flight.is_empty()
             && cx.due(self.stirred_at + self.tally.lateness())
         {
             // Those who missed blocks learn of the gap from this one, and fetch the rest. It is
             // empty, since the cause may as well be load.
-            let last = self.flight.back().filter(|block| block.is_empty()).cloned();
-            block = Some(last.unwrap_or_else(|| self.finish_block(cx)));
+            block = self.flight.back().filter(|block| block.is_empty()).cloned();
+            if block.is_none() {
+                self.finish_batch(facts, cx);
+                block = self.next_block(cx);
+            }
         }
         if block.is_some() {
             self.stirred_at = cx.now;
@@ -225,14 +245,10 @@ impl Sequencer {
             .is_some_and(|&height| height <= self.settled())
     }
 
-    fn next_block(
-        &mut self,
-        inbox: &mut Inbox,
-        facts: &Facts<'_>,
-        cx: &mut Context,
-    ) -> Option<Block> {
-        if self.flight.len() >= MAX_FLIGHT_BLOCKS || self.window.is_full() {
-            return None;
+    fn decide(&mut self, inbox: &mut Inbox, facts: &Facts<'_>, cx: &mut Context) {
+        let underway = self.flight.len() + self.packing.len();
+        if underway >= MAX_FLIGHT_BLOCKS || self.window.is_full() || self.packing.is_full() {
+            return;
         }
         // Empty blocks show that a majority is there. They go on while earlier ones are on their
         // way, but stop when anchors do.
@@ -242,22 +258,19 @@ impl Sequencer {
         };
         let is_beat_due = self
             .made_at
-            .is_none_or(|at| self.flight.len() < 3 && cx.due(at + period));
+            .is_none_or(|at| underway < 3 && cx.due(at + period));
         let mut spacing = SPACING_PER_NODE * cx.view.slots.len() as u32;
-        if (self.flight.iter().nth_back(1))
-            .is_some_and(|it| it.head().height > self.anchoring.stored)
-        {
+        let height = self.draft.height();
+        if height > self.anchoring.stored + 1 {
             spacing = spacing.max(BUSY_SPACING);
         }
         let is_work_due = inbox.has(self.term)
-            && (self
-                .flight
-                .back()
-                .is_none_or(|it| it.head().height <= self.settled())
+            && (underway == 0
+                || height <= self.settled()
                 || inbox.bytes() >= self.window.block_bytes()
                 || self.made_at.is_none_or(|at| cx.due(at + spacing)));
         if !is_beat_due && !is_work_due {
-            return None;
+            return;
         }
         if cx.now >= self.next_expiry {
             self.next_expiry = cx.now + IDLE_PERIOD / 2;
@@ -269,26 +282,35 @@ impl Sequencer {
             if let Some(job) = &write.job {
                 self.window.on_taken(&job.caller.app, write.weight());
             }
-            self.draft.take(&write, facts);
+            self.draft.take(write, facts);
         }
         if let Some(job) = self.draft.recall.job(|| facts.store.reader()) {
             cx.start(Work::Recall(job));
         }
         if self.draft.is_empty() && !is_beat_due {
             self.draft.bytes = 0;
-            return None;
+            return;
         }
-        let block = self.finish_block(cx);
+        self.finish_batch(facts, cx);
         if let Some(from_ms) = self.draft.take_lifetimes_from_ms() {
-            self.anchoring
-                .lifetimes
-                .push_back((block.head().height, from_ms));
+            let lifetimes = &mut self.anchoring.lifetimes;
+            lifetimes.push_back((self.draft.height(), from_ms));
         }
-        Some(block)
+        // The next batch, or the timer for it, must not wait for this one's job.
+        if !self.packing.is_empty() {
+            cx.wake = cx.now;
+        }
     }
 
-    fn finish_block(&mut self, cx: &Context) -> Block {
-        let block = self.draft.finish(self.term, cx.view.epoch);
+    fn finish_batch(&mut self, facts: &Facts<'_>, cx: &mut Context) {
+        let is_large = self.draft.bytes >= facts.large_batch_bytes;
+        let batch = self.draft.finish(self.term, cx.view.epoch, facts);
+        (self.made_at, self.floor) = (Some(cx.now), cx.view.epoch);
+        self.packing.add(batch, is_large, cx);
+    }
+
+    fn next_block(&mut self, cx: &Context) -> Option<Block> {
+        let block = self.packing.next_block()?;
         self.tally.on_sent(block.head(), cx.now);
         if cx.view.format >= Format::V3 {
             self.tally.route.credit = self.window.credit(cx.now);
@@ -297,8 +319,7 @@ impl Sequencer {
         self.flight.push_back(block.clone());
         self.awaited
             .extend((!block.is_empty()).then_some(block.head().height));
-        (self.made_at, self.floor) = (Some(cx.now), block.header().floor);
-        block
+        Some(block)
     }
 
     /// Tells the far regions who has stored a block here, while that can settle a write there.

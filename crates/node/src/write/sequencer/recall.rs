@@ -50,13 +50,12 @@ impl Recall {
     }
 
     /// Keeps a write that was left undecided, if that was for lack of its answer.
-    pub fn keep(&mut self, write: &Forwarded) {
+    pub fn keep(&mut self, write: Forwarded) {
         let Some((key, version)) = self.lacked.take() else {
             return;
         };
         let of_its_app = self.waiting.iter().filter(|it| it.key.app == key.app);
         if of_its_app.count() < MAX_WAITING {
-            let write = write.clone();
             self.waiting.push(Repeat {
                 key,
                 version,

@@ -12,6 +12,7 @@ use kedge_core::{
     view::{SlotState, Storers, View},
 };
 
+use super::anchoring::{FAR, spans_regions};
 use crate::{
     context::Context,
     message::{AckGroup, HEARD_FOR, Route},
@@ -83,7 +84,8 @@ impl Tally {
                 prompt,
                 ..Route::default()
             },
-            quorum_wait: Duration::ZERO,
+            // The backlog from before the term must not wait for the first measurement to be carried.
+            quorum_wait: 2 * FAR * u32::from(spans_regions(cx)),
             next_shuffle: cx.now + SHUFFLE_PAUSE,
             next_promotion: Duration::ZERO,
         }

@@ -1,7 +1,6 @@
 //! What became of each recent write, by its id.
 
-use std::collections::HashMap;
-
+use hashbrown::HashMap;
 use kedge_core::write::{Outcome, Receipt};
 
 use super::WriteKey;

@@ -90,15 +90,20 @@ impl Draft {
         self.lifetimes.rests_on_ms.take()
     }
 
-    /// Brings a secret's lifetime up to date before a write is decided. `None` if it can't be yet.
-    pub(super) fn settle(&mut self, app: AppId, write: &Write, facts: &Facts<'_>) -> Option<()> {
-        let key = Key::secret(app, &write.name);
-        let Some(end_ms) = self.record(&key, facts).and_then(|it| it.expires_ms) else {
-            return Some(());
+    /// A secret's record, with its lifetime brought up to date for a write. `None` if it can't be yet.
+    pub(super) fn settle(
+        &mut self,
+        key: &Key,
+        write: &Write,
+        facts: &Facts<'_>,
+    ) -> Option<Option<Record>> {
+        let record = self.record(key, facts);
+        let Some(end_ms) = record.as_ref().and_then(|it| it.expires_ms) else {
+            return Some(record);
         };
-        self.review(&key, facts);
+        self.review(key, facts);
         let removes = matches!(write.action, Action::Delete | Action::Revise(Revise::Purge));
-        match self.record(&key, facts) {
+        match self.record(key, facts) {
             Some(record) if !record.expired => {
                 facts.time_lag?;
                 // † Reads hide it soon after its end, so no later block may treat it as there.
@@ -108,7 +113,7 @@ impl Draft {
             Some(record) if removes && write.condition.holds(None) => self.erase(record, facts),
             _ => {}
         }
-        Some(())
+        Some(self.record(key, facts))
     }
 
     /// Gives each app with work an equal part of a bounded effort.
@@ -141,7 +146,7 @@ impl Draft {
                 self.lifetimes.leave.remove(&app);
             }
             for key in keys {
-                if !self.overlay.contains_key(&key)
+                if self.overlay.get(&key).is_none()
                     && let Some(record) = facts.store.record(&key)
                 {
                     self.erase(record, facts);

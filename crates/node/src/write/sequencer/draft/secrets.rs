@@ -39,12 +39,11 @@ impl Draft {
         let HashedWrite {
             write, value_hash, ..
         } = &*job.hashed;
-        self.settle(app, write, facts)?;
         let key = match write.action {
             Action::Revise(Revise::ConfigureApp(_)) => Key::settings(app),
             _ => Key::secret(app, &write.name),
         };
-        let old = self.record(&key, facts);
+        let old = self.settle(&key, write, facts)?;
         let seen = old.as_ref().filter(|old| !old.expired);
         let current = seen.and_then(Record::current).map(|it| it.version);
         if !write.condition.holds(current) {
