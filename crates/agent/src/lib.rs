@@ -6,6 +6,8 @@
 
 mod backend;
 mod cache;
+mod duties;
+mod folders;
 mod listener;
 mod native;
 mod token;
@@ -34,7 +36,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::{io::BufReader, sync::watch};
 
 use crate::{backend::Backend, listener::Stream, token::Token};
-pub use crate::{backend::Caching, listener::Listener};
+pub use crate::{backend::Caching, duties::Duties, folders::Rendering, listener::Listener};
 
 /// Each can hold a request's body in memory. Beyond it the oldest that has not shown the token goes,
 /// and if all have, more wait in the kernel's backlog.
@@ -114,6 +116,7 @@ impl Agent {
                     answer.unwrap_or_else(|error| render::error(&error))
                 }
             };
+            duties::count_answer(response.status().as_u16());
             head.keeps_alive &= !*self.stopped.borrow();
             if !caller.answer(&head, response, is_head).await? {
                 break;
@@ -129,6 +132,7 @@ impl Agent {
             place.keep();
         }
         let response = match (admitted, vault::is_meant(head)) {
+            _ if vault::is_login(head) => Box::pin(vault::log_in(self.token.as_ref(), body)).await,
             (Ok(()), false) => native::answer(&self.backend, head, body, &self.stopped).await,
             (Err(error), false) => render::error(&error),
             (Err(error), true) if !vault::is_public(head) => vault::Failure::from(error).into(),

@@ -71,6 +71,13 @@ impl Listener {
         }))
     }
 
+    /// Lets Vault's clients log in with the token in this file.
+    pub fn take_logins_with(&mut self, file: PathBuf) {
+        if let Kind::Tcp { token, .. } = &mut self.0 {
+            token.login_file = Some(file);
+        }
+    }
+
     pub async fn tcp(address: SocketAddr, token_file: &Path) -> Result<Self> {
         ensure!(
             address.ip().is_loopback(),
@@ -95,9 +102,9 @@ impl Listener {
     }
 
     pub(crate) fn token(&self) -> Option<Token> {
-        match self.0 {
+        match &self.0 {
             Kind::Unix { .. } => None,
-            Kind::Tcp { token, .. } => Some(token),
+            Kind::Tcp { token, .. } => Some(token.clone()),
         }
     }
 

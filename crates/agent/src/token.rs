@@ -4,7 +4,8 @@ use std::{
     fs::OpenOptions,
     io::{ErrorKind, Write},
     os::unix::fs::OpenOptionsExt,
-    path::Path,
+    path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -12,9 +13,14 @@ use hyper::{HeaderMap, header::AUTHORIZATION};
 use kedge_client::files;
 use kedge_core::error::{Code, Error};
 
-/// Only its hash, which compares in constant time.
-#[derive(Clone, Copy)]
-pub(crate) struct Token(blake3::Hash);
+#[derive(Clone)]
+pub(crate) struct Token {
+    text: Arc<str>,
+    /// It compares in constant time.
+    hash: blake3::Hash,
+    /// Holds the token with which the agent itself logs in.
+    pub login_file: Option<PathBuf>,
+}
 
 impl Token {
     /// A missing file is made, with a random token.
@@ -32,20 +38,42 @@ impl Token {
             !token.is_empty() && token.bytes().all(|byte| byte.is_ascii_graphic()),
             "{path:?} must hold one token of printable ASCII, with no spaces; delete it to get a random one"
         );
-        Ok(Self(blake3::hash(token.as_bytes())))
+        Ok(Self {
+            text: token.into(),
+            hash: hash(token),
+            login_file: None,
+        })
+    }
+
+    /// This token, for itself or for the one with which the agent logs in.
+    pub fn trade(&self, proof: &str) -> Option<&str> {
+        let own = self
+            .login_file
+            .as_deref()
+            .and_then(|it| files::read_text(it).ok());
+        let own = own.filter(|it| !it.trim().is_empty());
+        let is_good = hash(proof) == self.hash || own.is_some_and(|it| hash(&it) == hash(proof));
+        is_good.then_some(&self.text)
     }
 
     pub fn admit(&self, headers: &HeaderMap) -> Result<(), Error> {
-        let text = |name: &str| headers.get(name)?.to_str().ok();
-        let bearer = text(AUTHORIZATION.as_str()).and_then(|value| {
-            let (scheme, token) = value.split_once(' ')?;
-            scheme.eq_ignore_ascii_case("bearer").then_some(token)
-        });
-        let mut offered = [bearer, text("x-vault-token")].into_iter().flatten();
-        if offered.any(|token| blake3::hash(token.trim().as_bytes()) == self.0) {
+        if shown(headers).any(|token| hash(token) == self.hash) {
             return Ok(());
         }
         let why = "permission denied; send the token in the agent's --token-file, as a bearer token or X-Vault-Token";
         Err(Error::new(Code::Forbidden, why))
     }
+}
+
+pub(crate) fn shown(headers: &HeaderMap) -> impl Iterator<Item = &str> {
+    let text = |name: &str| headers.get(name)?.to_str().ok();
+    let bearer = text(AUTHORIZATION.as_str()).and_then(|value| {
+        let (scheme, token) = value.split_once(' ')?;
+        scheme.eq_ignore_ascii_case("bearer").then_some(token)
+    });
+    [text("x-vault-token"), bearer].into_iter().flatten()
+}
+
+fn hash(token: &str) -> blake3::Hash {
+    blake3::hash(token.trim().as_bytes())
 }

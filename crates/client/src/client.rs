@@ -15,13 +15,11 @@ use kedge_core::{
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    Credential, Error, Key, Keys, Listing, Profile, ProfileError, Secret, Status, Trust, Watch,
-    Written,
+    Credential, Error, Key, Keys, Listing, Login, Notary, Profile, ProfileError, Secret, Status,
+    Trust, Watch, Written,
     driver::{self, Answer, Command, Derive, Operation},
+    renewal::{self, Session},
 };
-
-/// How often a profile's files are read again for a new credential.
-const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Config {
@@ -39,6 +37,9 @@ pub struct Config {
 }
 
 impl Config {
+    /// Longer than the loss of a region takes to mend, and inside HTTP's 5 s for the agent.
+    pub const TIMEOUT: Duration = Duration::from_millis(4800);
+
     pub fn new(seeds: impl Into<Arc<[String]>>, trust: Arc<Trust>, credential: Credential) -> Self {
         Self {
             seeds: seeds.into(),
@@ -46,8 +47,7 @@ impl Config {
             credential,
             region: None,
             source: None,
-            // Longer than the loss of a region takes to mend, and inside HTTP's 5 s for the agent.
-            timeout: Duration::from_millis(4800),
+            timeout: Self::TIMEOUT,
         }
     }
 }
@@ -58,28 +58,62 @@ impl Config {
 #[derive(Clone)]
 pub struct Client {
     commands: mpsc::Sender<Command>,
+    session: Arc<Session>,
 }
 
 impl Client {
     /// Returns at once and connects in the background, on the current Tokio runtime.
     pub fn new(config: Config) -> Self {
         Self {
+            session: Session::of(&config.credential),
             commands: driver::spawn(config),
         }
     }
 
-    /// Like [`Client::new`], and takes up a new credential whenever the profile's files hold one.
+    /// Like [`Client::new`], and keeps its certificate good: it logs in, or renews a renewable one, or
+    /// takes up a new one whenever the profile's files hold it.
     pub fn from_profile(profile: &Profile) -> Result<Self, ProfileError> {
+        if let Some(login) = profile.resolved_login() {
+            return Ok(Self::logging_in(
+                login,
+                profile.notary()?,
+                profile.region.clone(),
+            ));
+        }
         let config = profile.config()?;
-        let credential = config.credential.clone();
-        let client = Self::new(config);
-        let commands = client.commands.downgrade();
-        tokio::spawn(reload(profile.clone(), credential, commands));
+        let client = Self::new(config.clone());
+        let (session, commands) = (client.session.clone(), client.commands.downgrade());
+        tokio::spawn(renewal::follow_files(
+            profile.clone(),
+            config,
+            session,
+            commands,
+        ));
         Ok(client)
+    }
+
+    /// Returns at once. Requests wait for the first login.
+    pub fn logging_in(login: Login, notary: Notary, region: Option<String>) -> Self {
+        let ((commands, receiver), session) = (driver::channel(), Session::before_login());
+        let channel = (commands.downgrade(), receiver);
+        tokio::spawn(renewal::keep_logged_in(
+            login,
+            notary,
+            region,
+            session.clone(),
+            channel,
+        ));
+        Self { commands, session }
+    }
+
+    /// When its certificate ends, in Unix time, if it has one.
+    pub fn expires_ms(&self) -> Option<u64> {
+        self.session.expires_ms()
     }
 
     /// Moves to connections made with this credential, as soon as nodes accept it.
     pub async fn set_credential(&self, credential: Credential) -> Result<(), Error> {
+        self.session.note(&credential);
         let sent = self.commands.send(Command::Credential(credential)).await;
         sent.map_err(|_| stopped(Code::Unavailable))
     }
@@ -276,10 +310,14 @@ impl Client {
             Operation::Write(_) => Code::OutcomeUnknown,
             _ => Code::Unavailable,
         };
+        if self.session.awaits_login() {
+            Box::pin(self.session.logged_in()).await?;
+        }
         let (caller, answer) = oneshot::channel();
         let sent = self.commands.send(Command::call(operation, caller)).await;
         sent.map_err(|_| stopped(Code::Unavailable))?;
-        answer.await.map_err(|_| stopped(if_lost))?
+        let answer = answer.await.map_err(|_| stopped(if_lost))?;
+        answer.inspect_err(|error| self.session.doubt(error))
     }
 }
 
@@ -304,28 +342,4 @@ fn stopped(code: Code) -> Error {
         code,
         "the runtime on which this client was made has stopped",
     )
-}
-
-/// A file that is unusable, perhaps only half written, leaves the old credential in place.
-async fn reload(profile: Profile, mut current: Credential, commands: mpsc::WeakSender<Command>) {
-    let profile = Arc::new(profile);
-    let mut warned = false;
-    loop {
-        tokio::time::sleep(RELOAD_INTERVAL).await;
-        let profile = profile.clone();
-        let read = tokio::task::spawn_blocking(move || profile.reread_credential()).await;
-        let (Ok(read), Some(commands)) = (read, commands.upgrade()) else {
-            return;
-        };
-        let already_warned = std::mem::replace(&mut warned, read.is_err());
-        match read {
-            Ok(credential) if credential != current => {
-                tracing::info!("moving to a new credential");
-                current = credential.clone();
-                let _ = commands.send(Command::Credential(credential)).await;
-            }
-            Err(error) if !already_warned => tracing::warn!("keeping the old credential: {error}"),
-            _ => {}
-        }
-    }
 }

@@ -20,9 +20,12 @@
 mod answers;
 mod client;
 mod driver;
+mod notary;
 mod profile;
+mod renewal;
 #[doc(hidden)]
 pub mod surroundings;
+mod term;
 mod tls;
 mod watch;
 
@@ -38,6 +41,9 @@ pub use kedge_core::{
     write::{Action, Condition, Write},
 };
 pub use kedge_files as files;
+pub use notary::{Issued, Notary};
 pub use profile::{Profile, ProfileError};
+pub use renewal::Login;
+pub use term::Term;
 pub use tls::{Credential, CredentialError, Trust};
 pub use watch::{Changes, Watch};

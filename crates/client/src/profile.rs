@@ -2,6 +2,7 @@
 
 use std::{
     fmt,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::{
-    Config, Credential, CredentialError, Trust, driver,
+    Config, Credential, CredentialError, Login, Notary, Trust, driver,
     files::{self, FileError},
 };
 
@@ -29,6 +30,8 @@ pub struct Profile {
     /// The path of the key's file, if `credential` has only the certificate.
     pub key: Option<String>,
     pub region: Option<String>,
+    /// In place of a credential.
+    pub login: Option<Login>,
     /// What an operator's commands need. The library does not look inside.
     pub admin: Option<toml::Table>,
     /// The file from which it was loaded.
@@ -45,6 +48,8 @@ pub enum ProfileError {
     Credential(PathBuf, CredentialError),
     #[error("the profile {0:?} has no credential; use an app's profile, from `kedge app issue`")]
     NoCredential(PathBuf),
+    #[error("cannot replace {0:?}: {1}")]
+    Unwritable(PathBuf, std::io::Error),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,6 +62,7 @@ struct Layout {
     trust_root: String,
     credential: Option<String>,
     key: Option<String>,
+    login: Option<Login>,
     admin: Option<toml::Table>,
 }
 
@@ -68,6 +74,7 @@ impl Profile {
             credential: None,
             key: None,
             region: None,
+            login: None,
             admin: None,
             path: None,
         }
@@ -94,6 +101,7 @@ impl Profile {
             trust_root: BASE64_STANDARD.encode(wire::encode(&self.trust_root)),
             credential: self.credential.clone(),
             key: self.key.clone(),
+            login: self.login.clone(),
             admin: self.admin.clone(),
         };
         toml::to_string(&layout).expect("a profile is always valid TOML")
@@ -102,6 +110,47 @@ impl Profile {
     /// Reads the credential, if it is in a file of its own.
     pub fn config(&self) -> Result<Config, ProfileError> {
         let credential = self.read_credential()?;
+        let Notary { seeds, trust, .. } = self.notary()?;
+        Ok(Config {
+            region: self.region.clone(),
+            ..Config::new(seeds, trust, credential)
+        })
+    }
+
+    /// Its `[login]`, with the token's path as seen from the profile's folder.
+    pub fn resolved_login(&self) -> Option<Login> {
+        let login = self.login.clone()?;
+        let token_file = self.beside(&login.token_file);
+        Some(Login {
+            token_file,
+            ..login
+        })
+    }
+
+    /// Replaces the certificate in the credential's file, and keeps its key and its mode.
+    pub fn save_renewed(&self, renewed: &Credential) -> Result<(), ProfileError> {
+        let file = self.credential.as_deref().filter(|it| !is_pem(it));
+        let why = "its credential has no file of its own";
+        let path =
+            self.beside(file.ok_or_else(|| ProfileError::Invalid(self.source(), why.into()))?);
+        let old = pem::parse_many(&*files::tidy_pem(&files::read_text(&path)?)).unwrap_or_default();
+        let certificate = pem::Pem::new("CERTIFICATE", renewed.certificate());
+        let keys = old.into_iter().filter(|it| it.tag() != certificate.tag());
+        let blocks = Vec::from_iter([certificate.clone()].into_iter().chain(keys));
+        let lines = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+        let text = Zeroizing::new(pem::encode_many_config(&blocks, lines));
+        // An admin may have put another credential there meanwhile.
+        if self.read_credential()?.0.key.public_key() != renewed.0.key.public_key() {
+            return Ok(());
+        }
+        let replace = || {
+            let path = path.canonicalize()?;
+            files::replace(&path, text.as_bytes(), path.metadata()?.mode())
+        };
+        replace().map_err(|error| ProfileError::Unwritable(path.clone(), error))
+    }
+
+    pub fn notary(&self) -> Result<Notary, ProfileError> {
         let invalid = |why: &str| ProfileError::Invalid(self.source(), why.into());
         if self.seeds.is_empty() {
             return Err(invalid("it has no seeds; add `seeds = [\"HOST:PORT\"]`"));
@@ -110,9 +159,11 @@ impl Profile {
         // A whole fleet may share one list.
         let mut seeds = self.seeds.clone();
         seeds.shuffle(&mut rand::rng());
-        Ok(Config {
-            region: self.region.clone(),
-            ..Config::new(seeds, trust, credential)
+        let (seeds, source) = (seeds.into(), None);
+        Ok(Notary {
+            seeds,
+            trust,
+            source,
         })
     }
 
@@ -137,8 +188,7 @@ impl Profile {
     }
 
     fn read_credential(&self) -> Result<Credential, ProfileError> {
-        let folder = self.path.as_deref().and_then(Path::parent);
-        let beside = |file: &str| folder.unwrap_or(Path::new("")).join(file);
+        let beside = |file: &str| self.beside(file);
         let (path, mut pem) = match (&self.credential, &self.key) {
             (None, _) => return Err(ProfileError::NoCredential(self.source())),
             (Some(pem), _) if is_pem(pem) => (self.source(), Zeroizing::new(pem.clone())),
@@ -149,6 +199,11 @@ impl Profile {
             pem = Zeroizing::new([&pem, "\n", &files::read_private(&beside(file))?].concat());
         }
         Credential::from_pem(&pem).map_err(|error| ProfileError::Credential(path, error))
+    }
+
+    fn beside(&self, file: impl AsRef<Path>) -> PathBuf {
+        let folder = self.path.as_deref().and_then(Path::parent);
+        folder.unwrap_or(Path::new("")).join(file)
     }
 
     fn source(&self) -> PathBuf {
@@ -173,6 +228,9 @@ impl Profile {
         if layout.key.as_deref().is_some_and(is_pem) {
             return Err("`key` is a file's path; put PEM text in `credential`".into());
         }
+        if layout.login.is_some() && layout.credential.is_some() {
+            return Err("it has both `credential` and [login]; keep one".into());
+        }
         let root: String = layout.trust_root.split_whitespace().collect();
         let root = BASE64_STANDARD.decode(root).map_err(|_| DAMAGED_ROOT)?;
         let seeds = layout.seeds.iter().map(|seed| parse_seed(seed));
@@ -182,6 +240,7 @@ impl Profile {
             credential: layout.credential,
             key: layout.key,
             region: layout.region,
+            login: layout.login,
             admin: layout.admin,
             path: None,
         })

@@ -3,12 +3,13 @@
 use std::{
     collections::VecDeque,
     fmt,
-    sync::{Arc, LazyLock},
+    sync::{Arc, LazyLock, OnceLock},
 };
 
 use kedge_core::{
     ids::{ClusterId, Hash, PublicKey},
     lease::Roster,
+    login::PetitionKey,
     trust::TrustRoot,
 };
 use parking_lot::Mutex;
@@ -21,7 +22,7 @@ use rustls::{
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::ParsedCertificate,
-    sign::{CertifiedKey, SingleCertAndKey},
+    sign::{CertifiedKey, SigningKey, SingleCertAndKey},
 };
 
 /// Clients renew within seconds of each other, so they ask for only the newest few.
@@ -40,6 +41,7 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 pub struct Trust {
     pub(crate) cluster: ClusterId,
     pub(crate) registry: PublicKey,
+    pub(crate) petition_key: OnceLock<PetitionKey>,
     nodes: Arc<NodeVerifier>,
     rosters: Mutex<VecDeque<(Hash, Arc<Roster>)>>,
 }
@@ -52,6 +54,7 @@ impl Trust {
         Ok(Arc::new(Self {
             cluster: root.cluster(),
             registry: root.registry,
+            petition_key: OnceLock::new(),
             nodes: Arc::new(NodeVerifier(ca)),
             rosters: Mutex::default(),
         }))
@@ -70,22 +73,35 @@ impl Trust {
     }
 
     pub(crate) fn tls(&self, credential: &Credential) -> Arc<ClientConfig> {
-        let identity = SingleCertAndKey::from(credential.0.clone());
+        let mut config = self.config();
+        config.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(credential.0.clone()));
+        Arc::new(config)
+    }
+
+    pub(crate) fn anonymous_tls(&self) -> Arc<ClientConfig> {
+        Arc::new(self.config())
+    }
+
+    fn config(&self) -> ClientConfig {
         let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3")
             .dangerous()
             .with_custom_certificate_verifier(self.nodes.clone())
-            .with_client_cert_resolver(Arc::new(identity));
+            .with_no_client_auth();
         // A node is known by its key, so each connection must prove that key afresh.
         config.resumption = Resumption::disabled();
-        Arc::new(config)
+        config
     }
+}
+
+pub(crate) fn signer(key: PrivateKeyDer<'static>) -> Result<Arc<dyn SigningKey>, rustls::Error> {
+    PROVIDER.key_provider.load_private_key(key)
 }
 
 /// A client certificate and its private key.
 #[derive(Clone)]
-pub struct Credential(Arc<CertifiedKey>);
+pub struct Credential(pub(crate) Arc<CertifiedKey>);
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum CredentialError {
@@ -110,6 +126,22 @@ impl Credential {
             .ok_or(CredentialError::NoCertificate)?;
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes());
         Self::from_der(chain, key.map_err(|_| CredentialError::NoKey)?)
+    }
+
+    pub(crate) fn of(certificate: bytes::Bytes, key: Arc<dyn SigningKey>) -> Self {
+        Self(Arc::new(CertifiedKey::new(
+            vec![certificate.to_vec().into()],
+            key,
+        )))
+    }
+
+    pub(crate) fn sign(&self, message: &[u8]) -> Result<(SignatureScheme, Vec<u8>), rustls::Error> {
+        let schemes = PROVIDER
+            .signature_verification_algorithms
+            .supported_schemes();
+        let unusable = rustls::PeerIncompatible::NoSignatureSchemesInCommon;
+        let signer = self.0.key.choose_scheme(&schemes).ok_or(unusable)?;
+        Ok((signer.scheme(), signer.sign(message)?))
     }
 
     pub fn from_der(

@@ -30,6 +30,7 @@ pub mod ids;
 pub mod lease;
 pub mod limits;
 pub mod log;
+pub mod login;
 pub mod policy;
 pub mod query;
 pub mod revise;

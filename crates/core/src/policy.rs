@@ -2,6 +2,7 @@
 
 mod clients;
 mod identity;
+mod named;
 mod roles;
 mod shared;
 mod sight;
@@ -15,6 +16,7 @@ use std::{
 
 pub use clients::{ClientId, Expiry, RevokedClients, Scope};
 pub use identity::{Chain, ClientUri};
+pub use named::{Anchors, CaName, Named, Tokens, check_anchors, uri_prefix};
 pub use roles::{Access, Grant, Place, Right, Role, RoleName};
 use serde::{Deserialize, Serialize};
 pub use shared::{Shared, digest};
@@ -70,6 +72,12 @@ pub enum ReleaseState {
 pub struct ClientCa {
     pub der: Vec<u8>,
     pub uris: UriScheme,
+    /// With one, `der` is no certificate, and only gives the CA its hash.
+    #[serde(with = "crate::format::since_3")]
+    pub named: Option<Named>,
+    /// Whether the registry renews those of its certificates that say that it may.
+    #[serde(with = "crate::format::since_3")]
+    pub renews: bool,
     #[serde(skip)]
     key: identity::KeyId,
 }

@@ -15,6 +15,7 @@ use crate::{
     ids::{Hash, IncarnationId, Nonce},
     lease::Lease,
     log::{Head, Header},
+    login::{Petition, Ruling},
     seats::Seats,
     status::{Refusal, Report},
     view::{SignedView, Storers, ViewUpdate},
@@ -65,6 +66,8 @@ pub enum ToRegistry {
     FetchCarriedAbove(u64),
     /// Asks for a [`ToNode::Notice`] whenever the head moves, for [`FOLLOW_FOR`].
     Follow,
+    /// From a client, at format 3. Answered by [`ToNode::Ruling`], and never repeated.
+    Petition(u64, Box<Petition>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -168,6 +171,7 @@ pub enum ToNode {
     },
     Carried(Vec<CarriedBlock>),
     Reach(Reach),
+    Ruling(u64, Box<Ruling>),
 }
 
 pub const FOLLOW_FOR: Duration = Duration::from_millis(1500);

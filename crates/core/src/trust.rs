@@ -248,6 +248,11 @@ impl RegistryRoot {
         self.0.subkey("kedge first log", &[])
     }
 
+    /// Opens what clients [seal to the registry](crate::login).
+    pub fn petition_key(&self) -> UnsealKey {
+        UnsealKey::from_seed(&self.0.subkey("kedge petition key", &[]))
+    }
+
     pub fn admin_log_key(&self) -> SecretKey {
         self.0.subkey("kedge admin log", &[])
     }

@@ -1,5 +1,7 @@
 //! Reading text files as editors and shells leave them, and keeping private ones private.
 
+mod replace;
+
 use std::{
     fs::File,
     io::{self, Read},
@@ -7,6 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+pub use replace::replace;
 use zeroize::Zeroizing;
 
 /// Far above any profile, key or token, and keeps a wrong path from filling memory.

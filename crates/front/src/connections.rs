@@ -143,12 +143,15 @@ impl Connections {
             }
         };
         meters.handshakes.fetch_add(1, Relaxed);
-        let Accepted {
+        let Some(Accepted {
             mut stream,
             caller,
             hello,
             leasing,
-        } = accepted;
+        }) = accepted
+        else {
+            return;
+        };
         if self.lane.is_crowded() {
             self.evict_a_spare();
         }
@@ -209,7 +212,7 @@ impl Connections {
         Ok(())
     }
 
-    async fn handshake(&self, stream: TcpStream, id: u64) -> io::Result<Accepted> {
+    async fn handshake(&self, stream: TcpStream, id: u64) -> io::Result<Option<Accepted>> {
         let from = stream.peer_addr()?.ip();
         let stream = tokio::net::TcpStream::from_std(stream)?;
         let last_turn = Instant::now() + DEADLINE - TIME_TO_FINISH;

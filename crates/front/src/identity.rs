@@ -1,20 +1,88 @@
 //! From a client's certificates to who it is. Whether it may ask is the policy's question.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use kedge_core::policy::{Caller, ClientId, ClientUri, Policy};
+use kedge_core::{
+    ids::Hash,
+    login::RENEWABLE,
+    policy::{Caller, ClientCa, ClientId, ClientUri, Policy},
+};
 use rustls::{
-    CertificateError,
+    CertificateError, SignatureScheme,
+    crypto::WebPkiSupportedAlgorithms,
     pki_types::{CertificateDer, SignatureVerificationAlgorithm, UnixTime},
 };
 use webpki::{EndEntityCert, KeyUsage, anchor_from_trusted_cert};
-use x509_parser::{parse_x509_certificate, time::ASN1Time};
+use x509_parser::{parse_x509_certificate, time::ASN1Time, x509::X509Name};
 
 /// Cluster time trails by a second or so, and a certificate may be used as soon as it is issued.
 const EARLY_USE_MS: u64 = 60_000;
 
+/// Why the registry issued a certificate, as its subject says.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Grounds {
+    /// For a token of this CA, signed by this key.
+    Token(Hash, ClientId),
+    Renewal(Hash),
+}
+
+impl Grounds {
+    /// The subject's organization and its unit.
+    pub fn to_subject(self) -> [String; 2] {
+        match self {
+            Self::Token(ca, key) => [ca.to_string(), hex::encode(key.0)],
+            Self::Renewal(ca) => [ca.to_string(), RENEWABLE.into()],
+        }
+    }
+
+    fn of_subject(subject: &X509Name<'_>) -> Option<Self> {
+        let ca = subject
+            .iter_organization()
+            .next()?
+            .as_str()
+            .ok()?
+            .parse()
+            .ok()?;
+        Some(
+            match subject.iter_organizational_unit().next()?.as_str().ok()? {
+                RENEWABLE => Self::Renewal(ca),
+                key => Self::Token(ca, ClientId(hex::FromHex::from_hex(key).ok()?)),
+            },
+        )
+    }
+
+    /// † The registry's signature counts only where the admins have allowed logins or renewals.
+    fn allowed(self, policy: &Policy) -> Option<(Hash, &Arc<ClientCa>, Option<ClientId>)> {
+        let (Self::Token(hash, _) | Self::Renewal(hash)) = self;
+        let ca = policy.client_cas.get(&hash)?;
+        let (is_allowed, anchor) = match self {
+            Self::Token(_, key) => {
+                let issuer = ca.named.as_ref().filter(|it| it.tokens.is_some());
+                (issuer.is_some_and(|it| it.anchors.contains_key(&key)), key)
+            }
+            Self::Renewal(_) => (ca.renews, ClientId::of(RENEWABLE)),
+        };
+        is_allowed.then_some((hash, ca, Some(anchor)))
+    }
+}
+
+pub fn has_signed(
+    leaf: &CertificateDer<'_>,
+    scheme: SignatureScheme,
+    message: &[u8],
+    signature: &[u8],
+    supported: &WebPkiSupportedAlgorithms,
+) -> bool {
+    let of_scheme = supported.mapping.iter().filter(|it| it.0 == scheme);
+    let mut algorithms = of_scheme.flat_map(|it| it.1);
+    EndEntityCert::try_from(leaf).is_ok_and(|leaf| {
+        algorithms.any(|it| leaf.verify_signature(*it, message, signature).is_ok())
+    })
+}
+
+/// `registry_ca` is the trust root's CA for nodes, under which the registry also certifies clients.
 pub fn identify(
-    policy: &Policy,
+    (policy, registry_ca): (&Policy, &[u8]),
     leaf: &CertificateDer<'_>,
     intermediates: &[CertificateDer<'_>],
     time_ms: u64,
@@ -31,8 +99,12 @@ pub fn identify(
     let uri = uris.next().filter(|_| uris.next().is_none());
     let uri = uri.and_then(|uri| ClientUri::parse(uri).ok());
     let (mut admitted, mut failure) = (Vec::new(), CertificateError::UnknownIssuer);
-    for (&hash, ca) in &policy.client_cas {
-        let ca_der = CertificateDer::from(&ca.der[..]);
+    let online = terms.grounds.and_then(|it| it.allowed(policy));
+    let online = online.map(|(hash, ca, anchor)| (hash, ca, (anchor, registry_ca)));
+    let listed = policy.client_cas.iter();
+    let listed = listed.flat_map(|(&hash, ca)| ca.roots().map(move |root| (hash, ca, root)));
+    for (hash, ca, (anchor_id, root)) in online.into_iter().chain(listed) {
+        let ca_der = CertificateDer::from(root);
         let Ok(anchor) = anchor_from_trusted_cert(&ca_der) else {
             continue;
         };
@@ -53,7 +125,7 @@ pub fn identify(
                 continue;
             }
         };
-        let ca_terms = Terms::of(&ca.der)?;
+        let ca_terms = Terms::of(root)?;
         let mut expires_ms = terms.ends_ms.min(ca_terms.ends_ms);
         // The library ignores key usage, and the path length of the CA that it trusts.
         let mut is_allowed = terms.may_sign
@@ -80,7 +152,7 @@ pub fn identify(
             .filter_map(|it| ClientId::of_ca(&it.der()))
             .collect();
         caller.chain.serial = Some(ClientId::of(&ClientId::serial_name(leaf.serial())));
-        caller.expires_ms = expires_ms;
+        (caller.chain.anchor, caller.expires_ms) = (anchor_id, expires_ms);
         if caller.chain.issuers.is_empty() {
             return Ok(caller);
         }
@@ -98,6 +170,7 @@ struct Terms {
     may_sign: bool,
     may_certify: bool,
     max_intermediates: usize,
+    grounds: Option<Grounds>,
 }
 
 impl Terms {
@@ -110,6 +183,7 @@ impl Terms {
         let path_length = constraints.and_then(|it| it.value.path_len_constraint);
         let ms = |time: ASN1Time| time.timestamp().max(0) as u64 * 1000;
         Ok(Self {
+            grounds: Grounds::of_subject(certificate.subject()),
             starts_ms: ms(certificate.validity().not_before),
             ends_ms: ms(certificate.validity().not_after),
             may_sign: usage.as_ref().is_none_or(|it| it.value.digital_signature()),
@@ -125,7 +199,7 @@ fn certificate_error(error: webpki::Error) -> CertificateError {
         webpki::Error::CertExpired { .. } => CertificateError::Expired,
         webpki::Error::CertNotValidYet { .. } => CertificateError::NotValidYet,
         webpki::Error::InvalidSignatureForPublicKey => CertificateError::BadSignature,
-        other => CertificateError::Other(rustls::OtherError(std::sync::Arc::new(other))),
+        other => CertificateError::Other(rustls::OtherError(Arc::new(other))),
     }
 }
 
@@ -178,7 +252,14 @@ mod tests {
         let provider = rustls::crypto::aws_lc_rs::default_provider();
         let (algorithms, time_ms) = (provider.signature_verification_algorithms.all, 1 << 40);
         let intermediates = [intermediate.der().clone()];
-        identify(&policy, client.der(), &intermediates, time_ms, algorithms).is_ok()
+        identify(
+            (&policy, &[]),
+            client.der(),
+            &intermediates,
+            time_ms,
+            algorithms,
+        )
+        .is_ok()
     }
 
     #[test]

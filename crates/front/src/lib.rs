@@ -10,6 +10,7 @@ mod http;
 mod http1;
 mod http2;
 pub mod identity;
+mod login;
 mod port;
 mod socket;
 mod tls;

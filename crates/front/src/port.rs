@@ -102,6 +102,10 @@ impl Front {
         self.tls.set_certificate(der);
     }
 
+    pub fn ruled(&self, id: u64, ruling: kedge_core::login::Ruling) {
+        self.service.ruled(id, ruling);
+    }
+
     pub fn reply(&self, reply: Reply) {
         self.service.reply(reply);
     }

@@ -9,6 +9,7 @@ use arc_swap::ArcSwapOption;
 use kedge_core::{
     frames,
     hello::Hello,
+    login::ALPN as LOGIN_ALPN,
     policy::{Caller, Policy},
     trust::TrustRoot,
 };
@@ -31,7 +32,7 @@ use rustls::{
 use tokio::net::TcpStream;
 use tokio_rustls::LazyConfigAcceptor;
 
-use crate::{http1, http2, identity, socket::Socket};
+use crate::{http1, http2, identity, login, socket::Socket};
 
 pub type Stream = tokio_rustls::server::TlsStream<Socket>;
 
@@ -42,6 +43,7 @@ pub struct Tls {
     certificate: ArcSwapOption<SingleCertAndKey>,
     /// Lets clients ask for the status of a node that has no view yet.
     first_policy: Arc<Policy>,
+    registry_ca: Arc<[u8]>,
 }
 
 pub struct Accepted {
@@ -65,6 +67,7 @@ impl Tls {
             providers: [kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1].map(provider),
             key,
             certificate: ArcSwapOption::empty(),
+            registry_ca: root.node_ca[..].into(),
             first_policy: Arc::new(Policy::first(root)),
         }
     }
@@ -74,13 +77,16 @@ impl Tls {
         self.certificate.store(Some(Arc::new(certified.into())));
     }
 
+    /// `None` once a caller without a certificate has had its answer.
+    ///
     /// Nothing dear is done before `turn`, or for a caller that has gone by then, or is turned away.
     pub async fn accept(
         &self,
         stream: TcpStream,
         turn: impl AsyncFnOnce(Option<Hello>) -> io::Result<()>,
         lane: &Lane,
-    ) -> io::Result<Accepted> {
+    ) -> io::Result<Option<Accepted>> {
+        let from = stream.peer_addr()?.ip();
         let certificate = self
             .certificate
             .load_full()
@@ -109,34 +115,44 @@ impl Tls {
             .map(|view| view.policy.clone());
         let verifier = Arc::new(Verifier {
             policy: policy.unwrap_or_else(|| self.first_policy.clone()),
+            registry_ca: self.registry_ca.clone(),
             time_ms: gate.time_ms(),
             algorithms: provider.signature_verification_algorithms,
             caller: OnceLock::new(),
         });
         // A configuration for each connection, since that is how a verifier can say whom it saw.
-        let mut config = ServerConfig::builder_with_provider(provider.clone())
+        let config = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
-            .map_err(io::Error::other)?
-            .with_client_cert_verifier(verifier.clone())
-            .with_cert_resolver(certificate);
-        config.alpn_protocols = [frames::ALPN, http2::ALPN, http1::ALPN]
-            .map(Vec::from)
-            .into();
+            .map_err(io::Error::other)?;
+        let is_login = (start.client_hello().alpn()).is_some_and(|it| it.eq([LOGIN_ALPN]));
+        let (config, protocols) = match is_login {
+            true => (config.with_no_client_auth(), &[LOGIN_ALPN][..]),
+            false => (
+                config.with_client_cert_verifier(verifier.clone()),
+                &[frames::ALPN, http2::ALPN, http1::ALPN][..],
+            ),
+        };
+        let mut config = config.with_cert_resolver(certificate);
+        config.alpn_protocols = protocols.iter().map(|it| it.to_vec()).collect();
         // A resumed session would skip the verifier.
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         let stream = Box::new(start.into_stream(Arc::new(config)).await?);
+        if is_login {
+            Box::pin(login::serve(stream, from, &lane.service)).await?;
+            return Ok(None);
+        }
         let caller = verifier
             .caller
             .get()
             .cloned()
             .ok_or(io::ErrorKind::PermissionDenied)?;
-        Ok(Accepted {
+        Ok(Some(Accepted {
             stream,
             caller,
             hello,
             leasing,
-        })
+        }))
     }
 
     /// rustls takes the strongest group that both have. Given P-384, it would send most clients back
@@ -151,6 +167,7 @@ impl Tls {
 
 struct Verifier {
     policy: Arc<Policy>,
+    registry_ca: Arc<[u8]>,
     /// Cluster time, or 0 before the cluster has one.
     time_ms: u64,
     algorithms: WebPkiSupportedAlgorithms,
@@ -175,7 +192,7 @@ impl ClientCertVerifier for Verifier {
             time_ms => time_ms,
         };
         let caller = identity::identify(
-            &self.policy,
+            (&self.policy, &self.registry_ca),
             leaf,
             intermediates,
             time_ms,

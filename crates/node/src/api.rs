@@ -118,6 +118,8 @@ pub enum Request {
         id: Option<WriteId>,
         write: TakenWrite,
     },
+    /// For the nearest replica. It gets no reply: the driver takes the ruling from the link.
+    Petition(u64, Box<kedge_core::login::Petition>),
 }
 
 #[derive(Debug)]

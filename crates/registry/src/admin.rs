@@ -454,10 +454,7 @@ impl fmt::Display for Action {
             Self::SetQuota(app, quota) => write!(f, "limit app {app} to {quota}"),
             Self::AllowRelease(release) => write!(f, "allow release {release}"),
             Self::DeprecateRelease(release) => write!(f, "deprecate release {release}"),
-            Self::AddClientCa(ca) => {
-                let hash = Hash::of_bytes(&ca.der);
-                write!(f, "trust client CA {hash} for {}", ca.uris)
-            }
+            Self::AddClientCa(ca) => write!(f, "trust {ca}"),
             Self::ReplaceAdmins(Succession { admins, .. }) => {
                 write!(f, "make admins of any {} of:", admins.threshold)?;
                 admins.keys.iter().try_for_each(|key| write!(f, " {key}"))

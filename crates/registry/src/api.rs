@@ -2,12 +2,16 @@
 
 pub use kedge_consensus::Ticket;
 pub use kedge_core::clock::Clock;
+use std::sync::Arc;
+
 use kedge_core::{
     attest::{AttestError, Attestation},
     crypto::SecretKey,
     ids::{Hash, IncarnationId, NodeId},
+    login::Petition,
     session::ToNode,
     trust::{RegistryRoot, TrustRoot},
+    view::View,
 };
 
 use crate::{PeerMessage, admin};
@@ -36,6 +40,18 @@ pub enum Output {
     /// Write and sync the admin log's file of this name, or without bytes read it. Then call
     /// `shelved`, even if that fails.
     Shelf(Hash, Option<Vec<u8>>),
+    /// Rule on it, and answer with [`ToNode::Ruling`]. It may be dropped.
+    Hear(Box<Hearing>),
+}
+
+/// A client's petition, with what a quorum knew after it had arrived.
+#[derive(Debug)]
+pub struct Hearing {
+    pub from: IncarnationId,
+    pub id: u64,
+    pub petition: Petition,
+    pub view: Arc<View>,
+    pub time_ms: u64,
 }
 
 #[derive(Debug)]

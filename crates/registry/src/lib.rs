@@ -23,6 +23,7 @@ mod log_file;
 mod message;
 mod nodes;
 mod pace;
+mod petitions;
 mod publisher;
 mod reach;
 mod readers;

@@ -81,4 +81,5 @@ pub(crate) enum Errand {
     /// An admin wants the revocations through this epoch to hold now.
     Insist(u64),
     Shelved(u8, Hash),
+    Publish(Box<kedge_core::login::Publication>),
 }

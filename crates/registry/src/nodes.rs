@@ -128,6 +128,7 @@ impl Registry {
             ToRegistry::Register(registration) => self.register(from, is_seated, registration),
             ToRegistry::Fenced(fenced) => self.fenced(from, is_seated, fenced),
             _ if !is_seated => self.ask(from, false, Ask::Standing),
+            ToRegistry::Petition(id, petition) => self.petition(from, id, petition),
             ToRegistry::Claim { hash } => self.tell_leader(Errand::Claim(from, hash)),
             ToRegistry::Holding { hash } => self.tell_leader(Errand::Holding(from, hash)),
             ToRegistry::Resign { term } => self.tell_leader(Errand::Resign(from, term)),
@@ -338,6 +339,9 @@ impl Registry {
         match question.ask {
             _ if !is_seated => self.deny(from),
             Ask::Confirm { .. } => return attempt.is_some(),
+            Ask::Petition(id, ref petition) if self.state().is_open() => {
+                self.hold_hearing(from, id, (**petition).clone());
+            }
             Ask::Keys if gives_keys => self.admit(from),
             Ask::Carried(height) if attempt.is_none() => {
                 let blocks = self

@@ -37,6 +37,7 @@ pub(crate) enum Ask {
     Carried(u64),
     /// Whether this recovery still runs.
     Fence(kedge_core::ids::Nonce),
+    Petition(u64, Box<kedge_core::login::Petition>),
 }
 
 /// What the leader had committed.

@@ -4,7 +4,6 @@
 
 use std::{
     fs::File,
-    io::Write,
     path::{Path, PathBuf},
 };
 
@@ -141,11 +140,7 @@ pub fn write_private(path: &Path, contents: &[u8]) -> Result<()> {
     let folder = folder_of(path);
     let write = || -> std::io::Result<()> {
         kedge_store::make_folder(folder)?;
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.write_all(contents)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(folder)?.sync_all()
+        kedge_files::replace(path, contents, 0o600)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -205,7 +200,7 @@ pub fn measure_self() -> Result<Hash> {
     measure(&std::env::current_exe().context("cannot find the running executable")?)
 }
 
-pub(crate) fn pem_text(label: &str, bytes: &[u8]) -> String {
+pub fn pem_text(label: &str, bytes: &[u8]) -> String {
     let style = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
     pem::encode_config(&pem::Pem::new(label, bytes), style)
 }

@@ -16,6 +16,7 @@ pub mod genesis;
 pub mod memory;
 mod metrics;
 pub mod node;
+pub mod notary;
 pub mod overview;
 mod process;
 pub mod replica;

@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use kedge_core::genesis::split_uri;
-use kedge_core::policy::Access;
+use kedge_core::{
+    genesis::split_uri,
+    login::{BACKDATE, RENEWABLE},
+    policy::Access,
+};
 use rcgen::PublicKeyData;
 use x509_parser::{
     certification_request::X509CertificationRequest, error::X509Error, extensions::GeneralName,
@@ -12,7 +15,7 @@ use x509_parser::{
 };
 use zeroize::Zeroizing;
 
-use crate::x509::{BACKDATE, ClientGrant};
+use crate::x509::ClientGrant;
 
 const KEY_TYPES: &str = "P-256, P-384, Ed25519, or RSA of 2,048 to 8,192 bits";
 
@@ -23,6 +26,7 @@ pub struct ClientKey(pub(crate) rcgen::SubjectPublicKeyInfo);
 pub struct Certified {
     pub grant: ClientGrant,
     pub key: ClientKey,
+    pub serial: Vec<u8>,
 }
 
 impl ClientKey {
@@ -53,6 +57,16 @@ impl ClientKey {
         }
     }
 
+    /// From a SubjectPublicKeyInfo.
+    pub fn from_der(der: &[u8]) -> Result<Self> {
+        Self::new(
+            &SubjectPublicKeyInfo::from_der(der)
+                .ok()
+                .context("the key is damaged")?
+                .1,
+        )
+    }
+
     /// The type comes from the key itself: a request's signature algorithm does not tell its curve.
     fn new(key: &SubjectPublicKeyInfo<'_>) -> Result<Self> {
         const UNCOMPRESSED: u8 = 4;
@@ -71,9 +85,12 @@ impl ClientKey {
 
 impl Certified {
     pub fn from_pem(pem: &str) -> Result<Self> {
-        let der = block(pem, "CERTIFICATE")?;
+        Self::from_der(&block(pem, "CERTIFICATE")?)
+    }
+
+    pub fn from_der(der: &[u8]) -> Result<Self> {
         let (_, certificate) =
-            (parse_x509_certificate(&der).ok()).context("its certificate is damaged")?;
+            (parse_x509_certificate(der).ok()).context("its certificate is damaged")?;
         let names = certificate.subject_alternative_name()?;
         let parts = match names.as_ref().map(|it| &it.value.general_names[..]) {
             Some([GeneralName::URI(uri)]) => uri.strip_prefix("kedge://"),
@@ -98,7 +115,10 @@ impl Certified {
                 role: Access::role(&access),
                 lifetime: Duration::from_secs(seconds.try_into()?).saturating_sub(BACKDATE),
                 secret,
+                is_renewable: (certificate.subject().iter_organizational_unit())
+                    .any(|it| it.as_str() == Ok(RENEWABLE)),
             },
+            serial: certificate.serial.to_bytes_be(),
             key: ClientKey::new(certificate.public_key())?,
         })
     }

@@ -9,9 +9,11 @@ use kedge_core::{
     crypto::SecretKey,
     genesis::bind_uri,
     ids::{AppName, Hash},
+    login::{BACKDATE, RENEWABLE},
     policy::{Access, RoleName},
     trust::RegistryRoot,
 };
+use kedge_front::identity::Grounds;
 use kedge_registry::admin::Certify;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -22,8 +24,6 @@ use zeroize::Zeroizing;
 
 pub use crate::request::{Certified, ClientKey};
 
-/// A client's certificate starts this far in the past, for verifiers whose clocks are behind.
-pub(crate) const BACKDATE: Duration = Duration::from_secs(24 * 60 * 60);
 const MAX_INSTANCE_BYTES: usize = 128;
 
 /// A P-256 CA. One seed always gives the same key and name, so any holder can issue under it.
@@ -43,6 +43,18 @@ pub struct ClientGrant {
     pub lifetime: Duration,
     /// The hash of the only master secret from which it gets keys. Release 0.1.0 refuses any that has one.
     pub secret: Option<Hash>,
+    /// Whether its holder may have the registry renew it.
+    pub is_renewable: bool,
+}
+
+/// A client's certificate that the registry issues.
+pub struct Online {
+    pub app: AppName,
+    pub uri: String,
+    pub key: ClientKey,
+    pub grounds: Grounds,
+    pub serial: Option<Vec<u8>>,
+    pub lifetime: Duration,
 }
 
 /// Both in PEM.
@@ -90,9 +102,7 @@ impl Ca {
 
     /// Certifies a key that the client keeps. Returns PEM.
     pub fn issue_client_for_key(&self, grant: &ClientGrant, key: &ClientKey) -> Result<String> {
-        Ok(self
-            .sign(&grant.params(SystemTime::now().into())?, &key.0)?
-            .pem())
+        Ok(self.sign(&grant.params(SystemTime::now())?, &key.0)?.pem())
     }
 
     /// The certificate that a recorded order asks for, in PEM.
@@ -104,10 +114,26 @@ impl Ca {
             role: order.role.clone(),
             lifetime: Duration::from_secs(order.lifetime_s),
             secret,
+            is_renewable: order.is_renewable,
         };
         let key = SubjectPublicKeyInfo::from_der(&order.key).context("the key is not valid")?;
         let from = OffsetDateTime::from_unix_timestamp(order.from_s.try_into()?)?;
-        Ok(self.sign(&grant.params(from)?, &key)?.pem())
+        Ok(self.sign(&grant.params(from.into())?, &key)?.pem())
+    }
+
+    /// In DER. It starts at `time_ms`.
+    pub fn issue_online(&self, online: &Online, time_ms: u64) -> Result<Vec<u8>> {
+        let now = SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms);
+        let mut params = client(&online.app, online.uri.clone(), now, online.lifetime)?;
+        let [organization, unit] = online.grounds.to_subject();
+        params
+            .distinguished_name
+            .push(DnType::OrganizationName, organization);
+        params
+            .distinguished_name
+            .push(DnType::OrganizationalUnitName, unit);
+        params.serial_number = online.serial.clone().map(Into::into);
+        Ok(self.sign(&params, &online.key.0)?.der().to_vec())
     }
 
     fn from_seed(purpose: &str, seed: &SecretKey) -> Self {
@@ -129,7 +155,7 @@ impl Ca {
     ) -> Result<rcgen::Certificate> {
         // Two certificates for one key must differ in serial number, which rcgen takes from the key.
         let mut params = params.clone();
-        params.serial_number = Some(rand::random::<[u8; 16]>().to_vec().into());
+        (params.serial_number).get_or_insert_with(|| rand::random::<[u8; 16]>().to_vec().into());
         Ok(params.signed_by(key, &Issuer::from_params(&self.params, &self.key))?)
     }
 }
@@ -146,20 +172,36 @@ pub fn check_instance_name(instance: &str) -> Result<()> {
 }
 
 impl ClientGrant {
-    fn params(&self, now: OffsetDateTime) -> Result<CertificateParams> {
+    pub fn uri(&self) -> String {
         let Self { app, instance, .. } = self;
-        check_instance_name(instance)?;
         let access = Access::of(self.may_write, self.role.as_ref());
-        let uri = bind_uri(format!("kedge://{app}/{instance}/{access}"), self.secret);
-        let mut params = leaf(app.as_str(), ExtendedKeyUsagePurpose::ClientAuth);
-        params.subject_alt_names = vec![SanType::URI(uri.try_into()?)];
-        let lifetime = time::Duration::try_from(self.lifetime).ok();
-        params.not_before = now - BACKDATE;
-        params.not_after = lifetime
-            .and_then(|lifetime| now.checked_add(lifetime))
-            .context("the certificate's lifetime is too long")?;
+        bind_uri(format!("kedge://{app}/{instance}/{access}"), self.secret)
+    }
+
+    fn params(&self, now: SystemTime) -> Result<CertificateParams> {
+        check_instance_name(&self.instance)?;
+        let mut params = client(&self.app, self.uri(), now, self.lifetime)?;
+        if self.is_renewable {
+            (params.distinguished_name).push(DnType::OrganizationalUnitName, RENEWABLE);
+        }
         Ok(params)
     }
+}
+
+fn client(
+    app: &AppName,
+    uri: String,
+    now: SystemTime,
+    lifetime: Duration,
+) -> Result<CertificateParams> {
+    let mut params = leaf(app.as_str(), ExtendedKeyUsagePurpose::ClientAuth);
+    params.subject_alt_names = vec![SanType::URI(uri.try_into()?)];
+    let since_1970 = now.duration_since(SystemTime::UNIX_EPOCH)?;
+    let end = i64::try_from(since_1970.saturating_add(lifetime).as_secs()).ok();
+    params.not_after = (end.and_then(|it| OffsetDateTime::from_unix_timestamp(it).ok()))
+        .context("the certificate's lifetime is too long")?;
+    params.not_before = OffsetDateTime::from(now) - BACKDATE;
+    Ok(params)
 }
 
 /// A DER certificate as PEM.

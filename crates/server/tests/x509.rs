@@ -48,6 +48,7 @@ fn a_client_gets_a_p256_key_and_a_certificate_that_expires() {
     let ca = Ca::for_clients(&SecretKey::from_bytes([3; 32]));
     let lifetime = Duration::from_secs(3600);
     let mut grant = ClientGrant {
+        is_renewable: false,
         secret: None,
         app: "demo".parse().unwrap(),
         instance: "web-1".into(),

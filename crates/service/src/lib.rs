@@ -13,6 +13,7 @@ mod gather;
 pub mod history;
 mod lane;
 mod metrics;
+mod petitions;
 mod recent;
 mod rounds;
 mod service;

@@ -33,6 +33,7 @@ use crate::{
     gather::Gather,
     history::History,
     metrics::{self, Meters, Timings},
+    petitions::Petitions,
     recent::{Recent, Review},
     rounds::{self, Mailbox},
     shares::Pool,
@@ -64,6 +65,7 @@ pub struct Service {
     pub(crate) connections: Pool,
     pub(crate) disk: Arc<Semaphore>,
     pub(crate) parser: Arc<Semaphore>,
+    pub(crate) petitions: Petitions,
     pub(crate) timings: Timings,
     pub(crate) stalls: Mutex<Stalls>,
     /// One of each for each lane.
@@ -85,6 +87,7 @@ impl Service {
             disk: Arc::new(Semaphore::new(aside::READ_THREADS)),
             parser: Arc::new(Semaphore::new(aside::PARSE_THREADS)),
 
+            petitions: Petitions::default(),
             timings: Timings::default(),
             stalls: Mutex::default(),
             meters: (0..lanes).map(|_| Arc::default()).collect(),

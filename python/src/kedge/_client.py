@@ -14,6 +14,7 @@ from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode, urlsplit
 
 from ._errors import Invalid
+from ._login import Login
 from ._tls import FilePath, tls_context
 from ._transport import Transport, UnixConnection
 
@@ -138,6 +139,14 @@ class Client:
             return HTTPSConnection(urlsplit(url).netloc, context=tls)
 
         return cls(Transport([url.rstrip("/") for url in urls], dial, {}, timeout))
+
+    @classmethod
+    def login(
+        cls, profile: FilePath, *, executable: FilePath = "kedge", timeout: float = 10
+    ) -> Self:
+        """Like `direct`, for a profile with a `[login]` table. It logs in now, and again in good time."""
+        login = Login(profile, executable)
+        return cls(Transport(login.urls, login.dial, {}, timeout))
 
     def derive(self, path: str, context: str = "", length: int = 32) -> bytes:
         """The same app, path, context and length always give the same key."""

@@ -6,6 +6,7 @@
 mod backup;
 mod files;
 mod http;
+mod login;
 mod messages;
 mod registry;
 mod store;
@@ -43,6 +44,9 @@ targets! {
     http::http_head from head_seeds,
     http::http_body from body_seeds,
     http::client_uri from uri_seeds,
+    login::petition from petition_seeds,
+    login::token from token_seeds,
+    login::anchors from anchor_seeds,
     store::segments from edit_seeds,
     store::sealed_file from sealed_seeds,
     store::copy from copy_seeds,

@@ -65,6 +65,7 @@ impl Access {
     /// The instance `iNUMBER` of an app, which may write. `region` is a position and a name.
     pub fn instance(&self, app: &str, number: u32, region: (usize, &str)) -> Result<Instance> {
         let credential = self.ca.issue_client(&ClientGrant {
+            is_renewable: false,
             app: app.parse()?,
             instance: format!("i{number}"),
             may_write: true,

@@ -1,6 +1,7 @@
 //! Vault's KV v2, under the mount `secret/`: which request means what. Its versions are Kedge's revisions.
 
 mod answer;
+mod auth;
 mod copies;
 mod data;
 mod document;
@@ -11,6 +12,7 @@ mod system;
 
 pub(crate) use answer::Failure;
 use answer::{Answer, invalid, unsupported};
+pub(crate) use auth::{is_login, log_in};
 pub(crate) use copies::Copies;
 use fields::Fields;
 use hyper::http::request::Parts;
@@ -59,6 +61,9 @@ async fn route(backend: &Backend, head: &Parts, body: &mut Caller) -> Answer {
     };
     let path = decode_path(head.uri.path())?;
     let path = path.strip_prefix("/v1/").unwrap_or_default();
+    if method == "POST" && matches!(path, "auth/token/create" | "auth/token/renew-self") {
+        return auth::same_token(head, body).await;
+    }
     let Some(rest) = path.strip_prefix("secret/") else {
         return system::answer(backend, head, method, path).await;
     };

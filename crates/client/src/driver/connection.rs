@@ -153,7 +153,7 @@ impl Connection {
 }
 
 /// Says what a failed connection means for the user.
-pub(super) fn explain(address: &str, error: &io::Error) -> Error {
+pub(crate) fn explain(address: &str, error: &io::Error) -> Error {
     let why = match tls_error(error) {
         Some(rustls::Error::AlertReceived(
             alert @ (Alert::BadCertificate
@@ -173,6 +173,9 @@ pub(super) fn explain(address: &str, error: &io::Error) -> Error {
         Some(rustls::Error::AlertReceived(Alert::InternalError)) => {
             "it is too busy to take another connection".into()
         }
+        Some(rustls::Error::AlertReceived(Alert::NoApplicationProtocol)) => {
+            "its release is too old for this".into()
+        }
         Some(rustls::Error::InvalidCertificate(_)) => {
             "it is not a node of this profile's cluster".into()
         }
@@ -187,7 +190,7 @@ fn tls_error(error: &io::Error) -> Option<&rustls::Error> {
 }
 
 /// Starts at a random one of a name's addresses, so that one dead machine can't hide the rest.
-async fn connect(address: &str, source: Option<IpAddr>) -> io::Result<TcpStream> {
+pub(crate) async fn connect(address: &str, source: Option<IpAddr>) -> io::Result<TcpStream> {
     let mut targets: Vec<_> = tokio::net::lookup_host(address).await?.collect();
     targets.retain(|target| source.is_none_or(|source| source.is_ipv4() == target.is_ipv4()));
     rand::seq::SliceRandom::shuffle(&mut targets[..], &mut rand::rng());

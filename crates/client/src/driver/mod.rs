@@ -24,6 +24,7 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use connection::{connect, explain};
 use kedge_core::lease::LEASE_LIFETIME;
 pub(crate) use operation::{Answer, Derive, Operation};
 pub(crate) use pool::replicas_among;
@@ -60,7 +61,16 @@ impl Command {
 }
 
 pub(crate) fn spawn(config: Config) -> mpsc::Sender<Command> {
-    let (sender, commands) = mpsc::channel(BURST);
+    let (sender, commands) = channel();
+    start(config, commands);
+    sender
+}
+
+pub(crate) fn channel() -> (mpsc::Sender<Command>, mpsc::Receiver<Command>) {
+    mpsc::channel(BURST)
+}
+
+pub(crate) fn start(config: Config, commands: mpsc::Receiver<Command>) {
     let now = Instant::now();
     let mut driver = Driver {
         commands,
@@ -77,7 +87,6 @@ pub(crate) fn spawn(config: Config) -> mpsc::Sender<Command> {
         let mut burst = Vec::new();
         poll_fn(|cx| driver.poll(cx, timer.as_mut(), &mut burst)).await;
     });
-    sender
 }
 
 /// Addresses of some present members, from the first replica that answers.

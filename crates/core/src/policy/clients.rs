@@ -22,7 +22,7 @@ pub enum Scope {
 
 /// The hash of a client's name within its [`Scope`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ClientId([u8; 8]);
+pub struct ClientId(pub [u8; 8]);
 
 /// When the last certificate of a revoked client has expired, in hours of Unix time.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

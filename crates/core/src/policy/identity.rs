@@ -1,12 +1,15 @@
 //! Who a client is. Admitting, revoking and explaining all go through [`Caller::of`], so a name that
 //! one of them takes means the same client to the others.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    borrow::Cow,
+    sync::{Arc, OnceLock},
+};
 
 use rustls_pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
-use super::{Access, Caller, ClientCa, ClientId, Policy, UriMapping, UriScheme};
+use super::{Access, Caller, ClientCa, ClientId, Policy, UriScheme};
 use crate::{
     error::{Code, Error},
     format::{Format, since_3},
@@ -32,6 +35,9 @@ pub struct Chain {
     pub issuers: Vec<ClientId>,
     #[serde(with = "since_3")]
     pub serial: Option<ClientId>,
+    /// Which of a named CA's anchors vouches for it. For any other CA, it marks a renewal.
+    #[serde(with = "since_3")]
+    pub anchor: Option<ClientId>,
     /// The CA as it was at the handshake. While it is the same, no mapping is matched again.
     #[serde(skip)]
     admitted_by: Aside<Option<Arc<ClientCa>>>,
@@ -100,6 +106,14 @@ impl Caller {
         self
     }
 
+    pub fn uri(&self) -> Cow<'_, str> {
+        let Self { app, instance, .. } = self;
+        match instance.contains("://") {
+            true => instance.into(),
+            false => format!("kedge://{app}/{instance}/{}", self.access()).into(),
+        }
+    }
+
     /// As it was at the handshake. Its CA's mappings may have changed since.
     pub fn access(&self) -> Access {
         Access::of(self.may_write, self.role.as_ref())
@@ -119,17 +133,17 @@ impl Policy {
             return Ok(None);
         };
         let is_same = (caller.chain.admitted_by.0.as_ref()).is_some_and(|it| Arc::ptr_eq(it, ca));
+        // † A root or key that was withdrawn may have been stolen.
+        if !is_same && !ca.has_anchor_of(caller) {
+            let why =
+                "the key that vouched for this certificate is no longer trusted; get a new one";
+            return Err(Error::new(Code::Forbidden, why));
+        }
         if is_same || ca.uris == UriScheme::Native {
             return Ok(None);
         }
         // † Hosts control the timer that closes connections, so each request meets today's mappings.
-        let named = match caller.instance.contains("://") {
-            true => ca.uris.grant(&caller.instance),
-            false => {
-                let Caller { app, instance, .. } = caller;
-                (ca.uris).grant(&format!("kedge://{app}/{instance}/{}", caller.access()))
-            }
-        };
+        let named = ca.uris.grant(&caller.uri());
         let access = named.filter(|(app, _)| *app == caller.app);
         let unmapped = "its CA's mappings no longer give this certificate this app; connect again";
         let unmapped = || Error::new(Code::Forbidden, unmapped);
@@ -157,7 +171,13 @@ impl Policy {
 impl ClientCa {
     pub fn new(der: Vec<u8>, uris: UriScheme) -> Self {
         let key = KeyId::default();
-        Self { der, uris, key }
+        Self {
+            der,
+            uris,
+            named: None,
+            renews: false,
+            key,
+        }
     }
 
     pub fn key(&self) -> Option<ClientId> {
@@ -187,8 +207,10 @@ impl UriScheme {
         let Self::Mapped(mappings) = self else {
             return native;
         };
-        let mapping = mappings.iter().find(|mapping| mapping.matches(uri))?;
-        let named = (mapping.segments(uri)).find(|(pattern, _)| *pattern == "{app}");
+        let mapping = mappings
+            .iter()
+            .find(|mapping| matches(&mapping.pattern, uri))?;
+        let named = segments(&mapping.pattern, uri).find(|(pattern, _)| *pattern == "{app}");
         let app = named.map_or(mapping.app.clone(), |(_, app)| app.parse().ok())?;
         // No mapping frees a certificate from the role that it names.
         let role = native.and_then(|(.., access)| access.role());
@@ -201,20 +223,18 @@ impl UriScheme {
     }
 }
 
-impl UriMapping {
-    fn matches(&self, uri: &str) -> bool {
-        const HOST: usize = 2;
-        let is_match = |(at, (pattern, segment)): (usize, (&str, &str))| match pattern {
-            // A host in capitals looks like the same client, and would be another.
-            "*" if at == HOST && segment.contains(char::is_uppercase) => false,
-            "*" | "{app}" => !segment.is_empty(),
-            _ => pattern == segment,
-        };
-        self.segments(uri).enumerate().all(is_match)
-            && self.pattern.split('/').count() == uri.split('/').count()
-    }
+pub(super) fn matches(pattern: &str, uri: &str) -> bool {
+    const HOST: usize = 2;
+    let is_match = |(at, (pattern, segment)): (usize, (&str, &str))| match pattern {
+        // A host in capitals looks like the same client, and would be another.
+        "*" if at == HOST && segment.contains(char::is_uppercase) => false,
+        "*" | "{app}" => !segment.is_empty(),
+        _ => pattern == segment,
+    };
+    segments(pattern, uri).enumerate().all(is_match)
+        && pattern.split('/').count() == uri.split('/').count()
+}
 
-    fn segments<'a>(&'a self, uri: &'a str) -> impl Iterator<Item = (&'a str, &'a str)> {
-        self.pattern.split('/').zip(uri.split('/'))
-    }
+fn segments<'a>(pattern: &'a str, uri: &'a str) -> impl Iterator<Item = (&'a str, &'a str)> {
+    pattern.split('/').zip(uri.split('/'))
 }

@@ -1,21 +1,26 @@
 //! `kedge ca`: the CAs whose client certificates are trusted, and which app each URI stands for.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
+use kedge_client::files::read_text;
 use kedge_core::{
     format::Format,
     ids::Hash,
-    policy::{ClientCa, Policy, UriMapping, UriScheme},
+    policy::{CaName, ClientCa, ClientId, ClientUri, Policy, UriMapping, UriScheme},
     view::View,
 };
 use kedge_registry::admin::{Action, Revocation, Status};
-use kedge_server::{files, genesis::Memory};
+use kedge_server::{files, genesis::Memory, notary::anchors};
 use serde_json::json;
 
-use super::{Operator, Registry, naming, proposal};
-use crate::report::{Report, table};
+use super::{Operator, Registry, issuers, proposal};
+use crate::report::{Report, count, table};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -32,19 +37,35 @@ pub enum Command {
         )]
         #[arg(value_parser = parse_mapping)]
         mappings: Vec<UriMapping>,
+        /// Take a whole bundle of roots, in PEM or SPIFFE's JSON, under this name. The next replaces it
+        #[arg(long)]
+        name: Option<CaName>,
+        /// Clients with a URI like this may replace the bundle, with `kedge publish`
+        #[arg(long, requires = "name", value_name = "PATTERN", value_parser = parse_pattern)]
+        keeper: Option<String>,
+    },
+    /// Let clients log in with the tokens of a Kubernetes cluster or another OIDC issuer, or change how
+    AddIssuer(issuers::AddIssuer),
+    /// Write the profile with which an issuer's clients log in
+    Profile(issuers::WriteProfile),
+    /// Let certificates from `app issue --renewable` renew themselves. `off` also ends those that did
+    Renewals {
+        #[arg(value_name = "on|off", action = clap::ArgAction::Set)]
+        #[arg(value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
+        are_allowed: bool,
     },
     /// Stop trusting a CA and all its certificates
     Revoke {
-        /// As `ca list` prints it
-        id: Hash,
+        /// Its hash or its name, as `ca list` prints them
+        id: String,
         /// Even though another listed CA goes on admitting some of its clients
         #[arg(long)]
         only: bool,
     },
     /// Trust a revoked CA again, with the mappings that it had
     Restore {
-        /// As `ca list` prints it
-        id: Hash,
+        /// Its hash or its name, as `ca list` prints them
+        id: String,
     },
     /// List the trusted CAs, and the revoked ones
     List,
@@ -56,20 +77,45 @@ impl Command {
             Self::Add {
                 certificate,
                 mappings,
+                name,
+                keeper,
             } => {
-                let der = read_ca(&certificate)
-                    .with_context(|| format!("cannot use {} as a CA", certificate.display()))?;
-                let uris = UriScheme::Mapped(mappings);
-                let (ca, registry) = (ClientCa::new(der, uris), Registry::connect(operator)?);
-                let status = registry.status(operator)?;
-                let is_own = ca.der == operator.trust().client_ca;
-                check_revives_none(&ca, is_own, &status.view.policy)?;
+                let status = Registry::connect(operator)?.status(operator)?;
+                let policy = &status.view.policy;
+                let mut ca = match name {
+                    Some(name) => {
+                        let roots = issuers::read(&certificate, anchors::of_bundle)?;
+                        issuers::named(name, roots, keeper, None, mappings)?
+                    }
+                    None => {
+                        let der = read_ca(&certificate).with_context(|| {
+                            format!("cannot use {} as a CA", certificate.display())
+                        })?;
+                        ClientCa::new(der, UriScheme::Mapped(mappings))
+                    }
+                };
+                ca.renews =
+                    (policy.client_cas.get(&Hash::of_bytes(&ca.der))).is_some_and(|it| it.renews);
+                check_revives_none(&ca, ca.der == operator.trust().client_ca, policy)?;
                 operator.check_genesis(&status.view)?;
                 remember_genesis(operator, &certificate, &status.view)?;
-                proposal::order_at(operator, Action::AddClientCa(ca), &status)
+                issuers::order(operator, ca, &status)
+            }
+            Self::AddIssuer(issuer) => issuer.run(operator),
+            Self::Profile(profile) => profile.run(operator),
+            Self::Renewals { are_allowed } => {
+                let status = Registry::connect(operator)?.status(operator)?;
+                let cas = status.view.policy.client_cas.values();
+                let own = cas
+                    .into_iter()
+                    .find(|it| it.der == operator.trust().client_ca);
+                let mut ca = ClientCa::clone(own.context("the cluster's own CA is revoked")?);
+                ca.renews = are_allowed;
+                issuers::order(operator, ca, &status)
             }
             Self::Revoke { id, only } => {
                 let status = Registry::connect(operator)?.status(operator)?;
+                let id = find(&status.view.policy.client_cas, &id)?;
                 let action = Action::Revoke(Revocation::ClientCa(id));
                 if let Some(why) = other_way_in(&status.view, &id).filter(|_| !only) {
                     bail!(
@@ -80,6 +126,8 @@ impl Command {
                 proposal::order_at(operator, action, &status)
             }
             Self::Restore { id } => {
+                let status = Registry::connect(operator)?.status(operator)?;
+                let id = find(&status.view.policy.revoked_cas, &id)?;
                 proposal::order(operator, Action::Restore(Revocation::ClientCa(id)))
             }
             Self::List => Ok(list(&Registry::connect(operator)?.status(operator)?)),
@@ -91,23 +139,42 @@ impl Command {
 fn other_way_in(view: &View, id: &Hash) -> Option<String> {
     let cas = &view.policy.client_cas;
     let ca = cas.get(id)?;
-    let has_issued = |issuer: &ClientCa, issued: &ClientCa| {
-        let parsed = [issuer, issued].map(|it| x509_parser::parse_x509_certificate(&it.der));
+    let has_issued = |issuer: &[u8], issued: &[u8]| {
+        let parsed = [issuer, issued].map(x509_parser::parse_x509_certificate);
         matches!(parsed, [Ok((_, issuer)), Ok((_, issued))]
             if issued.verify_signature(Some(issuer.public_key())).is_ok())
     };
-    cas.iter().filter(|it| it.0 != id).find_map(|(id, other)| {
-        let relation = if other.key() == ca.key() {
-            "has the same key"
-        } else if has_issued(ca, other) {
-            "is an intermediate under it"
-        } else if view.format < Format::V3 && has_issued(other, ca) {
-            "is its root, and the cluster is not yet at format 3"
+    let relation = |own: &[u8], other: &[u8]| {
+        if ClientId::of_ca(own) == ClientId::of_ca(other) {
+            Some("has the same key")
+        } else if has_issued(own, other) {
+            Some("is an intermediate under it")
+        } else if (view.format < Format::V3 || ca.named.is_some()) && has_issued(other, own) {
+            Some("is its root")
         } else {
-            return None;
-        };
+            None
+        }
+    };
+    cas.iter().filter(|it| it.0 != id).find_map(|(id, other)| {
+        let mut pairs = (ca.roots()).flat_map(|own| other.roots().map(move |it| (own.1, it.1)));
+        let relation = pairs.find_map(|(own, other)| relation(own, other))?;
         Some(format!("the listed CA {id} {relation}"))
     })
+}
+
+/// By its hash, or by its name.
+fn find(cas: &BTreeMap<Hash, Arc<ClientCa>>, given: &str) -> Result<Hash> {
+    let is_named = |ca: &ClientCa| {
+        ca.named
+            .as_ref()
+            .is_some_and(|it| it.name.as_str() == given)
+    };
+    match Vec::from_iter(cas.iter().filter(|it| is_named(it.1)))[..] {
+        [(hash, _)] => Ok(*hash),
+        _ => (given.parse().ok()).with_context(|| {
+            format!("{given:?} names no one CA that this could change; `kedge ca list` shows their hashes")
+        }),
+    }
 }
 
 /// † These clients' certificates name no master secret, and after a restore of all of Kedge's folders
@@ -159,10 +226,10 @@ fn check_revives_none(ca: &ClientCa, is_own: bool, policy: &Policy) -> Result<()
 }
 
 fn read_ca(path: &Path) -> Result<Vec<u8>> {
-    let certificates = naming::certificates_in(path)?;
+    let certificates = anchors::certificates(&read_text(path)?)?;
     let [der] = &certificates[..] else {
         bail!(
-            "it holds {} certificates; give one at a time",
+            "it holds {} certificates; give one, or add --name to take them as a bundle",
             certificates.len()
         );
     };
@@ -174,10 +241,30 @@ fn read_ca(path: &Path) -> Result<Vec<u8>> {
     Ok(der.clone())
 }
 
-fn parse_mapping(text: &str) -> Result<UriMapping> {
+pub fn parse_pattern(pattern: &str) -> Result<String> {
+    let is_wild = |segment: &str| segment == "*" || segment == "{app}";
+    ensure!(
+        pattern
+            .split('/')
+            .all(|it| is_wild(it) || !it.contains(['*', '{', '}'])),
+        "* and {{app}} must each be a whole segment"
+    );
+    let example = Vec::from_iter(
+        pattern
+            .split('/')
+            .map(|it| if is_wild(it) { "a" } else { it }),
+    );
+    match ClientUri::parse(&example.join("/")) {
+        Ok(uri) if uri.secret.is_none() => Ok(pattern.into()),
+        Ok(_) => bail!("leave ?secret= out of the pattern"),
+        Err(why) => bail!("the pattern is not a URI that a client could have: {why}"),
+    }
+}
+
+pub fn parse_mapping(text: &str) -> Result<UriMapping> {
     let mut parts = text.split(',').map(str::trim);
     let mut mapping = UriMapping {
-        pattern: parts.next().unwrap_or_default().into(),
+        pattern: parse_pattern(parts.next().unwrap_or_default())?,
         app: None,
         may_write: false,
         role: None,
@@ -193,18 +280,10 @@ fn parse_mapping(text: &str) -> Result<UriMapping> {
         }
     }
     ensure!(
-        mapping.pattern.contains("://") && mapping.pattern.bytes().all(|it| it.is_ascii_graphic()),
-        "the pattern is not a URI, which has `://` and only printable ASCII with no spaces"
-    );
-    ensure!(
         !mapping.may_write || mapping.role.is_none(),
         "give `write` or a role, not both"
     );
     let segments = || mapping.pattern.split('/');
-    ensure!(
-        segments().all(|it| it == "*" || it == "{app}" || !it.contains(['*', '{', '}'])),
-        "* and {{app}} must each be a whole segment"
-    );
     let named = segments().filter(|&it| it == "{app}").count();
     ensure!(
         named + usize::from(mapping.app.is_some()) == 1,
@@ -218,8 +297,14 @@ fn list(status: &Status) -> Report {
     let policy = &status.view.policy;
     let mut revoked = Vec::new();
     for (id, ca) in policy.client_cas.iter().chain(&policy.revoked_cas) {
-        let parsed = x509_parser::parse_x509_certificate(&ca.der);
-        let subject = parsed.map_or(String::new(), |(_, it)| it.subject().to_string());
+        let subject = match &ca.named {
+            Some(named) => match &named.tokens {
+                Some(tokens) => format!("{}: tokens from {}", named.name, tokens.issuer),
+                None => format!("{}: {}", named.name, count(named.anchors.len(), "root")),
+            },
+            None => (x509_parser::parse_x509_certificate(&ca.der))
+                .map_or(String::new(), |(_, it)| it.subject().to_string()),
+        };
         let mappings = match &ca.uris {
             UriScheme::Native => vec![ca.uris.to_string()],
             UriScheme::Mapped(mappings) => mappings.iter().map(UriMapping::to_string).collect(),
@@ -229,7 +314,9 @@ fn list(status: &Status) -> Report {
             false => (mappings.join(" "), &mut cas),
         };
         rows.push([id.to_string(), subject.clone(), uris]);
-        list.push(json!({"id": id, "subject": subject, "mappings": mappings}));
+        list.push(
+            json!({"id": id, "subject": subject, "mappings": mappings, "terms": ca.to_string()}),
+        );
     }
     Report::new(
         table(["CA", "SUBJECT", "URIS"], rows),

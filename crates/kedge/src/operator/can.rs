@@ -81,8 +81,14 @@ impl Can {
                 let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
                 let refused = |why| format!("the nodes refuse this certificate: {why}");
                 let algorithms = aws_lc_rs::default_provider().signature_verification_algorithms;
-                identify(policy, &chain[0], &chain[1..], now_ms, algorithms.all)
-                    .map_err(|why| Error::new(Code::Forbidden, refused(why)))?
+                identify(
+                    (policy, &operator.trust().node_ca),
+                    &chain[0],
+                    &chain[1..],
+                    now_ms,
+                    algorithms.all,
+                )
+                .map_err(|why| Error::new(Code::Forbidden, refused(why)))?
             }
             (None, Some(uri)) if uri.contains("://") => self.by_uri(view, uri)?,
             (None, instance) => {

@@ -30,6 +30,7 @@ pub fn certify(operator: &Operator, grant: &ClientGrant, key: &ClientKey) -> Res
         role: grant.role.clone(),
         from_s: SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs(),
         lifetime_s: grant.lifetime.as_secs(),
+        is_renewable: grant.is_renewable,
         key: key.spki(),
     });
     let registry = Registry::connect(operator)?;

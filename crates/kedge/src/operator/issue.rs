@@ -57,6 +57,9 @@ pub struct Issue {
     /// you give others. Running clients pick up the new one
     #[arg(long)]
     pub renew: bool,
+    /// Let its client renew it online, for as long as it is not revoked. See `kedge ca renewals`
+    #[arg(long)]
+    pub renewable: bool,
 }
 
 impl Issue {
@@ -72,6 +75,7 @@ impl Issue {
             csr: None,
             out: Some(out),
             renew: true,
+            renewable: false,
         }
     }
 
@@ -217,6 +221,7 @@ impl Issue {
             may_write: self.write || (!self.read_only && old.is_some_and(|old| old.may_write)),
             lifetime: lifetime.unwrap_or(LIFETIME),
             secret: old.and_then(|old| old.secret),
+            is_renewable: self.renewable || old.is_some_and(|old| old.is_renewable),
         })
     }
 }

@@ -12,6 +12,7 @@ mod delegate;
 mod format;
 pub mod init;
 pub mod issue;
+mod issuers;
 mod key;
 pub mod machine;
 mod naming;
@@ -51,7 +52,7 @@ pub enum Command {
     /// Manage applications and their clients' certificates
     #[command(subcommand)]
     App(app::Command),
-    /// Trust your own CAs for client certificates
+    /// Trust your own CAs, or issuers of tokens, to say who a client is
     #[command(subcommand)]
     Ca(ca::Command),
     /// Choose which executables may run

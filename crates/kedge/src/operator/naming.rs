@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kedge_client::files::{read_text, read_text_within};
 use kedge_core::{
     format::Format,
@@ -17,7 +17,7 @@ use kedge_core::{
     policy::{Access, Caller, ClientUri, Policy},
     view::View,
 };
-use kedge_server::x509;
+use kedge_server::{notary::anchors, x509};
 use x509_parser::extensions::GeneralName;
 
 use super::Operator;
@@ -37,7 +37,7 @@ pub struct Presented {
 impl Presented {
     pub fn read(path: &Path) -> Result<Self> {
         let read = || {
-            let chain = certificates_in(path)?;
+            let chain = anchors::certificates(&read_text(path)?)?;
             let (_, leaf) = x509_parser::parse_x509_certificate(&chain[0])?;
             let names = leaf.subject_alternative_name()?;
             let names = names.iter().flat_map(|it| &it.value.general_names);
@@ -55,16 +55,6 @@ impl Presented {
         };
         read().with_context(|| format!("cannot use {}", path.display()))
     }
-}
-
-/// At least one.
-pub fn certificates_in(path: &Path) -> Result<Vec<Vec<u8>>> {
-    let text = kedge_client::files::tidy_pem(&read_text(path)?);
-    let blocks = pem::parse_many(&*text).map_err(|_| anyhow!("it is not PEM"))?;
-    let blocks = blocks.into_iter().filter(|it| it.tag() == "CERTIFICATE");
-    let certificates = Vec::from_iter(blocks.map(pem::Pem::into_contents));
-    ensure!(!certificates.is_empty(), "it has no CERTIFICATE block");
-    Ok(certificates)
 }
 
 /// Whom each listed CA would make of `uri`: at least one.

@@ -1,12 +1,16 @@
 //! `agent`.
 
-use std::{env, net::SocketAddr, path::PathBuf, time::Duration};
+use std::{collections::BTreeSet, env, net::SocketAddr, path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result};
-use clap::Args;
-use kedge_agent::{Caching, Listener};
-use kedge_client::Client;
-use tokio::signal::unix::{SignalKind, signal};
+use anyhow::{Context, Result, ensure};
+use clap::{Args, ValueEnum};
+use kedge_agent::{Caching, Duties, Listener, Rendering};
+use kedge_client::{Client, Profile};
+use rustix::process::Signal;
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+};
 
 use super::print_line;
 
@@ -27,10 +31,71 @@ pub struct Agent {
     /// Reuse secrets for this long, so reads can be as much out of date
     #[arg(long, value_name = "SECONDS")]
     cache_secrets: Option<u32>,
+    /// Keep each secret under PREFIX as a file in FOLDER. Repeat for several
+    #[arg(long, value_name = "PREFIX=FOLDER")]
+    render: Vec<Rendering>,
+    /// When those files change, signal the process whose id is in this file
+    #[arg(long, value_name = "FILE", requires = "render")]
+    pid_file: Option<PathBuf>,
+    #[arg(
+        long,
+        value_enum,
+        default_value = "HUP",
+        requires = "pid_file",
+        ignore_case = true
+    )]
+    signal: SignalName,
+    /// When they change, run this with `sh -c`
+    #[arg(long, value_name = "COMMAND", requires = "render")]
+    on_change: Option<String>,
+    /// Only render the files, and exit
+    #[arg(long, requires = "render", conflicts_with_all = ["pid_file", "on_change", "metrics", "socket", "listen"])]
+    once: bool,
+    /// Serve /metrics, /readyz and /healthz here, to anyone
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    metrics: Option<SocketAddr>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+#[value(rename_all = "UPPER")]
+enum SignalName {
+    Hup,
+    Usr1,
+    Usr2,
+    Int,
+    Term,
 }
 
 impl Agent {
-    pub async fn run(self, client: Client, json: bool) -> Result<()> {
+    pub async fn run(self, client: Client, profile: &Profile, json: bool) -> Result<()> {
+        let mut folders = BTreeSet::new();
+        for Rendering { folder, .. } in &self.render {
+            let is_new = folders.insert(std::path::absolute(folder)?);
+            ensure!(
+                is_new,
+                "{folder:?} is given twice; each --render needs a folder of its own"
+            );
+        }
+        let to_send = match self.signal {
+            SignalName::Hup => Signal::HUP,
+            SignalName::Usr1 => Signal::USR1,
+            SignalName::Usr2 => Signal::USR2,
+            SignalName::Int => Signal::INT,
+            SignalName::Term => Signal::TERM,
+        };
+        let mut duties = Duties {
+            renderings: self.render,
+            signal: self.pid_file.map(|file| (to_send, file)),
+            command: self.on_change,
+            metrics: None,
+        };
+        if self.once {
+            return duties.render_once(&client).await;
+        }
+        if let Some(address) = self.metrics {
+            let listener = TcpListener::bind(address).await;
+            duties.metrics = Some(listener.with_context(|| format!("cannot listen on {address}"))?);
+        }
         tracing_subscriber::fmt()
             .with_writer(std::io::stderr)
             .with_ansi(false)
@@ -38,7 +103,7 @@ impl Agent {
         kedge_server::raise_open_files_limit();
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
-        let listener = match (self.listen.zip(self.token_file), self.socket) {
+        let mut listener = match (self.listen.zip(self.token_file), self.socket) {
             (Some((address, token_file)), _) => Listener::tcp(address, &token_file).await?,
             (None, Some(socket)) => Listener::unix(&socket).await?,
             (None, None) => {
@@ -46,6 +111,10 @@ impl Agent {
                 Listener::unix(&home.join(".kedge/agent.sock")).await?
             }
         };
+        if let Some(login) = profile.resolved_login() {
+            listener.take_logins_with(login.token_file);
+        }
+        let _duties = duties.start(&client);
         match json {
             true => print_line(serde_json::json!({"url": listener.url()}))?,
             false => print_line(format!("Listening on {}", listener.url()))?,

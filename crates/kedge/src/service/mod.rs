@@ -1,6 +1,7 @@
 //! The commands of services and their authors. All go through the client library.
 
 mod agent;
+mod credentials;
 mod exec;
 mod import;
 pub mod patience;
@@ -41,12 +42,18 @@ pub enum Command {
     Exec(exec::Exec),
     /// Load secrets from a .env file, a JSON file or Vault
     Import(import::Import),
+    #[command(flatten)]
+    Credentials(credentials::Command),
 }
 
 impl Command {
     pub fn run(self, profile: &Profile, json: bool) -> Result<ExitCode> {
+        if let Self::Credentials(command) = self {
+            return block_on(command.run(profile, json)).map(|()| ExitCode::SUCCESS);
+        }
         with_client(profile, async |client| {
             match self {
+                Self::Credentials(_) => unreachable!("it needs no client"),
                 Self::Derive(derive) => derive.run(&client, json).await?,
                 Self::Put(put) => put.run(&client, json).await?,
                 Self::Get(get) => get.run(&client, json).await?,
@@ -56,7 +63,7 @@ impl Command {
                 Self::Delete(delete) => delete.run(&client, json).await?,
                 Self::List(list) => list.run(&client, json).await?,
                 Self::Watch(watch) => watch.run(&client, json).await?,
-                Self::Agent(agent) => agent.run(client, json).await?,
+                Self::Agent(agent) => agent.run(client, profile, json).await?,
                 Self::Exec(exec) => return exec.run(&client, json).await,
                 Self::Import(import) => import.run(&client, json).await?,
             }
@@ -72,11 +79,15 @@ pub fn node_status(profile: &Profile) -> Result<()> {
 }
 
 pub fn with_client<T>(profile: &Profile, work: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
+    block_on(async { work(Client::from_profile(profile)?).await })
+}
+
+fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     // One thread starts soonest, and spares each request a hop.
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    let result = runtime.block_on(async { work(Client::from_profile(profile)?).await });
+    let result = runtime.block_on(work);
     // A name lookup that is still under way must not hold up the exit.
     runtime.shutdown_background();
     result

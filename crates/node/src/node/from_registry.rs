@@ -64,6 +64,7 @@ impl Node {
                     .on_admitted(admission, &self.setup, &mut self.cx);
                 self.rounds.want();
             }
+            ToNode::Ruling(..) => {}
             ToNode::Denied(refusal) => self.enrolment.on_denied(refusal),
             ToNode::Confirmed(confirmed) => self.on_confirmed(slot, *confirmed),
             ToNode::Notice(stamp) => {

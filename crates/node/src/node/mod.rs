@@ -252,6 +252,11 @@ impl Node {
             _ => self.published.refusal.clone(),
         };
         match request {
+            Request::Petition(id, petition) => {
+                let nearest = self.replicas.best(self.cx.now);
+                self.cx
+                    .tell_registry(nearest, ToRegistry::Petition(id, petition));
+            }
             Request::Confirm {
                 token,
                 read,

@@ -18,6 +18,7 @@ pub struct Certify {
     /// Unix time, by the clock of whoever asks.
     pub from_s: u64,
     pub lifetime_s: u64,
+    pub is_renewable: bool,
     /// The SubjectPublicKeyInfo to certify.
     pub key: Vec<u8>,
 }
@@ -26,12 +27,13 @@ impl fmt::Display for Certify {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "certify key {:.16} as instance {:?} of app {} ({}) until Unix time {}",
+            "certify key {:.16} as instance {:?} of app {} ({}) until Unix time {}{}",
             Hash::of_bytes(&self.key),
             self.instance,
             self.app,
             kedge_core::policy::Access::of(self.may_write, self.role.as_ref()),
-            self.from_s.saturating_add(self.lifetime_s)
+            self.from_s.saturating_add(self.lifetime_s),
+            if self.is_renewable { ", renewable" } else { "" }
         )
     }
 }

@@ -168,9 +168,18 @@ fn of_ca(policy: &Policy, new: &ClientCa) -> Outlook {
         _ => Vec::new(),
     };
     let revocation = policy.is_revoked(&subject);
-    let changes = now.is_none_or(|it| it.uris != new.uris);
+    let changes = now.is_none_or(|it| it.differs_from(new));
+    let anchors = |ca: &ClientCa| ca.named.clone().map(|it| it.anchors).unwrap_or_default();
+    let (mut gone, kept) = (now.map(|it| anchors(it)).unwrap_or_default(), anchors(new));
+    gone.retain(|id, _| !kept.contains_key(id));
+    let gone = gone
+        .values()
+        .map(|it| format!("the key {:.16}", Hash::of_bytes(it)));
+    let renewed = now.filter(|it| it.renews && !new.renews);
     Outlook::on((now, policy.standings.get(&subject)), changes)
         .taking(lost)
+        .taking(gone)
+        .taking(renewed.map(|_| "every renewed certificate".into()))
         .taking(revocation.then(|| format!("the revocation of {subject}")))
 }
 

@@ -214,6 +214,9 @@ impl Leader {
             Errand::Insist(epoch) => {
                 self.decide(cx, Lane::Term, |_, cx| judging::insist(cx.state(), epoch));
             }
+            Errand::Publish(publication) if state.published(&publication).is_some() => {
+                cx.propose(&Command::Publish(publication));
+            }
             Errand::Shelved(slot, name) => _ = cx.propose(&Command::Shelved(slot, name)),
             Errand::Fenced(node, from, fenced) => {
                 if let Some(inquiry) = &mut self.inquiry {

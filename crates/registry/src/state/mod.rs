@@ -5,6 +5,7 @@
 //! - The term rises whenever the sequencer changes, and the sequencer is a member's current process.
 //! - Within an era the head only moves along one chain, and an anchored secret never changes.
 
+mod anchors;
 mod audit;
 mod custody;
 mod destruction;
@@ -120,6 +121,7 @@ pub(crate) enum Command {
     Carry(Carry),
     /// A registry slot has this volume of the admin log on its disk.
     Shelved(u8, Hash),
+    Publish(Box<kedge_core::login::Publication>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -232,6 +234,7 @@ impl State {
             Command::Claim(from, hash) => self.claim(from, hash),
             Command::DropClaim(hash) => self.drop_claim(hash),
             Command::Genesis(hash) => self.anchor_secret(hash),
+            Command::Publish(publication) => self.publish(&publication),
             Command::Time(time_ms) => self.move_time(time_ms),
         }
         None

@@ -209,6 +209,7 @@ impl State {
                 self.set_release(release, ReleaseState::Deprecated)?;
             }
             Action::AddClientCa(ca) => {
+                self.check_named(&ca)?;
                 require(
                     policy.client_cas.len() < MAX_CLIENT_CAS,
                     "there are already 64 client CAs: revoke one first",

@@ -63,6 +63,12 @@ impl State {
                 if let Subject::App(name) = &subject {
                     self.check_not_destroyed(name)?;
                 }
+                if let Subject::ClientCa(hash) = &subject {
+                    policy
+                        .revoked_cas
+                        .get(hash)
+                        .map_or(Ok(()), |ca| self.check_named(ca))?;
+                }
                 check(policy.is_revoked(&subject) || is_due)?;
                 let banned = self.seats_where(|slot| slot.leaving && self.view.is_banned(slot));
                 self.pronounce(subject, false);

@@ -2,7 +2,8 @@
 
 use kedge_core::{
     ids::AppName,
-    policy::{Expiry, Quota, Scope},
+    login::Publication,
+    policy::{Anchors, ClientCa, ClientId, ClientUri, Expiry, Named, Quota, Scope},
     trust::Endorsed,
 };
 use kedge_registry::admin::*;
@@ -108,4 +109,43 @@ fn revoked_clients_go_only_when_an_admins_clock_agrees() {
     assert_eq!(count(&world), 1);
     world.must(Action::Prune { clock_ms: later_ms });
     assert_eq!(count(&world), 0);
+}
+
+#[test]
+fn a_keepers_file_counts_only_while_it_is_the_newest_and_the_keeper_is_not_revoked() {
+    let mut world = with_app();
+    let anchors = |key: u8| Anchors::from([(ClientId([key; 8]), vec![key])]);
+    let (uri, name) = ("kedge://pay/keeper/read", pay());
+    let named = Named {
+        name,
+        anchors: anchors(0),
+        as_of_ms: 0,
+        keeper: Some(uri.into()),
+        tokens: None,
+    };
+    world.must(Action::AddClientCa(ClientCa::named(named, Vec::new())));
+    let policy = world.view().policy.clone();
+    let keeper = policy
+        .callers_with(ClientUri::parse(uri).unwrap())
+        .next()
+        .unwrap();
+    let ca = policy.ca_named(&pay()).unwrap().0;
+    let publish = |world: &mut World, key: u8| {
+        let (keeper, anchors, as_of_ms) = (keeper.clone(), anchors(key), key.into());
+        world.process(0).unwrap().publish(Box::new(Publication {
+            keeper,
+            ca,
+            anchors,
+            as_of_ms,
+        }));
+        world.run(500);
+        world.view().policy.client_cas[&ca]
+            .named
+            .clone()
+            .unwrap()
+            .as_of_ms
+    };
+    assert_eq!([2, 1].map(|key| publish(&mut world, key)), [2, 2]);
+    world.must(Action::Revoke(Revocation::Instance(pay(), "keeper".into())));
+    assert_eq!(publish(&mut world, 3), 2);
 }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use kedge_core::{ids::Nonce, view::View, wire};
+use kedge_core::{ids::Nonce, session::ToNode, view::View, wire};
 use kedge_front::Front;
 use kedge_net::{Charge, Inbox, Lane, Network, Peer, Role};
 use kedge_node::{Event, Gate, Job, Node, Output};
@@ -64,7 +64,15 @@ impl Driver {
             let clock = timer.now();
             let received = from_links.drain(..).map(|(event, _charge)| event);
             for event in received.chain(from_here.drain(..)) {
-                self.node.handle(clock, event);
+                match event {
+                    Event::Registry {
+                        message: ToNode::Ruling(id, ruling),
+                        ..
+                    } => {
+                        self.outlets.front.ruled(id, *ruling);
+                    }
+                    event => self.node.handle(clock, event),
+                }
             }
             while let Some(output) = self.node.poll(clock) {
                 match output {

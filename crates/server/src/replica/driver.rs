@@ -7,6 +7,7 @@ use bytes::Bytes;
 use kedge_core::{
     format::Format,
     ids::{Hash, IncarnationId},
+    login::Publication,
     session::{Admission, ToNode, ToRegistry},
     status::Refusal,
     wire,
@@ -18,8 +19,8 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::{Health, QUEUE, STRANGER_MESSAGE_BYTES, log, shelf::Shelf};
 use crate::{
-    ask::PATIENCE, boot::Question, config::host_of, genesis::Memory, metrics, overview::page,
-    process::Timer, x509::Ca,
+    ask::PATIENCE, boot::Question, config::host_of, genesis::Memory, metrics, notary::Workers,
+    overview::page, process::Timer, x509::Ca,
 };
 
 /// A key node renews its certificate every hour.
@@ -37,6 +38,7 @@ pub(super) enum Input {
     Shelved(Hash, Option<Vec<u8>>),
     Authority { address: String, attests: bool },
     Bearing(oneshot::Sender<Bearing>),
+    Publish(Box<Publication>),
     HandOver,
 }
 
@@ -47,6 +49,7 @@ pub(super) struct Driver {
     shelf: Shelf,
     ca: Ca,
     client_ca: Ca,
+    notary: Workers,
     health: Arc<Health>,
     /// Linked nodes whose attestation the registry has accepted.
     attested: HashSet<IncarnationId>,
@@ -61,6 +64,7 @@ impl Driver {
         log: log::Writer,
         shelf: Shelf,
         [ca, client_ca]: [Ca; 2],
+        notary: Workers,
         health: Arc<Health>,
     ) -> Self {
         Self {
@@ -70,6 +74,7 @@ impl Driver {
             shelf,
             ca,
             client_ca,
+            notary,
             health,
             attested: HashSet::new(),
             certificates_end_ms: None,
@@ -140,6 +145,7 @@ impl Driver {
             }
             Input::Shelved(name, file) => self.registry.shelved(name, file),
             Input::Bearing(reply) => _ = reply.send(self.registry.bearing()),
+            Input::Publish(publication) => self.registry.publish(publication),
             Input::HandOver => self.registry.hand_over(),
         }
         Ok(())
@@ -155,6 +161,7 @@ impl Driver {
                 };
                 self.tell_node(to, &answer);
             }
+            Output::Hear(hearing) => self.notary.take(hearing),
             Output::ToReplica(to, message) => self.send(to, &message),
             Output::ToAdmin(to, mut reply) => {
                 if let admin::Answer::MayCertify(order, secret) = &reply.answer {

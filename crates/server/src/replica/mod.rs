@@ -33,6 +33,7 @@ use crate::{
     files::{SealedRoot, Stored},
     genesis::Memory,
     metrics,
+    notary::{Counts, Notary, Workers},
     overview::page::Newest,
     process::{self, StopSignals},
     x509::Ca,
@@ -63,6 +64,7 @@ struct Health {
     /// Not shown: see [`Registry::is_needed`].
     needed: Gauge,
     log_writes: Counter,
+    petitions: Counts,
     status: Newest,
 }
 
@@ -100,6 +102,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
         Ca::for_nodes(&root),
         Ca::for_clients(&root.client_ca_seed()),
     ];
+    let notary = Notary::new(&root, &boot.root);
     let setup = Config {
         trust: (*boot.root).clone(),
         root,
@@ -128,7 +131,18 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
     tokio::spawn(driver::keep_links(network.clone(), slot, config.registry));
     let shelf = shelf::Shelf::start(&config.data, inputs.clone())?;
     let log = log::Writer::start(config.data, is_own.then_some(stored), inputs.clone())?;
-    let driver = Driver::new(registry, network.clone(), log, shelf, ca, health.clone());
+    let publisher = inputs.clone();
+    let publish = move |publication| _ = publisher.try_send(Input::Publish(publication));
+    let notary = Workers::start(notary, network.clone(), health.petitions.clone(), publish)?;
+    let driver = Driver::new(
+        registry,
+        network.clone(),
+        log,
+        shelf,
+        ca,
+        notary,
+        health.clone(),
+    );
     let driver = tokio::spawn(driver.run(queue, memory));
 
     let stop = async {
@@ -201,6 +215,7 @@ impl Health {
             "Synced writes to the log",
             self.log_writes.clone(),
         );
+        self.petitions.register(&mut metrics);
         metrics.register_collector(Box::new(self.status.clone()));
         let health = self.clone();
         let monitor = Monitor::new(metrics, move || match health.network.get() {

@@ -154,6 +154,7 @@ impl World {
         match output {
             Output::ToNode(to, message) => self.send(pid, self.pids[&to], &message),
             Output::ToReplica(to, message) => self.send(pid, self.pids[&to], &message),
+            Output::Hear(_) => {}
             Output::Admit(to, admit) => {
                 let admitted = ToNode::Admitted(Admission {
                     node_keys: admit.node_keys,

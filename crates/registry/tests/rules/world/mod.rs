@@ -366,7 +366,7 @@ impl World {
         self.replicas.iter().position(is_it)
     }
 
-    fn process(&mut self, slot: usize) -> Option<&mut Registry> {
+    pub fn process(&mut self, slot: usize) -> Option<&mut Registry> {
         Some(&mut self.replicas[slot].process.as_mut()?.1)
     }
 
@@ -438,6 +438,7 @@ impl World {
         let me = self.replicas[slot].process.as_ref().unwrap().0;
         let (to, message) = match output {
             Output::ToNode(to, message) => (to, message),
+            Output::Hear(_) => return,
             Output::Admit(to, admit) => {
                 let admission = Admission {
                     node_keys: admit.node_keys,

@@ -1,0 +1,241 @@
+//! Asks the registry for a certificate, [by way of any node](kedge_core::login).
+
+use std::{collections::VecDeque, io, net::IpAddr, sync::Arc, time::Duration};
+
+use aws_lc_rs::signature::{ECDSA_P256_SHA256_ASN1_SIGNING, EcdsaKeyPair};
+use bytes::Bytes;
+use kedge_core::{
+    beacon::SEED_PREFIX,
+    error::Code,
+    ids::Hash,
+    limits::DEADLINE,
+    login::{
+        self, Envelope, MAX_MESSAGE_BYTES, MAX_TOKEN_BYTES, Petition, Plea, Ruling, Verdict, Wish,
+    },
+    policy::CaName,
+    wire,
+};
+use rand::seq::SliceRandom;
+use rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+use zeroize::Zeroizing;
+
+use crate::{Credential, Error, Trust, driver, surroundings::unix_ms};
+
+/// Before a second node is asked too. It doubles, so a crowd that is slow does not grow.
+const FIRST_HEDGE: Duration = Duration::from_millis(500);
+const MAX_NODES_TRIED: usize = 8;
+const PUBLISH_PAUSE: Duration = Duration::from_millis(200);
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Notary {
+    /// As in [`Config`](crate::Config).
+    pub seeds: Arc<[String]>,
+    pub trust: Arc<Trust>,
+    pub source: Option<IpAddr>,
+}
+
+/// What a login gives.
+pub struct Issued {
+    pub credential: Credential,
+    /// PKCS #8, for those who must hand the credential to another program.
+    pub key: Zeroizing<Vec<u8>>,
+}
+
+type MakePlea = Arc<dyn Fn(&Envelope) -> Result<Plea, Error> + Send + Sync>;
+
+impl Notary {
+    /// Makes a key, and trades the token for its certificate. `secret` is as in a profile's `[login]`.
+    pub async fn log_in(
+        &self,
+        issuer: &CaName,
+        token: &str,
+        secret: Option<Hash>,
+    ) -> Result<Issued, Error> {
+        if token.len() > MAX_TOKEN_BYTES {
+            return Err(Error::new(Code::TooLarge, "a token is at most 16 KiB"));
+        }
+        let pair = EcdsaKeyPair::generate(&ECDSA_P256_SHA256_ASN1_SIGNING);
+        let pkcs8 = pair
+            .and_then(|it| it.to_pkcs8v1())
+            .map_err(|_| failed("cannot make a key"))?;
+        let key = Zeroizing::new(pkcs8.as_ref().to_vec());
+        let signer =
+            crate::tls::signer(PrivateKeyDer::from(PrivatePkcs8KeyDer::from(key.to_vec())));
+        let signer = signer.map_err(failed)?;
+        let public = signer.public_key().map_or_else(Vec::new, |it| it.to_vec());
+        let (issuer, token) = (issuer.clone(), Zeroizing::new(token.to_owned()));
+        let plea = move |_: &Envelope| {
+            let (issuer, token, key) = (issuer.clone(), token.to_string(), public.clone());
+            Ok(Plea::LogIn {
+                issuer,
+                token,
+                key,
+                secret,
+            })
+        };
+        let credential = Credential::of(certificate(self.plead(Arc::new(plea)).await?)?, signer);
+        Ok(Issued { credential, key })
+    }
+
+    /// A new certificate for the same key, instance, rights and lifetime.
+    pub async fn renew(&self, old: &Credential) -> Result<Credential, Error> {
+        let verdict = self.plead(signed(old, Wish::Renew)).await?;
+        Ok(Credential::of(certificate(verdict)?, old.0.key.clone()))
+    }
+
+    /// As the keeper of `ca`, replaces its roots or keys with those in `file`. Returns whether they were others.
+    pub async fn publish(
+        &self,
+        keeper: &Credential,
+        ca: &CaName,
+        file: &str,
+    ) -> Result<bool, Error> {
+        let (ca, file, as_of_ms) = (ca.clone(), file.into(), unix_ms().unwrap_or_default());
+        let plea = signed(keeper, Wish::Publish { ca, file, as_of_ms });
+        let (end, mut was_taken) = (Instant::now() + DEADLINE, false);
+        while !matches!(self.plead(plea.clone()).await?, Verdict::Listed) {
+            if Instant::now() > end {
+                let why = "the registry has taken the file, but does not list it yet";
+                return Err(Error::new(Code::OutcomeUnknown, why));
+            }
+            was_taken = true;
+            sleep(PUBLISH_PAUSE).await;
+        }
+        Ok(was_taken)
+    }
+
+    /// Ends with the registry's first verdict, or once some nodes have failed to fetch one.
+    async fn plead(&self, plea: MakePlea) -> Result<Verdict, Error> {
+        let nodes = self.seeds.iter().filter(|it| !it.starts_with(SEED_PREFIX));
+        let mut nodes = Vec::from_iter(nodes.cloned());
+        nodes.shuffle(&mut rand::rng());
+        let (mut nodes, mut attempts) = (VecDeque::from(nodes), JoinSet::new());
+        let replicas = Vec::from_iter(driver::replicas_among(&self.seeds));
+        let mut directions = Box::pin(driver::find_nodes(&replicas, &self.trust));
+        let (mut may_ask, mut has_trouble) = (!replicas.is_empty(), nodes.is_empty());
+        let (mut hedge, mut next, end) = (FIRST_HEDGE, Instant::now(), Instant::now() + DEADLINE);
+        let (mut tried, mut failure) = (0, failed("no node answered in time"));
+        loop {
+            let has_more = tried < MAX_NODES_TRIED && !nodes.is_empty();
+            if attempts.is_empty() && !has_more && !may_ask {
+                return Err(failure);
+            }
+            tokio::select! {
+                biased;
+                Some(Ok(ended)) = attempts.join_next() => match ended {
+                    Ok(verdict) => return verdict,
+                    Err(error) => (failure, next, has_trouble) = (error, Instant::now(), true),
+                },
+                () = sleep_until(end) => return Err(failure),
+                found = &mut directions, if may_ask && has_trouble => {
+                    found.into_iter().rev().for_each(|it| nodes.push_front(it));
+                    (may_ask, tried) = (false, tried / 2);
+                }
+                () = sleep_until(next), if has_more => {
+                    has_trouble |= tried > 0;
+                    let (notary, plea, address) = (self.clone(), plea.clone(), nodes.pop_front());
+                    attempts.spawn(async move { notary.plead_at(&address.unwrap_or_default(), &plea).await });
+                    (tried, next, hedge) = (tried + 1, Instant::now() + hedge, 2 * hedge);
+                }
+            }
+        }
+    }
+
+    /// The inner result is the registry's own word.
+    async fn plead_at(
+        &self,
+        address: &str,
+        plea: &MakePlea,
+    ) -> Result<Result<Verdict, Error>, Error> {
+        let explain = |error: io::Error| driver::explain(address, &error);
+        let forged = || failed(format!("{address:?}: its answer is not the registry's"));
+        let dialled = timeout(DEADLINE, self.dial(address)).await;
+        let mut stream = dialled
+            .unwrap_or_else(|it| Err(it.into()))
+            .map_err(explain)?;
+        let key = match self.trust.petition_key.get() {
+            Some(key) => key,
+            None => match ask(&mut stream, &Petition::Key).await.map_err(explain)? {
+                Ruling::Key(key) => {
+                    // † Or a node that was broken into could have the token sealed to itself.
+                    let key = key.verify(&self.trust.registry, &self.trust.cluster);
+                    let key = *key.map_err(|_| forged())?;
+                    self.trust.petition_key.get_or_init(|| key)
+                }
+                Ruling::Unheard(error) => return Err(unheard(error)),
+                Ruling::Sealed { .. } => return Err(forged()),
+            },
+        };
+        let envelope = Envelope::new(&mut rand::rng());
+        let petition = envelope.seal_plea(&plea(&envelope)?, key, &mut rand::rng());
+        match ask(&mut stream, &petition.map_err(failed)?)
+            .await
+            .map_err(explain)?
+        {
+            Ruling::Sealed { salt, verdict } => {
+                let verdict = envelope.open_verdict(&salt, &verdict).ok_or_else(forged)?;
+                Ok(verdict.map_err(Into::into))
+            }
+            Ruling::Unheard(error) => Err(unheard(error)),
+            Ruling::Key(_) => Err(forged()),
+        }
+    }
+
+    async fn dial(&self, address: &str) -> io::Result<TlsStream<TcpStream>> {
+        let tcp = driver::connect(address, self.source).await?;
+        tcp.set_nodelay(true)?;
+        let connector = TlsConnector::from(self.trust.anonymous_tls());
+        let name = tcp.peer_addr()?.ip().into();
+        connector
+            .with_alpn(vec![login::ALPN.into()])
+            .connect(name, tcp)
+            .await
+    }
+}
+
+async fn ask(stream: &mut TlsStream<TcpStream>, petition: &Petition) -> io::Result<Ruling> {
+    stream.write_all(&login::framed(petition)).await?;
+    stream.flush().await?;
+    let mut bytes = vec![0; (stream.read_u32().await? as usize).min(MAX_MESSAGE_BYTES)];
+    stream.read_exact(&mut bytes).await?;
+    wire::decode(&bytes).map_err(io::Error::other)
+}
+
+fn signed(holder: &Credential, wish: Wish) -> MakePlea {
+    let holder = holder.clone();
+    Arc::new(move |envelope| {
+        let (scheme, signature) = holder.sign(&wish.to_sign(envelope)).map_err(failed)?;
+        let chain = holder.0.cert.iter().map(|it| Bytes::copy_from_slice(it));
+        let (wish, chain) = (wish.clone(), chain.collect());
+        Ok(Plea::Signed {
+            wish,
+            chain,
+            scheme: scheme.into(),
+            signature,
+        })
+    })
+}
+
+fn certificate(verdict: Verdict) -> Result<Bytes, Error> {
+    match verdict {
+        Verdict::Certificate(der) => Ok(der),
+        _ => Err(failed("the registry answered another question")),
+    }
+}
+
+/// Only the registry can refuse for good.
+fn unheard(error: kedge_core::error::Error) -> Error {
+    failed(error.message)
+}
+
+fn failed(why: impl ToString) -> Error {
+    Error::new(Code::Unavailable, why.to_string())
+}

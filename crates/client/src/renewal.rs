@@ -1,0 +1,298 @@
+//! Keeps a client's certificate good: logs in or renews early, so that an outage finds it with time in hand.
+
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use kedge_core::{error::Code, ids::Hash, policy::CaName};
+use parking_lot::Mutex;
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::{Notify, mpsc, oneshot},
+    time::{sleep, timeout},
+};
+
+use crate::{
+    Config, Credential, Error, Issued, Notary, Profile,
+    driver::{self, Command, Operation},
+    files,
+    surroundings::{unix_ms, uptime},
+};
+
+/// How often a profile's files are read again for a new credential.
+const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
+const FIRST_PAUSE: Duration = Duration::from_millis(200);
+/// Between tries while the client has nothing, and so the least between two logins.
+const LONGEST_URGENT_PAUSE: Duration = Duration::from_secs(4);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+
+/// A profile's `[login]` table.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Login {
+    /// As `kedge ca add-issuer` named it.
+    pub issuer: CaName,
+    /// Read anew for each login.
+    pub token_file: PathBuf,
+    /// The hash of the only master secret from which the client takes keys.
+    pub secret: Option<Hash>,
+}
+
+/// What a client's handles share with the task that keeps its certificate.
+#[derive(Default)]
+pub(crate) struct Session {
+    awaits_login: AtomicBool,
+    failure: Mutex<Option<Error>>,
+    tried: Notify,
+    /// A request was forbidden, perhaps for its certificate's sake.
+    doubted: Notify,
+    expires_ms: AtomicU64,
+}
+
+impl Login {
+    pub async fn run(&self, notary: &Notary) -> Result<Issued, Error> {
+        let path = self.token_file.clone();
+        let token = tokio::task::spawn_blocking(move || files::read_text(&path)).await;
+        let token = token
+            .map_err(|it| it.to_string())
+            .and_then(|it| it.map_err(|it| it.to_string()));
+        let token = token.map_err(|why| Error::new(Code::Invalid, why))?;
+        notary.log_in(&self.issuer, token.trim(), self.secret).await
+    }
+}
+
+impl Session {
+    pub fn of(credential: &Credential) -> Arc<Self> {
+        let session = Arc::<Self>::default();
+        session.note(credential);
+        session
+    }
+
+    pub fn before_login() -> Arc<Self> {
+        let session = Arc::<Self>::default();
+        session.awaits_login.store(true, Relaxed);
+        session
+    }
+
+    pub fn awaits_login(&self) -> bool {
+        self.awaits_login.load(Relaxed)
+    }
+
+    /// Fails at once while the registry refuses the token.
+    pub async fn logged_in(&self) -> Result<(), Error> {
+        let wait = async {
+            loop {
+                let tried = self.tried.notified();
+                let refusal = self.failure.lock().clone().filter(is_refusal);
+                match (self.awaits_login(), refusal) {
+                    (false, _) => return Ok(()),
+                    (true, Some(refusal)) => return Err(refusal),
+                    (true, None) => tried.await,
+                }
+            }
+        };
+        timeout(Config::TIMEOUT, wait).await.unwrap_or_else(|_| {
+            let slow = || Error::new(Code::Unavailable, "cannot log in: no node answered in time");
+            Err(self.failure.lock().clone().unwrap_or_else(slow))
+        })
+    }
+
+    pub fn doubt(&self, error: &Error) {
+        if error.code == Code::Forbidden {
+            self.doubted.notify_one();
+        }
+    }
+
+    pub fn expires_ms(&self) -> Option<u64> {
+        Some(self.expires_ms.load(Relaxed)).filter(|it| *it > 0)
+    }
+
+    pub fn note(&self, credential: &Credential) {
+        let ends_ms = credential.term().map_or(0, |it| it.ends_ms);
+        self.expires_ms.store(ends_ms, Relaxed);
+    }
+}
+
+/// Pauses between tries, which double and are spread by chance.
+struct Backoff(Duration);
+
+impl Backoff {
+    fn next(&mut self, error: &Error, longest: Duration) -> Duration {
+        if self.0 == FIRST_PAUSE {
+            tracing::warn!("{error}; trying again");
+        }
+        // A refusal stands until an admin acts.
+        let least = if error.code == Code::Forbidden {
+            LONGEST_URGENT_PAUSE
+        } else {
+            FIRST_PAUSE
+        };
+        self.0 = (2 * self.0).max(least).min(longest);
+        self.0.mul_f64(rand::rng().random_range(0.5..1.0))
+    }
+}
+
+/// Starts the driver after the first login, and ends once the client is dropped.
+pub(crate) async fn keep_logged_in(
+    login: Login,
+    notary: Notary,
+    region: Option<String>,
+    session: Arc<Session>,
+    (commands, receiver): (mpsc::WeakSender<Command>, mpsc::Receiver<Command>),
+) {
+    let (mut first, mut backoff) = (Some((receiver, region)), Backoff(FIRST_PAUSE));
+    while commands.strong_count() > 0 {
+        let credential = match login.run(&notary).await {
+            Ok(issued) => issued.credential,
+            Err(mut error) => {
+                error.message.insert_str(0, "cannot log in: ");
+                let left_ms = session
+                    .expires_ms()
+                    .unwrap_or(0)
+                    .saturating_sub(unix_ms().unwrap_or(0));
+                let longest =
+                    Duration::from_millis(left_ms / 4).clamp(LONGEST_URGENT_PAUSE, LONGEST_PAUSE);
+                let pause = backoff.next(&error, longest);
+                *session.failure.lock() = Some(error);
+                session.tried.notify_waiters();
+                sleep(pause).await;
+                continue;
+            }
+        };
+        let renew_at = uptime()
+            + credential
+                .term()
+                .map_or(LONGEST_PAUSE, |it| it.renewal_after());
+        session.note(&credential);
+        backoff = Backoff(FIRST_PAUSE);
+        if let Some((receiver, region)) = first.take() {
+            let mut config = Config::new(notary.seeds.clone(), notary.trust.clone(), credential);
+            (config.region, config.source) = (region, notary.source);
+            driver::start(config, receiver);
+            session.awaits_login.store(false, Relaxed);
+            session.tried.notify_waiters();
+        } else if let Some(commands) = commands.upgrade() {
+            let _ = commands.send(Command::Credential(credential)).await;
+        }
+        await_need(&session, &commands, renew_at).await;
+    }
+}
+
+/// Until it is time to renew, or the cluster turns the certificate away, as when its issuer's key is withdrawn.
+async fn await_need(session: &Session, commands: &mpsc::WeakSender<Command>, renew_at: Duration) {
+    let left = || renew_at.saturating_sub(uptime());
+    while !left().is_zero() {
+        sleep(left().min(LONGEST_URGENT_PAUSE)).await;
+        // Tokio's clock stands still while the machine is suspended.
+        let doubt = timeout(left().min(LONGEST_PAUSE), session.doubted.notified()).await;
+        let Some(commands) = commands.upgrade() else {
+            return;
+        };
+        if doubt.is_ok() {
+            let (caller, answer) = oneshot::channel();
+            let _ = commands.send(Command::call(Operation::Ping, caller)).await;
+            if matches!(answer.await, Ok(Err(error)) if error.code == Code::Forbidden) {
+                return;
+            }
+        }
+    }
+}
+
+/// A file that is unusable, perhaps only half written, leaves the old credential in place.
+pub(crate) async fn follow_files(
+    profile: Profile,
+    config: Config,
+    session: Arc<Session>,
+    commands: mpsc::WeakSender<Command>,
+) {
+    let Config {
+        seeds,
+        trust,
+        source,
+        credential: mut on_disk,
+        ..
+    } = config;
+    let (profile, notary) = (
+        Arc::new(profile),
+        Notary {
+            seeds,
+            trust,
+            source,
+        },
+    );
+    let (mut current, mut warned, mut backoff) = (on_disk.clone(), false, Backoff(FIRST_PAUSE));
+    let mut renew_at = renewal_of(&current);
+    loop {
+        sleep(RELOAD_INTERVAL).await;
+        let files = profile.clone();
+        let read = tokio::task::spawn_blocking(move || files.reread_credential()).await;
+        let (Ok(read), true) = (read, commands.strong_count() > 0) else {
+            return;
+        };
+        let already_warned = std::mem::replace(&mut warned, read.is_err());
+        let is_due = renew_at.is_some_and(|at| Some(at) <= unix_ms());
+        current = match read {
+            Ok(credential) if credential != on_disk => {
+                on_disk = credential.clone();
+                if credential == current {
+                    continue;
+                }
+                credential
+            }
+            Err(error) if !already_warned => {
+                tracing::warn!("keeping the old credential: {error}");
+                continue;
+            }
+            _ if is_due => match renew(&notary, &profile, &current).await {
+                Ok(renewed) => renewed,
+                Err(error) => {
+                    let pause = backoff.next(&error, LONGEST_PAUSE);
+                    renew_at = unix_ms().map(|now| now + pause.as_millis() as u64);
+                    continue;
+                }
+            },
+            _ => continue,
+        };
+        tracing::info!("moving to a new credential");
+        session.note(&current);
+        (renew_at, backoff) = (renewal_of(&current), Backoff(FIRST_PAUSE));
+        if let Some(commands) = commands.upgrade() {
+            let _ = commands.send(Command::Credential(current.clone())).await;
+        }
+    }
+}
+
+async fn renew(
+    notary: &Notary,
+    profile: &Arc<Profile>,
+    old: &Credential,
+) -> Result<Credential, Error> {
+    let renewed = notary.renew(old).await.map_err(|mut error| {
+        error
+            .message
+            .insert_str(0, "cannot renew the certificate: ");
+        error
+    })?;
+    let (profile, saved) = (profile.clone(), renewed.clone());
+    if let Ok(Err(error)) = tokio::task::spawn_blocking(move || profile.save_renewed(&saved)).await
+    {
+        tracing::warn!("the renewed certificate lasts only until this process ends: {error}");
+    }
+    Ok(renewed)
+}
+
+/// In Unix time.
+fn renewal_of(credential: &Credential) -> Option<u64> {
+    let term = credential.term().filter(|it| it.is_renewable)?;
+    Some(term.issued_ms + term.renewal_after().as_millis() as u64)
+}
+
+fn is_refusal(error: &Error) -> bool {
+    !matches!(error.code, Code::Unavailable | Code::Overloaded)
+}

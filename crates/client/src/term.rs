@@ -1,0 +1,42 @@
+//! When a certificate of Kedge's own was issued, and when to replace it.
+
+use std::time::Duration;
+
+use kedge_core::login::{BACKDATE, RENEWABLE};
+use rand::RngExt;
+
+use crate::Credential;
+
+#[derive(Debug, Clone, Copy)]
+pub struct Term {
+    /// Both in Unix time.
+    pub issued_ms: u64,
+    pub ends_ms: u64,
+    pub is_renewable: bool,
+}
+
+impl Credential {
+    pub fn term(&self) -> Option<Term> {
+        let (_, certificate) = x509_parser::parse_x509_certificate(self.certificate()).ok()?;
+        let ms = |time: x509_parser::time::ASN1Time| time.timestamp().max(0) as u64 * 1000;
+        let mut units = certificate.subject().iter_organizational_unit();
+        Some(Term {
+            issued_ms: ms(certificate.validity().not_before) + BACKDATE.as_millis() as u64,
+            ends_ms: ms(certificate.validity().not_after),
+            is_renewable: units.any(|it| it.as_str() == Ok(RENEWABLE)),
+        })
+    }
+
+    /// The client's own, in DER.
+    pub fn certificate(&self) -> &[u8] {
+        &self.0.cert[0]
+    }
+}
+
+impl Term {
+    /// From its issue. By chance, so that a fleet that started together does not renew together.
+    pub fn renewal_after(&self) -> Duration {
+        let lifetime = Duration::from_millis(self.ends_ms.saturating_sub(self.issued_ms));
+        lifetime.mul_f64(rand::rng().random_range(0.25..0.5))
+    }
+}

@@ -1,0 +1,181 @@
+//! How a client gets a certificate from the registry: for a token, or for the one that it has.
+//!
+//! A key node only carries a *petition* and its *ruling*. Both are sealed between the client and the
+//! registry, so no node sees a token, and none can issue anything.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::{
+    crypto::{BadSeal, Cipher, Sealed, SecretKey, Signed, Statement, UnsealKey},
+    error::Error,
+    ids::{Hash, Nonce, SealKey},
+    policy::{Anchors, CaName},
+    wire,
+};
+
+/// On a node's client port, with no client certificate. Each message follows its length, in four bytes.
+pub const ALPN: &[u8] = b"kedge-login/1";
+pub const MAX_TOKEN_BYTES: usize = 16 << 10;
+/// A chain and a whole bundle fit.
+pub const MAX_MESSAGE_BYTES: usize = 96 << 10;
+
+/// A client's certificate starts this far in the past, for verifiers whose clocks are behind.
+pub const BACKDATE: Duration = Duration::from_secs(24 * 60 * 60);
+/// The organizational unit in the subject of a certificate that may renew itself.
+pub const RENEWABLE: &str = "renewable";
+
+const BINDING: &[u8] = b"kedge petition";
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Petition {
+    /// Asks for the key to which pleas are sealed.
+    Key,
+    Sealed {
+        key: Sealed,
+        plea: Bytes,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Ruling {
+    Key(Signed<PetitionKey>),
+    Sealed {
+        salt: Nonce,
+        verdict: Bytes,
+    },
+    /// Anyone's word, so the client tries another node.
+    Unheard(Error),
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct PetitionKey(pub SealKey);
+
+impl Statement for PetitionKey {
+    const LABEL: &'static str = "kedge petition key";
+}
+
+/// Not `Debug`, since it may hold a token.
+#[derive(Serialize, Deserialize)]
+pub enum Plea {
+    LogIn {
+        issuer: CaName,
+        token: String,
+        /// The SubjectPublicKeyInfo to certify.
+        key: Vec<u8>,
+        /// The hash of the only master secret from which the client takes keys.
+        secret: Option<Hash>,
+    },
+    /// From the holder of a certificate.
+    Signed {
+        wish: Wish,
+        chain: Vec<Bytes>,
+        /// As TLS numbers it.
+        scheme: u16,
+        /// Of [`Wish::to_sign`].
+        signature: Vec<u8>,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Wish {
+    Renew,
+    /// Replaces the roots of a bundle, or the keys of a token issuer, with those in this file.
+    Publish {
+        ca: CaName,
+        file: String,
+        /// By the keeper's clock, so that an older file can't replace a newer one.
+        as_of_ms: u64,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Verdict {
+    Certificate(Bytes),
+    /// The registry lists just these anchors.
+    Listed,
+    /// It has taken them, and the plea must be repeated.
+    Taken,
+}
+
+/// A keeper's new anchors, which a replica has verified.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Publication {
+    pub keeper: crate::policy::Caller,
+    pub ca: Hash,
+    pub anchors: Anchors,
+    pub as_of_ms: u64,
+}
+
+/// The key of one petition and its ruling.
+pub struct Envelope(SecretKey);
+
+impl Wish {
+    /// † It covers the envelope, so a signature serves no other petition.
+    pub fn to_sign(&self, envelope: &Envelope) -> Vec<u8> {
+        let challenge = envelope.0.subkey("kedge petition challenge", &[]);
+        let hash = Hash::of("kedge wish", &(challenge.expose(), self));
+        [BINDING, &hash.0].concat()
+    }
+}
+
+impl Envelope {
+    pub fn new(rng: &mut impl CryptoRng) -> Self {
+        Self(SecretKey::random(rng))
+    }
+
+    /// Once only.
+    pub fn seal_plea(
+        &self,
+        plea: &Plea,
+        to: &PetitionKey,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Petition, BadSeal> {
+        Ok(Petition::Sealed {
+            key: Sealed::new(&self.0, &to.0, BINDING, rng)?,
+            plea: seal(&self.0, plea),
+        })
+    }
+
+    pub fn open_plea(key: &Sealed, plea: &[u8], own: &UnsealKey) -> Option<(Self, Plea)> {
+        let key = own.open(key, BINDING).ok()?;
+        let plain = Zeroizing::new(Cipher::new(&key).open(0, BINDING, plea.into())?);
+        Some((Self(key), wire::decode(&plain).ok()?))
+    }
+
+    /// A host can replay a petition, so each ruling has a key of its own.
+    pub fn seal_verdict(
+        &self,
+        verdict: &Result<Verdict, Error>,
+        rng: &mut impl CryptoRng,
+    ) -> Ruling {
+        let salt = Nonce::random(rng);
+        let verdict = seal(&self.ruling_key(&salt), verdict);
+        Ruling::Sealed { salt, verdict }
+    }
+
+    pub fn open_verdict(&self, salt: &Nonce, verdict: &[u8]) -> Option<Result<Verdict, Error>> {
+        let plain = Cipher::new(&self.ruling_key(salt)).open(0, BINDING, verdict.into())?;
+        wire::decode(&plain).ok()
+    }
+
+    fn ruling_key(&self, salt: &Nonce) -> SecretKey {
+        self.0.subkey("kedge ruling", &salt.0)
+    }
+}
+
+fn seal(key: &SecretKey, value: &impl Serialize) -> Bytes {
+    let mut bytes = wire::encode(value);
+    Cipher::new(key).seal(0, BINDING, &mut bytes, 0);
+    bytes.into()
+}
+
+/// A message as it travels between a client and a node.
+pub fn framed(message: &impl Serialize) -> Vec<u8> {
+    let bytes = wire::encode(message);
+    [&(bytes.len() as u32).to_be_bytes()[..], &bytes].concat()
+}

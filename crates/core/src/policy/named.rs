@@ -1,0 +1,146 @@
+//! A CA that goes by a name, and whose keys change: a bundle of roots, or an issuer of tokens.
+//!
+//! A token's claims are made into a URI, so that its client is mapped and revoked like any other.
+
+use std::{collections::BTreeMap, fmt, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Caller, ClientCa, ClientId, Policy, UriMapping, UriScheme};
+use crate::{
+    ids::{AppName, Hash},
+    wire,
+};
+
+/// It has the form of an app's name.
+pub type CaName = AppName;
+
+/// Roots in DER, or an issuer's keys as JWKs, each by the id of its key.
+pub type Anchors = BTreeMap<ClientId, Vec<u8>>;
+
+pub const MAX_ANCHORS: usize = 32;
+pub const MAX_ANCHOR_BYTES: usize = 48 << 10;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Named {
+    pub name: CaName,
+    pub anchors: Anchors,
+    /// By the clock of whoever last set them.
+    pub as_of_ms: u64,
+    /// A pattern for the URIs of the clients that may replace them.
+    pub keeper: Option<String>,
+    pub tokens: Option<Tokens>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tokens {
+    pub issuer: String,
+    pub audience: String,
+    /// The URI has one segment for each: a claim's name, or a JSON pointer.
+    pub claims: Vec<String>,
+    /// Of the certificates that logins get.
+    pub lifetime_seconds: u32,
+}
+
+impl ClientCa {
+    /// † Its hash covers what its clients' URIs mean, so no certificate outlives that meaning.
+    pub fn named(named: Named, mappings: Vec<UriMapping>) -> Self {
+        let meaning = (named.tokens.as_ref()).map(|it| (&it.issuer, &it.audience, &it.claims));
+        let id = wire::encode(&("kedge named CA", &named.name, meaning));
+        let mut ca = Self::new(id, UriScheme::Mapped(mappings));
+        ca.named = Some(named);
+        ca
+    }
+
+    pub fn tokens(&self) -> Option<&Tokens> {
+        self.named.as_ref()?.tokens.as_ref()
+    }
+
+    /// The certificates from which its clients' chains start.
+    pub fn roots(&self) -> impl Iterator<Item = (Option<ClientId>, &[u8])> {
+        let bundle = self.named.iter().filter(|it| it.tokens.is_none());
+        let bundle = bundle.flat_map(|it| &it.anchors);
+        let single = self.named.is_none().then_some((None, &self.der[..]));
+        (bundle.map(|(&id, der)| (Some(id), &der[..]))).chain(single)
+    }
+
+    /// Whether the two differ in more than when their anchors were set.
+    pub fn differs_from(&self, other: &Self) -> bool {
+        let undated = |ca: &Self| ca.named.clone().map(|it| Named { as_of_ms: 0, ..it });
+        (&self.uris, self.renews) != (&other.uris, other.renews) || undated(self) != undated(other)
+    }
+
+    pub(super) fn has_anchor_of(&self, caller: &Caller) -> bool {
+        match (&self.named, caller.chain.anchor) {
+            (Some(named), anchor) => anchor.is_some_and(|id| named.anchors.contains_key(&id)),
+            (None, anchor) => anchor.is_none() || self.renews,
+        }
+    }
+}
+
+impl Named {
+    pub fn is_kept_by(&self, caller: &Caller) -> bool {
+        (self.keeper.as_ref()).is_some_and(|it| super::identity::matches(it, &caller.uri()))
+    }
+}
+
+impl Policy {
+    /// The trusted CA of this name.
+    pub fn ca_named(&self, name: &CaName) -> Option<(Hash, &Arc<ClientCa>)> {
+        let is_it = |ca: &ClientCa| ca.named.as_ref().is_some_and(|it| it.name == *name);
+        (self.client_cas.iter()).find_map(|(&hash, ca)| is_it(ca).then_some((hash, ca)))
+    }
+}
+
+/// How the URI of each client of this issuer starts.
+pub fn uri_prefix(issuer: &CaName) -> String {
+    format!("oidc://{issuer}")
+}
+
+pub fn check_anchors(anchors: &Anchors) -> Result<(), &'static str> {
+    let bytes: usize = anchors.values().map(Vec::len).sum();
+    let fits = (1..=MAX_ANCHORS).contains(&anchors.len()) && bytes <= MAX_ANCHOR_BYTES;
+    fits.then_some(())
+        .ok_or("a CA has 1 to 32 roots or keys, of 48 KiB in all")
+}
+
+/// All that an order for it would set.
+impl fmt::Display for ClientCa {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "client CA {} for {}",
+            Hash::of_bytes(&self.der),
+            self.uris
+        )?;
+        f.write_str(if self.renews { ", with renewals" } else { "" })?;
+        let Some(Named {
+            name,
+            anchors,
+            keeper,
+            tokens,
+            ..
+        }) = &self.named
+        else {
+            return Ok(());
+        };
+        write!(f, ", named {name}, with the keys")?;
+        (anchors.values()).try_for_each(|it| write!(f, " {:.16}", Hash::of_bytes(it)))?;
+        if let Some(Tokens {
+            issuer,
+            audience,
+            claims,
+            lifetime_seconds,
+        }) = tokens
+        {
+            write!(
+                f,
+                ", for tokens from {issuer:?} to {audience:?} by their claims {claims:?}"
+            )?;
+            write!(f, ", with certificates for {lifetime_seconds} s")?;
+        }
+        keeper
+            .iter()
+            .try_for_each(|it| write!(f, ", whose keys {it:?} may replace"))
+    }
+}

@@ -1,0 +1,194 @@
+//! `kedge ca add-issuer` and `ca profile`: clients that log in with a token. Also what bundles share with them.
+
+use std::{
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use kedge_client::{Login, files::read_text};
+use kedge_core::policy::{Anchors, CaName, ClientCa, Named, Tokens, UriMapping, uri_prefix};
+use kedge_registry::admin::{Action, Status};
+use kedge_server::{
+    files,
+    notary::{anchors, tokens::KUBERNETES_CLAIMS},
+};
+use serde_json::json;
+
+use super::{Operator, Registry, ca, issue, proposal};
+use crate::report::{Report, quoted};
+
+const MAX_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
+/// Cluster time trails by a second or so.
+const MIN_LIFETIME: Duration = Duration::from_secs(5);
+
+#[derive(Args)]
+pub struct AddIssuer {
+    /// Your name for it. Its clients' URIs are oidc://NAME/, and then their claims
+    name: CaName,
+    /// Its tokens' `iss`
+    #[arg(long, value_name = "URL", value_parser = parse_text)]
+    issuer: String,
+    /// The `aud` that its tokens must have. Use one that nothing else takes
+    #[arg(long, default_value = "kedge", value_parser = parse_text)]
+    audience: String,
+    /// Its JSON Web Key Set
+    #[arg(long, value_name = "FILE")]
+    keys: PathBuf,
+    /// Name each client oidc://NAME/NAMESPACE/SERVICE-ACCOUNT/POD
+    #[arg(long, conflicts_with = "claims")]
+    kubernetes: bool,
+    /// A claim's name or JSON pointer, for the next segment of the URI. Repeat for several
+    #[arg(long = "claim", default_value = "sub", value_name = "CLAIM", value_parser = parse_text)]
+    claims: Vec<String>,
+    /// Such as 'oidc://prod/shop/api/*,app=shop,role=api'. Repeat for several; the first match decides
+    #[arg(
+        long = "map",
+        required = true,
+        value_name = "PATTERN[,app=NAME][,write|,role=NAME]"
+    )]
+    #[arg(value_parser = ca::parse_mapping)]
+    mappings: Vec<UriMapping>,
+    /// Of the certificates that logins get, from 5s to 24h
+    #[arg(long, default_value = "1h", value_name = "TIME", value_parser = humantime::parse_duration)]
+    lifetime: Duration,
+    /// Clients with a URI like this may replace its keys, with `kedge publish`
+    #[arg(long, value_name = "PATTERN", value_parser = ca::parse_pattern)]
+    keeper: Option<String>,
+}
+
+#[derive(Args)]
+pub struct WriteProfile {
+    /// As given to `ca add-issuer`
+    name: CaName,
+    /// Where each client finds its token
+    #[arg(
+        long,
+        default_value = "/var/run/secrets/kedge/token",
+        value_name = "FILE"
+    )]
+    token_file: PathBuf,
+    #[arg(long, default_value = "kedge.toml", value_name = "FILE")]
+    out: PathBuf,
+}
+
+impl AddIssuer {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        ensure!(
+            (MIN_LIFETIME..=MAX_LIFETIME).contains(&self.lifetime),
+            "--lifetime is from 5s to 24h"
+        );
+        let claims = match self.kubernetes {
+            true => KUBERNETES_CLAIMS.map(String::from).into(),
+            false => self.claims,
+        };
+        let prefix = uri_prefix(&self.name) + "/";
+        for UriMapping { pattern, .. } in &self.mappings {
+            let segments = pattern
+                .strip_prefix(&prefix)
+                .map(|it| it.split('/').count());
+            ensure!(
+                segments == Some(claims.len()),
+                "no client could match {pattern}: give {prefix} and then one segment for each of {claims:?}, \
+                 with %2F for a slash within one"
+            );
+        }
+        let tokens = Tokens {
+            issuer: self.issuer,
+            audience: self.audience,
+            claims,
+            lifetime_seconds: self.lifetime.as_secs() as u32,
+        };
+        let anchors = read(&self.keys, anchors::of_issuer)?;
+        let ca = named(self.name, anchors, self.keeper, Some(tokens), self.mappings)?;
+        let status = Registry::connect(operator)?.status(operator)?;
+        operator.check_genesis(&status.view)?;
+        order(operator, ca, &status)
+    }
+}
+
+impl WriteProfile {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        let Self {
+            name,
+            token_file,
+            out,
+        } = self;
+        let view = Registry::connect(operator)?.status(operator)?.view;
+        operator.check_genesis(&view)?;
+        ensure!(
+            view.policy
+                .ca_named(&name)
+                .is_some_and(|it| it.1.tokens().is_some()),
+            "no token issuer named {name} is trusted; run `kedge ca add-issuer`"
+        );
+        ensure!(
+            !out.exists(),
+            "{} exists; choose another --out",
+            out.display()
+        );
+        let secret = view.secret.anchored_hash();
+        ensure!(
+            secret.is_some(),
+            "the cluster has no master secret yet; start its key nodes"
+        );
+        let mut profile = issue::blank_profile(operator)?;
+        profile.login = Some(Login {
+            issuer: name,
+            token_file,
+            secret,
+        });
+        files::write_private(&out, profile.to_toml().as_bytes())?;
+        let text = format!(
+            "Wrote {0}. It holds no secret, and serves every client of this issuer. With a token in place, try:\n  \
+             kedge --profile {0} derive db/main",
+            quoted(&out)
+        );
+        Ok(Report::new(
+            text,
+            json!({"profile": std::path::absolute(&out)?.to_string_lossy()}),
+        ))
+    }
+}
+
+pub fn read(path: &Path, parse: fn(&str) -> Result<Anchors>) -> Result<Anchors> {
+    parse(&read_text(path)?).with_context(|| format!("cannot use {}", path.display()))
+}
+
+pub fn named(
+    name: CaName,
+    anchors: Anchors,
+    keeper: Option<String>,
+    tokens: Option<Tokens>,
+    mappings: Vec<UriMapping>,
+) -> Result<ClientCa> {
+    let as_of_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    Ok(ClientCa::named(
+        Named {
+            name,
+            anchors,
+            as_of_ms,
+            keeper,
+            tokens,
+        },
+        mappings,
+    ))
+}
+
+pub fn order(operator: &mut Operator, ca: ClientCa, status: &Status) -> Result<Report> {
+    let action = Action::AddClientCa(ca);
+    action
+        .check_format(status.view.format)
+        .map_err(anyhow::Error::msg)?;
+    proposal::order_at(operator, action, status)
+}
+
+/// A stray space or line end would make every login fail.
+fn parse_text(text: &str) -> Result<String> {
+    ensure!(
+        (1..=1024).contains(&text.len()) && text.trim() == text && !text.contains(char::is_control),
+        "give 1 to 1,024 bytes, with no control characters, and no spaces at the ends; this is {text:?}"
+    );
+    Ok(text.into())
+}

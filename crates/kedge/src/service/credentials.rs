@@ -1,0 +1,145 @@
+//! `login`, `renew` and `publish`: what a client asks of the registry itself.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use kedge_client::{Credential, Notary, Profile, files::read_text};
+use kedge_core::{beacon::SEED_PREFIX, policy::CaName};
+use kedge_server::{files, x509::certificate_pem};
+use serde_json::json;
+use zeroize::Zeroizing;
+
+use crate::report::{self, Report, timestamp};
+
+const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_secs(10);
+const SEED_PATIENCE: Duration = Duration::from_millis(400);
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Trade the profile's token for a certificate and key, for programs that use neither a library nor the agent
+    Login {
+        /// The PEM file to replace [default: print it]
+        #[arg(long, value_name = "FILE")]
+        out: Option<PathBuf>,
+    },
+    /// Renew the profile's certificate, if it was issued with --renewable
+    Renew,
+    /// As a CA's keeper, replace its roots or its keys for tokens
+    Publish(Publish),
+}
+
+#[derive(Args)]
+pub struct Publish {
+    /// The CA's name
+    name: CaName,
+    /// Its PEM or SPIFFE bundle, or its JSON Web Key Set
+    file: PathBuf,
+    /// Go on, and publish the file whenever it changes
+    #[arg(long)]
+    follow: bool,
+}
+
+impl Command {
+    pub async fn run(self, profile: &Profile, json: bool) -> Result<()> {
+        let notary = profile.notary()?;
+        let report = match self {
+            Self::Login { out } => log_in(profile, &notary, out, json).await?,
+            Self::Renew => {
+                let renewed = notary.renew(&profile.config()?.credential).await?;
+                profile.save_renewed(&renewed)?;
+                let expires = end_of(&renewed);
+                Report::new(
+                    format!("Renewed until {expires}."),
+                    json!({"expires": expires}),
+                )
+            }
+            Self::Publish(publish) if publish.follow => {
+                return publish.follow(profile, &notary, json).await;
+            }
+            Self::Publish(publish) => {
+                publish
+                    .once(profile, &notary, &read_text(&publish.file)?)
+                    .await?
+            }
+        };
+        report.print(json).map(drop)
+    }
+}
+
+async fn log_in(
+    profile: &Profile,
+    notary: &Notary,
+    out: Option<PathBuf>,
+    as_json: bool,
+) -> Result<Report> {
+    let why = "this profile has no [login] table; an admin makes one with `kedge ca profile`";
+    let issued = profile.resolved_login().context(why)?.run(notary).await?;
+    let key = Zeroizing::new(files::pem_text("PRIVATE KEY", &issued.key));
+    let pem = Zeroizing::new(certificate_pem(issued.credential.certificate()) + &key);
+    let (expires, term) = (end_of(&issued.credential), issued.credential.term());
+    let mut profile = profile.clone();
+    if as_json {
+        profile.refresh_seeds(SEED_PATIENCE).await;
+    }
+    profile.seeds.retain(|it| !it.starts_with(SEED_PREFIX));
+    let mut json = json!({
+        "expires": expires,
+        "renew_in_seconds": term.map(|it| it.renewal_after().as_secs_f64()),
+        "ca": certificate_pem(&profile.trust_root.node_ca),
+        "nodes": profile.seeds,
+    });
+    let Some(out) = out else {
+        json["credential"] = json!(*pem);
+        return Ok(Report::new(pem.as_str(), json));
+    };
+    files::write_private(&out, pem.as_bytes())?;
+    Ok(Report::new(
+        format!("Wrote {}, which is good until {expires}.", out.display()),
+        json,
+    ))
+}
+
+impl Publish {
+    async fn once(&self, profile: &Profile, notary: &Notary, file: &str) -> Result<Report> {
+        let keeper = match profile.resolved_login() {
+            Some(login) => login.run(notary).await?.credential,
+            None => profile.config()?.credential,
+        };
+        let (name, changed) = (&self.name, notary.publish(&keeper, &self.name, file).await?);
+        let text = match changed {
+            true => format!("Done: CA {name} has the roots or keys in that file."),
+            false => format!("Nothing changed, since CA {name} had them already."),
+        };
+        Ok(Report::new(text, json!({"changed": changed})))
+    }
+
+    async fn follow(&self, profile: &Profile, notary: &Notary, json: bool) -> Result<()> {
+        let (mut seen, mut published) = (None, None);
+        loop {
+            let mut step = async || -> Result<()> {
+                let text = Some(read_text(&self.file)?);
+                // One that is the same at two looks is not being written.
+                if std::mem::replace(&mut seen, text) == seen && seen != published {
+                    let text = seen.as_deref().map_or("", String::as_str);
+                    self.once(profile, notary, text).await?.print(json)?;
+                    published.clone_from(&seen);
+                }
+                Ok(())
+            };
+            let failure = step().await.err();
+            if let Some(error) = &failure {
+                eprintln!(
+                    "kedge: {}; trying again",
+                    report::one_line(&format!("{error:#}"))
+                );
+            }
+            tokio::time::sleep(failure.map_or(FOLLOW_INTERVAL, |_| RETRY_PAUSE)).await;
+        }
+    }
+}
+
+fn end_of(credential: &Credential) -> String {
+    timestamp(credential.term().map_or(0, |it| it.ends_ms))
+}

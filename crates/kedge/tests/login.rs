@@ -1,0 +1,282 @@
+//! Clients that log in with a token or renew themselves, and CAs whose keys change.
+
+mod common;
+
+use std::{
+    fs,
+    process::Command,
+    time::{Duration, SystemTime},
+};
+
+use common::{Cluster, Ran, Run, kedge, wait_until};
+use jsonwebtoken::{Algorithm, EncodingKey, Header, jwk::Jwk};
+use kedge_client::{Client, Code, Profile};
+use serde_json::{Value, json};
+
+const MAP: &str = "--map oidc://ci/team%2Fapi/*,app=demo,write";
+const OTHER_MAP: &str = "--map oidc://ci/*,app=demo";
+
+fn admin(cluster: &Cluster, line: &str) -> Ran {
+    cluster.admin(&line.split(' ').collect::<Vec<_>>())
+}
+
+fn run(cluster: &Cluster, profile: &str, line: &str) -> Ran {
+    let mut command = kedge(cluster.path(profile));
+    command
+        .current_dir(cluster.path(""))
+        .args(line.split(' '))
+        .run()
+}
+
+fn new_key() -> EncodingKey {
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+    EncodingKey::from_ec_der(&key.serialize_der())
+}
+
+fn write_keys(cluster: &Cluster, keys: &[&EncodingKey]) {
+    let jwk = |key| Jwk::from_encoding_key(key, Algorithm::ES256).unwrap();
+    let set = json!({"keys": Vec::from_iter(keys.iter().copied().map(jwk))});
+    fs::write(cluster.path("keys.json"), set.to_string()).unwrap();
+}
+
+fn write_token(cluster: &Cluster, key: &EncodingKey, edit: impl FnOnce(&mut Value)) {
+    let end = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 600;
+    let mut claims =
+        json!({"iss": "https://ci", "aud": ["kedge"], "exp": end, "repo": "team/api", "run": 7});
+    edit(&mut claims);
+    let token = jsonwebtoken::encode(&Header::new(Algorithm::ES256), &claims, key).unwrap();
+    kedge_client::files::replace(&cluster.path("token"), (token + "\r\n").as_bytes(), 0o644)
+        .unwrap();
+}
+
+fn trust(cluster: &Cluster, rest: &str) -> String {
+    let terms = "--issuer https://ci --keys keys.json --claim repo --claim run";
+    admin(cluster, &format!("ca add-issuer ci {terms} {rest}")).ok()
+}
+
+fn with_issuer(options: &str) -> (Cluster, EncodingKey) {
+    let (cluster, key) = (Cluster::start(), new_key());
+    write_keys(&cluster, &[&key]);
+    write_token(&cluster, &key, |_| {});
+    trust(&cluster, options);
+    admin(&cluster, "ca profile ci --token-file token --out ci.toml").ok();
+    (cluster, key)
+}
+
+/// Derives without a pause for this long, and fails at the first error.
+fn keep_deriving(cluster: &Cluster, profile: &str, seconds: u64) {
+    let profile = Profile::load(cluster.path(profile)).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::from_profile(&profile).unwrap();
+        let mut watch = client.watch("", None).await.unwrap();
+        let end = SystemTime::now() + Duration::from_secs(seconds);
+        while SystemTime::now() < end {
+            client.derive("k", "", 32).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        client.put("last", "1").await.unwrap();
+        while watch.next().await.unwrap().changes.is_empty() {}
+    });
+}
+
+#[test]
+fn only_a_good_token_of_a_mapped_and_unrevoked_client_logs_in() {
+    let (cluster, key) = with_issuer(MAP);
+    let derive = || run(&cluster, "ci.toml", "derive k");
+    assert_eq!(
+        derive().ok(),
+        cluster.kedge("demo").args(["derive", "k"]).run().ok()
+    );
+    let faults: [(fn(&mut Value), _); 7] = [
+        (|it| it["iss"] = "https://other".into(), "issuer is not"),
+        (|it| it["aud"] = "vault".into(), "audience is not"),
+        (|it| it["exp"] = 1000.into(), "has expired"),
+        (|it| it["nbf"] = it["exp"].clone(), "not yet valid"),
+        (|it| it["run"] = Value::Null, "no text in its claim"),
+        (
+            |it| it["repo"] = "team/web".into(),
+            "matches oidc://ci/team%2Fweb/7",
+        ),
+        (|it| it["repo"] = "team%2Fapi".into(), "no mapping"),
+    ];
+    for (edit, why) in faults {
+        write_token(&cluster, &key, edit);
+        derive().fails(7, why);
+    }
+    write_token(&cluster, &new_key(), |_| {});
+    derive().fails(7, "no listed key");
+
+    write_token(&cluster, &key, |_| {});
+    run(&cluster, "ci.toml", "login --out ci.pem").ok();
+    let plain = cluster.curl_with(&cluster.path("ci.pem"), 1);
+    plain.put("name", "value").ok();
+    for (revoke, why) in [
+        (
+            "app {} demo --certificate ci.pem",
+            "instance has been revoked",
+        ),
+        ("ca {} ci", "no token issuer"),
+    ] {
+        admin(&cluster, &revoke.replace("{}", "revoke")).ok();
+        run(&cluster, "ci.toml", "login").fails(7, why);
+        assert_ne!(plain.derive("k").status, 200);
+        admin(&cluster, &revoke.replace("{}", "restore")).ok();
+        wait_until("the restoration", || plain.derive("k").status == 200);
+    }
+    trust(&cluster, "--map oidc://ci/other/*,app=demo");
+    run(&cluster, "ci.toml", "login").fails(7, "no mapping");
+    assert_ne!(plain.derive("k").status, 200);
+
+    trust(&cluster, MAP);
+    admin(
+        &cluster,
+        &format!("ca add-issuer ci --issuer x --keys keys.json {OTHER_MAP}"),
+    )
+    .fails(1, "another CA is named");
+    let mut profile = Profile::load(cluster.path("ci.toml")).unwrap();
+    profile.login.as_mut().unwrap().secret = Some(Default::default());
+    fs::write(cluster.path("old.toml"), profile.to_toml()).unwrap();
+    run(&cluster, "old.toml", "login").fails(7, "another master secret");
+}
+
+#[test]
+fn no_token_is_sealed_to_a_key_that_the_registry_did_not_sign() {
+    let (cluster, _) = with_issuer(MAP);
+    // To this client, the nodes have good certificates and offer a key that is not the registry's.
+    let mut profile = Profile::load(cluster.path("ci.toml")).unwrap();
+    profile.trust_root.registry = profile.trust_root.authority;
+    fs::write(cluster.path("wary.toml"), profile.to_toml()).unwrap();
+    run(&cluster, "wary.toml", "login").fails(5, "not the registry's");
+}
+
+#[test]
+fn the_library_outlives_its_certificates_with_no_failed_request() {
+    let (cluster, _) = with_issuer(&format!("{MAP} --lifetime 10s"));
+    keep_deriving(&cluster, "ci.toml", 14);
+}
+
+#[test]
+fn a_keeper_rotates_an_issuers_keys_and_a_withdrawn_keys_clients_log_in_again() {
+    let (cluster, old) = with_issuer(&format!("{MAP} --keeper kedge://other/keeper/*"));
+    admin(
+        &cluster,
+        "app issue other --instance keeper --out keeper.toml",
+    )
+    .ok();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let profile = Profile::load(cluster.path("ci.toml")).unwrap();
+    let client = runtime.block_on(async { Client::from_profile(&profile).unwrap() });
+    let write = || {
+        runtime
+            .block_on(client.put("name", "value"))
+            .map_err(|it| it.code)
+    };
+    write().unwrap();
+
+    let new = new_key();
+    write_keys(&cluster, &[&old, &new]);
+    run(&cluster, "ci.toml", "publish ci keys.json").fails(7, "--keeper");
+    let publish = || run(&cluster, "keeper.toml", "publish ci keys.json");
+    assert!(publish().ok().starts_with("Done") && publish().ok().starts_with("Nothing"));
+    write().unwrap();
+    write_keys(&cluster, &[&new]);
+    publish().ok();
+    wait_until("the old key's end", || {
+        write().err() == Some(Code::Forbidden)
+    });
+    write_token(&cluster, &new, |_| {});
+    wait_until("a new login", || write().is_ok());
+    assert!(
+        admin(&cluster, "admin log")
+            .ok()
+            .contains("keeper \"kedge://other/keeper/read\"")
+    );
+
+    admin(&cluster, "app revoke other --instance keeper").ok();
+    write_keys(&cluster, &[&old]);
+    publish().fails(7, "revoked");
+}
+
+#[test]
+fn a_bundles_own_client_rotates_its_roots() {
+    let cluster = Cluster::start();
+    let read = |name: &str| fs::read_to_string(cluster.path(name)).unwrap();
+    let own = read(cluster.manifest.apps["demo"].profile.to_str().unwrap());
+    for name in ["a", "b"] {
+        let leaf = format!(
+            "-CA {name}-root.crt -CAkey {name}-root.key -addext basicConstraints=CA:FALSE \
+             -addext subjectAltName=URI:spiffe://corp/demo/{name}"
+        );
+        for (file, rest) in [(format!("{name}-root"), "-days 2"), (name.into(), &leaf)] {
+            let request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes";
+            let line =
+                format!("{request} -subj /CN={file} -keyout {file}.key -out {file}.crt {rest}");
+            let mut openssl = Command::new("openssl");
+            openssl
+                .current_dir(cluster.path(""))
+                .args(line.split(' '))
+                .run()
+                .ok();
+        }
+        let profile = own.replace("demo.pem\"", &format!("{name}.crt\"\nkey = \"{name}.key\""));
+        fs::write(cluster.path(&format!("{name}.toml")), profile).unwrap();
+    }
+    let terms = "--name spire --map spiffe://corp/{app}/* --keeper spiffe://corp/demo/*";
+    admin(&cluster, &format!("ca add a-root.crt {terms}")).ok();
+    let served = || ["a.toml", "b.toml"].map(|it| run(&cluster, it, "derive k").code == Some(0));
+    wait_until("the first root", || served() == [true, false]);
+
+    let both = read("a-root.crt") + &read("b-root.crt");
+    fs::write(cluster.path("both.pem"), &both[..both.len() - 99]).unwrap();
+    run(&cluster, "a.toml", "publish spire both.pem").fails(1, "cannot use this file");
+    fs::write(cluster.path("both.pem"), both).unwrap();
+    run(&cluster, "a.toml", "publish spire both.pem").ok();
+    wait_until("both roots", || served() == [true, true]);
+    run(&cluster, "b.toml", "publish spire b-root.crt").ok();
+    wait_until("the second root", || served() == [false, true]);
+}
+
+#[test]
+fn a_renewal_needs_the_admins_leave_and_escapes_no_revocation() {
+    let cluster = Cluster::start();
+    admin(&cluster, "app issue demo --out fixed.toml").ok();
+    admin(
+        &cluster,
+        "app issue demo --renewable --instance a --out a.toml",
+    )
+    .ok();
+    run(&cluster, "a.toml", "renew").fails(7, "ca renewals on");
+    admin(&cluster, "ca renewals on").ok();
+    run(&cluster, "fixed.toml", "renew").fails(7, "--renewable");
+
+    let read = || fs::read_to_string(cluster.path("a.pem")).unwrap();
+    let first = read();
+    for _ in 0..2 {
+        run(&cluster, "a.toml", "renew").ok();
+    }
+    assert_ne!(first, read());
+    let plain = cluster.curl_with(&cluster.path("a.pem"), 0);
+    wait_until("the node to hear", || plain.derive("k").status == 200);
+    assert_eq!(plain.put("name", "value").status, 403);
+    let serial = kedge_server::x509::Certified::from_pem(&first)
+        .unwrap()
+        .serial;
+    for [cut, undo] in [
+        ["revoke", "restore"].map(|it| format!("app {it} demo --serial {}", hex::encode(&serial))),
+        ["revoke", "restore"].map(|it| format!("app {it} demo --instance a")),
+        ["off", "on"].map(|it| format!("ca renewals {it}")),
+    ] {
+        admin(&cluster, &cut).ok();
+        assert_ne!(plain.derive("k").status, 200, "{cut}");
+        run(&cluster, "a.toml", "renew").fails(7, "");
+        admin(&cluster, &undo).ok();
+    }
+
+    admin(
+        &cluster,
+        "app issue demo --renewable --write --lifetime 12s --out brief.toml",
+    )
+    .ok();
+    keep_deriving(&cluster, "brief.toml", 15);
+    run(&cluster, "brief.toml", "derive k").ok();
+}

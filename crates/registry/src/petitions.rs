@@ -1,0 +1,44 @@
+//! Passes clients' [petitions](kedge_core::login) to the driver, which has the keys and the parsers for them.
+
+use kedge_core::{
+    ids::IncarnationId,
+    login::{Petition, Publication},
+};
+
+use crate::{
+    Hearing, Output, Registry,
+    message::Errand,
+    rounds::{Ask, Question},
+};
+
+impl Registry {
+    /// From a node that has a slot.
+    pub(crate) fn petition(&mut self, from: IncarnationId, id: u64, petition: Box<Petition>) {
+        match *petition {
+            Petition::Key => self.hold_hearing(from, id, Petition::Key),
+            // Without a round, a replica that is behind would let a revoked client log in.
+            Petition::Sealed { .. } => self.rounds.push(Question {
+                from,
+                is_stranger: false,
+                ask: Ask::Petition(id, petition),
+            }),
+        }
+    }
+
+    pub(crate) fn hold_hearing(&mut self, from: IncarnationId, id: u64, petition: Petition) {
+        let (view, time_ms) = (self.state().view.clone(), self.state().time_ms);
+        let hearing = Hearing {
+            from,
+            id,
+            petition,
+            view,
+            time_ms,
+        };
+        self.outputs.push_back(Output::Hear(Box::new(hearing)));
+    }
+
+    /// Its keeper repeats it until it shows in the view.
+    pub fn publish(&mut self, publication: Box<Publication>) {
+        self.tell_leader(Errand::Publish(publication));
+    }
+}

@@ -1,0 +1,257 @@
+//! A replica's rulings on [petitions](kedge_core::login): it certifies clients, and checks keepers' files.
+//!
+//! It keeps no state. A certificate only says who a client is, and nodes judge each request anew.
+
+pub mod anchors;
+pub mod tokens;
+mod workers;
+
+use std::time::Duration;
+
+use kedge_core::{
+    crypto::{Signed, UnsealKey},
+    error::{Code, Error},
+    genesis::bind_uri,
+    ids::Hash,
+    login::{Envelope, Petition, PetitionKey, Plea, Publication, Ruling, Verdict, Wish},
+    policy::{CaName, Caller, ClientUri},
+    trust::{RegistryRoot, TrustRoot},
+    view::View,
+};
+use kedge_front::identity::{self, Grounds};
+use rustls::{
+    SignatureScheme,
+    crypto::{WebPkiSupportedAlgorithms, aws_lc_rs},
+    pki_types::CertificateDer,
+};
+pub(crate) use workers::{Counts, Workers};
+
+use crate::x509::{Ca, Certified, ClientKey, Online};
+
+const MAX_CHAIN: usize = 8;
+/// A keeper's clock that is further ahead would bar its later files.
+const MAX_LEAD_MS: u64 = 300_000;
+
+pub struct Notary {
+    ca: Ca,
+    ca_certificate: Vec<u8>,
+    key: UnsealKey,
+    public: Signed<PetitionKey>,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+/// What the registry knew after a petition had arrived.
+#[derive(Clone, Copy)]
+pub struct Facts<'a> {
+    pub view: &'a View,
+    pub time_ms: u64,
+}
+
+pub enum Outcome {
+    Asked,
+    Certified,
+    Refused,
+    Publish(Box<Publication>),
+}
+
+impl Notary {
+    pub fn new(root: &RegistryRoot, trust: &TrustRoot) -> Self {
+        let (cluster, key) = (trust.cluster(), root.petition_key());
+        Self {
+            public: (root.signing_key()).sign(&cluster, PetitionKey(key.public())),
+            ca: Ca::for_nodes(root),
+            ca_certificate: trust.node_ca.clone(),
+            key,
+            algorithms: aws_lc_rs::default_provider().signature_verification_algorithms,
+        }
+    }
+
+    pub fn rule(&self, petition: &Petition, facts: Facts<'_>) -> (Ruling, Outcome) {
+        let Petition::Sealed { key, plea } = petition else {
+            return (Ruling::Key(self.public.clone()), Outcome::Asked);
+        };
+        let Some((envelope, plea)) = Envelope::open_plea(key, plea, &self.key) else {
+            let damaged = Error::new(Code::Invalid, "the registry can't open this petition");
+            return (Ruling::Unheard(damaged), Outcome::Refused);
+        };
+        let (verdict, outcome) = match self.judge(plea, &envelope, facts) {
+            Ok((verdict, outcome)) => (Ok(verdict), outcome),
+            Err(error) => (Err(error), Outcome::Refused),
+        };
+        (envelope.seal_verdict(&verdict, &mut rand::rng()), outcome)
+    }
+
+    fn judge(
+        &self,
+        plea: Plea,
+        envelope: &Envelope,
+        facts: Facts<'_>,
+    ) -> Result<(Verdict, Outcome), Error> {
+        if facts.time_ms == 0 || !facts.view.secret.is_anchored() {
+            return Err(Error::new(
+                Code::Unavailable,
+                "the cluster does not serve yet",
+            ));
+        }
+        let online = match plea {
+            Plea::LogIn {
+                issuer,
+                token,
+                key,
+                secret,
+            } => log_in(
+                &issuer,
+                &zeroize::Zeroizing::new(token),
+                &key,
+                secret,
+                facts,
+            )?,
+            Plea::Signed {
+                wish,
+                chain,
+                scheme,
+                signature,
+            } => {
+                let chain = Vec::from_iter(chain.iter().map(|it| CertificateDer::from(&it[..])));
+                let signed = wish.to_sign(envelope);
+                let caller = self.holder(&chain, scheme.into(), &signed, &signature, facts)?;
+                match wish {
+                    Wish::Renew => renewal(&caller, &chain[0], facts.view)?,
+                    Wish::Publish { ca, file, as_of_ms } => {
+                        return publish(caller, &ca, &file, as_of_ms, facts);
+                    }
+                }
+            }
+        };
+        let certificate = self
+            .ca
+            .issue_online(&online, facts.time_ms)
+            .map_err(invalid)?;
+        Ok((Verdict::Certificate(certificate.into()), Outcome::Certified))
+    }
+
+    fn holder(
+        &self,
+        chain: &[CertificateDer<'_>],
+        scheme: SignatureScheme,
+        signed: &[u8],
+        signature: &[u8],
+        Facts { view, time_ms }: Facts<'_>,
+    ) -> Result<Caller, Error> {
+        let (leaf, rest) = (chain.split_first().filter(|_| chain.len() <= MAX_CHAIN))
+            .ok_or_else(|| invalid("a chain has 1 to 8 certificates"))?;
+        if !identity::has_signed(leaf, scheme, signed, signature, &self.algorithms) {
+            return Err(forbid("this is not signed by its certificate's key"));
+        }
+        let cas = (&*view.policy, &self.ca_certificate[..]);
+        let caller = identity::identify(cas, leaf, rest, time_ms, self.algorithms.all);
+        let caller =
+            caller.map_err(|why| forbid(format!("the cluster refuses this certificate: {why}")))?;
+        view.authorize(&caller, time_ms)?;
+        Ok(caller)
+    }
+}
+
+fn log_in(
+    name: &CaName,
+    token: &str,
+    key: &[u8],
+    secret: Option<Hash>,
+    Facts { view, time_ms }: Facts<'_>,
+) -> Result<Online, Error> {
+    let unknown = || {
+        forbid(format!(
+            "no token issuer named {name} is trusted; an admin can run `kedge ca list`"
+        ))
+    };
+    let (hash, ca) = view.policy.ca_named(name).ok_or_else(unknown)?;
+    let (named, terms) = (ca.named.as_ref().zip(ca.tokens())).ok_or_else(unknown)?;
+    let (uri, anchor) = tokens::verify(token, named, terms, time_ms).map_err(forbid)?;
+    let parsed = ClientUri::parse(&uri).map_err(forbid)?;
+    let unmapped = || {
+        forbid(format!(
+            "no mapping of issuer {name} matches {uri}; an admin can run `kedge ca add-issuer`"
+        ))
+    };
+    let mut caller = Caller::of(hash, ca, parsed).ok_or_else(unmapped)?;
+    (caller.chain.anchor, caller.secret) = (Some(anchor), secret);
+    // † Whoever is revoked, or has keys from another master secret, gets no certificate.
+    view.authorize(&caller, time_ms)?;
+    Ok(Online {
+        app: caller.app,
+        uri: bind_uri(uri, view.secret.anchored_hash()),
+        key: ClientKey::from_der(key).map_err(invalid)?,
+        grounds: Grounds::Token(hash, anchor),
+        serial: None,
+        lifetime: Duration::from_secs(terms.lifetime_seconds.into()),
+    })
+}
+
+fn renewal(caller: &Caller, certificate: &[u8], view: &View) -> Result<Online, Error> {
+    if !view.policy.client_cas[&caller.ca].renews {
+        return Err(forbid(
+            "this certificate's CA allows no renewals; an admin can run `kedge ca renewals on`",
+        ));
+    }
+    // † Otherwise any certificate could outlive the end that its admin gave it.
+    let old = Certified::from_der(certificate)
+        .ok()
+        .filter(|it| it.grant.is_renewable);
+    let old = old.ok_or_else(|| {
+        forbid("only a certificate from `kedge app issue --renewable` can renew itself")
+    })?;
+    Ok(Online {
+        app: old.grant.app.clone(),
+        uri: old.grant.uri(),
+        key: old.key,
+        grounds: Grounds::Renewal(caller.ca),
+        // Or a revocation by serial number would end at the next renewal.
+        serial: Some(old.serial),
+        lifetime: old.grant.lifetime,
+    })
+}
+
+fn publish(
+    keeper: Caller,
+    name: &CaName,
+    file: &str,
+    as_of_ms: u64,
+    Facts { view, time_ms }: Facts<'_>,
+) -> Result<(Verdict, Outcome), Error> {
+    let found =
+        (view.policy.ca_named(name)).and_then(|(hash, ca)| Some((hash, ca.named.as_ref()?)));
+    let (ca, named) = found.filter(|it| it.1.is_kept_by(&keeper)).ok_or_else(|| {
+        forbid(format!(
+            "no trusted CA named {name} has {} as its --keeper",
+            keeper.uri()
+        ))
+    })?;
+    let anchors = match named.tokens {
+        Some(_) => anchors::of_issuer(file),
+        None => anchors::of_bundle(file),
+    };
+    let anchors = anchors.map_err(|why| invalid(format!("cannot use this file: {why:#}")))?;
+    if anchors == named.anchors {
+        return Ok((Verdict::Listed, Outcome::Asked));
+    }
+    if as_of_ms <= named.as_of_ms || as_of_ms > time_ms + MAX_LEAD_MS {
+        return Err(invalid(
+            "a later file has been taken, or this machine's clock is wrong",
+        ));
+    }
+    let publication = Publication {
+        keeper,
+        ca,
+        anchors,
+        as_of_ms,
+    };
+    Ok((Verdict::Taken, Outcome::Publish(publication.into())))
+}
+
+fn forbid(why: impl Into<String>) -> Error {
+    Error::new(Code::Forbidden, why)
+}
+
+fn invalid(why: impl ToString) -> Error {
+    Error::new(Code::Invalid, why.to_string())
+}

@@ -1,0 +1,110 @@
+//! From a signed token to the URI of its client.
+
+use jsonwebtoken::{AlgorithmFamily, DecodingKey, Validation, errors::ErrorKind, jwk::Jwk};
+use kedge_core::{
+    login::MAX_TOKEN_BYTES,
+    policy::{ClientId, Named, Tokens, uri_prefix},
+};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde_json::Value;
+
+/// A Kubernetes token's namespace, service account and pod.
+pub const KUBERNETES_CLAIMS: [&str; 3] = [
+    "/kubernetes.io/namespace",
+    "/kubernetes.io/serviceaccount/name",
+    "/kubernetes.io/pod/name",
+];
+
+/// Cluster time trails by a second or so, and a token may be used as soon as it is issued.
+const EARLY_USE_SECONDS: f64 = 60.0;
+/// † No claim can add a segment, and so pass for another client.
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC
+    .remove(b'-')
+    .remove(b'.')
+    .remove(b'_')
+    .remove(b':')
+    .remove(b'@');
+
+/// Returns the URI, and the id of the key that signed the token. An error quotes nothing of it.
+pub fn verify(
+    token: &str,
+    issuer: &Named,
+    terms: &Tokens,
+    time_ms: u64,
+) -> Result<(String, ClientId), String> {
+    if token.len() > MAX_TOKEN_BYTES {
+        return Err("a token is at most 16 KiB".into());
+    }
+    let (claims, key) = signed_claims(token, issuer, terms)?;
+    let now = time_ms as f64 / 1000.0;
+    // † The library would judge these by the host's clock.
+    if claims["exp"].as_f64().is_none_or(|end| now >= end) {
+        return Err("the token has expired, or has no `exp`".into());
+    }
+    let has_begun = |start: &Value| {
+        start
+            .as_f64()
+            .is_some_and(|it| it <= now + EARLY_USE_SECONDS)
+    };
+    if !claims.get("nbf").is_none_or(has_begun) {
+        return Err("the token is not yet valid; an admin can run `kedge time show`".into());
+    }
+    let mut uri = uri_prefix(&issuer.name);
+    for name in &terms.claims {
+        let claim = match name.starts_with('/') {
+            true => claims.pointer(name),
+            false => claims.get(name),
+        };
+        let text = match claim {
+            Some(Value::String(text)) if !text.is_empty() => text.clone(),
+            Some(plain @ (Value::Number(_) | Value::Bool(_))) => plain.to_string(),
+            _ => return Err(format!("the token has no text in its claim {name:?}")),
+        };
+        uri.push('/');
+        uri.extend(utf8_percent_encode(&text, ESCAPED));
+    }
+    Ok((uri, key))
+}
+
+fn signed_claims(token: &str, issuer: &Named, terms: &Tokens) -> Result<(Value, ClientId), String> {
+    let header = jsonwebtoken::decode_header(token).map_err(|_| "that is not a signed JWT")?;
+    if header.alg.family() == AlgorithmFamily::Hmac || header.crit.is_some() {
+        return Err("a token must be signed by a public key, and have no critical header".into());
+    }
+    let mut validation = Validation::new(header.alg);
+    validation.set_issuer(&[&terms.issuer]);
+    validation.set_audience(&[&terms.audience]);
+    validation.set_required_spec_claims(&["iss", "aud"]);
+    validation.validate_exp = false;
+    for (&id, jwk) in &issuer.anchors {
+        let Some(key) = key_for(jwk, &header) else {
+            continue;
+        };
+        let error = match jsonwebtoken::decode(token, &key, &validation) {
+            Ok(token) => return Ok((token.claims, id)),
+            Err(error) => error.into_kind(),
+        };
+        let Tokens {
+            issuer, audience, ..
+        } = terms;
+        return Err(match error {
+            ErrorKind::InvalidIssuer => format!("the token's issuer is not {issuer:?}"),
+            ErrorKind::InvalidAudience => format!("the token's audience is not {audience:?}"),
+            ErrorKind::MissingRequiredClaim(claim) => format!("the token has no `{claim}`"),
+            _ => continue,
+        });
+    }
+    Err(format!(
+        "no listed key of issuer {} signed the token; if its keys have changed, they must be listed again",
+        issuer.name
+    ))
+}
+
+fn key_for(jwk: &[u8], header: &jsonwebtoken::Header) -> Option<DecodingKey> {
+    let jwk: Jwk = serde_json::from_slice(jwk).ok()?;
+    let is_named =
+        (jwk.common.key_id.as_ref().zip(header.kid.as_ref())).is_none_or(|(a, b)| a == b);
+    let is_for_it = (jwk.common.key_algorithm).is_none_or(|it| it == header.alg.into());
+    let key = DecodingKey::from_jwk(&jwk).ok()?;
+    (is_named && is_for_it && key.family() == header.alg.family()).then_some(key)
+}

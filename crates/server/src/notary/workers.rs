@@ -1,0 +1,130 @@
+//! The threads that rule on petitions. They yield to the replica's own, which every request waits for.
+
+use std::{
+    io,
+    sync::{Arc, mpsc},
+    thread,
+    time::Instant,
+};
+
+use kedge_core::{
+    error::{Code, Error},
+    limits::DEADLINE,
+    login::{Publication, Ruling},
+    session::ToNode,
+    wire,
+};
+use kedge_net::Network;
+use kedge_registry::Hearing;
+use parking_lot::Mutex;
+use prometheus_client::{metrics::counter::Counter, registry::Registry};
+
+use super::{Facts, Notary, Outcome};
+use crate::process;
+
+/// About a second's work for one thread.
+const QUEUE: usize = 4096;
+const MAX_THREADS: usize = 4;
+const NICENESS: i32 = 10;
+
+pub(crate) struct Workers {
+    queue: mpsc::SyncSender<(Instant, Box<Hearing>)>,
+    network: Network,
+    counts: Counts,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Counts {
+    certified: Counter,
+    refused: Counter,
+    shed: Counter,
+}
+
+impl Workers {
+    pub fn start(
+        notary: Notary,
+        network: Network,
+        counts: Counts,
+        publish: impl Fn(Box<Publication>) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let (queue, hearings) = mpsc::sync_channel::<(Instant, Box<Hearing>)>(QUEUE);
+        let shared = Arc::new((notary, Mutex::new(hearings), publish));
+        for _ in 0..(process::cores() / 2).clamp(1, MAX_THREADS) {
+            let (shared, network, counts) = (shared.clone(), network.clone(), counts.clone());
+            thread::Builder::new()
+                .name("notary".into())
+                .spawn(move || {
+                    // Linux applies it to this thread alone.
+                    if cfg!(target_os = "linux") {
+                        let _ = rustix::process::nice(NICENESS);
+                    }
+                    let (notary, hearings, publish) = &*shared;
+                    let next = || hearings.lock().recv().ok();
+                    while let Some((arrived, hearing)) = next() {
+                        // Its client has gone.
+                        if arrived.elapsed() > DEADLINE {
+                            counts.shed.inc();
+                            continue;
+                        }
+                        let (view, time_ms) = (&*hearing.view, hearing.time_ms);
+                        let (ruling, outcome) =
+                            notary.rule(&hearing.petition, Facts { view, time_ms });
+                        match outcome {
+                            Outcome::Asked => {}
+                            Outcome::Certified => _ = counts.certified.inc(),
+                            Outcome::Refused => _ = counts.refused.inc(),
+                            Outcome::Publish(publication) => publish(publication),
+                        }
+                        answer(&network, &hearing, ruling);
+                    }
+                })?;
+        }
+        Ok(Self {
+            queue,
+            network,
+            counts,
+        })
+    }
+
+    pub fn take(&self, hearing: Box<Hearing>) {
+        if let Err(mpsc::TrySendError::Full((_, hearing))) =
+            self.queue.try_send((Instant::now(), hearing))
+        {
+            self.counts.shed.inc();
+            let busy = Error::new(
+                Code::Overloaded,
+                "the registry has too many logins; try again",
+            );
+            answer(&self.network, &hearing, Ruling::Unheard(busy));
+        }
+    }
+}
+
+impl Counts {
+    pub fn register(&self, metrics: &mut Registry) {
+        for (name, help, counter) in [
+            (
+                "certificates_issued",
+                "For logins and renewals",
+                &self.certified,
+            ),
+            (
+                "petitions_refused",
+                "Logins, renewals and keepers' files that were refused",
+                &self.refused,
+            ),
+            (
+                "petitions_shed",
+                "Those for which there was no time",
+                &self.shed,
+            ),
+        ] {
+            metrics.register(name, help, counter.clone());
+        }
+    }
+}
+
+fn answer(network: &Network, hearing: &Hearing, ruling: Ruling) {
+    let message = ToNode::Ruling(hearing.id, Box::new(ruling));
+    network.reply(hearing.from, wire::encode(&message).into());
+}

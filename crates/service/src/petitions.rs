@@ -1,0 +1,103 @@
+//! Carries [petitions](kedge_core::login) to the registry. They come from anyone and are sealed, so
+//! they are shared out by address.
+
+use std::{
+    collections::HashMap,
+    net::IpAddr,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use kedge_core::{
+    error::{Code, Error},
+    format::Format,
+    login::{Petition, Ruling},
+    status::Refusal,
+};
+use kedge_node::Request;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Semaphore, oneshot},
+    time::timeout,
+};
+
+use crate::Service;
+
+/// Over the longest quorum round, about 900 a second. The replicas' queues hold every node's.
+const AT_ONCE: usize = 128;
+const AT_ONCE_AN_ADDRESS: usize = 32;
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub(crate) struct Petitions {
+    places: Semaphore,
+    by_address: Mutex<HashMap<IpAddr, Weak<Semaphore>>>,
+    next_id: AtomicU64,
+    waiting: Mutex<HashMap<u64, oneshot::Sender<Ruling>>>,
+}
+
+impl Default for Petitions {
+    fn default() -> Self {
+        Self {
+            places: Semaphore::new(AT_ONCE),
+            by_address: Mutex::default(),
+            next_id: AtomicU64::new(0),
+            waiting: Mutex::default(),
+        }
+    }
+}
+
+impl Petitions {
+    fn places_of(&self, address: IpAddr) -> Arc<Semaphore> {
+        let mut all = self.by_address.lock();
+        if all.len() == all.capacity() {
+            all.retain(|_, places| places.strong_count() > 0);
+        }
+        let known = all.entry(address).or_default();
+        known.upgrade().unwrap_or_else(|| {
+            let places = Arc::new(Semaphore::new(AT_ONCE_AN_ADDRESS));
+            *known = Arc::downgrade(&places);
+            places
+        })
+    }
+}
+
+/// Forgets a petition however its wait ends.
+struct Waiting<'a>(&'a Petitions, u64);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.waiting.lock().remove(&self.1);
+    }
+}
+
+impl Service {
+    pub async fn petition(&self, from: IpAddr, petition: Petition) -> Ruling {
+        let ruling = timeout(PATIENCE, self.carry(from, petition)).await;
+        let ruling = ruling.unwrap_or_else(|_| Err(Refusal::NoRegistry.into()));
+        ruling.unwrap_or_else(Ruling::Unheard)
+    }
+
+    pub fn ruled(&self, id: u64, ruling: Ruling) {
+        if let Some(waiter) = self.petitions.waiting.lock().remove(&id) {
+            let _ = waiter.send(ruling);
+        }
+    }
+
+    async fn carry(&self, from: IpAddr, petition: Petition) -> Result<Ruling, Error> {
+        let format = self.gate.standing().view.as_ref().map(|view| view.format);
+        if format.ok_or(Refusal::NoRegistry)? < Format::V3 {
+            let why = "logins and renewals need format 3; an admin can run `kedge format raise`";
+            return Err(Error::new(Code::Invalid, why));
+        }
+        let (petitions, own) = (&self.petitions, self.petitions.places_of(from));
+        let _places = (own.acquire().await, petitions.places.acquire().await);
+        let (waiter, ruling) = oneshot::channel();
+        let waiting = Waiting(petitions, petitions.next_id.fetch_add(1, Relaxed));
+        petitions.waiting.lock().insert(waiting.1, waiter);
+        (self.to_node)(Request::Petition(waiting.1, Box::new(petition)));
+        ruling.await.map_err(|_| Refusal::NoRegistry.into())
+    }
+}
