@@ -21,7 +21,7 @@ use tokio::sync::mpsc;
 
 use super::{Body, DeriveJson, Preconditions, Rejection, Response, Verdict, invalid};
 
-const JSON: &str = "application/json";
+pub(crate) const JSON: &str = "application/json";
 
 pub fn key(request: &DeriveJson<'_>, key: &[u8]) -> Response {
     let mut text = String::with_capacity(key_json_bytes(key.len()));
@@ -193,10 +193,10 @@ fn key_json_bytes(length: usize) -> usize {
 }
 
 fn push_key(text: &mut String, key: &[u8], generation: u32) {
-    use std::fmt::Write as _;
     text.push_str(r#"{"key":""#);
     STANDARD.encode_string(key, text);
-    write!(text, r#"","generation":{generation}}}"#).expect("a string takes any text");
+    let mut digits = itoa::Buffer::new();
+    text.extend([r#"","generation":"#, digits.format(generation), "}"]);
 }
 
 /// JSON escapes line ends, so no name can end its event early.

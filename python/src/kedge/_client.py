@@ -5,7 +5,7 @@ import json
 import os
 import uuid
 from collections.abc import Generator, Iterable, Sequence
-from dataclasses import asdict, dataclass, field
+from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from email.utils import formatdate
 from http.client import HTTPConnection, HTTPSConnection
@@ -154,7 +154,7 @@ class Client:
         return base64.b64decode(self._json("POST", "/v1/derive", request)["key"])
 
     def derive_many(self, derivations: Iterable[Derivation]) -> list[bytes]:
-        requests, keys = [asdict(derivation) for derivation in derivations], []
+        requests, keys = [vars(derivation) for derivation in derivations], []
         for start in range(0, len(requests), _MAX_BATCH):
             batch = {"requests": requests[start : start + _MAX_BATCH]}
             keys += self._json("POST", "/v1/derive/batch", batch, start > 0)["keys"]
