@@ -171,20 +171,6 @@ impl Client {
         }
     }
 
-    /// Many secrets at once. Up to 1,000 of them and 1 MiB of values take one round trip, and are
-    /// all as of one moment. Further pages are read at later moments, as the app's rate allows.
-    pub async fn read(&self, mut selection: Selection) -> Result<Secrets, Error> {
-        let mut all = self.read_page(selection.clone()).await?;
-        while let Some(after) = all.next.take() {
-            selection.after = Some(after);
-            let page = patiently(|| self.read_page(selection.clone())).await?;
-            all.secrets.extend(page.secrets);
-            all.missing.extend(page.missing);
-            all.next = page.next;
-        }
-        Ok(all)
-    }
-
     pub async fn read_page(&self, selection: Selection) -> Result<Secrets, Error> {
         match self.query(Query::Secrets(selection)).await? {
             Found::Secrets(page) => Ok(page),

@@ -21,6 +21,7 @@ mod answers;
 mod client;
 mod driver;
 mod notary;
+mod pages;
 mod profile;
 mod renewal;
 #[doc(hidden)]

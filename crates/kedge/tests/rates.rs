@@ -107,3 +107,20 @@ fn an_import_keeps_to_vaults_rate_and_to_what_its_token_may_read() {
         "one\nteam/db\n"
     );
 }
+
+#[test]
+fn a_read_of_many_pages_has_every_secret_once_however_their_sizes_vary() {
+    let cluster = Cluster::start();
+    let size = |number: usize| match number {
+        1500..1560 | 2900..2930 => 60_000,
+        _ => number % 7 * 300,
+    };
+    let secrets = (0..3600).map(|it| (format!("p/{it:04}"), Value::from("x".repeat(size(it)))));
+    let secrets: serde_json::Map<_, _> = secrets.collect();
+    let mut import = cluster.kedge("demo");
+    import.args(["import", "-"]).feed(json!(secrets).to_string().as_bytes()).ok();
+    let read = cluster.kedge("demo").args(["read", "--prefix", "p/", "p/2000"]).run().ok();
+    let found = read.lines().map(|line| Vec::from_iter(line.split('\t')));
+    let expected = (0..3600).map(|it| (format!("p/{it:04}"), size(it).div_ceil(3) * 4));
+    assert!(found.map(|it| (it[0].to_owned(), it[2].len())).eq(expected));
+}

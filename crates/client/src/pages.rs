@@ -1,0 +1,73 @@
+//! Reading many pages of secrets in few round trips.
+//!
+//! Each page says where the next starts, so they would come one at a time. But a listing is twenty times
+//! as long, and lets the client guess those places. A wrong guess costs time, and never a secret.
+
+use std::pin::pin;
+
+use futures_util::{StreamExt as _, stream};
+use kedge_core::limits::{MAX_LONG_PAGE, MAX_PAGE};
+
+use crate::{Client, Error, Secrets, Selection, patiently};
+
+const PAGES_AT_ONCE: usize = 8;
+
+impl Client {
+    /// Many secrets at once. Up to 1,000 of them and 1 MiB of values take one round trip, and are
+    /// all as of one moment. Further pages are read at later moments, as the app's rate allows.
+    pub async fn read(&self, selection: Selection) -> Result<Secrets, Error> {
+        let page_after = async |after: String| {
+            let after = Some(after);
+            self.read_page(Selection { after, ..selection.clone() }).await
+        };
+        let mut all = self.read_page(selection.clone()).await?;
+        let (mut page_size, mut may_guess) = (all.secrets.len(), true);
+        while let Some(next) = all.next.clone() {
+            let starts = match (&selection.prefixes[..], may_guess) {
+                ([prefix], true) => self.guess_starts(prefix, next.clone(), page_size),
+                _ => {
+                    append(&mut all, patiently(|| page_after(next.clone())).await?);
+                    continue;
+                }
+            };
+            let pages = stream::iter(starts.await).map(async |start| (page_after(start.clone()).await, start));
+            let mut pages = pin!(pages.buffered(PAGES_AT_ONCE));
+            while let Some((page, start)) = pages.next().await {
+                match page {
+                    Ok(page) if all.next.as_ref().is_some_and(|next| start <= *next) => {
+                        page_size = page.secrets.len();
+                        append(&mut all, page);
+                    }
+                    Ok(_) => break,
+                    // Such as the app's rate, which pages that go together would only use up sooner.
+                    Err(_) => {
+                        may_guess = false;
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(all)
+    }
+
+    /// The first is `next` itself.
+    async fn guess_starts(&self, prefix: &str, next: String, page_size: usize) -> Vec<String> {
+        // Pages that are full by their bytes vary, and an overlap costs less than a gap.
+        let stride = match page_size {
+            MAX_PAGE => MAX_PAGE,
+            size => (size - size / 8).max(1),
+        };
+        let limit = MAX_LONG_PAGE.min(stride * 4 * PAGES_AT_ONCE);
+        let listing = self.list_page(prefix, Some(&next), limit).await;
+        let names = listing.into_iter().flat_map(|it| it.secrets).map(|it| it.name);
+        [next].into_iter().chain(names).step_by(stride).collect()
+    }
+}
+
+/// The page starts no later than `all` ends.
+fn append(all: &mut Secrets, page: Secrets) {
+    let end = all.next.take().unwrap_or_default();
+    (all.secrets).extend(page.secrets.into_iter().filter(|it| it.name > end));
+    (all.missing).extend(page.missing.into_iter().filter(|name| *name > end));
+    all.next = page.next.map(|next| next.max(end));
+}
