@@ -9,6 +9,7 @@ mod cache;
 mod duties;
 mod folders;
 mod listener;
+mod local;
 mod native;
 mod token;
 mod vault;

@@ -16,7 +16,7 @@ use tokio::{
     net::{TcpListener, UnixListener, UnixStream},
 };
 
-use crate::token::Token;
+use crate::{local::Local, token::Token};
 
 pub struct Listener(Kind);
 
@@ -119,7 +119,10 @@ impl Listener {
             match listener.accept().await {
                 // The file's mode is not enough: it is set only after the socket exists.
                 Ok((stream, _)) => match stream.peer_cred().map(|peer| peer.uid()) {
-                    Ok(user) if user == owner || user == 0 => return Box::new(stream),
+                    Ok(user) if user == owner || user == 0 => match Local::new(stream) {
+                        Ok(local) => return Box::new(local),
+                        Err(error) => tracing::warn!("cannot take a connection: {error}"),
+                    },
                     _ => tracing::warn!("refused a connection from another user"),
                 },
                 // Running out of files passes as connections close.

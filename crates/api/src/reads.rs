@@ -28,7 +28,11 @@ pub fn render_read(page: &Secrets) -> Response {
         let comma = if place == 0 { "" } else { "," };
         text.extend([comma, r#"{"name":"#, &name, r#","value":""#]);
         STANDARD.encode_string(&it.value, &mut text);
-        text.extend([r#"","version":"#, itoa::Buffer::new().format(it.version), "}"]);
+        text.extend([
+            r#"","version":"#,
+            itoa::Buffer::new().format(it.version),
+            "}",
+        ]);
     }
     let _ = write!(text, r#"],"version":{}}}"#, page.version);
     render::whole(render::JSON, text)

@@ -18,7 +18,11 @@ impl Client {
     pub async fn read(&self, selection: Selection) -> Result<Secrets, Error> {
         let page_after = async |after: String| {
             let after = Some(after);
-            self.read_page(Selection { after, ..selection.clone() }).await
+            self.read_page(Selection {
+                after,
+                ..selection.clone()
+            })
+            .await
         };
         let mut all = self.read_page(selection.clone()).await?;
         let (mut page_size, mut may_guess) = (all.secrets.len(), true);
@@ -30,7 +34,8 @@ impl Client {
                     continue;
                 }
             };
-            let pages = stream::iter(starts.await).map(async |start| (page_after(start.clone()).await, start));
+            let pages = stream::iter(starts.await)
+                .map(async |start| (page_after(start.clone()).await, start));
             let mut pages = pin!(pages.buffered(PAGES_AT_ONCE));
             while let Some((page, start)) = pages.next().await {
                 match page {
@@ -59,7 +64,10 @@ impl Client {
         };
         let limit = MAX_LONG_PAGE.min(stride * 4 * PAGES_AT_ONCE);
         let listing = self.list_page(prefix, Some(&next), limit).await;
-        let names = listing.into_iter().flat_map(|it| it.secrets).map(|it| it.name);
+        let names = listing
+            .into_iter()
+            .flat_map(|it| it.secrets)
+            .map(|it| it.name);
         [next].into_iter().chain(names).step_by(stride).collect()
     }
 }

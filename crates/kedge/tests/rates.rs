@@ -118,8 +118,15 @@ fn a_read_of_many_pages_has_every_secret_once_however_their_sizes_vary() {
     let secrets = (0..3600).map(|it| (format!("p/{it:04}"), Value::from("x".repeat(size(it)))));
     let secrets: serde_json::Map<_, _> = secrets.collect();
     let mut import = cluster.kedge("demo");
-    import.args(["import", "-"]).feed(json!(secrets).to_string().as_bytes()).ok();
-    let read = cluster.kedge("demo").args(["read", "--prefix", "p/", "p/2000"]).run().ok();
+    import
+        .args(["import", "-"])
+        .feed(json!(secrets).to_string().as_bytes())
+        .ok();
+    let read = cluster
+        .kedge("demo")
+        .args(["read", "--prefix", "p/", "p/2000"])
+        .run()
+        .ok();
     let found = read.lines().map(|line| Vec::from_iter(line.split('\t')));
     let expected = (0..3600).map(|it| (format!("p/{it:04}"), size(it).div_ceil(3) * 4));
     assert!(found.map(|it| (it[0].to_owned(), it[2].len())).eq(expected));
