@@ -1,7 +1,7 @@
 """A proxy process that delays the links between regions, and cuts links.
 
-Its first input line is {"routes": [[ip, port, hidden port]], "regions": {ip: index}}. Datagrams pass at once. Each further line may have
-"cut" and "break", as lists of [from, to] pairs. A cut keeps bytes back, as TCP does, until the next list leaves it out.
+Its first input line is {"routes": [[ip, port, hidden port]], "regions": {ip: index}}. Each further line may have
+"cut" and "break", as lists of [from, to] pairs. A cut keeps bytes back, as TCP does, until the next list leaves it out, and loses datagrams.
 A break closes the connections and loses what was under way. The answer is the bytes that each address has sent so far.
 """
 
@@ -17,6 +17,7 @@ from typing import Any
 ROUND_TRIP_MS = [[0, 65, 80], [65, 0, 140], [80, 140, 0]]
 # A full socket stops the sender, here as on a real link.
 MOST_CHUNKS_HELD = 1024
+FORGET_AFTER_S = 15
 
 
 class Network:
@@ -111,28 +112,50 @@ class Accepted(End):
 
 
 class Datagrams(asyncio.DatagramProtocol):
-    """Passes clients' queries to a replica's beacon, and its first answer to each back."""
+    """Passes clients' datagrams to a server, each client's through a socket of its own, and the answers back."""
 
-    def __init__(self, target: tuple[str, int]) -> None:
-        self.target = target
-        self.queries: set[asyncio.Task[None]] = set()
+    def __init__(self, network: Network, target: tuple[str, int]) -> None:
+        self.network, self.target = network, target
+        self.loop = asyncio.get_running_loop()
+        self.sockets: dict[tuple[str, int], socket.socket] = {}
+        self.active: set[tuple[str, int]] = set()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport: Any = transport
 
     def datagram_received(self, data: bytes, addr: tuple[str | Any, int]) -> None:
-        task = asyncio.create_task(self.ask(data, addr))
-        self.queries.add(task)
-        task.add_done_callback(self.queries.discard)
-
-    async def ask(self, query: bytes, client: tuple[str, int]) -> None:
-        loop = asyncio.get_running_loop()
-        with socket.socket(type=socket.SOCK_DGRAM) as own, suppress(OSError):
+        if addr not in self.sockets:
+            own = self.sockets[addr] = socket.socket(type=socket.SOCK_DGRAM)
             own.setblocking(False)
-            own.connect(self.target)
-            own.send(query)
-            async with asyncio.timeout(15):
-                self.transport.sendto(await loop.sock_recv(own, 1 << 16), client)
+            self.loop.add_reader(own, self.answer, addr)
+            self.loop.call_later(FORGET_AFTER_S, self.forget, addr)
+        self.active.add(addr)
+        way = addr[0], self.target[0]
+        self.pass_on(way, data, self.sockets[addr], self.target)
+
+    def answer(self, client: tuple[str, int]) -> None:
+        with suppress(OSError):
+            data = self.sockets[client].recv(1 << 16)
+            self.pass_on((self.target[0], client[0]), data, self.transport, client)
+
+    def pass_on(
+        self, way: tuple[str, str], data: bytes, out: Any, to: tuple[str, int]
+    ) -> None:
+        def send() -> None:
+            with suppress(OSError):
+                out.sendto(data, to)
+
+        self.network.sent[way[0]] += len(data)
+        if way not in self.network.cuts:
+            self.loop.call_later(self.network.delay(*way), send)
+
+    def forget(self, client: tuple[str, int]) -> None:
+        if client in self.active:
+            self.active.remove(client)
+            self.loop.call_later(FORGET_AFTER_S, self.forget, client)
+        else:
+            with self.sockets.pop(client) as own:
+                self.loop.remove_reader(own)
 
 
 async def main() -> None:
@@ -144,7 +167,7 @@ async def main() -> None:
     network = Network(setup["regions"])
     for ip, port, hidden in setup["routes"]:
         await loop.create_server(partial(Accepted, network, ip, hidden), ip, port)
-        relay = partial(Datagrams, (ip, hidden))
+        relay = partial(Datagrams, network, (ip, hidden))
         await loop.create_datagram_endpoint(relay, (ip, port))
     print("{}", flush=True)
     while line := await orders.readline():

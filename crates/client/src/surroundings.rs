@@ -7,13 +7,21 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use kedge_core::{hello::Hello, ids::IncarnationId};
+use kedge_core::{frames::datagram::Exported, hello::Hello, ids::IncarnationId};
 use rand::CryptoRng;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::io::DuplexStream;
+use tokio::{io::DuplexStream, sync::mpsc};
 
-/// The process that answered, and the bytes to and from it.
-pub type Dialled = Pin<Box<dyn Future<Output = io::Result<(IncarnationId, DuplexStream)>> + Send>>;
+pub type Dialled = Pin<Box<dyn Future<Output = io::Result<Answered>> + Send>>;
+
+/// The process that answered, the bytes to and from it, and the session that the handshake would have made.
+pub type Answered = (IncarnationId, DuplexStream, Option<(Exported, Post)>);
+
+/// In place of a UDP socket. A channel that closes is a refusal.
+pub struct Post {
+    pub to_node: mpsc::UnboundedSender<Vec<u8>>,
+    pub from_node: mpsc::UnboundedReceiver<Vec<u8>>,
+}
 
 pub trait Surroundings {
     /// Since 1970. It never steps, so it times leases too.

@@ -1,10 +1,13 @@
-//! The client library's protocol: length-prefixed frames inside mutual TLS, on a node's HTTPS port.
+//! The client library's protocol: length-prefixed frames inside mutual TLS, on a node's HTTPS port,
+//! or in [datagrams](datagram).
 //!
 //! A frame is a little-endian `u32` length, then that many bytes in the [`wire`] encoding. The
 //! client numbers its requests, and replies come in any order. Each request gets exactly one reply,
 //! except a watch, which gets replies until an error or a cancel, and a cancel, which gets none.
 //! A frame that is too long or does not decode ends the connection. Decoding borrows from the
 //! buffer, so a derive allocates nothing.
+
+pub mod datagram;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -228,6 +231,14 @@ pub fn decode<'a, T: Deserialize<'a>>(buffer: &'a [u8]) -> Result<Option<(T, usi
         Some(body) => Ok(Some((wire::decode(body)?, PREFIX_BYTES + length))),
         None => Ok(None),
     }
+}
+
+/// The id and the length of the first frame of `buffer`, if it is whole.
+pub fn outline(buffer: &[u8]) -> Option<(u64, usize)> {
+    let (prefix, rest) = buffer.split_first_chunk()?;
+    let body = rest.get(..u32::from_le_bytes(*prefix) as usize)?;
+    let (id, _) = wire::decode_prefix(body).ok()?;
+    Some((id, PREFIX_BYTES + body.len()))
 }
 
 fn by_node(roster: &Roster) -> BTreeMap<NodeId, &RosterEntry> {

@@ -29,6 +29,7 @@ use tokio::{
 };
 
 use crate::{
+    datagrams::Sessions,
     door::Door,
     framed::{self, Usage},
     http1, http2,
@@ -40,7 +41,7 @@ const ARRIVALS: usize = 256;
 /// No handshake begins with less than this left of its time.
 const TIME_TO_FINISH: Duration = Duration::from_secs(1);
 /// How long a client's derives are summed over in the audit trail.
-const DERIVE_SUM_SECONDS: u64 = 10;
+pub const DERIVE_SUM_SECONDS: u64 = 10;
 /// Time to hear why it is refused, for a client that may not stay.
 const PARTING_SECONDS: u64 = 2;
 /// Between two pauses of a sweep.
@@ -51,6 +52,7 @@ const SEARCHED_AT_ONCE: usize = 128;
 pub struct Connections {
     pub lane: Arc<Lane>,
     tls: Arc<Tls>,
+    sessions: Arc<Sessions>,
     door: Door,
     arrivals: Arc<Semaphore>,
     next_id: AtomicU64,
@@ -83,10 +85,16 @@ struct Entry {
 struct Listed(Arc<Connections>, u64);
 
 impl Connections {
-    pub fn start(lane: Arc<Lane>, tls: Arc<Tls>, max_handshakes: usize) -> Arc<Self> {
+    pub fn start(
+        lane: Arc<Lane>,
+        tls: Arc<Tls>,
+        sessions: Arc<Sessions>,
+        max_handshakes: usize,
+    ) -> Arc<Self> {
         let connections = Arc::new(Self {
             lane,
             tls,
+            sessions,
             door: Door::default(),
             arrivals: Arc::new(Semaphore::new(ARRIVALS)),
             next_id: AtomicU64::new(0),
@@ -161,8 +169,9 @@ impl Connections {
         stream.get_mut().0.serve(client.clone());
         let (served, usage) = (client.clone(), Arc::<Usage>::default());
         let used = usage.clone();
+        let offer = hello.and_then(|_| self.sessions.offer(&stream, &client));
         let serve = async move {
-            let _listed = listed;
+            let _held = (listed, offer);
             // Each protocol's state is boxed, so that a connection pays only for its own.
             match stream.get_ref().1.alpn_protocol() {
                 Some(frames::ALPN) => {
@@ -241,8 +250,7 @@ impl Connections {
     /// Tidiness only: each answer is authorized by itself, whatever the host does to this timer.
     /// Returns where to go on.
     fn sweep(&self, from: u64) -> Option<u64> {
-        let (now, standing) = (self.lane.seconds(), self.lane.service.gate.standing());
-        let expelled = standing.refusal().is_some_and(Refusal::is_final);
+        let now = self.lane.seconds();
         let (mut clients, mut overdue) = (self.clients.lock(), Vec::new());
         let mut entries = clients.range_mut(from..);
         for (id, entry) in entries.by_ref().take(SWEPT_AT_ONCE) {
@@ -250,11 +258,9 @@ impl Connections {
             if (now + id).is_multiple_of(DERIVE_SUM_SECONDS) {
                 client.record_derives();
             }
-            let must_go =
-                expelled || client.idle_seconds() > IDLE_TIMEOUT.as_secs() || !client.may_stay();
             match entry.closing_since {
                 Some(since) if now >= since + PARTING_SECONDS => overdue.push(*id),
-                None if must_go && now >= entry.born + PARTING_SECONDS => {
+                None if now >= entry.born + PARTING_SECONDS && must_go(client) => {
                     entry.closing_since = Some(now);
                     client.order(Order::Close);
                 }
@@ -265,6 +271,13 @@ impl Connections {
         overdue.iter().for_each(|id| drop(clients.remove(id)));
         next
     }
+}
+
+pub fn must_go(client: &Client) -> bool {
+    let standing = client.lane.service.gate.standing();
+    standing.refusal().is_some_and(Refusal::is_final)
+        || client.idle_seconds() > IDLE_TIMEOUT.as_secs()
+        || !client.may_stay()
 }
 
 impl Handshakes {

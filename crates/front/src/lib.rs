@@ -2,8 +2,10 @@
 //!
 //! A request's way: `port` hands its connection to one thread's `connections`, the `door` lets its
 //! handshake start, `tls` and `identity` say who calls, and `http1`, `http2` or `framed` reads it.
+//! A library client that has little to ask then closes its connection, and goes on in `datagrams`.
 
 mod connections;
+mod datagrams;
 mod door;
 mod framed;
 mod http;

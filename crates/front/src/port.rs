@@ -20,7 +20,12 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{connections::Connections, socket, tls::Tls};
+use crate::{
+    connections::Connections,
+    datagrams::{Datagrams, Sessions},
+    socket,
+    tls::Tls,
+};
 
 /// Files left for the store and the links to peers.
 const RESERVED_FILES: u64 = 1024;
@@ -49,6 +54,7 @@ pub struct Front {
     service: Arc<Service>,
     tls: Arc<Tls>,
     threads: Arc<[Arc<Connections>]>,
+    datagrams: Arc<[Arc<Datagrams>]>,
     stop_accepting: Arc<Notify>,
 }
 
@@ -68,7 +74,8 @@ impl Front {
         let service = Service::start(service, metrics)?;
         let tls = Arc::new(Tls::new(setup.tls_key, &setup.root));
 
-        let (mut threads, mut runtimes) = (Vec::new(), Vec::new());
+        let (address, sessions) = (setup.listener.local_addr()?, Sessions::new());
+        let (mut threads, mut datagrams, mut runtimes) = (Vec::new(), Vec::new(), Vec::new());
         for index in 0..lanes {
             let runtime = runtime::Builder::new_current_thread()
                 .enable_all()
@@ -79,7 +86,18 @@ impl Front {
                 Lane::start(index, service.clone()),
                 handshakes.div_ceil(lanes),
             );
-            threads.push(Connections::start(lane, tls.clone(), handshakes));
+            datagrams.push(Datagrams::start(
+                lane.clone(),
+                (index, lanes),
+                address,
+                sessions.clone(),
+            )?);
+            threads.push(Connections::start(
+                lane,
+                tls.clone(),
+                sessions.clone(),
+                handshakes,
+            ));
             runtimes.push(runtime.handle().clone());
             let thread = thread::Builder::new().name(format!("front-{index}"));
             thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;
@@ -88,6 +106,7 @@ impl Front {
             service,
             tls,
             threads: threads.into(),
+            datagrams: datagrams.into(),
             stop_accepting: Arc::default(),
         };
         socket::prepare(&setup.listener)?;
@@ -137,7 +156,10 @@ impl Front {
 
     async fn until_all_have_gone(&self, order: Order, patience: Duration) {
         let deadline = Instant::now() + patience;
-        while self.threads.iter().any(|it| it.load() > 0) && Instant::now() < deadline {
+        self.datagrams.iter().for_each(|it| it.order_all(order));
+        let has_clients =
+            || self.service.sessions() > 0 || self.threads.iter().any(|it| it.load() > 0);
+        while has_clients() && Instant::now() < deadline {
             self.threads.iter().for_each(|it| it.order_all(order));
             sleep(DRAIN_POLL).await;
         }

@@ -43,6 +43,7 @@ pub struct Lane {
 pub(crate) struct App {
     pub account: Arc<Account>,
     pub memory: Share,
+    pub sessions: Share,
     pub line: Arc<Line>,
     pub parser: Arc<Semaphore>,
     relay: OnceLock<(watch::Receiver<()>, Task<()>)>,
@@ -116,6 +117,7 @@ impl Lane {
             let app = Arc::new(App {
                 account: self.service.account(name),
                 memory: self.meters.memory.0.share(),
+                sessions: self.meters.sessions.0.share(),
                 line: self.meters.turns.line(),
                 parser: Arc::new(Semaphore::new(1)),
                 relay: OnceLock::new(),

@@ -27,6 +27,8 @@ use crate::{Service, shares::Pool, turns::Turns};
 /// For requests in progress and answers not yet sent. Holds 25,000 small requests, which is more
 /// than a thread can answer in the longest round trip.
 const MEMORY_BYTES: usize = 64 << 20;
+/// Every client of the largest fleet three times over, in under 100 MB.
+const SESSIONS: usize = 1 << 17;
 const DERIVE_ON_TIME: Duration = Duration::from_millis(250);
 const OTHER_ON_TIME: Duration = Duration::from_secs(2);
 
@@ -68,6 +70,7 @@ const RESULTS: [&str; Code::OutcomeUnknown as usize + 2] = [
 pub struct Meters {
     pub(crate) turns: Arc<Turns>,
     pub(crate) memory: Memory,
+    pub(crate) sessions: Sessions,
     requests: [[AtomicU64; RESULTS.len()]; OPS.len()],
     /// Too slow, or failed for no fault of their app's.
     late: [AtomicU64; OPS.len()],
@@ -77,10 +80,13 @@ pub struct Meters {
     pub dials_turned_away: AtomicU64,
     pub spares_evicted: AtomicU64,
     pub handshakes_failed: AtomicU64,
+    pub datagrams_refused: AtomicU64,
     pub(crate) connections_refused: AtomicU64,
 }
 
 pub struct Memory(pub Pool);
+
+pub struct Sessions(pub Pool);
 
 pub struct Timings {
     pub confirm: Histogram,
@@ -106,6 +112,19 @@ impl Meters {
         if is_late {
             self.late[op as usize].fetch_add(1, Relaxed);
         }
+    }
+}
+
+impl Default for Sessions {
+    fn default() -> Self {
+        Self(Pool::new(SESSIONS))
+    }
+}
+
+impl Service {
+    /// Clients that are served in datagrams.
+    pub fn sessions(&self) -> usize {
+        self.meters.iter().map(|it| it.sessions.0.used()).sum()
     }
 }
 
@@ -236,6 +255,11 @@ impl Node {
             self.sum(|counts| &counts.spares_evicted),
         )?;
         counter(
+            "datagrams_refused",
+            "Datagrams that were forged, replayed, of no session, or past their app's share.",
+            self.sum(|counts| &counts.datagrams_refused),
+        )?;
+        counter(
             "cold_reads",
             "Reads that had to wait for the disk.",
             self.sum(|counts| &counts.cold_reads),
@@ -335,6 +359,11 @@ impl Node {
             "disk_used_bytes",
             "The data on its disk, without garbage.",
             node.disk_used.load(Relaxed),
+        )?;
+        gauge(
+            "sessions",
+            "Clients that it serves in datagrams.",
+            service.sessions() as u64,
         )?;
         gauge(
             "connections",

@@ -169,7 +169,7 @@ impl Ready {
 }
 
 impl Line {
-    pub fn turns(&self) -> &Turns {
+    pub fn turns(&self) -> &Arc<Turns> {
         &self.turns
     }
 

@@ -4,6 +4,7 @@
 //! On any input, a target must neither panic nor use much memory. Most also check what they parsed.
 
 mod backup;
+mod datagrams;
 mod files;
 mod http;
 mod login;
@@ -38,6 +39,7 @@ targets! {
     messages::messages from message_seeds,
     messages::blocks from block_seeds,
     messages::frames from frame_seeds,
+    datagrams::datagrams from datagram_seeds,
     registry::stranger from stranger_seeds,
     registry::registry_log from log_seeds,
     http::http_framing from framing_seeds,

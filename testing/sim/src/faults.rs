@@ -266,6 +266,8 @@ impl Nemesis {
             Fault::Forge => {
                 self.spend(world, machine)?;
                 world.machines[machine].forges = true;
+                // Else hardly anyone asks it for the secret.
+                self.administer(world, Fault::Join, machine, until);
             }
             Fault::RevokeNode => {
                 self.spend(world, machine)?;

@@ -78,6 +78,10 @@ pub fn run(seed: u64) -> Report {
     counts.insert("blocks".to_owned(), world.oracle.history.head.height);
     counts.insert("doubts overruled".to_owned(), world.admin.doubts_overruled);
     counts.insert("library results".to_owned(), world.clients.library_results);
+    counts.insert(
+        "datagram requests".to_owned(),
+        world.clients.datagram_requests,
+    );
     counts.insert("losses agreed".to_owned(), world.oracle.losses.taken);
     counts.insert("events".to_owned(), world.queue.pushed);
     counts.insert(

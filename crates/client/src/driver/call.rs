@@ -11,7 +11,7 @@ use super::{
     budget::{Claim, PROBE},
     jittered,
     lease::Leaseholder,
-    link::{Health, Link, LinkId, Pace},
+    link::{Health, LOST, Link, LinkId, Pace},
     pool::{NEAR_PATIENCE, Pool},
 };
 use crate::Error;
@@ -42,6 +42,8 @@ pub(super) struct Call {
     started: Instant,
     /// When its last attempt was made.
     sent: Instant,
+    /// When one of its datagrams was last sent again.
+    repeated: Instant,
     deadline: Instant,
     /// In the order made.
     attempts: SmallVec<[Attempt; 2]>,
@@ -76,6 +78,7 @@ impl Call {
             decided: false,
             started: now,
             sent: now,
+            repeated: now,
             deadline,
             attempts: SmallVec::new(),
             made: 0,
@@ -131,7 +134,33 @@ impl Call {
                 reach_at.min(retry_at)
             }
         };
-        self.due = due.min(self.deadline);
+        let may_send = pace == Pace::Lease || lease.is_good();
+        let repeat_at = may_send.then(|| self.repeat_lost(id, pool, now)).flatten();
+        self.due = due.min(repeat_at.unwrap_or(due)).min(self.deadline);
+    }
+
+    /// A hedge makes up for most lost datagrams. When there has been none for long, the oldest is sent
+    /// again. Returns when to look again, if any is out.
+    fn repeat_lost(&mut self, id: u64, pool: &mut Pool, now: Instant) -> Option<Instant> {
+        let pace = self.operation.pace();
+        let links = (pool.links.iter_mut()).filter(|it| self.awaits(it.id) && it.can_take(pace));
+        let links = links.filter_map(|link| Some((link.connection.may_have_lost(id)?, link)));
+        let (_, link) = links.min_by_key(|(sent, _)| *sent)?;
+        let patience = match pace {
+            Pace::Lease => LOST,
+            _ => pace.patience().1 + link.queue_patience(now),
+        };
+        let lost_at = self.sent.max(self.repeated) + patience;
+        if now < lost_at {
+            return Some(lost_at);
+        }
+        if pace == Pace::Lease || pool.budget.spend(Claim::Overdue, now) {
+            link.repeat(id, now);
+            // † The next reply may be the copy's, and say nothing of the first.
+            self.in_doubt = true;
+        }
+        self.repeated = now;
+        Some(now + patience)
     }
 
     /// For an attempt at the link with this index. Fails with when to ask again.
@@ -172,9 +201,11 @@ impl Call {
         now: Instant,
     ) -> Instant {
         let is_overloaded = (self.trouble.as_ref()).is_some_and(|it| it.code == Code::Overloaded);
+        let asked = (self.operation.pace(), self.sent);
+        let blocked_at = pool.doubt_datagrams(waiting, asked, lease.epoch(), now);
         // A node that has lost the registry is not silent, and only another can renew the lease.
         let is_cut_off = self.operation.pace() == Pace::Lease && !pool.is_busy(now);
-        match pool
+        let again_at = match pool
             .doubts_at(waiting, self.sent, now)
             .filter(|_| !is_cut_off)
         {
@@ -184,7 +215,8 @@ impl Call {
             }
             None if is_overloaded && !pool.links.is_empty() => self.deadline,
             _ => pool.reach_further(lease.is_held(), now),
-        }
+        };
+        blocked_at.unwrap_or(again_at).min(again_at)
     }
 
     pub fn is_over(&self, now: Instant) -> bool {

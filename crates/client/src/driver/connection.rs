@@ -1,4 +1,8 @@
-//! One TLS connection to a node, with its buffers.
+//! One way to a node, with its buffers: a TLS stream, and datagrams while the client has little to ask.
+
+mod carrier;
+mod path;
+mod rest;
 
 use std::{
     io,
@@ -9,7 +13,14 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{error::Code, frames, hello::Hello, ids::IncarnationId, limits::DEADLINE};
+use kedge_core::{
+    error::Code,
+    frames,
+    frames::datagram::{EXPORTER_LABEL, MAX_MESSAGE_BYTES},
+    hello::Hello,
+    ids::IncarnationId,
+    limits::DEADLINE,
+};
 use rustls::{AlertDescription as Alert, ClientConfig, server::ParsedCertificate};
 use tokio::{
     io::{AsyncBufRead, AsyncWrite, BufReader, DuplexStream},
@@ -18,6 +29,10 @@ use tokio::{
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
+use zeroize::Zeroizing;
+
+pub(super) use self::rest::Waking;
+use self::{carrier::Carrier, path::Path};
 use crate::{Error, surroundings};
 
 /// Longer than a node keeps a caller waiting for its turn, so that giving up wastes none of its work.
@@ -28,7 +43,15 @@ const READ_BYTES: usize = 256 << 10;
 const IDLE_BYTES: usize = 512;
 
 pub(super) struct Connection {
-    stream: Box<dyn Stream>,
+    /// `None` while it rests.
+    stream: Option<Box<dyn Stream>>,
+    /// The session that came with the stream.
+    offered: Option<Path>,
+    /// The session on which it rests, or last did.
+    path: Option<Path>,
+    /// When a request last needed the stream.
+    needed: Option<Instant>,
+    waking: Option<Waking>,
     pub incarnation: IncarnationId,
     /// How long the dial took.
     pub handshake: Duration,
@@ -73,11 +96,15 @@ impl Connection {
         hello: Hello,
     ) -> Result<Box<Self>, Undialled> {
         let began = Instant::now();
-        let open = |incarnation, stream: Box<dyn Stream>| {
+        let open = |incarnation, stream: Box<dyn Stream>, offered| {
             Box::new(Self {
                 incarnation,
                 handshake: began.elapsed(),
-                stream,
+                stream: Some(stream),
+                offered,
+                path: None,
+                needed: None,
+                waking: None,
                 inbox: Vec::new(),
                 outbox: Vec::new(),
                 written: 0,
@@ -85,17 +112,23 @@ impl Connection {
         };
         let dial = async {
             if let Some(dialled) = surroundings::replaced(|it| it.dial(&address, hello)) {
-                let (incarnation, pipe) = dialled.await?;
-                return Ok(open(incarnation, Box::new(BufReader::new(pipe))));
+                let (incarnation, pipe, session) = dialled.await?;
+                let offered =
+                    session.map(|(keys, post)| Path::new(&keys, Carrier::Simulated(post)));
+                return Ok(open(incarnation, Box::new(BufReader::new(pipe)), offered));
             }
             let tcp = connect(&address, source).await?;
             tcp.set_nodelay(true)?;
-            let name = tcp.peer_addr()?.ip().into();
+            let (local, node) = (tcp.local_addr()?, tcp.peer_addr()?);
             let stream = TlsConnector::from(tls)
                 .with_alpn(hello.protocols())
-                .connect(name, tcp)
+                .connect(node.ip().into(), tcp)
                 .await?;
-            Ok(open(identify(stream.get_ref().1)?, Box::new(stream)))
+            let tls = stream.get_ref().1;
+            let keys = tls.export_keying_material([0; _], EXPORTER_LABEL, None);
+            let keys = Zeroizing::new(keys.map_err(io::Error::other)?);
+            let offered = Path::new(&keys, Carrier::Unopened { local, node });
+            Ok(open(identify(tls)?, Box::new(stream), Some(offered)))
         };
         let dialled = tokio::time::timeout(DIAL_TIMEOUT, dial).await;
         let dialled = dialled.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
@@ -111,34 +144,51 @@ impl Connection {
 
     /// Appends what has arrived to the inbox. Ready means that there may be more.
     pub fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let enough = self.inbox.len() + READ_BYTES;
+        let stream = self.poll_stream(cx);
+        if self.inbox.len() > MAX_MESSAGE_BYTES {
+            self.keep_stream();
+        }
+        match (stream?, self.poll_paths(cx)?) {
+            (Poll::Pending, Poll::Pending) => Poll::Pending,
+            _ => Poll::Ready(Ok(())),
+        }
+    }
+
+    fn poll_stream(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let Some(stream) = &mut self.stream else {
+            return Poll::Pending;
+        };
+        let (mut stream, enough) = (Pin::new(stream), self.inbox.len() + READ_BYTES);
         while self.inbox.len() < enough {
-            let mut stream = Pin::new(&mut self.stream);
             let bytes = ready!(stream.as_mut().poll_fill_buf(cx))?;
             let count = bytes.len();
             if count == 0 {
                 return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
             }
             self.inbox.extend_from_slice(bytes);
-            stream.consume(count);
+            stream.as_mut().consume(count);
         }
         Poll::Ready(Ok(()))
     }
 
     pub fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.flush_path()?;
+        let Some(stream) = &mut self.stream else {
+            return Poll::Ready(Ok(()));
+        };
         if self.written > self.outbox.len() / 2 {
             self.outbox.drain(..std::mem::take(&mut self.written));
         }
         while let unwritten @ [_, ..] = &self.outbox[self.written..] {
-            match ready!(Pin::new(&mut self.stream).poll_write(cx, unwritten))? {
+            match ready!(Pin::new(&mut *stream).poll_write(cx, unwritten))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 count => self.written += count,
             }
         }
         self.outbox.clear();
         self.written = 0;
-        if self.stream.wants_flush() {
-            return Pin::new(&mut self.stream).poll_flush(cx);
+        if stream.wants_flush() {
+            return Pin::new(stream).poll_flush(cx);
         }
         Poll::Ready(Ok(()))
     }

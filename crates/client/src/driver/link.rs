@@ -20,6 +20,8 @@ pub(super) const PING_ID: u64 = u64::MAX;
 const MAX_OUTBOX_BYTES: usize = 2 * frames::MAX_FRAME_BYTES;
 /// How long reads and writes avoid a node that could not reach the registry, unless it does again.
 const STALL: Duration = Duration::from_secs(10);
+/// A datagram that has had no reply for this long will probably have none.
+pub(super) const LOST: Duration = Duration::from_secs(1);
 /// A node whose queue takes this long is short of CPU, and a copy or a handshake would add to that.
 const BUSY: Duration = Duration::from_millis(10);
 /// What a node has said of its queue counts half as much after this.
@@ -110,6 +112,10 @@ pub(super) struct Link {
     pub wrote: Option<Instant>,
     pub pinged: Instant,
     pub awaits_pong: bool,
+    /// Requests since the pool last counted them.
+    pub asked: u32,
+    /// It rests and has been quiet, so the next renewal of the lease goes there, in place of a ping.
+    pub is_owed_renewal: bool,
     /// The shortest wait for a pong.
     pub quickest: Duration,
     /// Set once it can't be used any more.
@@ -142,6 +148,8 @@ impl Link {
             wrote: None,
             pinged: now,
             awaits_pong: false,
+            asked: 0,
+            is_owed_renewal: false,
             broken: None,
             stalled_until: now,
             stated: None,
@@ -195,6 +203,7 @@ impl Link {
             stalled,
             self.health,
             self.outdated,
+            pace == Pace::Lease && !self.is_owed_renewal,
             rank,
             self.member.is_none().then_some(self.connection.handshake),
         )
@@ -202,21 +211,32 @@ impl Link {
 
     pub fn ask(&mut self, id: u64, epoch: u64, request: Request<'_>, pace: Pace, now: Instant) {
         self.used = now;
-        self.meters[pace.meter()].timing.get_or_insert((id, now));
+        self.asked += 1;
+        self.is_owed_renewal &= pace != Pace::Lease;
+        self.meters[pace.meter()].time(id, now);
         self.send(id, epoch, request);
+    }
+
+    /// Sends again a request whose datagram, or whose reply's, may have been lost.
+    pub fn repeat(&mut self, id: u64, now: Instant) {
+        for meter in &mut self.meters {
+            meter.timing.take_if(|(timed, _)| *timed == id);
+        }
+        self.connection.repeat(id, now);
     }
 
     pub fn ping(&mut self, epoch: u64, now: Instant) {
         if !self.awaits_pong {
             (self.awaits_pong, self.pinged) = (true, now);
-            self.meters[0].timing.get_or_insert((PING_ID, now));
+            self.meters[0].time(PING_ID, now);
             self.send(PING_ID, epoch, Request::Ping);
+        } else if (self.connection.may_have_lost(PING_ID)).is_some_and(|sent| now - sent > LOST) {
+            self.repeat(PING_ID, now);
         }
     }
 
     pub fn send(&mut self, id: u64, epoch: u64, request: Request<'_>) {
-        let frame = RequestFrame { id, epoch, request };
-        frames::encode(&frame, &mut self.connection.outbox);
+        self.connection.send(&RequestFrame { id, epoch, request });
     }
 
     /// Notes any reply, even one that nobody waits for any more.
@@ -292,6 +312,11 @@ struct Meter {
 }
 
 impl Meter {
+    fn time(&mut self, id: u64, now: Instant) {
+        self.timing.take_if(|(_, sent)| now - *sent > 2 * LOST);
+        self.timing.get_or_insert((id, now));
+    }
+
     fn record(&mut self, wait: Duration) {
         // A pause is no guide to the next wait, and would blunt hedging long after it.
         let wait = wait.min(Duration::from_secs(1));

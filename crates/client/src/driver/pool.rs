@@ -4,6 +4,7 @@
 //! nearest. More are opened only when all of those have failed a request, and closed when they fall idle.
 
 mod dials;
+mod rest;
 mod search;
 mod seeds;
 mod upkeep;
@@ -62,6 +63,7 @@ pub(super) struct Pool {
     pub budget: Budget,
     dial_budget: DialBudget,
     dials: Vec<Dial>,
+    activity: rest::Activity,
     atlas: Atlas,
     trust: Arc<Trust>,
     tls: Arc<ClientConfig>,
@@ -89,6 +91,7 @@ impl Pool {
             links: Vec::new(),
             trouble: None,
             dials: Vec::new(),
+            activity: rest::Activity::new(now),
             atlas: Atlas::new(config.region),
             tls: config.trust.tls(&config.credential),
             trust: config.trust,
@@ -266,6 +269,7 @@ impl Pool {
                 link.broken = Some(explain(&link.address, &error));
             }
         }
+        self.reopen();
         self.unpolled || self.links.iter().any(|link| link.broken.is_some())
     }
 

@@ -229,6 +229,7 @@ impl Driver {
 
     fn feed(&mut self, index: usize, id: u64, changes: Vec<Change>, through: u64) {
         let link = &mut self.pool.links[index];
+        link.connection.keep_stream();
         let member = link.node().filter(|_| self.lease.is_good());
         let fed = self.watches.get(&(link.id, id)).zip(member);
         let fed = fed.is_some_and(|(feed, member)| {

@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{
-    FutureExt as _,
+    FutureExt as _, StreamExt as _,
     future::{AbortHandle, Abortable, BoxFuture},
     stream::FuturesUnordered,
 };
@@ -15,7 +15,7 @@ use kedge_core::{
     frames::{self, Change, FrameError, Reply, ReplyFrame, Request, RequestFrame},
     query::Query,
 };
-use kedge_service::{Call, Client, Grant, Held, Leasing, Op, Watch, Writer};
+use kedge_service::{Call, Client, Grant, Held, Leasing, Op, Watch, Writer, turns};
 
 use super::TURN_BYTES;
 
@@ -27,11 +27,12 @@ const LEAST_STATED_MS: u16 = 2;
 pub struct Answers<'a> {
     pub out: Vec<u8>,
     /// For the long replies in `out`.
-    pub held: Vec<Held>,
+    held: Vec<Held>,
     pub pending: FuturesUnordered<BoxFuture<'a, Done>>,
     /// Set by anything but a ping.
     pub was_used: bool,
-    stated_ms: u16,
+    pub stated_ms: u16,
+    takes_watches: bool,
     client: &'a Arc<Client>,
     watches: HashMap<u64, AbortHandle>,
     key: Vec<u8>,
@@ -47,7 +48,7 @@ pub struct Asked {
 }
 
 /// Why a run of frames ended.
-pub enum Run<'f> {
+enum Run<'f> {
     /// No whole frame is left, or it is time to write.
     Over,
     Long,
@@ -87,6 +88,7 @@ impl<'a> Answers<'a> {
             pending: FuturesUnordered::new(),
             was_used: false,
             stated_ms: 0,
+            takes_watches: true,
             client,
             watches: HashMap::new(),
             key: Vec::new(),
@@ -96,6 +98,14 @@ impl<'a> Answers<'a> {
             answers.reply(0, Reply::Directions(client.directions()));
         }
         answers
+    }
+
+    /// For datagrams, in which nothing would hold back the changes that a client does not read.
+    pub fn without_watches(client: &'a Arc<Client>) -> Self {
+        Self {
+            takes_watches: false,
+            ..Self::new(client, None)
+        }
     }
 
     /// `waited` is how long the input that is about to be answered had to wait for the thread. The end
@@ -108,11 +118,41 @@ impl<'a> Answers<'a> {
         }
     }
 
+    /// Takes frames off `input` until no whole one is left, or it is time to write.
+    pub async fn answer_turn(&mut self, input: &mut &[u8]) -> Result<(), FrameError> {
+        loop {
+            match self.answer_run(input)? {
+                Run::Over => return Ok(()),
+                Run::Long => turns::pause().await,
+                Run::Batch(frame, bytes) => Box::pin(self.answer_batch(*frame, bytes)).await,
+            }
+        }
+    }
+
+    /// Whether it is time to write.
+    pub fn is_full(&self) -> bool {
+        self.out.len() >= TURN_BYTES
+    }
+
+    pub fn finish_ready(&mut self) {
+        while !self.is_full()
+            && let Some(Some(done)) = self.pending.next().now_or_never()
+        {
+            self.finish(done);
+        }
+    }
+
+    pub fn sent(&mut self) {
+        self.held.clear();
+        self.out.clear();
+        self.out.shrink_to(2 * TURN_BYTES);
+    }
+
     /// Takes frames off `input` for as long as none needs a pause.
-    pub fn answer_run<'f>(&mut self, input: &mut &'f [u8]) -> Result<Run<'f>, FrameError> {
+    fn answer_run<'f>(&mut self, input: &mut &'f [u8]) -> Result<Run<'f>, FrameError> {
         let mut grant = None;
         for _ in 0..FRAMES_BETWEEN_PAUSES {
-            if self.out.len() >= TURN_BYTES {
+            if self.is_full() {
                 return Ok(Run::Over);
             }
             // A frame is large, so a leased derive is answered where it lies.
@@ -148,6 +188,9 @@ impl<'a> Answers<'a> {
             Request::Status => (client.status())
                 .map(|status| self.reply(id, Reply::Status(&status.to_string())))
                 .map(Some),
+            Request::Watch { .. } if !self.takes_watches => {
+                Err(Error::new(Code::Invalid, "a watch needs a connection"))
+            }
             Request::Watch { .. } if self.watches.contains_key(&id) => {
                 Err(Error::new(Code::Invalid, "a watch has this id already"))
             }
@@ -157,7 +200,7 @@ impl<'a> Answers<'a> {
     }
 
     /// A batch may pause for other apps. The connection reads nothing meanwhile.
-    pub async fn answer_batch(&mut self, frame: RequestFrame<'_>, bytes: &[u8]) {
+    async fn answer_batch(&mut self, frame: RequestFrame<'_>, bytes: &[u8]) {
         let asked = Asked::of(&frame);
         let answered = match &frame.request {
             Request::Batch(requests) => self.batch_leased(asked, requests).await,

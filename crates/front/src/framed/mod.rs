@@ -15,7 +15,8 @@ use tokio::{
     time::timeout,
 };
 
-use self::answers::{Answers, Asked, Run};
+pub use self::answers::Answers;
+use self::answers::Asked;
 pub use self::usage::Usage;
 use crate::{socket::STALL_TIMEOUT, tls::Stream};
 
@@ -82,11 +83,7 @@ impl Connection<'_> {
                 () = &mut leave => self.answers.reply(0, Reply::GoingAway),
                 () = &mut close, if reading => reading = false,
             }
-            while self.answers.out.len() < TURN_BYTES
-                && let Some(Some(done)) = self.answers.pending.next().now_or_never()
-            {
-                self.answers.finish(done);
-            }
+            self.answers.finish_ready();
             if std::mem::take(&mut self.answers.was_used) {
                 let is_waiting = !self.answers.pending.is_empty();
                 self.usage.note(self.client.lane.seconds(), is_waiting);
@@ -101,7 +98,7 @@ impl Connection<'_> {
         loop {
             let used = self.answer_frames().await?;
             self.input.drain(..used);
-            if self.answers.out.len() >= TURN_BYTES {
+            if self.answers.is_full() {
                 self.send().await?;
                 continue;
             }
@@ -120,19 +117,8 @@ impl Connection<'_> {
     /// Stops when it is time to write. Returns how many bytes it used.
     async fn answer_frames(&mut self) -> io::Result<usize> {
         let mut rest = &self.input[..];
-        loop {
-            match self
-                .answers
-                .answer_run(&mut rest)
-                .map_err(io::Error::other)?
-            {
-                Run::Over => break,
-                Run::Long => turns::pause().await,
-                Run::Batch(frame, bytes) => {
-                    Box::pin(self.answers.answer_batch(*frame, bytes)).await
-                }
-            }
-        }
+        let answered = self.answers.answer_turn(&mut rest).await;
+        answered.map_err(io::Error::other)?;
         let used = self.input.len() - rest.len();
         if used > 0 {
             self.client.touch();
@@ -170,15 +156,13 @@ impl Connection<'_> {
 
     /// Nothing is read meanwhile, so a client that does not read cannot pile up answers.
     async fn send(&mut self) -> io::Result<()> {
-        let out = &mut self.answers.out;
+        let out = &self.answers.out;
         if out.is_empty() {
             return Ok(());
         }
         self.stream.write_all(out).await?;
         self.stream.flush().await?;
-        self.answers.held.clear();
-        out.clear();
-        out.shrink_to(2 * TURN_BYTES);
+        self.answers.sent();
         Ok(())
     }
 

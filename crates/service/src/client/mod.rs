@@ -54,6 +54,7 @@ pub struct Client {
     app: Arc<App>,
     /// At its handshake.
     was_barred: bool,
+    is_a_sessions: bool,
     /// Keys given since the last audit record.
     derived: AtomicU64,
     last_active: AtomicU64,
@@ -105,22 +106,52 @@ impl Client {
     pub fn new(lane: Arc<Lane>, caller: Caller) -> Option<Arc<Self>> {
         let was_barred = view_for(&lane.service.gate, &caller).is_err();
         let app = lane.app((!was_barred).then_some(&caller.app));
-        let Some(_place) = app.account.connections.hold(1) else {
+        let Some(place) = app.account.connections.hold(1) else {
             lane.meters.connections_refused.fetch_add(1, Relaxed);
             app.account.refused.fetch_add(1, Relaxed);
             return None;
         };
-        Some(Arc::new(Self {
+        Some(Arc::new(Self::seated(
+            lane,
+            caller.into(),
             app,
             was_barred,
+            place,
+        )))
+    }
+
+    /// The same caller with no connection, on any lane. `None` if the app has its share of that lane's sessions.
+    pub fn for_session(&self, lane: Arc<Lane>) -> Option<Arc<Self>> {
+        let app = lane.app((!self.was_barred).then_some(&self.caller.app));
+        let place = app.sessions.hold(1)?;
+        let mut client = Self::seated(lane, self.caller.clone(), app, self.was_barred, place);
+        client.is_a_sessions = true;
+        Some(Arc::new(client))
+    }
+
+    pub fn is_a_sessions(&self) -> bool {
+        self.is_a_sessions
+    }
+
+    fn seated(
+        lane: Arc<Lane>,
+        caller: Arc<Caller>,
+        app: Arc<App>,
+        was_barred: bool,
+        _place: Held,
+    ) -> Self {
+        Self {
+            app,
+            was_barred,
+            is_a_sessions: false,
             derived: AtomicU64::new(0),
             last_active: AtomicU64::new(lane.seconds()),
             order: AtomicU8::new(0),
             ordered: Notify::new(),
-            caller: Arc::new(caller),
+            caller,
             lane,
             _place,
-        }))
+        }
     }
 
     /// All work for a client must run this way, in its app's share of the thread.

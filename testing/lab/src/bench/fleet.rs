@@ -1,5 +1,6 @@
 //! What a fleet's clients cost the key nodes while they ask for nothing.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -14,7 +15,7 @@ use crate::host::process::Footprint;
 /// By then a new client has made all the links that it keeps.
 pub const SETTLING: Duration = Duration::from_secs(10);
 /// New clients a second. A rush would leave the nodes with memory that they no longer use.
-const ARRIVING: u32 = 1000;
+const ARRIVING: u32 = 500;
 
 /// For each client.
 pub struct Idle {
@@ -26,7 +27,8 @@ pub struct Idle {
 }
 
 impl Bench {
-    /// On a new cluster, since an allocator keeps what earlier load has left it.
+    /// An allocator keeps what handshakes and earlier load have left it. So this needs a new cluster, and counts
+    /// what the second half of the clients adds to the first.
     pub fn idle(&self, clients: usize, length: Duration) -> Result<Idle> {
         let cores = || {
             let before = self.cpu_s();
@@ -37,25 +39,30 @@ impl Bench {
             let nodes = self.cluster.nodes().into_iter();
             nodes.map(|id| self.cluster[id].footprint()).sum()
         };
-        let (bare_cores, bare) = (cores(), footprint());
-        let began = tokio::time::Instant::now();
+        let (bare_cores, half) = (cores(), (clients as u32).div_ceil(2));
+        let (_first, before) = (self.settled(0..half)?, footprint());
+        let (_second, after) = (self.settled(half..2 * half)?, footprint());
+        let each = |after: f64, before: f64| (after - before).max(0.0) / f64::from(half);
+        Ok(Idle {
+            files: each(after.files as f64, before.files as f64),
+            bytes: each(after.resident_bytes as f64, before.resident_bytes as f64),
+            cpu_us_per_s: 1e6 * each(cores(), bare_cores) / 2.0,
+        })
+    }
+
+    fn settled(&self, numbers: Range<u32>) -> Result<Vec<Client>> {
+        let (began, first) = (tokio::time::Instant::now(), numbers.start);
         let join = async |number: u32| {
-            tokio::time::sleep_until(began + Duration::from_secs(1) * number / ARRIVING).await;
+            let turn = Duration::from_secs(1) * (number - first) / ARRIVING;
+            tokio::time::sleep_until(began + turn).await;
             let instance = self.cluster.instance(APP, number, 0)?;
             let client = Client::new(self.cluster.access.library(&instance)?);
             client.derive("first", "", KEY_BYTES).await?;
             anyhow::Ok(client)
         };
-        let fleet = stream::iter(0..clients as u32).map(join).buffered(16);
-        let fleet = self.cluster.block_on(fleet.try_collect::<Vec<_>>());
-        let _fleet = fleet.context("cannot start the idle clients")?;
+        let fleet = stream::iter(numbers).map(join).buffered(16);
+        let fleet = self.cluster.block_on(fleet.try_collect());
         std::thread::sleep(SETTLING);
-        let (cores, with_fleet) = (cores(), footprint());
-        let each = |after: f64, before: f64| (after - before).max(0.0) / clients as f64;
-        Ok(Idle {
-            files: each(with_fleet.files as f64, bare.files as f64),
-            bytes: each(with_fleet.resident_bytes as f64, bare.resident_bytes as f64),
-            cpu_us_per_s: 1e6 * each(cores, bare_cores),
-        })
+        fleet.context("cannot start the idle clients")
     }
 }

@@ -193,6 +193,10 @@ impl Bench {
                     .into(),
                 false => Caller::Library(Client::new(cluster.access.library(&instance)?)),
             };
+            if operation == Operation::Fleet {
+                // So that they arrive a few at a time.
+                caller.derive("first", "").await?;
+            }
             let lane = |number: u32| Lane {
                 operation,
                 caller: caller.clone(),

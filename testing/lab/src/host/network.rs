@@ -27,6 +27,8 @@ pub struct Rule {
 pub enum Harm {
     /// Nothing arrives. As with TCP, what was sent arrives late if the link heals while both ends still wait.
     Cut,
+    /// As a firewall that drops UDP.
+    CutDatagrams,
     DelayMs(u64),
     Drop(f64),
     /// Every chunk of more than this many bytes is dropped, which soon breaks its connection.

@@ -103,15 +103,9 @@ pub fn run() -> Result<()> {
             let listener =
                 listen(address).with_context(|| format!("cannot listen on {address}"))?;
             spawn_local(proxy.clone().accept(listener, real));
-            let (socket, proxy) = (UdpSocket::bind(address).await?, proxy.clone());
-            spawn_local(datagrams::relay(
-                socket,
-                (proxy.setup.host, real).into(),
-                move |asker, direction| {
-                    let way = Pump::new(&proxy, asker, direction);
-                    (!way.is_cut()).then(|| way.delay().saturating_sub(TIMER_BIAS))
-                },
-            ));
+            let socket = UdpSocket::bind(address).await?;
+            rustix::net::sockopt::set_socket_recv_buffer_size(&socket, WINDOW_BYTES)?;
+            spawn_local(datagrams::relay(socket, real, proxy.clone()));
         }
         loop {
             tell_lab(&proxy.links)?;
@@ -216,6 +210,28 @@ impl Proxy {
     }
 }
 
+impl datagrams::Hosts for Proxy {
+    fn server(&self, asker: Ipv4Addr) -> Ipv4Addr {
+        self.redirection(asker).unwrap_or(self.setup.host)
+    }
+
+    fn transit(
+        &self,
+        (asker, direction): (Ipv4Addr, usize),
+        datagram: Vec<u8>,
+        kept: &mut Vec<u8>,
+    ) -> (Vec<Vec<u8>>, Duration) {
+        let way = Pump::new(self, asker, direction);
+        let is_lost = way.is_cut() || way.harms().contains(&Harm::CutDatagrams);
+        if is_lost || datagram.is_empty() {
+            return Default::default();
+        }
+        self.links.borrow_mut().entry(asker).or_default()[direction].bytes += datagram.len() as u64;
+        let delay = way.delay().saturating_sub(TIMER_BIAS);
+        (way.tamper(datagram, kept), delay)
+    }
+}
+
 impl<'a> Pump<'a> {
     fn new(proxy: &'a Proxy, dialler: Ipv4Addr, direction: usize) -> Self {
         let (redirected, in_flight) = (proxy.redirection(dialler), VecDeque::new());
@@ -268,23 +284,12 @@ impl<'a> Pump<'a> {
     fn send(&mut self, mut chunk: Vec<u8>) {
         if !chunk.is_empty() {
             self.count(&chunk);
-            let mut rng = self.proxy.rng.borrow_mut();
-            for harm in self.harms() {
-                match harm {
-                    Harm::Drop(share) if rng.random::<f64>() < share => return,
-                    Harm::DropLarger(bytes) if chunk.len() > bytes => return,
-                    Harm::FlipBit(share) if rng.random::<f64>() < share => {
-                        let byte = rng.random_range(0..chunk.len());
-                        chunk[byte] ^= 1 << rng.random_range(0..8);
-                    }
-                    Harm::Replay(share) => {
-                        let earlier = std::mem::replace(&mut self.replayable, chunk.clone());
-                        if rng.random::<f64>() < share {
-                            chunk.extend(earlier);
-                        }
-                    }
-                    _ => {}
-                }
+            let mut kept = std::mem::take(&mut self.replayable);
+            let chunks = self.tamper(chunk, &mut kept).into_iter();
+            self.replayable = kept;
+            match chunks.reduce(|first, replayed| [first, replayed].concat()) {
+                Some(tampered) => chunk = tampered,
+                None => return,
             }
         }
         self.in_flight_bytes += chunk.len();
@@ -292,6 +297,29 @@ impl<'a> Pump<'a> {
             Instant::now() + self.delay().saturating_sub(TIMER_BIAS),
             chunk,
         ));
+    }
+
+    /// The chunk unless it is dropped, and then any that are replayed.
+    fn tamper(&self, chunk: Vec<u8>, kept: &mut Vec<u8>) -> Vec<Vec<u8>> {
+        let (mut rng, mut chunks) = (self.proxy.rng.borrow_mut(), vec![chunk]);
+        for harm in self.harms() {
+            match harm {
+                Harm::Drop(share) if rng.random::<f64>() < share => return Vec::new(),
+                Harm::DropLarger(bytes) if chunks[0].len() > bytes => return Vec::new(),
+                Harm::FlipBit(share) if rng.random::<f64>() < share => {
+                    let byte = rng.random_range(0..chunks[0].len());
+                    chunks[0][byte] ^= 1 << rng.random_range(0..8);
+                }
+                Harm::Replay(share) => {
+                    let earlier = std::mem::replace(kept, chunks[0].clone());
+                    if rng.random::<f64>() < share {
+                        chunks.push(earlier);
+                    }
+                }
+                _ => {}
+            }
+        }
+        chunks
     }
 
     fn count(&mut self, chunk: &[u8]) {

@@ -28,12 +28,11 @@ use kedge_store::Page;
 use rand::{CryptoRng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::{
-    io::DuplexStream,
     runtime::{Builder, Runtime},
     time::Instant,
 };
 
-use super::{ClientEvent, Kind, Served, pipes::Pipe};
+use super::{ClientEvent, Kind, Served, datagrams::Datagrams, pipes::Pipe};
 use crate::{
     oracle::{Checked, require},
     world::{Event, Pid, World, clock::true_wall_ms},
@@ -77,7 +76,7 @@ enum Heard {
 #[derive(Default)]
 struct Switchboard {
     listening: BTreeMap<String, (Pid, IncarnationId)>,
-    accepted: Vec<(Pid, DuplexStream)>,
+    accepted: Vec<Pipe>,
 }
 
 struct Machine {
@@ -101,8 +100,9 @@ impl Surroundings for Machine {
             return Box::pin(ready(Err(ErrorKind::ConnectionRefused.into())));
         };
         let (ours, theirs) = tokio::io::duplex(usize::MAX);
-        switchboard.accepted.push((pid, theirs));
-        Box::pin(ready(Ok((id, ours))))
+        let (datagrams, session) = Datagrams::new(&mut self.rng);
+        switchboard.accepted.push(Pipe::new(pid, theirs, datagrams));
+        Box::pin(ready(Ok((id, ours, Some(session)))))
     }
 }
 
@@ -123,9 +123,11 @@ impl World {
         })));
         let seeds: Vec<_> = self.nodes().map(address).collect();
         let trust = Trust::new(&self.keys.trust).expect("the node CA is a certificate");
-        let client = Client::new(Config::new(seeds, trust, CERTIFICATE.1.clone()));
+        let config = Config::new(seeds, trust, CERTIFICATE.1.clone());
+        // A watch keeps its connection, so with one client few requests would go in datagrams.
+        let (client, watcher) = (Client::new(config.clone()), Client::new(config));
         let results = mpsc::channel();
-        runtime.spawn(watch(client.clone(), results.0.clone()));
+        runtime.spawn(watch(watcher, results.0.clone()));
         drop(inside);
         self.clients.library = Some(Library {
             client,
@@ -164,9 +166,9 @@ impl World {
         library.switchboard.borrow_mut().listening = listening;
         let now = library.start + self.now;
         (library.runtime).block_on(async { tokio::time::sleep_until(now).await });
-        for (pid, stream) in library.switchboard.borrow_mut().accepted.drain(..) {
+        for pipe in library.switchboard.borrow_mut().accepted.drain(..) {
             library.dialled += 1;
-            (library.pipes).insert(library.dialled, Pipe::new(pid, stream));
+            (library.pipes).insert(library.dialled, pipe);
         }
         let heard: Vec<_> = library.results.1.try_iter().collect();
         self.after(TICK, Event::Client(ClientEvent::Library));

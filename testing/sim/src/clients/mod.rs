@@ -2,6 +2,7 @@
 //! only to the nodes that it names, and retries a write under one id. Where the real
 //! [`library`] runs, it takes the place of one of those.
 
+mod datagrams;
 mod library;
 pub(crate) mod pipes;
 mod port;
@@ -46,6 +47,7 @@ pub(crate) struct Clients {
     is_ticking: bool,
     library: Option<Library>,
     pub library_results: u64,
+    pub datagram_requests: u64,
 }
 
 pub(crate) struct Client {
@@ -152,6 +154,7 @@ impl Clients {
             is_ticking: false,
             library: None,
             library_results: 0,
+            datagram_requests: 0,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The nodes' ends of the library's connections. Each frame becomes one attempt at that node.
+//! The nodes' ends of the library's connections and sessions. Each frame becomes one attempt at that node.
 
 use std::{
     collections::BTreeSet,
@@ -14,7 +14,7 @@ use kedge_core::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 
-use super::{ClientEvent, Kind, Served, library::LIBRARY_CLIENT};
+use super::{ClientEvent, Kind, Served, datagrams::Datagrams, library::LIBRARY_CLIENT};
 use crate::world::{Event, Pid, World};
 
 const HEARTBEAT: Duration = Duration::from_millis(400);
@@ -22,6 +22,7 @@ const HEARTBEAT: Duration = Duration::from_millis(400);
 pub(super) struct Pipe {
     node: Pid,
     stream: DuplexStream,
+    datagrams: Datagrams,
     inbox: Vec<u8>,
     cancelled: BTreeSet<u64>,
 }
@@ -32,13 +33,15 @@ pub(crate) struct Frame {
     pipe: usize,
     id: u64,
     epoch: u64,
+    is_datagram: bool,
 }
 
 impl Pipe {
-    pub fn new(node: Pid, stream: DuplexStream) -> Self {
+    pub fn new(node: Pid, stream: DuplexStream, datagrams: Datagrams) -> Self {
         Self {
             node,
             stream,
+            datagrams,
             inbox: Vec::new(),
             cancelled: BTreeSet::new(),
         }
@@ -60,17 +63,25 @@ impl World {
         let numbers: Vec<_> = self.pipes().keys().copied().collect();
         for number in numbers {
             let node = self.pipes()[&number].node;
-            let breaks = self.now < self.network.weather.until && self.one_in(300);
+            let is_stormy = self.now < self.network.weather.until;
+            let breaks = is_stormy && self.one_in(300);
             let is_up = self.processes[node].gate().is_some() && !breaks;
             let pipe = self.pipes().get_mut(&number).expect("it was listed");
-            let is_open = pipe.fill() && is_up;
-            let bytes = std::mem::take(&mut pipe.inbox);
-            let mut rest = &bytes[..];
-            while let Some((frame, length)) = frames::decode(rest).expect("the library wrote it") {
-                self.take_frame(number, node, frame);
-                rest = &rest[length..];
+            let datagrams = pipe.datagrams.read(is_stormy);
+            let is_open = (pipe.fill() || pipe.datagrams.is_open) && is_up;
+            for (bytes, is_datagram) in
+                [(std::mem::take(&mut pipe.inbox), false), (datagrams, true)]
+            {
+                let mut rest = &bytes[..];
+                while let Some((frame, length)) =
+                    frames::decode(rest).expect("the library wrote it")
+                {
+                    self.clients.datagram_requests += u64::from(is_datagram);
+                    self.take_frame((number, is_datagram), node, frame);
+                    rest = &rest[length..];
+                }
+                assert!(rest.is_empty(), "the library writes whole frames");
             }
-            assert!(rest.is_empty(), "the library writes whole frames");
             if !is_open {
                 self.pipes().remove(&number);
             }
@@ -79,11 +90,19 @@ impl World {
 
     fn take_frame(
         &mut self,
-        pipe: usize,
+        (pipe, is_datagram): (usize, bool),
         node: Pid,
         RequestFrame { id, epoch, request }: RequestFrame,
     ) {
-        let (frame, mut write_id) = (Frame { pipe, id, epoch }, None);
+        let (frame, mut write_id) = (
+            Frame {
+                pipe,
+                id,
+                epoch,
+                is_datagram,
+            },
+            None,
+        );
         let known = |prefix: &str| if prefix.is_empty() { "" } else { "hot/" };
         let kind = match request {
             Request::Derive(derive) => Kind::Derive(derive.path.into()),
@@ -127,7 +146,11 @@ impl World {
         if let Some(pipe) = pipe.filter(|it| !it.cancelled.contains(&frame.id)) {
             let (Frame { id, epoch, .. }, after, node) = (frame, Some(after), pipe.node);
             let request = Request::Watch { prefix, after };
-            self.take_frame(frame.pipe, node, RequestFrame { id, epoch, request });
+            self.take_frame(
+                (frame.pipe, false),
+                node,
+                RequestFrame { id, epoch, request },
+            );
         }
     }
 
@@ -171,11 +194,23 @@ impl World {
         self.reply(frame, reply);
     }
 
-    fn reply(&mut self, Frame { pipe, id, .. }: Frame, reply: Reply<'_>) {
+    fn reply(
+        &mut self,
+        Frame {
+            pipe,
+            id,
+            is_datagram,
+            ..
+        }: Frame,
+        reply: Reply<'_>,
+    ) {
         if let Some(pipe) = self.pipes().get_mut(&pipe) {
             let mut bytes = Vec::new();
             frames::encode(&ReplyFrame { id, reply }, &mut bytes);
-            at_once(pipe.stream.write_all(&bytes));
+            match is_datagram {
+                true => pipe.datagrams.write(&bytes),
+                false => drop(at_once(pipe.stream.write_all(&bytes))),
+            }
         }
     }
 

@@ -60,7 +60,7 @@ impl Surroundings for Machine {
         tokio::spawn(node.clone().accept(hello, caller));
         Box::pin(async move {
             let stream = accepted.await.or(Err(ErrorKind::ConnectionRefused))??;
-            Ok((incarnation, stream))
+            Ok((incarnation, stream, None))
         })
     }
 }

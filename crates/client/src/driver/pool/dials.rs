@@ -132,7 +132,9 @@ impl Pool {
             };
             let (dial, now) = (self.dials.swap_remove(index), Instant::now());
             let found = result.as_ref().ok().map(|found| found.incarnation);
-            if let Some((expected, _)) = dial.target.filter(|target| Some(target.0) != found) {
+            if let Some((expected, _)) = dial.target.filter(|target| Some(target.0) != found)
+                && !self.rests_on(expected)
+            {
                 self.atlas.shun(expected, now);
             }
             match result {
@@ -195,6 +197,7 @@ impl Pool {
     fn add_link(&mut self, dial: Dial, connection: Box<Connection>, epoch: u64, now: Instant) {
         let node = connection.incarnation;
         match self.links.iter_mut().find(|link| link.is_current_to(node)) {
+            Some(old) if old.connection.is_resting() => return old.connection.attach(*connection),
             Some(old) if old.silence(now) > SILENCE => old.retire(),
             Some(_) => return,
             None => {}

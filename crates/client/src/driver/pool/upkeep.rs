@@ -11,7 +11,7 @@ use crate::{
     Error,
     driver::{
         jittered,
-        link::{Health, Link, LinkId},
+        link::{Health, LOST, Link, LinkId},
     },
     surroundings::random,
 };
@@ -28,6 +28,7 @@ const WARM_LINKS: usize = 2;
 impl Pool {
     pub fn upkeep(&mut self, now: Instant, epoch: u64, is_awaited: impl Fn(LinkId) -> bool) {
         self.pass_over_refusers(now);
+        let is_probing = self.settle(&is_awaited, now);
         let wanted = self.wanted(now);
         if self.is_being_left() {
             self.replace_leavers(&wanted, now);
@@ -71,19 +72,24 @@ impl Pool {
             };
             // A young link is pinged again, since a distance measured in a rush of dials is too long.
             let unsure = !sound(link) || (!link.is_home() && now - link.opened < LINGER);
+            let rests = link.connection.is_resting();
+            let is_quiet = match rests {
+                true => link.connection.unheard(now) > LOST || now - link.heard > 2 * KEEPALIVE,
+                false => now - link.pinged > KEEPALIVE / 2,
+            };
+            let is_kept = is_wanted(link) || is_refuge;
+            link.is_owed_renewal = rests && is_kept && now - link.heard > SILENCE;
             if link.silence(now) > allowed {
                 let why = format!("{:?}: it has stopped answering", link.address);
                 link.broken = Some(Error::new(Code::Unavailable, why));
-            } else if !is_wanted(link) && !is_refuge && done && !is_awaited(link.id) {
+            } else if !is_kept && done && !is_awaited(link.id) {
                 link.retire();
-            } else if now - link.pinged.max(link.since) > PROBATION && unsure
-                || now - link.pinged > KEEPALIVE / 2
-            {
+            } else if now - link.pinged.max(link.since) > PROBATION && unsure || is_quiet {
                 link.ping(epoch, now);
                 link.connection.shrink();
             }
         }
-        let settled = self.dials.is_empty() && self.links.iter().all(sound);
+        let settled = self.dials.is_empty() && self.links.iter().all(sound) && !is_probing;
         let pause = match settled {
             true => UPKEEP_IDLE,
             false => UPKEEP_BUSY,

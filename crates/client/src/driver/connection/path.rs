@@ -1,0 +1,266 @@
+//! The client's end of a [session](kedge_core::frames::datagram), with the requests that it has out.
+
+use std::{
+    io,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use kedge_core::{
+    frames::datagram::{
+        self, DATAGRAM_BYTES, Exported, Message, Session, Side, TOKEN_DATAGRAM_BYTES,
+    },
+    frames::{self, Request},
+    limits::DEADLINE,
+};
+use tokio::{io::ReadBuf, time::Instant};
+
+use super::carrier::Carrier;
+
+/// Datagrams have no congestion control, so a client has only this much weight out at a node. The answers
+/// then fit a socket's default buffer, unless most are large. More takes a connection.
+const WINDOW: usize = 256;
+/// The most that are read before other connections and callers get a turn.
+const READ_AT_ONCE: usize = 256;
+/// While UDP is blocked, one in this many chances to probe is taken.
+const RAREST_PROBES: u32 = 32;
+
+pub(super) struct Path {
+    session: Session,
+    carrier: Carrier,
+    /// Once a full datagram has gone each way.
+    token: Option<u64>,
+    chances: u32,
+    /// In the order first sent.
+    asked: Vec<Asked>,
+    /// Frames for the next flush.
+    outbox: Vec<u8>,
+    heard: Instant,
+}
+
+struct Asked {
+    id: u64,
+    frame: Vec<u8>,
+    weight: usize,
+    is_write: bool,
+    sent: Instant,
+}
+
+impl Asked {
+    /// † Only its call may send a write again, since only the call can note that its outcome is then in doubt.
+    fn may_be_copied(&self) -> bool {
+        !self.is_write
+    }
+}
+
+/// About what its answer costs the network. `None` if it needs a connection.
+pub(super) fn weight(request: &Request<'_>, frame_bytes: usize) -> Option<usize> {
+    let answer = match request {
+        _ if frame_bytes > datagram::MAX_MESSAGE_BYTES => return None,
+        Request::Watch { .. } | Request::Cancel => return None,
+        Request::Derive(_) | Request::Ping | Request::Write { .. } => 1,
+        Request::List { .. } | Request::Query(_) => 32,
+        _ => 8,
+    };
+    Some(answer + 4 * (frame_bytes / DATAGRAM_BYTES))
+}
+
+impl Path {
+    pub fn new(exported: &Exported, carrier: Carrier) -> Self {
+        Self {
+            session: Session::new(exported, Side::Client),
+            carrier,
+            token: None,
+            chances: 0,
+            asked: Vec::new(),
+            outbox: Vec::new(),
+            heard: Instant::now(),
+        }
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.token.is_some()
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.asked.iter().any(|it| it.sent.elapsed() < DEADLINE)
+    }
+
+    pub fn heard(&self) -> Instant {
+        self.heard
+    }
+
+    /// Takes ever fewer of its chances. Returns whether this was the first.
+    pub fn probe(&mut self) -> io::Result<bool> {
+        self.chances += 1;
+        if self.chances.is_power_of_two() || self.chances.is_multiple_of(RAREST_PROBES) {
+            self.send_token(0, DATAGRAM_BYTES)?;
+        }
+        Ok(self.chances == 1)
+    }
+
+    /// Returns whether it had room.
+    pub fn ask(&mut self, id: u64, frame: &[u8], weight: usize, is_write: bool) -> bool {
+        let sent = Instant::now();
+        (self.asked).retain(|asked| asked.id != id && sent < asked.sent + DEADLINE);
+        let has_room = self.asked.iter().map(|it| it.weight).sum::<usize>() + weight <= WINDOW;
+        if has_room {
+            self.outbox.extend_from_slice(frame);
+            self.asked.push(Asked {
+                id,
+                frame: frame.into(),
+                weight,
+                is_write,
+                sent,
+            });
+        }
+        has_room
+    }
+
+    /// When this request was last sent, if it has had no reply.
+    pub fn sent(&self, id: u64) -> Option<Instant> {
+        let asked = self.asked.iter().find(|asked| asked.id == id);
+        asked.map(|asked| asked.sent)
+    }
+
+    /// For how long the node has said nothing, although it was asked.
+    pub fn silence(&self, now: Instant) -> Duration {
+        let sent = self.asked.iter().map(|asked| asked.sent);
+        let first = sent.filter(|&sent| sent >= self.heard).min();
+        first.map_or(Duration::ZERO, |first| now - first)
+    }
+
+    pub fn repeat(&mut self, id: u64, now: Instant) {
+        if let Some(asked) = self.asked.iter_mut().find(|asked| asked.id == id) {
+            self.outbox.extend_from_slice(&asked.frame);
+            asked.sent = now;
+        }
+    }
+
+    /// Moves a request to a connection's outbox.
+    pub fn hand_over(&mut self, id: u64, outbox: &mut Vec<u8>) {
+        let asked = self.asked.extract_if(.., |asked| asked.id == id);
+        outbox.extend(asked.flat_map(|asked| asked.frame));
+    }
+
+    /// Likewise all that it has sent since it last heard from the node.
+    pub fn hand_over_unheard(&mut self, outbox: &mut Vec<u8>) {
+        let is_moved = |asked: &mut Asked| asked.may_be_copied() && asked.sent >= self.heard;
+        let asked = self.asked.extract_if(.., is_moved);
+        outbox.extend(asked.flat_map(|asked| asked.frame));
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        let frames = std::mem::take(&mut self.outbox);
+        datagram::pack(&frames).try_for_each(|message| self.send(&message))
+    }
+
+    /// Appends whole frames to `replies`, and requests that need a connection to `outbox`. Ready means that
+    /// there may be more.
+    pub fn poll_read(
+        &mut self,
+        cx: &mut Context<'_>,
+        replies: &mut Vec<u8>,
+        outbox: &mut Vec<u8>,
+    ) -> Poll<io::Result<()>> {
+        let mut buffer = [std::mem::MaybeUninit::uninit(); DATAGRAM_BYTES];
+        for _ in 0..READ_AT_ONCE {
+            let mut datagram = ReadBuf::uninit(&mut buffer);
+            std::task::ready!(self.carrier.poll_receive(cx, &mut datagram))?;
+            // As with TCP, whoever sees the traffic can end it.
+            if datagram.filled() == datagram::reset(self.session.id) {
+                return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()));
+            }
+            let Ok(message) = self.session.open(datagram.filled_mut()) else {
+                continue;
+            };
+            self.heard = Instant::now();
+            match message {
+                Message::Frames(frames) => {
+                    let mut rest = &frames[..];
+                    while let Some((id, length)) = frames::outline(rest) {
+                        self.asked.retain(|asked| asked.id != id);
+                        replies.extend_from_slice(&rest[..length]);
+                        rest = &rest[length..];
+                    }
+                }
+                Message::Token { token, .. } => self.prove(token)?,
+                Message::TooLong(id) => self.hand_over(id, outbox),
+                Message::Bye => return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// A new token means a new address, and the node has dropped what came from there.
+    fn prove(&mut self, token: u64) -> io::Result<()> {
+        if self.token.replace(token) != Some(token) {
+            let repeated = self.asked.iter().filter(|asked| asked.may_be_copied());
+            self.outbox.extend(repeated.flat_map(|asked| &asked.frame));
+        }
+        self.send_token(token, TOKEN_DATAGRAM_BYTES)
+    }
+
+    fn send_token(&mut self, token: u64, datagram_bytes: usize) -> io::Result<()> {
+        self.send(&Message::Token {
+            token,
+            datagram_bytes,
+        })
+    }
+
+    fn send(&mut self, message: &Message<'_>) -> io::Result<()> {
+        if self.session.is_spent() {
+            return Err(io::Error::other("the session's keys are used up"));
+        }
+        let mut datagrams = Vec::new();
+        self.session.seal(message, &mut datagrams);
+        (datagrams.chunks(DATAGRAM_BYTES)).try_for_each(|datagram| self.carrier.send(datagram))
+    }
+}
+
+impl Drop for Path {
+    fn drop(&mut self) {
+        if self.chances > 0 {
+            let _ = self.send(&Message::Bye);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use tokio::sync::mpsc::unbounded_channel;
+
+    use super::*;
+    use crate::surroundings::Post;
+
+    #[test]
+    fn a_write_is_not_sent_again_unless_its_call_says_so() {
+        let ((to_node, _sent), (to_client, from_node)) = (unbounded_channel(), unbounded_channel());
+        let mut path = Path::new(&[1; _], Carrier::Simulated(Post { to_node, from_node }));
+        let (mut challenge, mut stream) = (Vec::new(), Vec::new());
+        let token = Message::Token {
+            token: 7,
+            datagram_bytes: 0,
+        };
+        Session::new(&[1; _], Side::Node).seal(&token, &mut challenge);
+        assert!(path.ask(1, b"read", 1, false) && path.ask(2, b"write", 1, true));
+        assert!(!path.ask(3, b"too much", WINDOW, false));
+
+        path.outbox.clear();
+        path.hand_over_unheard(&mut stream);
+        assert_eq!(stream, b"read");
+
+        path.ask(3, b"other read", 1, false);
+        path.outbox.clear();
+        to_client.send(challenge).unwrap();
+        let cx = &mut Context::from_waker(Waker::noop());
+        assert!(
+            path.poll_read(cx, &mut Vec::new(), &mut stream)
+                .is_pending()
+        );
+        path.repeat(2, Instant::now());
+        assert_eq!(path.outbox, b"other readwrite");
+    }
+}

@@ -1,0 +1,151 @@
+//! A connection *rests* when its stream is closed, and its requests go in datagrams.
+//!
+//! Invariants: while it has a stream, all new requests go there. It rests only on a path that has been
+//! proven. The outbox of one that rests holds what waits for a new stream.
+
+use std::{
+    io,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use kedge_core::frames::{self, Request, RequestFrame};
+use tokio::time::Instant;
+
+use super::{Connection, path};
+
+/// A stream that some request has needed is kept for this long. Its pings cost as much as a handshake by then.
+const LINGER: Duration = Duration::from_secs(30);
+
+/// Why a connection that rests should get a stream, although no request waits for one.
+#[derive(Clone, Copy)]
+pub(in crate::driver) enum Waking {
+    Busy,
+    /// Datagrams may no longer get through. It lapses if one comes after this.
+    Doubted(Instant),
+}
+
+impl Connection {
+    pub fn send(&mut self, frame: &RequestFrame<'_>) {
+        let start = self.outbox.len();
+        frames::encode(frame, &mut self.outbox);
+        let bytes = &self.outbox[start..];
+        let is_write = matches!(frame.request, Request::Write { .. });
+        match (path::weight(&frame.request, bytes.len()), &mut self.path) {
+            (Some(_), _) if self.stream.is_some() => {}
+            (Some(weight), Some(path)) => match path.ask(frame.id, bytes, weight, is_write) {
+                true => self.outbox.truncate(start),
+                false => self.keep_stream(),
+            },
+            _ => self.keep_stream(),
+        }
+    }
+
+    pub fn keep_stream(&mut self) {
+        self.needed = Some(Instant::now());
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.stream.is_none()
+    }
+
+    /// One step towards rest. `is_idle` if nothing is awaited from it. Returns whether the next step may follow soon.
+    pub fn settle(&mut self, is_idle: bool, now: Instant) -> bool {
+        if self.is_resting() || self.needed.is_some_and(|needed| now < needed + LINGER) {
+            return false;
+        }
+        match &mut self.offered {
+            Some(path) if !path.is_proven() => path.probe().unwrap_or_else(|_| {
+                self.offered = None;
+                false
+            }),
+            Some(_) if is_idle && self.inbox.is_empty() && self.outbox.is_empty() => {
+                (self.stream, self.path) = (None, self.offered.take());
+                self.shrink();
+                false
+            }
+            _ => false,
+        }
+    }
+
+    pub fn wake(&mut self, why: Waking) {
+        self.waking = self.is_resting().then_some(why);
+    }
+
+    pub fn wants_stream(&self) -> bool {
+        let is_waking = match (self.waking, &self.path) {
+            (Some(Waking::Doubted(since)), Some(path)) => path.heard() <= since,
+            (waking, _) => waking.is_some(),
+        };
+        self.is_resting() && (is_waking || !self.outbox.is_empty())
+    }
+
+    /// Takes the stream of a new connection to the same process. Its own path still brings what is owed.
+    pub fn attach(&mut self, new: Self) {
+        (self.stream, self.offered, self.waking) = (new.stream, new.offered, None);
+        if let Some(path) = &mut self.path {
+            path.hand_over_unheard(&mut self.outbox);
+        }
+    }
+
+    /// Returns whether it can go on resting.
+    pub fn do_without_stream(&mut self) -> bool {
+        self.waking = None;
+        self.outbox.is_empty()
+    }
+
+    /// When a request that may have been lost was last sent.
+    pub fn may_have_lost(&self, id: u64) -> Option<Instant> {
+        self.path.as_ref()?.sent(id)
+    }
+
+    pub fn repeat(&mut self, id: u64, now: Instant) {
+        match &mut self.path {
+            Some(path) if self.stream.is_some() => path.hand_over(id, &mut self.outbox),
+            Some(path) => path.repeat(id, now),
+            None => {}
+        }
+    }
+
+    /// For how long requests in datagrams have had no reply at all.
+    pub fn unheard(&self, now: Instant) -> Duration {
+        let path = self.path.as_ref().filter(|_| self.is_resting());
+        path.map_or(Duration::ZERO, |path| path.silence(now))
+    }
+
+    pub(super) fn poll_paths(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let (mut replies, unsent) = (Vec::new(), self.outbox.len());
+        let mut poll = |path: &mut path::Path| path.poll_read(cx, &mut replies, &mut self.outbox);
+        let offered = self.offered.as_mut().map_or(Poll::Pending, &mut poll);
+        let read = self.path.as_mut().map_or(Poll::Pending, &mut poll);
+        if self.outbox.len() > unsent {
+            self.keep_stream();
+        }
+        // The inbox may end in a part of a frame.
+        if !replies.is_empty() {
+            self.inbox.splice(..0, replies);
+        }
+        match (offered, read) {
+            (_, Poll::Ready(Err(error))) => Poll::Ready(self.lose_path(error)),
+            (Poll::Pending, Poll::Pending) => Poll::Pending,
+            (offered, _) => {
+                self.offered
+                    .take_if(|_| matches!(offered, Poll::Ready(Err(_))));
+                Poll::Ready(Ok(()))
+            }
+        }
+    }
+
+    pub(super) fn flush_path(&mut self) -> io::Result<()> {
+        let flushed = self.path.as_mut().map_or(Ok(()), path::Path::flush);
+        flushed.or_else(|error| self.lose_path(error))
+    }
+
+    /// Fails unless it had no more use for it.
+    fn lose_path(&mut self, error: io::Error) -> io::Result<()> {
+        match self.path.take() {
+            Some(path) if self.is_resting() || path.is_waiting() => Err(error),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! When links close their streams and go on in datagrams, and when they get streams again.
+
+use std::time::Duration;
+
+use kedge_core::{error::Code, hello::Need, ids::IncarnationId};
+use tokio::time::Instant;
+
+use super::{NEAR_PATIENCE, Pool, UPKEEP_BUSY};
+use crate::{
+    Error,
+    driver::{
+        connection::Waking,
+        link::{Health, Link, LinkId, Pace},
+    },
+};
+
+/// Each request counts half as much after this.
+const HALF_LIFE: Duration = Duration::from_secs(2);
+/// About 50 requests a second. Above it, a stream's batches and its congestion control are worth a file.
+const QUIET: f32 = 150.0;
+const BUSY: f32 = 2.0 * QUIET;
+/// The longest silence that leaves a derive the time for a handshake nearby. A shorter one is likelier a stall.
+const BLOCKED: Duration = Duration::from_millis(150);
+
+/// The client's recent requests.
+pub(super) struct Activity {
+    count: f32,
+    counted: Instant,
+}
+
+impl Activity {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            count: 0.0,
+            counted: now,
+        }
+    }
+
+    fn add(&mut self, requests: u32, now: Instant) -> f32 {
+        let passed = now - std::mem::replace(&mut self.counted, now);
+        self.count = self.count * (-passed.div_duration_f32(HALF_LIFE)).exp2() + requests as f32;
+        self.count
+    }
+}
+
+impl Pool {
+    /// A busy client keeps its spares' streams too, since it would need one at once.
+    /// Returns whether some link will soon be ready for its next step.
+    pub(super) fn settle(&mut self, is_awaited: impl Fn(LinkId) -> bool, now: Instant) -> bool {
+        let asked = (self.links.iter_mut()).map(|link| std::mem::take(&mut link.asked));
+        let (activity, mut is_probing) = (self.activity.add(asked.sum(), now), false);
+        for link in self.links.iter_mut().filter(|link| link.member.is_some()) {
+            if activity > BUSY {
+                link.connection.wake(Waking::Busy);
+            } else if activity < QUIET && link.health != Health::Untried {
+                let is_idle = !link.awaits_pong && !is_awaited(link.id);
+                is_probing |= link.connection.settle(is_idle, now);
+            }
+        }
+        is_probing
+    }
+
+    /// For a request that these links have had since `sent`, and that has no other to try. If all rest and
+    /// none answers, UDP may have been cut off, and the best gets a stream. Returns when to ask again.
+    pub fn doubt_datagrams(
+        &mut self,
+        waiting: &[LinkId],
+        (pace, sent): (Pace, Instant),
+        epoch: u64,
+        now: Instant,
+    ) -> Option<Instant> {
+        let is_silent = |link: &Link| {
+            let rests = link.connection.is_resting() && !link.connection.wants_stream();
+            rests && link.heard <= sent && !link.is_busy(now)
+        };
+        let asked = |link: &&mut Link| waiting.contains(&link.id);
+        if !self.links.iter_mut().filter(asked).all(|it| is_silent(it)) {
+            return None;
+        }
+        let overdue_at = self.links.iter_mut().filter(asked).map(|link| {
+            // Any other request may be waiting for the registry.
+            let since = match pace {
+                Pace::Instant => sent,
+                _ => {
+                    link.ping(epoch, now);
+                    link.pinged.max(sent)
+                }
+            };
+            since + BLOCKED.max(NEAR_PATIENCE + link.quickest.min(UPKEEP_BUSY))
+        });
+        let overdue_at = overdue_at.max()?;
+        if now < overdue_at {
+            return Some(overdue_at);
+        }
+        let links = self.links.iter_mut().filter(asked);
+        let best = links.min_by_key(|link| link.preference(Pace::Instant, now))?;
+        best.connection.wake(Waking::Doubted(now));
+        None
+    }
+
+    /// Dials for the links that want a stream. A dial that is no longer wanted is called off: its node was
+    /// only stalled, and has not come to it yet.
+    pub(super) fn reopen(&mut self) {
+        if self.dials.is_empty() && !self.links.iter().any(|it| it.connection.wants_stream()) {
+            return;
+        }
+        for index in 0..self.links.len() {
+            let link = &mut self.links[index];
+            let node = link.connection.incarnation;
+            let target = self.atlas.entry(node);
+            let Some((entry, region)) = target.filter(|_| link.connection.is_resting()) else {
+                continue;
+            };
+            if link.outdated {
+                // A new stream would show the new credential, and so be a link of its own.
+                if !link.connection.do_without_stream() {
+                    link.retire();
+                }
+                continue;
+            }
+            let dial = (self.dials.iter()).position(|dial| dial.target == Some((node, region)));
+            match (link.connection.wants_stream(), dial) {
+                (true, None) if link.broken.is_none() => {
+                    let address = entry.address.clone();
+                    self.dial(address, Some((node, region)), Need::Extra, Instant::now());
+                }
+                (false, Some(dial)) => drop(self.dials.swap_remove(dial)),
+                _ => {}
+            }
+        }
+    }
+
+    /// After a dial that has not found this node: whether a link to it goes on without a stream.
+    pub(super) fn rests_on(&mut self, node: IncarnationId) -> bool {
+        let rests = |link: &&mut Link| link.is_current_to(node) && link.connection.is_resting();
+        self.links.iter_mut().find(rests).is_some_and(|link| {
+            if !link.connection.do_without_stream() {
+                let why = format!("{:?}: it takes no connection", link.address);
+                link.broken = Some(Error::new(Code::Unavailable, why));
+            }
+            link.broken.is_none()
+        })
+    }
+}

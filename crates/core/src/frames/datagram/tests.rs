@@ -1,0 +1,110 @@
+use std::collections::BTreeSet;
+
+use proptest::prelude::*;
+
+use super::*;
+use crate::frames::{Reply, ReplyFrame};
+
+fn ends() -> (Session, Session) {
+    let exported = std::array::from_fn(|index| index as u8);
+    let end = |side| Session::new(&exported, side);
+    (end(Side::Client), end(Side::Node))
+}
+
+fn sealed(session: &mut Session, message: &Message<'_>) -> Vec<Vec<u8>> {
+    let mut out = Vec::new();
+    session.seal(message, &mut out);
+    out.chunks(DATAGRAM_BYTES).map(Vec::from).collect()
+}
+
+#[test]
+fn a_datagram_opens_once_unaltered_and_only_at_the_other_end() {
+    let (mut client, mut node) = ends();
+    let message = Message::Frames(b"secret frames".into());
+    let datagram = sealed(&mut client, &message).remove(0);
+    assert!(!datagram.windows(6).any(|it| it == b"secret"));
+    assert_eq!(session_of(&datagram), Some(node.id));
+    for bit in 0..8 * datagram.len() {
+        let mut altered = datagram.clone();
+        altered[bit / 8] ^= 1 << (bit % 8);
+        assert!(node.open(&mut altered) == Err(Unopened::Forged));
+    }
+    assert!(client.open(&mut datagram.clone()) == Err(Unopened::Forged));
+    assert!(node.open(&mut datagram.clone()) == Ok(message));
+    assert!(node.open(&mut datagram.clone()) == Err(Unopened::Replayed));
+    assert_eq!(session_of(&reset(node.id)), None);
+}
+
+#[test]
+fn a_token_is_as_long_as_asked_and_a_spent_session_seals_nothing() {
+    let (mut client, mut node) = ends();
+    for datagram_bytes in [TOKEN_DATAGRAM_BYTES, 500, DATAGRAM_BYTES] {
+        let token = 7;
+        let message = Message::Token {
+            token,
+            datagram_bytes,
+        };
+        let mut datagram = sealed(&mut client, &message).concat();
+        assert_eq!(datagram.len(), datagram_bytes);
+        assert!(node.open(&mut datagram) == Ok(message));
+    }
+    client.sealed = MAX_NUMBER;
+    assert!(sealed(&mut client, &Message::Bye).is_empty());
+}
+
+#[test]
+fn unfinished_messages_are_bounded() {
+    let (mut client, mut node) = ends();
+    let longest = Message::Frames(vec![1; MAX_MESSAGE_BYTES].into());
+    for _ in 0..20 {
+        let mut piece = sealed(&mut client, &longest).remove(3);
+        assert!(node.open(&mut piece) == Err(Unopened::Unfinished));
+    }
+    assert_eq!(node.unfinished_bytes(), MAX_UNFINISHED * MAX_MESSAGE_BYTES);
+}
+
+proptest! {
+    #[test]
+    fn the_window_admits_each_recent_number_once(numbers in prop::collection::vec(0..400u32, 0..600)) {
+        let (mut window, mut seen) = (Window::default(), BTreeSet::new());
+        for number in numbers {
+            let is_recent = seen.last().is_none_or(|newest| number + 128 > *newest);
+            prop_assert_eq!(window.is_new(number), is_recent && !seen.contains(&number));
+            if window.is_new(number) {
+                window.note(number);
+                seen.insert(number);
+            }
+        }
+    }
+
+    #[test]
+    fn frames_arrive_whole_in_any_order_or_are_said_to_be_too_long(
+        lengths in prop::collection::vec(prop_oneof![0..60usize, 1100..1200usize, 0..20_000usize], 1..=MAX_UNFINISHED),
+        seed: u64,
+    ) {
+        use rand::{SeedableRng, seq::SliceRandom};
+        let (mut client, mut node) = ends();
+        let (mut all, mut expected) = (Vec::new(), BTreeSet::new());
+        for (id, length) in (0..).zip(lengths) {
+            let (value, start): (Vec<_>, _) = ((0..length).map(|it| (it / 7) as u8).collect(), all.len());
+            frames::encode(&ReplyFrame { id, reply: Reply::Keys(&value) }, &mut all);
+            expected.insert((id, Some(all[start..].to_vec()).filter(|it| it.len() <= MAX_MESSAGE_BYTES)));
+        }
+        let mut datagrams: Vec<_> = pack(&all).flat_map(|it| sealed(&mut node, &it)).collect();
+        datagrams.shuffle(&mut rand::rngs::StdRng::seed_from_u64(seed));
+        for datagram in &mut datagrams {
+            match client.open(datagram) {
+                Ok(Message::TooLong(id)) => prop_assert!(expected.remove(&(id, None))),
+                Ok(Message::Frames(run)) => {
+                    let mut run = &run[..];
+                    while let Some((id, length)) = frames::outline(run) {
+                        prop_assert!(expected.remove(&(id, run.split_off(..length).map(Vec::from))));
+                    }
+                    prop_assert!(run.is_empty());
+                }
+                other => prop_assert!(other == Err(Unopened::Unfinished)),
+            }
+        }
+        prop_assert!(expected.is_empty() && client.unfinished_bytes() == 0);
+    }
+}

@@ -1,0 +1,261 @@
+//! Library clients without a connection, over [sessions](kedge_core::frames::datagram).
+//!
+//! A thread's reader opens each datagram. Its frames are then answered as a connection's are, by a task
+//! in their app's line.
+//!
+//! Invariants: nothing is charged to an app, or recorded, for a datagram that is forged or replayed.
+//! An address that has not shown that it hears gets no more bytes than came from it.
+
+mod beat;
+mod sessions;
+mod socket;
+
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures_util::StreamExt as _;
+use kedge_core::{
+    crypto::SecretKey,
+    frames::datagram::{self, Message, SessionId, Unopened},
+    frames::{self, Reply, ReplyFrame},
+};
+use kedge_service::{Held, Lane, Order, turns};
+use parking_lot::Mutex;
+use quinn_udp::RecvMeta;
+use tokio::{io::Interest, time::sleep};
+
+pub use self::sessions::Sessions;
+use self::{
+    beat::{Beat, Traffic},
+    sessions::{Remote, SHARDS},
+    socket::{Batch, Route, Socket},
+};
+use crate::{
+    connections::{DERIVE_SUM_SECONDS, must_go},
+    framed::Answers,
+};
+
+/// One thread's part.
+pub struct Datagrams {
+    lane: Arc<Lane>,
+    sessions: Arc<Sessions>,
+    socket: Arc<Socket>,
+    /// The shards that it keeps tidy.
+    shards: Vec<usize>,
+    token_key: SecretKey,
+    beat: Beat,
+}
+
+impl Datagrams {
+    /// On the lane's runtime. It is number `index` of `lanes`.
+    pub fn start(
+        lane: Arc<Lane>,
+        (index, lanes): (usize, usize),
+        address: SocketAddr,
+        sessions: Arc<Sessions>,
+    ) -> io::Result<Arc<Self>> {
+        let datagrams = Arc::new(Self {
+            lane,
+            beat: sessions.beat,
+            sessions,
+            socket: Socket::bind(address)?,
+            shards: (index..SHARDS).step_by(lanes).collect(),
+            token_key: SecretKey::random(&mut rand::rng()),
+        });
+        // A line of its own, so that no rush of handshakes holds it up.
+        let line = datagrams.lane.strangers.turns().strangers_line();
+        let (reader, sweeper) = (datagrams.clone(), datagrams.clone());
+        line.spawn(async move { reader.read().await }).detach();
+        line.spawn(async move { sweeper.keep().await }).detach();
+        Ok(datagrams)
+    }
+
+    /// From any thread. It returns before the order is carried out.
+    pub fn order_all(self: &Arc<Self>, order: Order) {
+        let (this, mut going_away) = (self.clone(), Vec::new());
+        let (id, reply) = (0, Reply::GoingAway);
+        frames::encode(&ReplyFrame { id, reply }, &mut going_away);
+        let tell = async move {
+            for &shard in &this.shards {
+                this.sessions.retain(shard, |remote| {
+                    remote.send_frames(&going_away);
+                    matches!(order, Order::Leave)
+                });
+                turns::pause().await;
+            }
+        };
+        self.lane.strangers.spawn(tell).detach();
+    }
+
+    /// The thread is woken for each datagram, or glances at the socket while they come steadily.
+    async fn read(&self) {
+        let (mut batch, mut watched, mut traffic) =
+            (Batch::new(), self.socket.watch().ok(), Traffic::new());
+        loop {
+            match &watched {
+                Some(watched) => drop(watched.readable().await),
+                None => self.beat.glance().await,
+            }
+            let mut count = 0;
+            loop {
+                let is_empty = self.socket.receive(&mut batch);
+                count += batch.count;
+                self.take_all(&mut batch);
+                if is_empty {
+                    break;
+                }
+                turns::pause().await;
+            }
+            if let Some(watched) = &watched {
+                let emptied = || Err::<(), _>(io::ErrorKind::WouldBlock.into());
+                let _ = watched.try_io(Interest::READABLE, emptied);
+            }
+            watched = match traffic.is_steady(&self.lane, count) {
+                true => None,
+                false => watched.or_else(|| self.socket.watch().ok()),
+            };
+            turns::pause().await;
+        }
+    }
+
+    fn take_all(&self, batch: &mut Batch) {
+        let waited = batch.waited();
+        for (datagram, arrival) in batch.datagrams() {
+            if self.take(datagram, arrival, waited).is_none() {
+                self.lane.meters.datagrams_refused.fetch_add(1, Relaxed);
+            }
+        }
+    }
+
+    fn take(&self, datagram: &mut [u8], arrival: &RecvMeta, waited: Duration) -> Option<()> {
+        let (id, datagram_bytes) = (datagram::session_of(datagram)?, datagram.len());
+        let route = Route {
+            socket: self.socket.clone(),
+            to: arrival.addr,
+            from: arrival.dst_ip,
+        };
+        let Some(shared) = self.sessions.get(id) else {
+            route.send(&datagram::reset(id));
+            return None;
+        };
+        let mut remote = shared.lock();
+        let message = match remote.session.open(datagram) {
+            Ok(message) => Some(message),
+            Err(Unopened::Unfinished) => None,
+            Err(Unopened::Forged | Unopened::Replayed) => return None,
+        };
+        if message == Some(Message::Bye) || self.adopt(&mut remote).is_none() {
+            remote.route = None;
+            drop(remote);
+            self.sessions.remove(id);
+            return Some(());
+        }
+        // † Else a client could aim long answers at any address that it names.
+        let is_proven = match &message {
+            Some(Message::Token { token, .. }) => *token == self.token(id, route.to.ip()),
+            _ => (remote.route.as_ref()).is_some_and(|known| known.to.ip() == route.to.ip()),
+        };
+        if !is_proven {
+            let token = self.token(id, route.to.ip());
+            let challenge = Message::Token {
+                token,
+                datagram_bytes,
+            };
+            if datagram_bytes >= datagram::TOKEN_DATAGRAM_BYTES {
+                sessions::send(&mut remote.session, &challenge, &route);
+            }
+            return Some(());
+        }
+        remote.route = Some(route);
+        if let Some(Message::Frames(frames)) = message {
+            // Beyond the app's share for requests, so that each is refused in words.
+            let held = remote.client.hold_unsent(frames.len())?;
+            let answer = answer(shared.clone(), (frames.into(), held), waited, self.beat);
+            remote.client.spawn(answer).detach();
+        }
+        Some(())
+    }
+
+    /// Makes it a client of this thread, and charges its app for what it takes.
+    fn adopt(&self, remote: &mut Remote) -> Option<()> {
+        if !remote.client.is_a_sessions() || !Arc::ptr_eq(&remote.client.lane, &self.lane) {
+            remote.client = remote.client.for_session(self.lane.clone())?;
+        }
+        remote.client.touch();
+        remote.unfinished = None;
+        if let bytes @ 1.. = remote.session.unfinished_bytes() {
+            remote.unfinished = remote.client.hold_unsent(bytes);
+            if remote.unfinished.is_none() {
+                remote.session.forget_unfinished();
+            }
+        }
+        Some(())
+    }
+
+    /// Not for a port, which a NAT may change at any time.
+    fn token(&self, session: SessionId, address: IpAddr) -> u64 {
+        let asker = format!("{session} {address}");
+        let token = self.token_key.subkey("kedge token", asker.as_bytes());
+        u64::from_le_bytes(*token.expose().first_chunk().expect("it is long enough"))
+    }
+
+    /// Comes to each session once for each sum of its derives. As for connections, this is only tidiness.
+    async fn keep(&self) {
+        let parts = self.shards.len().div_ceil(DERIVE_SUM_SECONDS as usize);
+        for shards in self.shards.chunks(parts).cycle() {
+            sleep(Lane::TICK).await;
+            for &shard in shards {
+                self.sessions.retain(shard, |remote| {
+                    remote.client.record_derives();
+                    remote.session.forget_unfinished();
+                    remote.unfinished = None;
+                    remote.has_connection || !must_go(&remote.client)
+                });
+                turns::pause().await;
+            }
+        }
+    }
+}
+
+/// `waited` is how long the frames were in the kernel.
+async fn answer(
+    remote: Arc<Mutex<Remote>>,
+    (frames, held): (Vec<u8>, Held),
+    waited: Duration,
+    beat: Beat,
+) {
+    let (client, step) = (remote.lock().client.clone(), turns::Step::current());
+    let mut answers = Answers::without_watches(&client);
+    {
+        let stated_ms = &mut remote.lock().stated_ms;
+        answers.stated_ms = *stated_ms;
+        answers.state_queue(waited + step.began.saturating_duration_since(step.woken));
+        *stated_ms = answers.stated_ms;
+    }
+    let send = |answers: &mut Answers<'_>| {
+        remote.lock().send_frames(&answers.out);
+        answers.sent();
+    };
+    // The first notice may have been lost.
+    if client.lane.service.is_draining() {
+        answers.reply(0, Reply::GoingAway);
+    }
+    let mut rest = &frames[..];
+    while answers.answer_turn(&mut rest).await.is_ok() && answers.is_full() {
+        send(&mut answers);
+    }
+    drop((frames, held));
+    send(&mut answers);
+    if !answers.pending.is_empty() {
+        Box::pin(beat.round(&client.lane)).await;
+    }
+    while let Some(done) = answers.pending.next().await {
+        answers.finish(done);
+        answers.finish_ready();
+        send(&mut answers);
+    }
+}

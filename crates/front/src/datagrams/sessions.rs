@@ -1,0 +1,129 @@
+//! All that a node keeps for its clients' sessions.
+//!
+//! Invariant: a session that no datagram has used ends with the connection that made it.
+
+use std::sync::Arc;
+
+use kedge_core::frames::datagram::{self, EXPORTER_LABEL, Message, Session, SessionId, Side};
+use kedge_service::{Client, Held};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use super::{beat::Beat, socket::Route};
+use crate::tls::Stream;
+
+/// So many that threads seldom meet, and that going through one is a short step.
+pub const SHARDS: usize = 640;
+
+pub struct Sessions {
+    shards: Box<[Shard]>,
+    pub beat: Beat,
+}
+
+/// Ids are random, so no caller can crowd a shard or a bucket.
+type Shard = Mutex<FxHashMap<SessionId, Arc<Mutex<Remote>>>>;
+
+pub struct Remote {
+    pub session: Session,
+    /// Its connection's, until the first datagram.
+    pub client: Arc<Client>,
+    /// Once the client has shown that it hears there.
+    pub route: Option<Route>,
+    /// For messages that lack pieces.
+    pub unfinished: Option<Held>,
+    pub has_connection: bool,
+    /// What it was last told of the queue.
+    pub stated_ms: u16,
+}
+
+/// Lasts as long as the session's connection.
+pub struct Offer(Arc<Sessions>, SessionId);
+
+impl Sessions {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self {
+            shards: (0..SHARDS).map(|_| Shard::default()).collect(),
+            beat: Beat::new(),
+        })
+    }
+
+    /// Nothing is said of it. A client that knows of sessions exports the same keys, and tries them.
+    pub fn offer(self: &Arc<Self>, stream: &Stream, client: &Arc<Client>) -> Option<Offer> {
+        let tls = stream.get_ref().1;
+        let exported = tls.export_keying_material([0; _], EXPORTER_LABEL, None);
+        let exported = zeroize::Zeroizing::new(exported.ok()?);
+        let session = Session::new(&exported, Side::Node);
+        let id = session.id;
+        let mut shard = self.shard(id).lock();
+        if shard.contains_key(&id) {
+            return None;
+        }
+        let remote = Remote {
+            session,
+            client: client.clone(),
+            route: None,
+            unfinished: None,
+            has_connection: true,
+            stated_ms: 0,
+        };
+        shard.insert(id, Arc::new(remote.into()));
+        Some(Offer(self.clone(), id))
+    }
+
+    pub fn get(&self, id: SessionId) -> Option<Arc<Mutex<Remote>>> {
+        self.shard(id).lock().get(&id).cloned()
+    }
+
+    /// What it has asked is still answered.
+    pub fn remove(&self, id: SessionId) {
+        let _removed = self.shard(id).lock().remove(&id);
+    }
+
+    pub fn retain(&self, shard: usize, mut keep: impl FnMut(&mut Remote) -> bool) {
+        let mut shard = self.shards[shard].lock();
+        shard.retain(|_, remote| keep(&mut remote.lock()));
+    }
+
+    fn shard(&self, id: SessionId) -> &Shard {
+        &self.shards[id as usize % SHARDS]
+    }
+}
+
+impl Remote {
+    pub fn send(&mut self, message: &Message<'_>) {
+        if let Some(route) = &self.route {
+            send(&mut self.session, message, route);
+        }
+    }
+
+    pub fn send_frames(&mut self, frames: &[u8]) {
+        datagram::pack(frames).for_each(|message| self.send(&message));
+    }
+}
+
+pub fn send(session: &mut Session, message: &Message<'_>, route: &Route) {
+    let mut datagrams = Vec::new();
+    session.seal(message, &mut datagrams);
+    route.send(&datagrams);
+}
+
+impl Drop for Remote {
+    fn drop(&mut self) {
+        self.send(&Message::Bye);
+    }
+}
+
+impl Drop for Offer {
+    fn drop(&mut self) {
+        let Self(sessions, id) = self;
+        let is_unused = sessions.get(*id).is_some_and(|remote| {
+            let mut remote = remote.lock();
+            remote.has_connection = false;
+            remote.client.touch();
+            !remote.client.is_a_sessions()
+        });
+        if is_unused {
+            sessions.remove(*id);
+        }
+    }
+}
