@@ -190,6 +190,9 @@ impl<M: StateMachine> Replica<M> {
         self.cx.clock.read(now);
         if peer.slot != self.cx.me.slot {
             self.cx.send(peer, self.ping());
+            // A cold start waits for every slot's report. This one passes for the answer to a very old ping.
+            let (sent, report) = (Duration::ZERO, Box::new(self.report()));
+            self.cx.send(peer, Body::Pong { sent, report });
         }
     }
 

@@ -26,6 +26,8 @@ use crate::{
 
 /// A node that confirmed here this recently is told of each epoch. The others have another replica.
 const AT_HOME_FOR: Duration = Duration::from_secs(1);
+/// Some 30 ms of a busy cluster's writes. The tree is seldom further behind the registry.
+const MAX_OFFERED_BYTES: usize = 128 << 10;
 const LARGE_UPDATE_BYTES: usize = 64 << 10;
 const SLOW_LINK_BYTES_A_SECOND: u64 = 4 << 20;
 
@@ -425,6 +427,9 @@ impl Registry {
                 .map(|&id| Output::ToNode(id, ToNode::Notice(stamp)));
             self.outputs.extend(notices);
         }
+        if stamp.term > before.term {
+            self.offer_carried();
+        }
         // The replica that a node relies on may have died with the sequencer or the leader.
         let is_urgent = (before.term, before.leader) != (stamp.term, stamp.leader);
         if !is_urgent && before.epoch == stamp.epoch {
@@ -433,6 +438,24 @@ impl Registry {
         for (&id, confirmed_at) in &self.nodes.linked {
             if is_urgent || confirmed_at.is_some_and(|at| now < at + AT_HOME_FOR) {
                 (self.outputs).push_back(Output::ToNode(id, ToNode::Notice(stamp)));
+            }
+        }
+    }
+
+    /// The last blocks of a term may have reached only the registry, and the next term waits until the
+    /// nodes have them. Asking would take a round. These go only where they need not cross an ocean,
+    /// and only to nodes that have their slots in the very state that holds the blocks.
+    fn offer_carried(&mut self) {
+        let mut bytes = 0;
+        let newest = self.state().carried.iter().rev().take_while(|block| {
+            bytes += block.sealed.len();
+            bytes <= MAX_OFFERED_BYTES
+        });
+        let mut blocks: Vec<_> = newest.cloned().collect();
+        blocks.reverse();
+        for id in self.nodes.linked.keys().filter(|_| !blocks.is_empty()) {
+            if (self.census.seated.get(id)).is_some_and(|it| it.slot.region == self.me.region) {
+                (self.outputs).push_back(Output::ToNode(*id, ToNode::Carried(blocks.clone())));
             }
         }
     }

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use strum::VariantArray;
 
 use crate::{
-    clients::{Kind, Load, Served},
+    clients::{Kind, Load, Operation, Served},
     disasters::{copy_disks, order_recovery, restart_from},
     oracle::{Checked, require},
     progress::{PATIENCE, PROBE_CLIENT},
@@ -286,6 +286,44 @@ fn writes_outlast_the_loss_of_the_leaders_region() -> Checked {
             waits.write.max(later.write) < WRITE_PAUSE && after.write < SECOND / 3,
             "{waits:?}, then {after:?}"
         );
+    }
+    Ok(())
+}
+
+/// A real cut does not reach every link at once, so the registry may have blocks that no other node has.
+#[test]
+fn writes_pause_for_under_a_second_however_the_leaders_region_goes() -> Checked {
+    for seed in 0..12 {
+        let mut world = settled(15, seed)?;
+        world.set_load(Some(Load::Puts(Duration::from_millis(2))));
+        let lead_in = SECOND / 2 + world.up_to(SECOND / 2);
+        world.run_for(lead_in)?;
+        let home = world.home();
+        let (inside, outside): (Vec<_>, Vec<_>) =
+            (0..world.machines.len()).partition(|&it| world.machines[it].region == home);
+        let first = [
+            world.sides(home).1,
+            outside[..2].into(),
+            outside[1..2].into(),
+        ];
+        world.sever(&inside, &first[seed as usize % 3]);
+        world.run_for(STEP)?;
+        world.sever(&inside, &outside);
+        if seed % 4 == 3 {
+            (inside.into_iter()).for_each(|machine| world.end_all(machine, Ending::Kill));
+        }
+        let (cut_at, first) = (world.now, world.clients.operations.len());
+        let is_done =
+            |it: &Operation| matches!(it.answer, Some(Served::Written(Outcome::Done { .. })));
+        while !world.clients.operations[first..].iter().any(is_done) {
+            require!(
+                Progress,
+                world.now < cut_at + SECOND,
+                "seed {seed}: no write yet"
+            );
+            world.run_for(STEP)?;
+        }
+        println!("seed {seed}: {:?}", world.now - cut_at);
     }
     Ok(())
 }
