@@ -38,6 +38,7 @@ const CAUGHT_UP_WITHIN: u64 = 1024;
 /// The state of one term of leadership.
 pub(super) struct Leader {
     term: u64,
+    is_new: bool,
     /// Whether it has committed an entry of its term.
     announced: bool,
     elected_at: Duration,
@@ -64,6 +65,7 @@ impl Leader {
     fn new(term: u64, now: Duration) -> Self {
         Self {
             term,
+            is_new: true,
             announced: false,
             elected_at: now,
             heartbeat_at: now,
@@ -145,27 +147,27 @@ impl Group {
         }
         if let (None, Some(term)) = (&self.leader, term) {
             self.leader = Some(Leader::new(term, cx.now()));
-            self.probe_from_reports(cx);
             cx.events.push_back(Event::Elected);
         }
     }
 
-    /// The library first assumes that each follower has all of its log, and a wrong guess costs a round trip.
-    fn probe_from_reports<M: StateMachine>(&mut self, cx: &Context<M>) {
+    /// The library sends a term's empty entry as if each follower had all of the log, and then waits. A wrong guess
+    /// would cost a round trip, and so would the first proposals. So one more message goes, with all that is lacking.
+    fn open_term<M: StateMachine>(&mut self, cx: &Context<M>, proposals: Vec<Payload>) {
         for (_, report) in cx.peers.iter() {
             let is_shared = |it: &Position| self.raft.store().term(it.index) == Ok(it.term);
-            let shared = report
-                .stored
-                .into_iter()
-                .chain([report.applied])
-                .find(is_shared);
+            let mut known = report.stored.into_iter().chain([report.applied]);
+            let shared = known.find(is_shared);
             if let Some((shared, progress)) = shared.zip(self.raft.mut_prs().get_mut(report.id))
-                && shared.index + 1 < progress.next_idx
+                && progress.state == ProgressState::Probe
             {
-                progress.next_idx = shared.index + 1;
+                progress.next_idx = progress.next_idx.min(shared.index + 1);
                 progress.resume();
-                self.raft.send_append(report.id);
             }
+        }
+        match proposals.is_empty() {
+            true => self.raft.bcast_append(),
+            false => self.append(proposals),
         }
     }
 
@@ -173,11 +175,11 @@ impl Group {
         let Some(mut leader) = self.leader.take() else {
             return;
         };
-        if !leader.announced && !leader.queued.is_empty() {
-            // The library would first wait for each follower to take the term's empty entry.
-            (self.raft.mut_prs().iter_mut()).for_each(|(_, progress)| progress.resume());
+        let proposals = std::mem::take(&mut leader.queued);
+        match std::mem::take(&mut leader.is_new) {
+            true => self.open_term(cx, proposals),
+            false => self.append(proposals),
         }
-        self.append(std::mem::take(&mut leader.queued));
         if std::mem::take(&mut leader.is_hurried) {
             let (term, index) = (leader.term, self.raft.raft_log.last_index());
             self.early.hurried = Position { term, index };
