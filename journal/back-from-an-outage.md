@@ -24,3 +24,15 @@ stalled then. In the simulator the other regions now see no late request.
 A cold start is five round trips to the farthest replica once TCP and TLS are up, and then a node's confirm and a lease follow.
 Dropping the second round of promises would save one, and [loses commits](restart-the-registry-from-untrusted-disks.md). A key
 node can't open its store meanwhile, since only a confirmed registry gives it the keys.
+
+## A second pass
+Derives were still late for 1.6 to 1.8 s, although the registry had a leader after 0.65 s. Traces showed four more waits in a row.
+
+| Wait | Change | Effect |
+|---|---|---|
+| A node learnt of its majority only in answer to its *next* report of links, 300 ms on, and reported no more once blocks moved | The replica answers the last report as soon as the others make a majority | With the next row, requests were late for 0.4 to 0.5 s after 12 s down, from 0.8 to 0.9 s (simulator) |
+| A term whose blocks could never be anchored still got a new leader's 300 ms of grace | It ends at once | |
+| A held renewal polled until the node served, and then began a round, often at a far replica | The nonces wait in the node, and go with each new try. The polling is gone | Leases had come 0.28 s after the nodes served (one machine, one run) |
+| Replicas that had met waited a round trip for each other's reports | Each sends its own unasked | 40 ms, by reckoning |
+
+A dial's longest back-off went from 500 to 250 ms, so that the nodes' links and reports are there before the leader is.

@@ -19,3 +19,20 @@ everything on time, and the median one used 0.4 cores.
 ## Choice
 Not built. Worse, a client whose first node serves only derives would need a second for its first read, just when the fleet
 starts cold. Look again if a cluster's derives ever take most of its cores.
+
+## Built for restarts
+When every key node restarts, no old node is there to take the derives. With 5 million secrets they were late for 5.7 s, of which opening
+the stores was the largest part. A quicker start would only move that with the size of the data. So a *member* now derives while its store opens.
+Joiners still don't.
+
+What stood in the way was the proof of a majority. A node counted for another only once it had checked its disk against the registry, since a disk
+can show that the whole registry has been rolled back. For keys that matters only if a revocation is lost, and the sealed view, which is read at
+the boot, shows that. So a report of links now says whether the disk is checked, and the registry finds two majorities: one for keys, one for all.
+
+The view is saved up to half a second after it changes, or 4 s with a million revoked clients. If the whole registry goes back past a revocation that
+new, and every node restarts, that client gets keys until the stores are open. That takes more hostile hosts than the registry is meant to withstand.
+
+| Simulated, 15 nodes whose stores take 5 s to open | All derive after |
+|---|---|
+| The key nodes restart | 0.6 s |
+| The registry too | 1.0 s |

@@ -125,3 +125,16 @@ Each rule below was removed in turn, and seeds 0 to 299 were run.
 
 No seed noticed the loss of three rules about time, which only scripted tests hold in place: a held-back correction, time through a
 recovery, and a write naming the end of the secret that it found.
+
+## A pong that was overtaken
+Making a quarter of the seeds open their stores slowly changed every run, and one in 1,500 then had a node serve 9 s after the last anchor. A peer's pong counts
+the anchors that it has lately seen, and a rise between two pongs proves an anchor after the first was asked for. A pong that was held up for seconds, and so
+came after later ones that said 0, looked like such a rise. A node now ignores a pong that is older than the last.
+
+## Two excuses that were too wide
+- Once most members' clocks had kept the time from catching up, no check of time held for the rest of that seed. Now that excuses only an early end, of a write that began
+  before the time had caught up.
+- The admin accepted a loss whenever a recovery waited for silent members and any revoked member had a slot, and this was not counted. Now every other member must be running, and it counts
+  as an overruled doubt, of which one in 20,000 seeds is allowed.
+
+With both narrowed, 2,500 seeds passed, and none overruled a doubt.
