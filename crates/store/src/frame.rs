@@ -68,12 +68,13 @@ impl Unsealed {
     pub fn of_block(block: &Block) -> Self {
         const VARIANT: u8 = 0;
         let [header, body] = block.listing();
-        let brought = |effect: &Effect| match effect {
-            Effect::Put { record, value } => Some((record.brought()?, value.clone())),
-            Effect::Delete { .. } | Effect::Erase { .. } => None,
-        };
+        let mut rest = block.bytes().slice(block.values_start()..);
+        let brought = block
+            .effects()
+            .iter()
+            .filter_map(|it| it.record()?.brought());
         let mut values = Vec::with_capacity(block.effects().len());
-        values.extend(block.effects().iter().filter_map(brought));
+        values.extend(brought.map(|value| (value, rest.split_to(value.len as usize))));
         Self {
             // Each of the two starts with its format, and a header is the same in all.
             frame: [&[body[0], VARIANT], &header[1..], &body[1..]].concat(),

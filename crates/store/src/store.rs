@@ -164,8 +164,8 @@ impl Store {
     }
 
     pub fn record(&self, key: &Key) -> Option<Record> {
-        let key = pack(key);
-        Some(self.shared.state.read().index.get(&key)?.record(&key))
+        let entry = self.shared.state.read().index.get(&pack(key))?;
+        Some(entry.held.into_key(key.clone()))
     }
 
     /// Up to `limit` of an app's records, of every kind.

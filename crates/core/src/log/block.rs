@@ -64,7 +64,7 @@ enum Entry<R, K> {
 }
 
 /// A guess at what an effect and its receipt take, so that the buffer seldom grows.
-const ENTRY_BYTES: usize = 192;
+const ENTRY_BYTES: usize = 320;
 
 impl Packed {
     /// Fills in `header.body`.

@@ -122,6 +122,17 @@ impl<K> Record<K> {
         }
     }
 
+    pub fn into_key<L>(self, key: L) -> Record<L> {
+        Record {
+            key,
+            version: self.version,
+            revisions: self.revisions,
+            expires_ms: self.expires_ms,
+            expired: self.expired,
+            details: self.details,
+        }
+    }
+
     /// The newest revision, if a read would give it. Without one the secret does not exist.
     pub fn current(&self) -> Option<&Revision> {
         let newest = self.revisions.last()?;
@@ -142,7 +153,7 @@ impl<K> Record<K> {
     }
 
     /// Every value that a store must hold for this record.
-    pub fn values(&self) -> impl Iterator<Item = ValueRef> {
+    pub fn values(&self) -> impl DoubleEndedIterator<Item = ValueRef> {
         let labels = self.details.as_ref().and_then(|details| details.labels);
         let kept = self.revisions.iter().filter_map(|revision| revision.value);
         kept.chain(labels)
@@ -150,12 +161,12 @@ impl<K> Record<K> {
 
     /// Only format 3 can hold such a record.
     pub fn names_a_writer(&self) -> bool {
-        self.values().any(|value| value.writer_len() > 0)
+        self.values().rev().any(|value| value.writer_len() > 0)
     }
 
     /// The value whose bytes came with the effect that made this record, if any did.
     pub fn brought(&self) -> Option<ValueRef> {
-        self.values().find(|value| value.version == self.version)
+        self.values().rfind(|value| value.version == self.version)
     }
 
     /// What it takes of its app's quota. The value before the newest is free.
@@ -189,7 +200,8 @@ impl ValueRef {
         self.hash[..kept] == whole[..kept]
     }
 
-    fn is_short(&self) -> bool {
+    #[inline]
+    pub(super) fn is_short(&self) -> bool {
         self.hash[Self::SHORT_HASH_BYTES + 1..] == [0; 11]
     }
 
@@ -203,6 +215,7 @@ impl ValueRef {
         (value, [secret, writer.as_bytes()].concat().into())
     }
 
+    #[inline]
     pub fn writer_len(&self) -> usize {
         match self.is_short() {
             true => usize::from(self.hash[Self::SHORT_HASH_BYTES]).min(self.len as usize),
@@ -210,6 +223,7 @@ impl ValueRef {
         }
     }
 
+    #[inline]
     pub fn secret_len(&self) -> usize {
         self.len as usize - self.writer_len()
     }
@@ -222,6 +236,7 @@ impl ValueRef {
 }
 
 impl Revision {
+    #[inline]
     pub fn plain(value: ValueRef) -> Self {
         Self {
             number: value.version,
@@ -237,6 +252,7 @@ impl Revision {
     }
 
     /// The value, unless it is deleted or destroyed.
+    #[inline]
     pub fn readable(&self) -> Option<ValueRef> {
         // † No read gives a deleted value, whoever asks.
         self.value.filter(|_| self.deleted_s.is_none())

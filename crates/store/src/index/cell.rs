@@ -34,6 +34,7 @@ enum Body<'a> {
         expires_ms: Option<u64>,
         expired: bool,
         details: Option<Box<Details>>,
+        #[serde(with = "super::entry::places")]
         places: SmallVec<[Place; 2]>,
     },
 }
@@ -68,6 +69,10 @@ impl<'a> Cell<'a> {
             [] => return None,
             [middle @ ..0x80, body @ ..0x80, rest @ ..] => {
                 (((*middle).into(), (*body).into()), rest)
+            }
+            [middle @ ..0x80, low, high @ ..0x80, rest @ ..] => {
+                let body = usize::from(low & 0x7f) | usize::from(*high) << 7;
+                (((*middle).into(), body), rest)
             }
             _ => postcard::take_from_bytes::<(usize, usize)>(bytes).ok()?,
         };
@@ -142,7 +147,7 @@ impl<'a> From<&'a Entry> for Body<'a> {
                     expires_ms: held.expires_ms,
                     expired: held.expired,
                     details: held.details.clone(),
-                    places: places.clone(),
+                    places: SmallVec::from_slice(places),
                 };
             }
             Self::Whole(Box::new(Whole {

@@ -55,6 +55,36 @@ impl Place {
     };
 }
 
+/// For `#[serde(with)]`: places as one string of bytes, which is many times quicker than a list.
+pub mod places {
+    use serde::{Deserialize, Deserializer, Serializer};
+    use smallvec::SmallVec;
+
+    use super::Place;
+
+    pub fn serialize<S: Serializer>(places: &[Place], serializer: S) -> Result<S::Ok, S::Error> {
+        let bytes = |it: &Place| (u64::from(it.offset) << 32 | u64::from(it.segment)).to_le_bytes();
+        let bytes: SmallVec<[_; 16]> = places.iter().map(bytes).collect();
+        serializer.serialize_bytes(bytes.as_flattened())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<SmallVec<[Place; 2]>, D::Error> {
+        let (places, _) = <&[u8]>::deserialize(deserializer)?.as_chunks();
+        let place = |both: u64| Place {
+            segment: both as u32,
+            offset: (both >> 32) as u32,
+        };
+        Ok(places
+            .iter()
+            .copied()
+            .map(u64::from_le_bytes)
+            .map(place)
+            .collect())
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slot {
     pub value: ValueRef,
@@ -77,25 +107,47 @@ pub struct Entry {
 impl Entry {
     /// The value that the record brought is at `place`. Those that `old` has too keep their places.
     pub fn new(record: &Record, place: Place, old: Option<&Entry>) -> Self {
-        let known: SmallVec<[Slot; 2]> = old.into_iter().flat_map(Entry::slots).collect();
-        // Values keep their order, so each search starts where the last one ended.
-        let mut next = 0;
-        let place_of = |value: ValueRef| {
-            if value.version == record.version && place != Place::MISSING {
-                return place;
-            }
-            let found = (next..known.len())
-                .chain(0..next)
-                .find(|&at| known[at].value == value);
-            found.map_or(Place::MISSING, |at| {
-                next = at + 1;
-                known[at].place
-            })
-        };
+        let places = old.and_then(|old| old.places_after_put(record, place));
         Self {
             held: record.with_key(()),
-            places: record.values().map(place_of).collect(),
+            places: places.unwrap_or_else(|| Self::places_of(record, place, old)),
         }
+    }
+
+    /// The usual case: the record has one more revision, which is at `place`, and may have lost its oldest.
+    fn places_after_put(&self, record: &Record, place: Place) -> Option<SmallVec<[Place; 2]>> {
+        let (old, (newest, kept)) = (&self.held.revisions, record.revisions.split_last()?);
+        let dropped = old.len().checked_sub(kept.len())?;
+        let is_put = newest.value?.version == record.version && place != Place::MISSING;
+        let has_only_revisions = record.details.is_none()
+            && self.held.details.is_none()
+            && self.places.len() == old.len();
+        (is_put && has_only_revisions && old[dropped..] == *kept).then(|| {
+            self.places[dropped..]
+                .iter()
+                .copied()
+                .chain([place])
+                .collect()
+        })
+    }
+
+    fn places_of(record: &Record, place: Place, old: Option<&Entry>) -> SmallVec<[Place; 2]> {
+        let known = || old.into_iter().flat_map(Entry::slots);
+        let mut places = SmallVec::with_capacity(record.revisions.len());
+        // Values keep their order, so each search starts where the last one ended.
+        let mut later = known();
+        record.values().for_each(|value| {
+            let is_it = |slot: &Slot| slot.value == value;
+            if value.version == record.version && place != Place::MISSING {
+                return places.push(place);
+            }
+            let found = later.find(is_it).or_else(|| {
+                later = known();
+                later.find(is_it)
+            });
+            places.push(found.map_or(Place::MISSING, |slot| slot.place));
+        });
+        places
     }
 
     pub fn record(&self, key: &[u8]) -> Record {

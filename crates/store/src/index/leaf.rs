@@ -128,7 +128,7 @@ impl Leaf {
             *self = Self::build(&entries, self.digest);
             return;
         };
-        let mut cell = Vec::with_capacity(middle.len() + 96);
+        let mut cell = Vec::with_capacity(middle.len() + at.span.len() + 96);
         if let Some(entry) = new {
             cell::write(middle, entry, &mut cell);
         }

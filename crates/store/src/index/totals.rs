@@ -6,7 +6,7 @@ use kedge_core::{
 };
 use rustc_hash::FxHashMap;
 
-use super::entry::{self, Entry};
+use super::entry::{self, Entry, Place};
 use crate::{Usage, file::TAG_BYTES};
 
 /// The most that a moved value takes besides its key and its bytes. Counting less would make small
@@ -37,21 +37,29 @@ impl Totals {
         let usage = self.by_app.entry(app).or_default();
         usage.count(space, &entry.held, sign);
         add(&mut self.secrets, (space == Space::Secret).into());
+        // Values that follow each other often lie in one segment.
+        let mut run = (Place::MISSING.segment, 0);
+        let mut end_run = |(segment, bytes)| {
+            if bytes > 0 {
+                let used = self.by_segment.entry(segment).or_default();
+                add(used, bytes);
+                if *used == 0 {
+                    self.by_segment.remove(&segment);
+                }
+            }
+        };
         for slot in entry.slots() {
             add(&mut self.value_bytes, slot.value.len.into());
             if slot.is_missing() {
                 add(&mut self.missing_values, 1);
                 continue;
             }
-            let used = self.by_segment.entry(slot.place.segment).or_default();
-            add(
-                used,
-                u64::from(slot.value.len) + (key.len() + VALUE_OVERHEAD) as u64,
-            );
-            if *used == 0 {
-                self.by_segment.remove(&slot.place.segment);
+            if run.0 != slot.place.segment {
+                end_run(std::mem::replace(&mut run, (slot.place.segment, 0)));
             }
+            run.1 += u64::from(slot.value.len) + (key.len() + VALUE_OVERHEAD) as u64;
         }
+        end_run(run);
     }
 
     pub(super) fn add(&mut self, other: Self) {

@@ -65,7 +65,10 @@ impl Draft {
             false => (value.shortened(), bytes),
         };
         let mut edit = Edit {
-            record: seen.cloned().unwrap_or_else(|| Record::empty(key)),
+            record: match seen {
+                Some(seen) => seen.with_key(key),
+                None => Record::empty(key),
+            },
             now_s: facts.now_s(),
             usual: quota.versions,
         };
