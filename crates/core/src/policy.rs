@@ -1,5 +1,6 @@
 //! The admins' rules: who administers, which code runs, and which clients may ask.
 
+mod apps;
 mod clients;
 mod identity;
 mod named;
@@ -14,6 +15,7 @@ use std::{
     sync::Arc,
 };
 
+pub use apps::Apps;
 pub use clients::{ClientId, Expiry, RevokedClients, Scope};
 pub use identity::{Chain, ClientUri};
 pub use named::{Anchors, CaName, Named, Tokens, check_anchors, uri_prefix};
@@ -46,7 +48,7 @@ pub struct Policy {
     /// By the hash of the certificate.
     pub client_cas: BTreeMap<Hash, Arc<ClientCa>>,
     /// A revoked app stays, so that its name is never reused.
-    pub apps: Shared<BTreeMap<AppName, App>>,
+    pub apps: Apps,
     /// Kept for the day that they are restored.
     #[serde(with = "since_2")]
     pub revoked_cas: BTreeMap<Hash, Arc<ClientCa>>,
@@ -280,7 +282,7 @@ impl Policy {
             banned_platforms: BTreeSet::new(),
             revoked_issuers: BTreeSet::new(),
             client_cas: BTreeMap::new(),
-            apps: Shared::default(),
+            apps: Apps::default(),
             revoked_cas: BTreeMap::new(),
             revoked_clients: BTreeMap::new(),
             standings: Shared::default(),
@@ -422,7 +424,7 @@ impl Policy {
     }
 
     fn app_mut(&mut self, name: AppName) -> &mut App {
-        self.apps.edit().entry(name).or_insert_with_key(|name| App {
+        self.apps.get_or_insert_with(name, |name| App {
             id: name.id(),
             quota: Quota::default(),
             revoked: false,

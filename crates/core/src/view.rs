@@ -171,7 +171,7 @@ impl View {
             epoch: self.epoch,
             hash: match self.format {
                 Format::V1 => Hash::of("kedge view", self),
-                _ => policy::digest("kedge view", self),
+                format => policy::digest(format, "kedge view", self),
             },
         }
     }

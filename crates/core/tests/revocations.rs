@@ -1,9 +1,14 @@
 //! Revocations in format 2: the table of clients, undoing, and the merging of two views.
 
+use std::collections::BTreeMap;
+
 use kedge_core::{
     format::Format,
     ids::{AppName, Hash, NodeId, PublicKey},
-    policy::{Caller, Expiry, Fate, Moment, Policy, PolicyChange, Quota, Standing, Subject},
+    policy::{
+        Caller, Expiry, Fate, Moment, Policy, PolicyChange, Quota, Shared, Standing, Subject,
+        digest,
+    },
     trust::{AdminSet, Charter, TrustRoot},
     view::{Change, View},
     wire,
@@ -206,4 +211,42 @@ proptest! {
             views.push(view);
         }
     }
+}
+
+#[test]
+fn apps_are_sealed_as_one_map_at_format_2_and_alike_in_any_order_at_format_3() {
+    let with_apps = |format, numbers: &mut dyn Iterator<Item = u32>| {
+        let mut view = view(format);
+        for number in numbers {
+            view.apply(Change::Policy(PolicyChange::App(
+                app(&format!("a{number}")),
+                Quota::default(),
+            )));
+            view.seal();
+        }
+        view
+    };
+    let [up, down] = [
+        with_apps(Format::V3, &mut (0..1500)),
+        with_apps(Format::V3, &mut (0..1500).rev()),
+    ];
+    let mut read: View = wire::decode(&wire::encode(&up)).unwrap();
+    assert!(up.seal() == down.seal() && up.seal() == read.seal() && up == down);
+    read.apply(Change::Policy(PolicyChange::Fate(
+        app("a700"),
+        Fate::Destroyed,
+    )));
+    assert_ne!(up.seal(), read.seal());
+
+    let apps = &with_apps(Format::V2, &mut (0..600)).policy.apps;
+    let map = BTreeMap::from_iter(apps.iter().map(|(name, app)| (name.clone(), app.clone())));
+    assert!(
+        map.keys().eq(apps.iter().map(|it| it.0)) && map.keys().all(|it| apps.contains_key(it))
+    );
+    assert!(apps.after(map.keys().nth(299)).eq(map.iter().skip(300)));
+    assert_eq!(wire::encode(apps), wire::encode(&map));
+    assert_eq!(
+        digest(Format::V2, "view", apps),
+        digest(Format::V2, "view", &Shared::from(map))
+    );
 }

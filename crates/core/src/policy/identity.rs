@@ -45,7 +45,7 @@ pub struct Chain {
 
 /// A shortcut that is no part of a value's meaning.
 #[derive(Debug, Clone, Default)]
-pub(super) struct Aside<T>(T);
+pub(super) struct Aside<T>(pub T);
 
 impl<T> PartialEq for Aside<T> {
     fn eq(&self, _: &Self) -> bool {

@@ -8,7 +8,7 @@ use std::{
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::ids::Hash;
+use crate::{format::Format, ids::Hash};
 
 /// Encoded just like `T`.
 #[derive(Debug, Clone, Default)]
@@ -16,15 +16,20 @@ pub struct Shared<T>(Arc<(T, OnceLock<Hash>)>);
 
 thread_local! {
     /// Serde hands a field no context, so this is kept for the length of one call.
-    static IS_DIGESTING: Cell<bool> = const { Cell::new(false) };
+    static DIGESTING_FOR: Cell<Option<Format>> = const { Cell::new(None) };
 }
 
 /// Like [`Hash::of`], but each [`Shared`] part stands in by its own digest, as in a Merkle tree.
-pub fn digest<T: Serialize + ?Sized>(label: &str, value: &T) -> Hash {
-    let outer = IS_DIGESTING.replace(true);
+pub fn digest<T: Serialize + ?Sized>(format: Format, label: &str, value: &T) -> Hash {
+    let outer = DIGESTING_FOR.replace(Some(format));
     let hash = Hash::of(label, value);
-    IS_DIGESTING.set(outer);
+    DIGESTING_FOR.set(outer);
     hash
+}
+
+/// The format of the view whose seal is being made.
+pub(super) fn digesting_for() -> Option<Format> {
+    DIGESTING_FOR.get()
 }
 
 impl<T: Clone + Serialize> Shared<T> {
@@ -36,7 +41,10 @@ impl<T: Clone + Serialize> Shared<T> {
     }
 
     pub fn digest(&self) -> Hash {
-        *self.0.1.get_or_init(|| digest("kedge part", &self.0.0))
+        *self
+            .0
+            .1
+            .get_or_init(|| digest(Format::NEWEST, "kedge part", &self.0.0))
     }
 }
 
@@ -64,7 +72,7 @@ impl<T: Eq> Eq for Shared<T> {}
 
 impl<T: Clone + Serialize> Serialize for Shared<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match IS_DIGESTING.get() {
+        match digesting_for().is_some() {
             true => self.digest().serialize(serializer),
             false => self.0.0.serialize(serializer),
         }

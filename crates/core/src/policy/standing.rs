@@ -84,8 +84,8 @@ impl Policy {
         for change in self.revocations_of_format_1() {
             self.apply(change);
         }
-        for app in self.apps.edit().values_mut() {
-            app.revoked_instances.clear();
+        for name in Vec::from_iter(self.apps.iter().map(|(name, _)| name.clone())) {
+            self.app_mut(name).revoked_instances.clear();
         }
     }
 

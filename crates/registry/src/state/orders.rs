@@ -289,7 +289,9 @@ impl State {
 
     fn create_apps(&mut self, apps: Vec<(AppName, Quota)>) -> Result<(), String> {
         let existing = &self.view.policy.apps;
+        let wanted = BTreeSet::from_iter(apps.iter().map(|(name, _)| name.id()));
         let mut ids: BTreeMap<_, _> = (existing.iter())
+            .filter(|(_, app)| wanted.contains(&app.id))
             .map(|(name, app)| (app.id, name.clone()))
             .collect();
         let mut new = BTreeMap::new();
@@ -312,7 +314,10 @@ impl State {
             )?;
             new.insert(name, quota);
         }
-        require(ids.len() <= MAX_APPS, "a cluster has at most 100,000 apps")?;
+        require(
+            existing.len() + new.len() <= MAX_APPS,
+            "a cluster has at most 100,000 apps",
+        )?;
         for (name, quota) in new {
             self.set(PolicyChange::App(name, quota));
         }

@@ -6,7 +6,6 @@ use kedge_core::{
     ids::AppName,
     limits::MAX_PATH_BYTES,
     policy::{App, PolicyChange, Role, RoleName},
-    wire,
 };
 
 use super::{State, orders::require};
@@ -70,10 +69,9 @@ impl State {
                 && prefixes.all(|prefix| prefix.len() <= MAX_PATH_BYTES),
             "give 1 to 64 prefixes, of at most 1,024 bytes each",
         )?;
-        let bytes = |app: &App| wire::encode(&(&app.roles, &app.shares)).len();
-        let all: usize = self.view.policy.apps.values().map(bytes).sum();
+        let all = self.view.policy.apps.rights_bytes();
         require(
-            bytes(self.app(app)?) < MAX_BYTES_AN_APP && all < MAX_BYTES,
+            self.app(app)?.rights_bytes() < MAX_BYTES_AN_APP && all < MAX_BYTES,
             "roles and shares take at most 64 KiB an app, and 8 MiB in all: delete some",
         )
     }

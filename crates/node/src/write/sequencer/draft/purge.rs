@@ -1,8 +1,6 @@
 //! Erasing what a destroyed app had stored, a little at a time.
 
-use std::ops::Bound;
-
-use kedge_core::{ids::AppName, policy::Fate};
+use kedge_core::policy::Fate;
 
 use super::{Draft, Facts};
 
@@ -13,13 +11,7 @@ const MAX_APPS: usize = 2000;
 impl Draft {
     pub(super) fn purge(&mut self, facts: &Facts<'_>) {
         let after = self.purged_through.take();
-        let start = after.as_ref().map_or(Bound::Unbounded, Bound::Excluded);
-        let apps = || {
-            facts
-                .policy
-                .apps
-                .range::<AppName, _>((start, Bound::Unbounded))
-        };
+        let apps = || facts.policy.apps.after(after.as_ref());
         self.purged_through = apps().nth(MAX_APPS - 1).map(|(name, _)| name.clone());
         // † Only the threshold's confirmation erases: not a revocation, and not the end of the wait.
         let destroyed = (apps().take(MAX_APPS)).filter(|(_, app)| app.fate == Fate::Destroyed);
