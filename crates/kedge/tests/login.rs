@@ -110,6 +110,17 @@ fn only_a_good_token_of_a_mapped_and_unrevoked_client_logs_in() {
     run(&cluster, "ci.toml", "login --out ci.pem").ok();
     let plain = cluster.curl_with(&cluster.path("ci.pem"), 1);
     plain.put("name", "value").ok();
+    admin(
+        &cluster,
+        "app can demo write name --instance oidc://ci/team%2Fapi/7",
+    )
+    .ok();
+    admin(&cluster, "app can demo write name --certificate ci.pem").ok();
+    admin(
+        &cluster,
+        "app revoke demo --instance oidc://ci/team%2Fapi/a+b",
+    )
+    .fails(1, "no client has it");
     for (revoke, why) in [
         (
             "app {} demo --certificate ci.pem",

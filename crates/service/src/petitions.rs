@@ -5,7 +5,7 @@ use std::{
     collections::HashMap,
     net::IpAddr,
     sync::{
-        Arc, Weak,
+        Arc, OnceLock, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -14,8 +14,9 @@ use std::{
 use kedge_core::{
     error::{Code, Error},
     format::Format,
-    login::{Petition, Ruling},
+    login::{MAX_MESSAGE_BYTES, Petition, Ruling},
     status::Refusal,
+    wire,
 };
 use kedge_node::Request;
 use parking_lot::Mutex;
@@ -29,11 +30,16 @@ use crate::Service;
 /// Over the longest quorum round, about 900 a second. The replicas' queues hold every node's.
 const AT_ONCE: usize = 128;
 const AT_ONCE_AN_ADDRESS: usize = 32;
+/// A larger one takes more places, since it shares a link with the node's confirms.
+const BYTES_A_PLACE: usize = 4 << 10;
+const _: () = assert!(MAX_MESSAGE_BYTES / BYTES_A_PLACE < AT_ONCE_AN_ADDRESS);
 const PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Petitions {
     places: Semaphore,
     by_address: Mutex<HashMap<IpAddr, Weak<Semaphore>>>,
+    /// The registry's answer to [`Petition::Key`], which never changes.
+    key: OnceLock<Ruling>,
     next_id: AtomicU64,
     waiting: Mutex<HashMap<u64, oneshot::Sender<Ruling>>>,
 }
@@ -43,6 +49,7 @@ impl Default for Petitions {
         Self {
             places: Semaphore::new(AT_ONCE),
             by_address: Mutex::default(),
+            key: OnceLock::new(),
             next_id: AtomicU64::new(0),
             waiting: Mutex::default(),
         }
@@ -81,6 +88,9 @@ impl Service {
     }
 
     pub fn ruled(&self, id: u64, ruling: Ruling) {
+        if let Ruling::Key(_) = ruling {
+            self.petitions.key.get_or_init(|| ruling.clone());
+        }
         if let Some(waiter) = self.petitions.waiting.lock().remove(&id) {
             let _ = waiter.send(ruling);
         }
@@ -92,8 +102,15 @@ impl Service {
             let why = "logins and renewals need format 3; an admin can run `kedge format raise`";
             return Err(Error::new(Code::Invalid, why));
         }
+        if let (Petition::Key, Some(key)) = (&petition, self.petitions.key.get()) {
+            return Ok(key.clone());
+        }
         let (petitions, own) = (&self.petitions, self.petitions.places_of(from));
-        let _places = (own.acquire().await, petitions.places.acquire().await);
+        let count = 1 + (wire::encode(&petition).len() / BYTES_A_PLACE) as u32;
+        let _places = (
+            own.acquire_many(count).await,
+            petitions.places.acquire_many(count).await,
+        );
         let (waiter, ruling) = oneshot::channel();
         let waiting = Waiting(petitions, petitions.next_id.fetch_add(1, Relaxed));
         petitions.waiting.lock().insert(waiting.1, waiter);

@@ -37,17 +37,18 @@ class Login:
         ]
         self._connections: weakref.WeakSet[_Connection] = weakref.WeakSet()
         self._log_in()
-        self._process = 0
+        self._process, self._lock = 0, threading.Lock()
 
     def dial(self, url: str) -> HTTPSConnection:
         connection = _Connection(url, self)
-        self._connections.add(connection)
+        with self._lock:
+            self._connections.add(connection)
         return connection
 
     def current(self) -> ssl.SSLContext:
         # A forked child has no thread of its parent's.
         if self._process != os.getpid():
-            self._process = os.getpid()
+            self._process, self._lock = os.getpid(), threading.Lock()
             threading.Thread(
                 target=_keep, args=[weakref.ref(self)], daemon=True
             ).start()
@@ -87,7 +88,9 @@ class Login:
         """Returns how long to sleep."""
         if time.time() >= self._sweep_at:
             self._sweep_at = float("inf")
-            for connection in list(self._connections):
+            with self._lock:
+                connections = list(self._connections)
+            for connection in connections:
                 connection.end_if_older_than(self._tls)
         if time.time() >= self._renew_at:
             try:

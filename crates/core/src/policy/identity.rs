@@ -9,7 +9,7 @@ use std::{
 use rustls_pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
-use super::{Access, Caller, ClientCa, ClientId, Policy, UriScheme};
+use super::{Access, Caller, ClientCa, ClientId, Policy, Tokens, UriScheme};
 use crate::{
     error::{Code, Error},
     format::{Format, since_3},
@@ -83,6 +83,9 @@ impl Caller {
     /// Who has `uri` in a certificate from this CA, if its mappings admit it. It has no end yet.
     pub fn of(hash: Hash, ca: &Arc<ClientCa>, uri: ClientUri<'_>) -> Option<Self> {
         let (app, instance, access) = ca.uris.name(uri.name)?;
+        if ca.tokens().is_some() && !uri.name.split('/').all(Tokens::is_segment) {
+            return None;
+        }
         Some(Self {
             app,
             instance: instance.into(),

@@ -4,6 +4,7 @@
 
 use std::{collections::BTreeMap, fmt, sync::Arc};
 
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 
 use super::{Caller, ClientCa, ClientId, Policy, UriMapping, UriScheme};
@@ -20,6 +21,13 @@ pub type Anchors = BTreeMap<ClientId, Vec<u8>>;
 
 pub const MAX_ANCHORS: usize = 32;
 pub const MAX_ANCHOR_BYTES: usize = 48 << 10;
+/// † No claim can add a segment, and so pass for another client.
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC
+    .remove(b'-')
+    .remove(b'.')
+    .remove(b'_')
+    .remove(b':')
+    .remove(b'@');
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Named {
@@ -40,6 +48,17 @@ pub struct Tokens {
     pub claims: Vec<String>,
     /// Of the certificates that logins get.
     pub lifetime_seconds: u32,
+}
+
+impl Tokens {
+    pub fn segment(claim: &str) -> String {
+        utf8_percent_encode(claim, ESCAPED).to_string()
+    }
+
+    /// Whether some claim is written so.
+    pub fn is_segment(text: &str) -> bool {
+        (percent_decode_str(text).decode_utf8()).is_ok_and(|claim| Self::segment(&claim) == text)
+    }
 }
 
 impl ClientCa {

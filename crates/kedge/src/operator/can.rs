@@ -134,7 +134,10 @@ impl Can {
         if trusted.any(|it| (&it.app, it.access()) != (&caller.app, caller.access())) {
             bail!("several CAs admit that URI, with different rights; give --certificate");
         }
-        Ok(caller.clone())
+        let (mut caller, ca) = (caller.clone(), policy.client_cas.get(&caller.ca));
+        let keys = ca.and_then(|it| it.named.as_ref()).map(|it| &it.anchors);
+        caller.chain.anchor = keys.and_then(|it| it.keys().next().copied());
+        Ok(caller)
     }
 
     fn judge(

@@ -84,14 +84,15 @@ impl AddIssuer {
             false => self.claims,
         };
         let prefix = uri_prefix(&self.name) + "/";
+        let is_possible = |it: &str| it == "*" || it == "{app}" || Tokens::is_segment(it);
         for UriMapping { pattern, .. } in &self.mappings {
             let segments = pattern
                 .strip_prefix(&prefix)
                 .map(|it| it.split('/').count());
             ensure!(
-                segments == Some(claims.len()),
+                segments == Some(claims.len()) && pattern.split('/').all(is_possible),
                 "no client could match {pattern}: give {prefix} and then one segment for each of {claims:?}, \
-                 with %2F for a slash within one"
+                 with all but letters, digits and -._:@ percent-encoded, as %2F for a slash"
             );
         }
         let tokens = Tokens {

@@ -5,7 +5,6 @@ use kedge_core::{
     login::MAX_TOKEN_BYTES,
     policy::{ClientId, Named, Tokens, uri_prefix},
 };
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::Value;
 
 /// A Kubernetes token's namespace, service account and pod.
@@ -17,13 +16,6 @@ pub const KUBERNETES_CLAIMS: [&str; 3] = [
 
 /// Cluster time trails by a second or so, and a token may be used as soon as it is issued.
 const EARLY_USE_SECONDS: f64 = 60.0;
-/// † No claim can add a segment, and so pass for another client.
-const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC
-    .remove(b'-')
-    .remove(b'.')
-    .remove(b'_')
-    .remove(b':')
-    .remove(b'@');
 
 /// Returns the URI, and the id of the key that signed the token. An error quotes nothing of it.
 pub fn verify(
@@ -61,7 +53,7 @@ pub fn verify(
             _ => return Err(format!("the token has no text in its claim {name:?}")),
         };
         uri.push('/');
-        uri.extend(utf8_percent_encode(&text, ESCAPED));
+        uri += &Tokens::segment(&text);
     }
     Ok((uri, key))
 }
