@@ -307,7 +307,7 @@ components:
         path: {type: string, minLength: 1, description: "Up to 1,024 bytes"}
         context: {type: string, default: "", description: "Up to 1,024 bytes"}
         length: {type: integer, minimum: 16, maximum: 1024, default: 32}
-        generation: {type: integer, enum: [0], default: 0}
+        generation: {oneOf: [{type: integer, minimum: 0, maximum: 4294967294}, {const: newest}], default: 0}
     Key:
       type: object
       required: [key, generation]

@@ -241,3 +241,8 @@ def test_pem_works_as_people_save_it(cluster, direct, tmp_path, encoding):
         assert client.derive("k") == direct.derive("k")
     with pytest.raises(kedge.Invalid, match="PRIVATE KEY"):
         kedge.Client.direct(url, ca=ca, cert=cert)
+
+
+def test_the_newest_key_comes_with_a_generation_that_names_it(client):
+    key, generation = client.derive_newest("db/main", "tenant")
+    assert client.derive("db/main", "tenant", generation=generation) == key

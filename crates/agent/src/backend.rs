@@ -53,11 +53,11 @@ impl Backend {
     pub async fn derive(&self, request: &DeriveRequest<'_>) -> Result<Key, Error> {
         let fetch = self.client.derive_request(request);
         match &self.keys {
-            Some(keys) => {
+            Some(keys) if request.generation != kedge_client::NEWEST => {
                 keys.get_or(Hash::of("kedge cached key", request), fetch)
                     .await
             }
-            None => fetch.await,
+            _ => fetch.await,
         }
     }
 

@@ -36,7 +36,7 @@ pub(crate) async fn derive(backend: &Backend, body: &mut Caller) -> Result<Respo
     let derive = api::parse_derive(&body)?;
     Ok(render::key(
         &derive,
-        &backend.derive(&derive.request()).await?,
+        backend.derive(&derive.request()).await?.as_answer(),
     ))
 }
 

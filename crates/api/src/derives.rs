@@ -2,7 +2,7 @@
 
 use std::{borrow::Cow, fmt, marker::PhantomData};
 
-use kedge_core::{derive::DeriveRequest, error::Error, limits};
+use kedge_core::{derive::DeriveRequest, error::Error, generations::NEWEST, limits};
 use serde::{
     Deserialize, Deserializer,
     de::{self, MapAccess, SeqAccess, Visitor, value::MapAccessDeserializer},
@@ -20,7 +20,7 @@ pub struct DeriveJson<'a> {
     context: Cow<'a, str>,
     #[serde(default = "default_length")]
     length: usize,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "generation")]
     generation: u32,
 }
 
@@ -65,6 +65,30 @@ pub(super) fn parse<'a, T: Deserialize<'a>>(body: &'a [u8], example: &str) -> Re
         let cause: String = error.to_string().chars().take(200).collect();
         invalid(format!("{cause}; send JSON such as {example}"))
     })
+}
+
+fn generation<'de, D: Deserializer<'de>>(field: D) -> Result<u32, D::Error> {
+    struct Generation;
+
+    impl Visitor<'_> for Generation {
+        type Value = u32;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str(r#"a generation's number, or "newest""#)
+        }
+
+        fn visit_u64<E: de::Error>(self, number: u64) -> Result<u32, E> {
+            let fits = u32::try_from(number).ok().filter(|it| *it != NEWEST);
+            fits.ok_or_else(|| E::invalid_value(de::Unexpected::Unsigned(number), &self))
+        }
+
+        fn visit_str<E: de::Error>(self, text: &str) -> Result<u32, E> {
+            let newest = (text == "newest").then_some(NEWEST);
+            newest.ok_or_else(|| E::invalid_value(de::Unexpected::Str(text), &self))
+        }
+    }
+
+    field.deserialize_any(Generation)
 }
 
 fn default_length() -> usize {

@@ -23,27 +23,27 @@ use super::{Body, DeriveJson, Preconditions, Rejection, Response, Verdict, inval
 
 pub(crate) const JSON: &str = "application/json";
 
-pub fn key(request: &DeriveJson<'_>, key: &[u8]) -> Response {
+pub fn key(request: &DeriveJson<'_>, mut answer: &[u8]) -> Response {
+    let Some((key, generation)) = request.request().split(&mut answer) else {
+        return keys_are_missing();
+    };
     let mut text = String::with_capacity(key_json_bytes(key.len()));
-    push_key(&mut text, key, request.request().generation);
+    push_key(&mut text, key, generation);
     whole(JSON, text)
 }
 
-/// `keys` holds one key for each request, end to end.
+/// `keys` holds one answer for each request, end to end.
 pub fn keys(requests: &[DeriveJson<'_>], mut keys: &[u8]) -> Response {
     let requests = requests.iter().map(DeriveJson::request);
     let sizes = requests.clone().map(|asked| key_json_bytes(asked.length));
     let mut text = String::with_capacity(16 + sizes.sum::<usize>());
     text.push_str(r#"{"keys":["#);
     for (place, request) in requests.enumerate() {
-        let Some(key) = keys.split_off(..request.length) else {
-            return error(&Error::new(
-                Code::Unavailable,
-                "keys are missing; try again",
-            ));
+        let Some((key, generation)) = request.split(&mut keys) else {
+            return keys_are_missing();
         };
         text.push_str(if place == 0 { "" } else { "," });
-        push_key(&mut text, key, request.generation);
+        push_key(&mut text, key, generation);
     }
     text.push_str("]}");
     whole(JSON, text)
@@ -190,6 +190,13 @@ fn tagged(version: u64, mut response: Response) -> Response {
 
 fn key_json_bytes(length: usize) -> usize {
     length.div_ceil(3) * 4 + r#"{"key":"","generation":0},"#.len()
+}
+
+fn keys_are_missing() -> Response {
+    error(&Error::new(
+        Code::Unavailable,
+        "keys are missing; try again",
+    ))
 }
 
 fn push_key(text: &mut String, key: &[u8], generation: u32) {

@@ -3,6 +3,7 @@
 use std::{fmt, ops::Deref};
 
 use bytes::Bytes;
+use kedge_core::derive::DeriveRequest;
 use kedge_core::{error::Code, frames::Listed, ids::NodeId, revise::Added};
 use zeroize::Zeroizing;
 
@@ -52,14 +53,24 @@ impl From<Error> for kedge_core::error::Error {
 #[derive(Clone)]
 pub struct Key {
     pub(crate) bytes: Zeroizing<Vec<u8>>,
+    pub(crate) length: usize,
+    /// That which was named, or the one that was the newest.
+    pub generation: u32,
     pub node: NodeId,
+}
+
+impl Key {
+    /// For [`DeriveRequest::split`](crate::DeriveRequest::split).
+    pub fn as_answer(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 impl Deref for Key {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.bytes
+        &self.bytes[..self.length]
     }
 }
 
@@ -67,20 +78,25 @@ impl Deref for Key {
 #[derive(Clone)]
 pub struct Keys {
     pub(crate) bytes: Zeroizing<Vec<u8>>,
-    pub(crate) lengths: Vec<usize>,
+    /// Without their paths and contexts.
+    pub(crate) asked: Vec<DeriveRequest<'static>>,
     pub node: NodeId,
 }
 
 impl Keys {
+    /// A key of the newest generation is followed by its number, in 4 bytes.
     pub fn end_to_end(&self) -> &[u8] {
         &self.bytes
     }
 
     /// In the order asked.
     pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        self.with_generations().map(|(key, _)| key)
+    }
+
+    pub fn with_generations(&self) -> impl Iterator<Item = (&[u8], u32)> {
         let mut rest = &self.bytes[..];
-        let lengths = self.lengths.iter();
-        lengths.map_while(move |&length| rest.split_off(..length))
+        (self.asked.iter()).map_while(move |request| request.split(&mut rest))
     }
 }
 

@@ -134,6 +134,7 @@ impl Client {
         .await
     }
 
+    /// Its generation may be [`NEWEST`](crate::NEWEST), and the key then says which that is.
     pub async fn derive_request(&self, request: &DeriveRequest<'_>) -> Result<Key, Error> {
         match self.call(Operation::Derive(Derive::new(request)?)).await? {
             Answer::Key(key) => Ok(key),
@@ -149,9 +150,17 @@ impl Client {
         }
         let batch = requests.iter().map(Derive::new).collect::<Result<_, _>>()?;
         match self.call(Operation::Batch(batch)).await? {
-            Answer::Key(Key { bytes, node }) => Ok(Keys {
+            Answer::Key(Key { bytes, node, .. }) => Ok(Keys {
                 bytes,
-                lengths: requests.iter().map(|request| request.length).collect(),
+                asked: requests
+                    .iter()
+                    .map(|it| DeriveRequest {
+                        path: "",
+                        context: "",
+                        length: it.length,
+                        generation: it.generation,
+                    })
+                    .collect(),
                 node,
             }),
             _ => unreachable!("the driver matches answers to operations"),

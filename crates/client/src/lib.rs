@@ -36,6 +36,7 @@ pub use kedge_core::{
     derive::DeriveRequest,
     error::Code,
     frames::{Change, Listed, Page, Which},
+    generations::NEWEST,
     log::Settings,
     query::{History, Kept, Named, Secrets, Selection, Values},
     revise::{Added, Revise, SettingsChange},

@@ -52,6 +52,8 @@ pub struct BackupNote {
     /// In cluster time.
     pub time_ms: u64,
     pub version: u64,
+    /// The newest of the master secret that it has.
+    pub generation: u32,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

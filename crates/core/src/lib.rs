@@ -5,7 +5,7 @@
 //!
 //! | For | Read |
 //! |---|---|
-//! | Keys | [`derive`](mod@derive), [`genesis`], [`crypto`] |
+//! | Keys | [`derive`](mod@derive), [`genesis`], [`generations`], [`crypto`] |
 //! | Who may take part | [`trust`], [`attest`], [`custody`], [`policy`], [`view`], [`seats`] |
 //! | The data | [`write`](mod@write), [`revise`], [`query`], [`log`], [`carry`] |
 //! | A node and the registry | [`session`], [`status`], [`audit`] |
@@ -24,6 +24,7 @@ pub mod error;
 pub mod format;
 pub mod frames;
 pub mod frozen;
+pub mod generations;
 pub mod genesis;
 pub mod hello;
 pub mod ids;

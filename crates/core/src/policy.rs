@@ -29,6 +29,7 @@ use crate::{
     custody::{Custody, CustodyChange},
     error::{Code, Error},
     format::{Format, since_2, since_3},
+    generations::{GenerationChange, Generations},
     ids::{AppId, AppName, Hash, NodeId, PublicKey},
     revise::KEPT_BY_REVISE,
     trust::{AdminSet, Succession, TrustRoot},
@@ -59,6 +60,8 @@ pub struct Policy {
     pub standings: Shared<BTreeMap<Subject, Standing>>,
     #[serde(with = "crate::format::since_3")]
     pub custody: Shared<Custody>,
+    #[serde(with = "crate::format::since_3")]
+    pub generations: Shared<Generations>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -269,6 +272,7 @@ pub enum PolicyChange {
     /// The owner, and the app that it shares with.
     Share(AppName, AppName, BTreeSet<String>),
     Custody(CustodyChange),
+    Generations(GenerationChange),
 }
 
 impl Policy {
@@ -287,6 +291,7 @@ impl Policy {
             revoked_clients: BTreeMap::new(),
             standings: Shared::default(),
             custody: Shared::default(),
+            generations: Shared::default(),
         };
         let ca = ClientCa::new(root.client_ca.clone(), UriScheme::Native);
         policy.apply(PolicyChange::AddClientCa(ca));
@@ -360,6 +365,11 @@ impl Policy {
     pub fn apply(&mut self, change: PolicyChange) {
         match change {
             PolicyChange::Admins(succession) => {
+                // An admin who leaves takes no duty along.
+                let has_left = |key: &&PublicKey| !succession.admins.keys.contains(key);
+                for key in self.admins.keys.iter().filter(has_left) {
+                    self.custody.edit().apply(CustodyChange::Dismiss(*key));
+                }
                 self.admins = succession.admins.clone();
                 self.successions.push(succession);
             }
@@ -418,6 +428,7 @@ impl Policy {
             PolicyChange::Share(owner, with, prefixes) => {
                 self.app_mut(owner).shares.insert(with, prefixes);
             }
+            PolicyChange::Generations(change) => self.generations.edit().apply(change),
             PolicyChange::Custody(change) => self.custody.edit().apply(change),
             PolicyChange::Rates(name, rates) => self.app_mut(name).rates = rates,
         }

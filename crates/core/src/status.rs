@@ -151,6 +151,9 @@ pub struct Report {
     pub served: Option<Box<Served>>,
     #[serde(with = "since_2")]
     pub waits: Waits,
+    /// The number and the hash of the generation that is being made, once it has that.
+    #[serde(with = "crate::format::since_3")]
+    pub seed: Option<(u32, crate::ids::Hash)>,
 }
 
 /// What a node's clients have seen in the last few seconds.

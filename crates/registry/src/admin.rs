@@ -223,6 +223,10 @@ pub enum Action {
     },
     Custody(CustodyChange),
     Certify(Certify),
+    /// Done once it is ordered. The view shows when its generation is anchored.
+    Rotate,
+    /// A generation, and whether the app is refused it from now on.
+    Retire(AppName, u32, bool),
 }
 
 impl Action {
@@ -274,7 +278,7 @@ impl Action {
             | Self::Recover(_)
             | Self::RaiseFormat(_) => Format::needed_by(self),
             Self::SetTime(_) => Format::V2,
-            Self::Custody(_) | Self::Certify(_) => Format::V3,
+            Self::Custody(_) | Self::Certify(_) | Self::Rotate | Self::Retire(..) => Format::V3,
             Self::Withdraw(_) | Self::Prune { .. } => Format::V3,
         }
     }
@@ -469,6 +473,13 @@ impl fmt::Display for Action {
             }
             Self::Custody(change) => change.fmt(f),
             Self::Certify(certify) => certify.fmt(f),
+            Self::Rotate => f.write_str("make a new generation of the master secret"),
+            Self::Retire(app, number, true) => {
+                write!(f, "retire generation {number} for app {app}")
+            }
+            Self::Retire(app, number, false) => {
+                write!(f, "restore generation {number} for app {app}")
+            }
             Self::CancelRemoval => f.write_str("cancel the pending removal"),
             Self::SetTime(SetTime {
                 cluster_ms,

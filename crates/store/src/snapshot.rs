@@ -20,9 +20,11 @@ use crate::{
     state::{Located, Shared, State},
 };
 
-/// A page ends at either. Blocks wait while its records are looked up.
+/// Each hold of the lock ends at either, since blocks wait for it.
 const PAGE_RECORDS: usize = 512;
 const PAGE_BYTES: usize = 4 << 20;
+/// Roughly what a record takes in memory.
+const RECORD_BYTES: usize = 256;
 /// Values that are not in memory lie far apart, and a disk finds several at once.
 const DISK_READERS: usize = 16;
 
@@ -90,12 +92,13 @@ impl Reader {
 }
 
 impl Snapshot {
-    /// The next records in the order of their keys, or `None` after the last. Those above version
+    /// At least about `bytes` of the next records, in the order of their keys, or `None` after the last. Those above version
     /// `since` come with one value for each of [`Record::values`].
     #[expect(clippy::type_complexity, reason = "a name would only hide the pair")]
     pub fn next_page(
         &mut self,
         since: u64,
+        bytes: usize,
     ) -> Result<Option<Vec<(Record, Vec<Bytes>)>>, ReadError> {
         let Some(mut page) = self.take_page() else {
             // † A copy or a repair changes records without a block.
@@ -103,6 +106,15 @@ impl Snapshot {
                 .then_some(None)
                 .ok_or(ReadError::Incomplete);
         };
+        let weight = |page: &[Held]| {
+            let values = page.iter().flat_map(|held| held.record.values());
+            RECORD_BYTES * page.len() + values.map(|it| it.len as usize).sum::<usize>()
+        };
+        while weight(&page) < bytes
+            && let Some(more) = self.take_page()
+        {
+            page.extend(more);
+        }
         for held in &mut page {
             self.digest ^= self.digest_key.record(&held.record);
             if held.record.version <= since {

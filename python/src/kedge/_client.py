@@ -148,10 +148,24 @@ class Client:
         login = Login(profile, executable)
         return cls(Transport(login.urls, login.dial, {}, timeout))
 
-    def derive(self, path: str, context: str = "", length: int = 32) -> bytes:
-        """The same app, path, context and length always give the same key."""
+    def derive(
+        self, path: str, context: str = "", length: int = 32, generation: int = 0
+    ) -> bytes:
+        """The same app, path, context, length and generation always give the same key."""
+        return self._derive(path, context, length, generation)[0]
+
+    def derive_newest(
+        self, path: str, context: str = "", length: int = 32
+    ) -> tuple[bytes, int]:
+        """A key of the newest generation, and that generation's number."""
+        return self._derive(path, context, length, "newest")
+
+    def _derive(
+        self, path: str, context: str, length: int, generation: int | str
+    ) -> tuple[bytes, int]:
         request = {"path": path, "context": context, "length": length}
-        return base64.b64decode(self._json("POST", "/v1/derive", request)["key"])
+        answer = self._json("POST", "/v1/derive", request | {"generation": generation})
+        return base64.b64decode(answer["key"]), answer["generation"]
 
     def derive_many(self, derivations: Iterable[Derivation]) -> list[bytes]:
         requests, keys = [vars(derivation) for derivation in derivations], []

@@ -9,6 +9,7 @@ pub mod early;
 pub mod genesis;
 pub mod membership;
 pub mod registry;
+pub mod rotation;
 
 mod case;
 mod set;
@@ -25,6 +26,7 @@ pub fn cases() -> Vec<Case> {
         registry::cases,
         registry::confirm_cases,
         early::cases,
+        rotation::cases,
     ];
     models.into_iter().flat_map(|cases| cases()).collect()
 }

@@ -1,6 +1,6 @@
 //! Every model is safe with all its rules on, and has a counterexample with any one of them off.
 
-use kedge_models::{Case, anchor, early, genesis, membership, registry};
+use kedge_models::{Case, anchor, early, genesis, membership, registry, rotation};
 
 #[test]
 fn anchoring_is_safe_and_needs_each_rule() {
@@ -31,6 +31,11 @@ fn one_round_trip_confirms_are_safe_and_need_each_rule() {
 #[test]
 fn early_commits_are_safe_and_need_each_rule() {
     check(early::cases());
+}
+
+#[test]
+fn rotations_are_safe_and_need_each_rule() {
+    check(rotation::cases());
 }
 
 fn check(cases: Vec<Case>) {

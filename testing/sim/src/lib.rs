@@ -17,6 +17,8 @@ mod oracle;
 mod progress;
 #[cfg(test)]
 mod regressions;
+#[cfg(test)]
+mod rotations;
 pub mod scale;
 mod scenario;
 #[cfg(test)]

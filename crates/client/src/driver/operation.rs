@@ -144,9 +144,21 @@ impl Operation {
     /// `None` if the reply is not of the kind, or the size, that was asked for.
     pub(super) fn answer(&self, reply: Reply<'_>, node: NodeId) -> Option<Answer> {
         let keys = |asked: &[Derive], keys: &[u8]| {
-            let length: usize = asked.iter().map(|derive| derive.length).sum();
+            let length: usize = asked
+                .iter()
+                .map(|derive| derive.request().answer_len())
+                .sum();
             let bytes = (keys.len() == length).then(|| Zeroizing::new(keys.to_vec()))?;
-            Some(Answer::Key(Key { bytes, node }))
+            let first = asked
+                .first()
+                .and_then(|it| it.request().split(&mut &keys[..]));
+            let (length, generation) = first.map_or((0, 0), |it| (it.0.len(), it.1));
+            Some(Answer::Key(Key {
+                bytes,
+                length,
+                generation,
+                node,
+            }))
         };
         match (self, reply) {
             (Self::Derive(one), Reply::Keys(bytes)) => keys(std::slice::from_ref(one), bytes),

@@ -29,6 +29,7 @@ mod repoint;
 pub mod restore;
 mod revocation;
 mod roles;
+mod secret;
 mod status;
 mod time;
 
@@ -93,6 +94,9 @@ pub enum Command {
     /// Make a key on its holder's own machine
     #[command(subcommand)]
     Key(key::Command),
+    /// Make a new generation of the master secret, or retire an old one
+    #[command(subcommand)]
+    Secret(secret::Command),
 }
 
 impl Command {
@@ -116,6 +120,7 @@ impl Command {
             Self::Restore(restore) => restore.run(profile()?),
             Self::Repoint(repoint) => repoint.run(&operator()?),
             Self::Delegate(command) => command.run(&mut operator()?),
+            Self::Secret(command) => command.run(&mut operator()?),
             Self::Key(command) => command.run(operator),
             Self::Recover(recover) => recover.run(&mut operator()?),
         }

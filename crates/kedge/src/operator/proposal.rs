@@ -363,6 +363,9 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
     let before = registry.foresee(action, &status)?;
     // Even an order that changes nothing waits here until what it asks for holds.
     let epoch = registry.carry_out(order)?;
+    if let Action::Rotate = action {
+        return super::secret::await_rotation(&registry, operator, order.statement.hash());
+    }
     if let Action::Remove(nodes) = action {
         super::node::await_removal(&registry, operator, nodes)?;
     }

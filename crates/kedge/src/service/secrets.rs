@@ -29,6 +29,9 @@ pub struct Derive {
     /// In bytes, 16 to 1024
     #[arg(long, default_value_t = limits::DEFAULT_KEY_LENGTH)]
     length: usize,
+    /// A generation's number, or `newest`; --json says which it was
+    #[arg(long, default_value = "0", value_name = "N", value_parser = parse_generation)]
+    generation: u32,
 }
 
 #[derive(Args)]
@@ -102,14 +105,25 @@ pub struct Watch {
     after: Option<u64>,
 }
 
+fn parse_generation(text: &str) -> Result<u32, std::num::ParseIntError> {
+    match text {
+        "newest" => Ok(kedge_client::NEWEST),
+        number => number.parse(),
+    }
+}
+
 impl Derive {
     pub async fn run(self, client: &Client, json: bool) -> Result<()> {
-        let key = client
-            .derive(&self.path, &self.context, self.length)
-            .await?;
-        let key = BASE64_STANDARD.encode(&*key);
+        let request = kedge_client::DeriveRequest {
+            path: &self.path,
+            context: &self.context,
+            length: self.length,
+            generation: self.generation,
+        };
+        let key = client.derive_request(&request).await?;
+        let (generation, key) = (key.generation, BASE64_STANDARD.encode(&*key));
         match json {
-            true => print_line(json!({"key": key, "generation": 0})),
+            true => print_line(json!({"key": key, "generation": generation})),
             false => print_line(key),
         }
     }

@@ -3,3 +3,4 @@
 pub mod enrolment;
 pub mod restored;
 pub mod secret;
+pub mod seeds;

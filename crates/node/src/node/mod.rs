@@ -439,6 +439,7 @@ impl Node {
         self.admission.refuse(Duration::MAX, &mut self.cx);
         self.forwards.abandon(&mut self.cx);
         (self.secret, self.ledger, self.role) = (None, None, Role::Follower);
+        self.published.forget_seeds();
         (self.inbox, self.parked) = Default::default();
         self.wind_down();
     }

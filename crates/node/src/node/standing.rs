@@ -11,6 +11,7 @@ use kedge_core::{
 
 use self::company::Company;
 use super::{Node, Opening};
+use crate::join::seeds::Seeds;
 use crate::{
     context::Context,
     serve::gate::{RightToDerive, RightToRead, Standing},
@@ -25,6 +26,7 @@ pub(super) struct Published {
     /// The same, with which it had a majority for keys while its store was still opening.
     began_early_from: Option<(u32, Option<u64>)>,
     pub company: Company,
+    seeds: Seeds,
     epoch: u64,
     could_sequence: bool,
     stalled_term: Option<u64>,
@@ -40,11 +42,18 @@ impl Default for Published {
             caught_up_from: None,
             began_early_from: None,
             company: Company::default(),
+            seeds: Seeds::default(),
             epoch: 0,
             could_sequence: false,
             stalled_term: None,
             refill_after: (0, 0),
         }
+    }
+}
+
+impl Published {
+    pub fn forget_seeds(&mut self) {
+        self.seeds = Seeds::default();
     }
 }
 
@@ -94,13 +103,20 @@ impl Node {
             self.rounds.want();
         }
 
+        let store = self
+            .ledger
+            .as_ref()
+            .filter(|_| refusal.is_none())
+            .map(|it| &*it.store);
+        let has_new_seeds = published.seeds.follow(store, &self.cx.view);
         let epoch = self.cx.view.epoch;
-        if (&derive_refusal, &refusal, epoch)
-            != (
-                &published.derive_refusal,
-                &published.refusal,
-                published.epoch,
-            )
+        if has_new_seeds
+            || (&derive_refusal, &refusal, epoch)
+                != (
+                    &published.derive_refusal,
+                    &published.refusal,
+                    published.epoch,
+                )
         {
             published.derive_refusal.clone_from(&derive_refusal);
             (published.refusal, published.epoch) = (refusal.clone(), epoch);
@@ -123,6 +139,7 @@ impl Node {
             served: served.map(|it| Box::new(Served::clone(&it))),
             waits: waits.unwrap_or_default(),
             refusal: self.published.refusal.clone(),
+            seed: (self.published.seeds).report(&self.cx.view, self.knowledge.stamp.stored),
             height: self.offered_height(),
             copied: self
                 .ledger
@@ -141,7 +158,9 @@ impl Node {
 
     fn right_to_derive(&self) -> Result<RightToDerive, Refusal> {
         let secret = self.secret.as_ref().ok_or(Refusal::Registering)?;
-        let deriver = secret.deriver(&self.cx.view.secret)?.clone();
+        let deriver = secret
+            .deriver(&self.cx.view.secret)?
+            .with_later(self.published.seeds.usable.clone());
         Ok(RightToDerive { deriver })
     }
 

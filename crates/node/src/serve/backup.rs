@@ -7,6 +7,9 @@ use rand::CryptoRng;
 
 use crate::Gate;
 
+/// Enough to be worth the threads that read from a cold disk.
+const PAGE_BYTES: usize = 8 << 20;
+
 /// The file's bytes, a few MiB at a time. It waits for the disk.
 pub struct Backup {
     snapshot: Snapshot,
@@ -71,7 +74,7 @@ impl Iterator for Backup {
                 self.writer = Some(writer);
                 return Some(Ok(bytes));
             }
-            let page = match self.snapshot.next_page(self.since) {
+            let page = match self.snapshot.next_page(self.since, PAGE_BYTES) {
                 Ok(Some(page)) => page,
                 Ok(None) => return Some(Ok(writer.finish())),
                 Err(error) => return Some(Err(error.to_string())),

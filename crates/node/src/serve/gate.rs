@@ -19,6 +19,7 @@ use kedge_core::{
     derive::{DeriveRequest, Deriver},
     error::{Code, Error},
     format::Format,
+    generations::NEWEST,
     ids::{AppId, AppName, NodeId},
     lease::{Lease, Roster},
     log::DigestKey,
@@ -311,16 +312,37 @@ pub struct Keys<'a> {
 }
 
 impl Keys<'_> {
-    /// Appends the key to `out`.
+    /// If not, another node may have told of a generation that this one's view lacks.
+    pub fn knows(&self, request: &DeriveRequest<'_>) -> bool {
+        let view = self.standing.view.as_ref();
+        request.generation == 0
+            || view.is_some_and(|it| it.policy.generations.knows(request.generation))
+    }
+
+    /// Appends the answer to `out`.
     pub fn derive(&self, request: &DeriveRequest<'_>, out: &mut Vec<u8>) -> Result<(), Error> {
         if let Some(role) = &self.role {
             role.allow(Right::Derive, request.path)?;
         }
-        self.standing
-            .deriving()?
-            .0
-            .deriver
-            .derive(self.app, request, out)
+        let (RightToDerive { deriver }, view) = self.standing.deriving()?;
+        let generations = &view.policy.generations;
+        let generation = generations.resolve(self.app, request.generation)?;
+        if !deriver.has(generation) && generations.knows(generation) {
+            let why = format!("this node does not have generation {generation}; try another node");
+            return Err(Error::new(Code::Unavailable, why));
+        }
+        deriver.derive(
+            self.app,
+            &DeriveRequest {
+                generation,
+                ..*request
+            },
+            out,
+        )?;
+        if request.generation == NEWEST {
+            out.extend(generation.to_be_bytes());
+        }
+        Ok(())
     }
 }
 

@@ -15,6 +15,7 @@ mod packing;
 mod quotas;
 mod registry;
 mod replicas;
+mod rotation;
 mod runs;
 mod script;
 mod serving;

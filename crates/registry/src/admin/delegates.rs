@@ -20,6 +20,8 @@ pub struct Members {
     pub time_ms: u64,
     /// How many admin actions there have been.
     pub actions: u64,
+    /// The master secret's newest.
+    pub generation: u32,
     pub nodes: Vec<Member>,
 }
 

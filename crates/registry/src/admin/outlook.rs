@@ -52,6 +52,7 @@ impl Action {
             Self::SetMinNodes(_) => "min_nodes".into(),
             Self::Remove(_) | Self::CancelRemoval => "removal".into(),
             Self::SetTime(_) => "time".into(),
+            Self::Retire(app, number, _) => format!("generation {number} {app}"),
             _ => return None,
         };
         Some(Hash::of("kedge topic", &topic))
@@ -100,6 +101,12 @@ impl Action {
             }
             Self::Prune { clock_ms } => {
                 Outlook::on((), policy.has_lapses(Expiry::before(*clock_ms)))
+            }
+            Self::Retire(app, number, new) => {
+                let retired = policy.generations.retired.get(app);
+                let now = retired.is_some_and(|it| it.contains(number));
+                Outlook::of_setting(Some(now), *new)
+                    .taking(new.then(|| format!("app {app}'s keys of generation {number}")))
             }
             Self::CancelRemoval => Outlook::on((), leaving().next().is_some()),
             Self::Destroy(name, _) => Outlook::on(policy.standings.get(&subject(name)), true),

@@ -65,6 +65,7 @@ impl Registry {
             height: stamp.head.height,
             time_ms: stamp.time_ms,
             actions: status.actions,
+            generation: view.policy.generations.newest(),
             nodes: nodes.collect(),
         }
     }

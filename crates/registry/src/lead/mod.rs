@@ -4,6 +4,7 @@ mod chains;
 mod genesis;
 mod inquiry;
 mod judging;
+mod rotation;
 mod terms;
 mod time;
 mod window;
@@ -25,6 +26,7 @@ use kedge_core::{
     view::SecretState,
     wire,
 };
+use rotation::Rotation;
 use terms::Terms;
 pub(crate) use time::Time;
 use window::Window;
@@ -49,6 +51,7 @@ pub(crate) struct Leader {
     time: Time,
     window: Window,
     genesis: Genesis,
+    rotation: Rotation,
     inquiry: Option<Inquiry>,
     /// From processes with a slot, for the next batch.
     holding: BTreeMap<IncarnationId, Hash>,
@@ -134,6 +137,7 @@ impl Leader {
             judging: Judging::default(),
             window: Window::new(now),
             genesis: Genesis::default(),
+            rotation: Rotation::default(),
             inquiry: None,
             holding: BTreeMap::new(),
             leaving: BTreeSet::new(),
@@ -237,6 +241,7 @@ impl Leader {
             self.decide(cx, Lane::Term, |it, cx| it.terms.review(cx, it.since));
             self.decide(cx, Lane::Term, |it, cx| it.judging.review(cx));
             self.decide(cx, Lane::Secret, |it, cx| it.genesis.review(cx));
+            self.decide(cx, Lane::Secret, |it, cx| it.rotation.review(cx));
             self.time.count_votes(cx);
             self.decide(cx, Lane::Time, |it, cx| it.time.review(cx));
         } else {

@@ -18,6 +18,7 @@ mod records;
 mod recovery;
 mod revocations;
 mod roles;
+mod rotation;
 mod slots;
 mod time;
 
@@ -122,6 +123,8 @@ pub(crate) enum Command {
     /// A registry slot has this volume of the admin log on its disk.
     Shelved(u8, Hash),
     Publish(Box<kedge_core::login::Publication>),
+    /// Anchors the generation that is being made.
+    Generation(u32, Hash),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -233,6 +236,7 @@ impl State {
             Command::Term { after, sequencer } => self.grant(after, sequencer),
             Command::Claim(from, hash) => self.claim(from, hash),
             Command::DropClaim(hash) => self.drop_claim(hash),
+            Command::Generation(number, hash) => self.anchor_generation(number, hash),
             Command::Genesis(hash) => self.anchor_secret(hash),
             Command::Publish(publication) => self.publish(&publication),
             Command::Time(time_ms) => self.move_time(time_ms),

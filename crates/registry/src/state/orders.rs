@@ -277,6 +277,8 @@ impl State {
                     format!("app {app} is revoked"),
                 )?;
             }
+            Action::Rotate => self.rotate(hash)?,
+            Action::Retire(app, number, is_retired) => self.retire(app, number, is_retired)?,
             Action::Custody(change) => self.change_custody(change, &signed.appointers)?,
             Action::Recover(recover) => self.begin_recovery(signed, recover.accept_loss),
         }

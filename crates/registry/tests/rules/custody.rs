@@ -2,7 +2,7 @@ use kedge_core::{
     attest::{Platform, Role},
     crypto::UnsealKey,
     custody::{BackupNote, CustodyChange, Duty, Escrow},
-    ids::Nonce,
+    ids::{Hash, Nonce},
     trust::RegistryRoot,
 };
 use kedge_registry::admin::*;
@@ -39,6 +39,7 @@ fn a_delegate_may_make_only_the_calls_of_its_duty() {
         id: Nonce::default(),
         time_ms: u64::MAX,
         version: 1,
+        generation: 0,
     }));
     let signers = std::slice::from_ref(&job);
     let [note, creation] = [note, create(&["a"])].map(|action| {
@@ -96,4 +97,39 @@ fn the_root_goes_only_to_a_replica_that_the_threshold_has_certified() {
         ],
         [false, false, true]
     );
+}
+
+#[test]
+fn a_generation_is_anchored_only_on_the_word_of_most_members() {
+    let (mut world, seed) = (World::serving(5), (1, Hash([1; 32])));
+    let anchored = |world: &World| {
+        world
+            .view()
+            .policy
+            .generations
+            .anchored
+            .get(&1)
+            .map(|it| it.hash)
+    };
+    world.must(Action::Rotate);
+    world.script(0..2, |it| it.seed = Some(seed));
+    world.script(2..3, |it| it.seed = Some((1, Hash([2; 32]))));
+    world.run(5000);
+    assert_eq!(anchored(&world), None);
+    world.script(3..4, |it| it.seed = Some(seed));
+    world.until(5000, |it| anchored(it) == Some(seed.1));
+}
+
+#[test]
+fn an_admin_who_leaves_keeps_no_duty() {
+    let mut world = World::with_replicas(3);
+    let keys = [world.keys.admins[0].public(), key("job", 0).public()];
+    for key in keys {
+        world.must(Action::Custody(CustodyChange::Grant(
+            key,
+            [Duty::Audit].into(),
+        )));
+    }
+    crate::orders::replace_admins(&mut world);
+    assert!(world.view().policy.custody.delegates.keys().eq(&keys[1..]));
 }

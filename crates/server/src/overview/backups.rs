@@ -28,11 +28,15 @@ pub fn findings(status: &Status) -> Vec<Finding> {
             "run `kedge backup escrow KEY... --threshold M`",
         );
     }
+    let newest = policy.generations.newest();
     let take_one = "run `kedge backup --out FILE`, and schedule it";
     match custody.last_backup.map(|_| age_ms(status) / HOUR_MS) {
         None => note("there is no backup of the master secret", take_one),
         Some(hours @ RECENT_HOURS..) => {
             note(&format!("the last backup is {hours} hours old"), take_one);
+        }
+        Some(_) if custody.last_backup.is_some_and(|it| it.generation < newest) => {
+            note(&format!("no backup has generation {newest}"), take_one);
         }
         Some(_) => {}
     }

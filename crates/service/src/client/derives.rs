@@ -69,6 +69,9 @@ impl Client {
                 })
             }
         };
+        if !grant.keys.knows(request) {
+            return Ok(None);
+        }
         grant.left -= 1;
         grant.keys.derive(request, out)?;
         self.derived.fetch_add(1, Relaxed);
@@ -84,8 +87,10 @@ impl Client {
     ) -> Result<Option<()>, Error> {
         check_batch(requests)?;
         match self.leased(lease, requests.len(), unix_ms())? {
-            Some(keys) => self.derive_all(keys, requests, out).await.map(Some),
-            None => Ok(None),
+            Some(keys) if requests.iter().all(|it| keys.knows(it)) => {
+                self.derive_all(keys, requests, out).await.map(Some)
+            }
+            _ => Ok(None),
         }
     }
 
@@ -127,7 +132,10 @@ impl Client {
 
     /// The most that the answer to these can hold.
     pub fn key_bytes(requests: &[DeriveRequest<'_>]) -> usize {
-        let length = |request: &DeriveRequest<'_>| request.length.min(*limits::KEY_LENGTHS.end());
+        let length = |request: &DeriveRequest<'_>| {
+            let length = request.length.min(*limits::KEY_LENGTHS.end());
+            DeriveRequest { length, ..*request }.answer_len()
+        };
         requests.iter().map(length).sum()
     }
 

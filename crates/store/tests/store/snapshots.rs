@@ -13,7 +13,7 @@ fn a_snapshot_keeps_its_height_through_writes_deletes_and_compaction() {
     let mut truth = history(3000, 2);
     let (mut node, mut copy, then) = (Node::with(1, &truth), Node::new(2), truth.clone());
     let (mut snapshot, mut found, mut round) = (snapshot(&node), Vec::new(), 0);
-    while let Some(page) = snapshot.next_page(0).unwrap() {
+    while let Some(page) = snapshot.next_page(0, 0).unwrap() {
         copy.store.load(&page).unwrap();
         found.extend(page.into_iter().map(|(record, _)| record));
         round += 1;
@@ -31,7 +31,7 @@ fn a_snapshot_keeps_its_height_through_writes_deletes_and_compaction() {
     copy.crash();
     assert!(copy.store.is_whole() && *copy.store.applied() == header);
     assert_eq!(header.digest, then.header.digest);
-    let read = |snapshot: &mut Snapshot| snapshot.next_page(0).unwrap();
+    let read = |snapshot: &mut Snapshot| snapshot.next_page(0, 0).unwrap();
     let (mut loaded, mut original) = (self::snapshot(&copy), self::snapshot(&Node::with(4, &then)));
     while let Some(page) = read(&mut original) {
         assert_eq!(read(&mut loaded), Some(page));
@@ -43,12 +43,12 @@ fn a_snapshot_fails_if_a_copy_changes_the_state_under_it() {
     let mut truth: Truth = history(2000, 1);
     let mut node = Node::with(1, &truth);
     let mut snapshot = snapshot(&node);
-    snapshot.next_page(0).unwrap();
+    snapshot.next_page(0, 0).unwrap();
     truth.block(&puts(0..2000));
     truth.block(&[]);
     node.store.begin_copy(&truth.header);
     node.copy_from(&Node::with(2, &truth));
     let ending =
-        std::iter::repeat_with(|| snapshot.next_page(0)).find(|it| !matches!(it, Ok(Some(_))));
+        std::iter::repeat_with(|| snapshot.next_page(0, 0)).find(|it| !matches!(it, Ok(Some(_))));
     assert_eq!(ending, Some(Err(ReadError::Incomplete)));
 }

@@ -99,6 +99,8 @@ pub(crate) struct Oracle {
     /// Which machine has applied which height, as opposed to skipping it in a copy.
     applied: BTreeSet<(u64, MachineId)>,
     pub secret: Option<Hash>,
+    /// Who has been sent a block with a generation's seed.
+    pub seeds_sent_to: BTreeSet<Pid>,
     keys: HashMap<(AppName, String), Vec<u8>>,
     news: HashMap<Pid, News>,
     /// By holder, asker and id: whether a question first came after the asker's revocation.
@@ -175,6 +177,12 @@ impl World {
     }
 
     pub(crate) fn see_letter(&mut self, from: Pid, to: Pid, envelope: &Envelope) {
+        if let Message::Spread(spread) = &envelope.message
+            && (spread.block.iter().flat_map(Block::effects))
+                .any(|it| it.key().app == kedge_core::generations::OWNER)
+        {
+            self.oracle.seeds_sent_to.insert(to);
+        }
         if let Message::Pong { .. } = envelope.message {
             let news = &mut self.oracle.news;
             let theirs = news.get(&from).and_then(|it| it.head_moved_at);

@@ -65,6 +65,7 @@ pub fn take(operator: &Operator, out: &Path, after: Option<&Path>) -> Result<Rep
         id: label.id,
         time_ms: label.time_ms,
         version: label.version,
+        generation: members.generation,
     };
     let order = registry.own_order(operator, Action::Custody(CustodyChange::BackedUp(note)));
     if let Err(error) = order.and_then(|order| registry.carry_out(&order)) {

@@ -5,6 +5,7 @@ mod lifetimes;
 mod overlay;
 mod purge;
 mod revisions;
+mod rotation;
 mod secrets;
 
 use std::{collections::VecDeque, time::Duration};

@@ -275,6 +275,7 @@ impl Sequencer {
         if cx.now >= self.next_expiry {
             self.next_expiry = cx.now + IDLE_PERIOD / 2;
             self.draft.sweep(facts);
+            self.draft.mint(cx.view.era, facts, &mut cx.rng);
         }
         while self.draft.bytes < self.window.block_bytes()
             && let Some(write) = inbox.take(self.term)

@@ -34,6 +34,7 @@ pub struct Node {
 /// How a test makes a node misbehave.
 #[derive(Clone)]
 pub struct Script {
+    pub seed: Option<(u32, Hash)>,
     /// From its first confirm as a joiner until it stores new blocks, and from then to a whole state.
     pub exchange_ms: u64,
     pub copy_ms: u64,
@@ -74,6 +75,7 @@ pub struct Boot {
 impl Default for Script {
     fn default() -> Self {
         Self {
+            seed: None,
             exchange_ms: 200,
             copy_ms: 500,
             claims: true,
@@ -243,6 +245,7 @@ impl Node {
         } else {
             let height = self.boot.stamp.map(|it| it.head.height);
             let report = Report {
+                seed: self.script.seed,
                 served: None,
                 waits: Default::default(),
                 disk: None,

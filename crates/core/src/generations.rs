@@ -1,0 +1,124 @@
+//! The secrets that follow the first, each with a number that a derive can name.
+//!
+//! A generation's seed is a record in the data log, so it is stored, copied, repaired and backed up
+//! as a write is, and reaches only those who get that write. The view anchors its hash.
+//! A number is given out in one era only, and so never stands for two seeds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    error::{Code, Error},
+    ids::{AppId, AppName, Hash},
+    log::Key,
+};
+
+/// As a request's generation, it asks for the newest, and to be told which that is.
+pub const NEWEST: u32 = u32::MAX;
+/// Era `e` gives out the numbers above `e` times this.
+pub const PER_ERA: u32 = 1000;
+/// Under which the seeds are stored. No app has it.
+pub const OWNER: AppId = AppId([0; 8]);
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generations {
+    /// Without generation 0, which is the master secret.
+    pub anchored: BTreeMap<u32, Generation>,
+    /// The last that the admins asked for.
+    pub ordered: Option<Rotation>,
+    pub retired: BTreeMap<AppName, BTreeSet<u32>>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generation {
+    pub hash: Hash,
+    /// In cluster time.
+    pub since_ms: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rotation {
+    pub number: u32,
+    pub order: Hash,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GenerationChange {
+    Order(Rotation),
+    Anchor(u32, Generation),
+    /// With whether it is retired from now on.
+    Retire(AppName, u32, bool),
+}
+
+impl Rotation {
+    /// The order is in the name, so that no node could store a seed before it.
+    pub fn key(&self) -> Key {
+        Key {
+            name: format!("{}/{}", self.number, self.order).into(),
+            ..Key::settings(OWNER)
+        }
+    }
+
+    /// The reverse of [`Self::key`].
+    pub fn of(key: &Key) -> Option<Self> {
+        let (number, order) = key.name.split_once('/')?;
+        let (number, order) = (number.parse().ok()?, order.parse().ok()?);
+        Some(Self { number, order })
+    }
+}
+
+impl Generations {
+    pub fn newest(&self) -> u32 {
+        self.anchored.keys().next_back().copied().unwrap_or(0)
+    }
+
+    /// The rotation that is under way.
+    pub fn pending(&self, era: u32) -> Option<Rotation> {
+        // † An earlier era may have anchored this number, with a seed that is lost.
+        let is_of_this_era = |it: &Rotation| it.number / PER_ERA == era;
+        (self.ordered.filter(is_of_this_era)).filter(|it| !self.anchored.contains_key(&it.number))
+    }
+
+    /// `None` once there have been too many.
+    pub fn next(&self, era: u32) -> Option<u32> {
+        let last = self.ordered.map_or(0, |it| it.number);
+        let number = last.max(era.checked_mul(PER_ERA)?).checked_add(1)?;
+        (number / PER_ERA == era && number < NEWEST).then_some(number)
+    }
+
+    /// Whether a derive that names it needs no newer view than this.
+    pub fn knows(&self, generation: u32) -> bool {
+        matches!(generation, 0 | NEWEST) || self.anchored.contains_key(&generation)
+    }
+
+    /// The generation that this app gets when it names `asked`.
+    pub fn resolve(&self, app: &AppName, asked: u32) -> Result<u32, Error> {
+        let number = if asked == NEWEST {
+            self.newest()
+        } else {
+            asked
+        };
+        if (self.retired.get(app)).is_some_and(|retired| retired.contains(&number)) {
+            let why = format!(
+                "generation {number} is retired for this app; name a newer one, or ask for the newest"
+            );
+            return Err(Error::new(Code::Forbidden, why));
+        }
+        Ok(number)
+    }
+
+    pub fn apply(&mut self, change: GenerationChange) {
+        match change {
+            GenerationChange::Order(rotation) => self.ordered = Some(rotation),
+            GenerationChange::Anchor(number, it) => drop(self.anchored.insert(number, it)),
+            GenerationChange::Retire(app, number, is_retired) => {
+                let mut retired = self.retired.remove(&app).unwrap_or_default();
+                retired.remove(&number);
+                retired.extend(is_retired.then_some(number));
+                self.retired
+                    .extend((!retired.is_empty()).then_some((app, retired)));
+            }
+        }
+    }
+}

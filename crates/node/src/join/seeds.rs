@@ -1,0 +1,111 @@
+//! The later generations' seeds, read from the store and kept in memory, so that keys need no disk.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use kedge_core::{
+    crypto::SecretKey,
+    derive::{LaterSecrets, MasterSecret},
+    generations::{self, PER_ERA, Rotation},
+    ids::Hash,
+    log::Record,
+    view::View,
+};
+use kedge_store::{Store, Which};
+
+#[derive(Default)]
+pub(crate) struct Seeds {
+    held: Vec<Seed>,
+    /// The epoch and the height at which the store was last looked at, and whether nothing was lacking.
+    looked_at: Option<(u64, u64, bool)>,
+    /// In which it last read a store that had caught up.
+    era: Option<u32>,
+    /// Those that may be derived from.
+    pub usable: Arc<LaterSecrets>,
+    usable_hashes: BTreeMap<u32, Hash>,
+}
+
+struct Seed {
+    rotation: Rotation,
+    record: Record,
+    /// Its block is at this height or lower.
+    height: u64,
+    secret: MasterSecret,
+}
+
+impl Seeds {
+    /// `store` is given while it has caught up in this era. Returns whether [`Self::usable`] has changed.
+    pub fn follow(&mut self, store: Option<&Store>, view: &View) -> bool {
+        let height = store.map_or(0, |it| it.applied().height);
+        if (self.looked_at).is_some_and(|it| it.0 == view.epoch && (it.2 || it.1 == height)) {
+            return false;
+        }
+        let generations = &view.policy.generations;
+        let is_read = store.is_some_and(|store| self.read(store, view));
+        let may_use = |seed: &&Seed| match generations.anchored.get(&seed.rotation.number) {
+            // † Only the seed that the registry has anchored.
+            Some(anchored) => anchored.hash == seed.secret.hash(),
+            // A recovery may have lost the view that had it, and its keys may be in use.
+            None => seed.rotation.number / PER_ERA < view.era && self.era == Some(view.era),
+        };
+        let usable = Vec::from_iter(self.held.iter().filter(may_use));
+        let hashes = BTreeMap::from_iter(
+            usable
+                .iter()
+                .map(|it| (it.rotation.number, it.secret.hash())),
+        );
+        let has_all = is_read
+            && generations
+                .anchored
+                .keys()
+                .all(|it| hashes.contains_key(it))
+            && (generations.pending(view.era)).is_none_or(|it| self.of(it).is_some());
+        self.looked_at = Some((view.epoch, height, has_all));
+        let has_changed = hashes != self.usable_hashes;
+        if has_changed {
+            let usable = usable.iter().map(|it| (it.rotation.number, &it.secret));
+            (self.usable, self.usable_hashes) = (Arc::new(usable.collect()), hashes);
+        }
+        has_changed
+    }
+
+    /// What the registry may anchor, once a majority has stored the blocks through `stored`.
+    pub fn report(&self, view: &View, stored: u64) -> Option<(u32, Hash)> {
+        let seed = self.of(view.policy.generations.pending(view.era)?)?;
+        // † Its keys must be as safe as a write that was acknowledged.
+        (seed.height <= stored).then(|| (seed.rotation.number, seed.secret.hash()))
+    }
+
+    fn of(&self, rotation: Rotation) -> Option<&Seed> {
+        self.held.iter().find(|seed| seed.rotation == rotation)
+    }
+
+    /// Keeps what the store has, and what is anchored. Returns whether it could read all of them.
+    fn read(&mut self, store: &Store, view: &View) -> bool {
+        let records = store.records_of(generations::OWNER, usize::MAX);
+        let anchored = &view.policy.generations.anchored;
+        self.held.retain(|seed| {
+            (anchored.get(&seed.rotation.number)).is_some_and(|it| it.hash == seed.secret.hash())
+                || records.contains(&seed.record)
+        });
+        self.era = Some(view.era);
+        let mut is_read = true;
+        for record in &records {
+            if self.held.iter().any(|seed| seed.record == *record) {
+                continue;
+            }
+            let read = || {
+                let (_, bytes) = store.reader().get(&record.key, Which::Current).ok()??;
+                Some(Seed {
+                    rotation: Rotation::of(&record.key)?,
+                    record: record.clone(),
+                    height: store.applied().height,
+                    secret: MasterSecret::from_key(SecretKey::from_bytes(*bytes.first_chunk()?)),
+                })
+            };
+            let seed = read();
+            is_read &= seed.is_some();
+            self.held.extend(seed);
+        }
+        is_read
+    }
+}
