@@ -41,6 +41,7 @@ pub(crate) struct Context {
     seats: HashMap<IncarnationId, Seat>,
     /// When a block last came by a stripe. Those overtake each other.
     pub striped_at: Option<Duration>,
+    pub parcel_bytes: usize,
     pub outputs: VecDeque<Output>,
     pub wake: Duration,
 }
@@ -62,6 +63,7 @@ impl Context {
             seat: None,
             seats: HashMap::new(),
             striped_at: None,
+            parcel_bytes: 0,
             outputs: VecDeque::new(),
             wake: Duration::ZERO,
         }

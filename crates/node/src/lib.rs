@@ -36,3 +36,4 @@ pub use node::Node;
 pub use serve::backup::Backup;
 pub use serve::gate::*;
 pub use write::intake::{HashedWrite, TakenWrite};
+pub use write::parcels::{Outline, Piece};

@@ -110,7 +110,8 @@ impl Node {
             let Some(spread) = sequencer.next_spread(inbox, &facts, &mut self.cx) else {
                 break;
             };
-            self.on_spread(None, spread);
+            let outline = sequencer.take_outline();
+            self.on_outlined(None, spread, outline);
         }
     }
 

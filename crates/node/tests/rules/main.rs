@@ -12,6 +12,7 @@ mod gaps;
 mod hubs;
 mod lifetimes;
 mod packing;
+mod parcels;
 mod quotas;
 mod registry;
 mod replicas;

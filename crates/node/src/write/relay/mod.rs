@@ -17,11 +17,13 @@ use kedge_core::{
 };
 
 pub(crate) use self::foster::{QUIET, Uplink};
+pub(crate) use self::tree::split;
 use self::{
     contacts::Contacts,
     foster::{Fostering, MAX_DETOURS},
     hub::Hub,
 };
+use super::parcels::{Outline, Parcels};
 use crate::{
     context::Context,
     message::{AckGroup, Message, Route, Spread},
@@ -51,6 +53,7 @@ pub(crate) enum Way {
 pub(crate) struct Relay {
     pub contacts: Contacts,
     pub fostering: Fostering,
+    pub parcels: Parcels,
     term: u64,
     parent: Option<IncarnationId>,
     route: Route,
@@ -97,8 +100,23 @@ impl Relay {
             .filter(|_| self.fostering.detours_forwards(now))
     }
 
+    pub fn send_parcel(
+        &mut self,
+        writes: &mut [crate::message::Forwarded],
+        sequencer: IncarnationId,
+        cx: &mut Context,
+    ) {
+        self.parcels.send(writes, sequencer, &self.route.prompt, cx);
+    }
+
     /// Passes news down. The sequencer has no parent.
-    pub fn spread(&mut self, parent: Option<IncarnationId>, spread: &Spread, cx: &mut Context) {
+    pub fn spread(
+        &mut self,
+        parent: Option<IncarnationId>,
+        spread: &Spread,
+        outline: Option<&Outline>,
+        cx: &mut Context,
+    ) {
         if spread.term != self.term {
             (self.term, self.parent) = (spread.term, None);
             (self.children, self.warm) = (None, None);
@@ -107,13 +125,21 @@ impl Relay {
             self.fostering.end_detour();
             (self.hub, self.height) = (None, 0);
         }
-        let news = |route| {
-            Message::Spread(Spread {
+        let news = |route| match outline {
+            Some(outline) => Message::Outlined(
+                Spread {
+                    route,
+                    block: None,
+                    ..spread.clone()
+                },
+                outline.clone(),
+            ),
+            None => Message::Spread(Spread {
                 route,
-                block: spread.block.clone(),
-                ..*spread
-            })
+                ..spread.clone()
+            }),
         };
+        self.height = self.height.max(outline.map_or(0, |it| it.height));
         self.fostering.spread(spread, cx);
         self.height =
             (spread.block.iter()).fold(self.height, |it, block| it.max(block.head().height));
@@ -149,7 +175,7 @@ impl Relay {
             let is_far = seat.is_some_and(|it| cx.view.slots[&it].region != cx.region);
             self.hub = (is_far && cx.view.format >= Format::V2).then(Hub::default);
         }
-        if self.hub.as_mut().is_some_and(|hub| !hub.on_spread(spread)) {
+        if self.hub.as_mut().is_some_and(|hub| !hub.on_spread(spread)) && outline.is_none() {
             return;
         }
         if spread.route != self.route {
