@@ -41,7 +41,6 @@ pub(crate) struct Context {
     seats: HashMap<IncarnationId, Seat>,
     /// When a block last came by a stripe. Those overtake each other.
     pub striped_at: Option<Duration>,
-    pub parcel_bytes: usize,
     pub outputs: VecDeque<Output>,
     pub wake: Duration,
 }
@@ -63,7 +62,6 @@ impl Context {
             seat: None,
             seats: HashMap::new(),
             striped_at: None,
-            parcel_bytes: 0,
             outputs: VecDeque::new(),
             wake: Duration::ZERO,
         }

@@ -49,7 +49,6 @@ pub(crate) enum Work {
     CatchUp(Task),
     Recall(RecallJob),
     Pack(Box<Batch>),
-    Fill(Vec<bytes::Bytes>),
 }
 
 pub(crate) enum Finished {
@@ -64,7 +63,6 @@ pub(crate) enum Finished {
     CatchUp(Outcome),
     Recalled(Recalled),
     Packed(Box<PackedBatch>),
-    Filled(Option<Block>),
 }
 
 pub(crate) struct Opened {
@@ -78,10 +76,7 @@ pub(crate) struct Opened {
 impl Job {
     /// Whether writes wait for it, so that it must not queue behind the other kind.
     pub fn is_urgent(&self) -> bool {
-        matches!(
-            self.0,
-            Work::Sync(_) | Work::Recall(_) | Work::Pack(_) | Work::Fill(_)
-        )
+        matches!(self.0, Work::Sync(_) | Work::Recall(_) | Work::Pack(_))
     }
 
     /// Whether it reads the whole store, so that a simulation can make it take as long as a large one does.
@@ -138,7 +133,6 @@ impl Job {
             Work::Maintain(job) => Finished::Maintained(job.run()),
             Work::Recall(job) => Finished::Recalled(job.run()),
             Work::Pack(batch) => Finished::Packed(Box::new(batch.pack())),
-            Work::Fill(parts) => Finished::Filled(crate::write::parcels::fill(parts)),
             Work::Tidy(tidying) => {
                 tidying.run();
                 Finished::Tidied

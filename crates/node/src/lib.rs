@@ -36,4 +36,3 @@ pub use node::Node;
 pub use serve::backup::Backup;
 pub use serve::gate::*;
 pub use write::intake::{HashedWrite, TakenWrite};
-pub use write::parcels::{Outline, Piece};

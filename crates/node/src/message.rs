@@ -16,10 +16,7 @@ use kedge_core::{
 use kedge_store::{CopyReply, CopyRequest};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    HashedWrite,
-    write::parcels::{Outline, Parcel},
-};
+use crate::HashedWrite;
 
 /// The sender's view is the floor of all that it sends: the receiver reads the message only once
 /// its own view is as new.
@@ -48,8 +45,6 @@ impl Envelope {
             Message::Spread(Spread {
                 block: Some(block), ..
             }) => wire::encode_around(self, block.bytes()),
-            Message::Parcel(parcel) => wire::encode_around(self, &parcel.bytes),
-            Message::Outlined(_, outline) => wire::encode_around(self, &outline.listing),
             _ => [self.encode().into(), Bytes::new(), Bytes::new()],
         }
     }
@@ -75,8 +70,6 @@ impl Envelope {
                 writes.iter().map(Forwarded::weight).sum()
             }
             Message::Spread(spread) => spread.block.as_ref().map_or(0, |block| block.bytes().len()),
-            Message::Parcel(parcel) => parcel.bytes.len(),
-            Message::Outlined(_, outline) => outline.listing.len(),
             Message::Answer { answer, .. } => match answer {
                 Answer::Blocks { blocks, .. } | Answer::Run(blocks) => {
                     blocks.iter().map(|block| 256 + block.bytes().len()).sum()
@@ -152,9 +145,6 @@ pub enum Message {
     },
     /// To the sequencer, at format 3: the sender holds writes back for want of [`Credit`].
     WantsCredit,
-    Parcel(Parcel),
-    /// News without a block, and the outline of one.
-    Outlined(Spread, Outline),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -169,9 +159,6 @@ pub struct ClientWrite {
     pub caller: Arc<Caller>,
     pub id: WriteId,
     pub hashed: Arc<HashedWrite>,
-    /// Whether its value has gone to all in a parcel.
-    #[serde(with = "kedge_core::format::since_3")]
-    pub is_spread: bool,
 }
 
 impl Forwarded {

@@ -67,10 +67,6 @@ impl Node {
             Message::WantsCredit => self.on_wanted(self.cx.seat_of(&from)),
             Message::Suspect { term } => self.forwards.on_suspect(term, &mut self.cx),
             Message::Spread(spread) => self.on_spread(Some(from), spread),
-            Message::Outlined(spread, outline) => {
-                self.on_outlined(Some(from), spread, Some(outline))
-            }
-            Message::Parcel(parcel) => self.relay.parcels.on_parcel(parcel, true, &mut self.cx),
             Message::Acks { term, groups } => self.on_acks(term, epoch, &groups, Some(Way::Tree)),
             Message::FosteredAcks { term, groups, hops } => {
                 self.on_acks(term, epoch, &groups, Some(Way::Fostered(hops)))
@@ -151,15 +147,6 @@ impl Node {
 
     /// From a parent, or from this node's own sequencer.
     pub(super) fn on_spread(&mut self, parent: Option<IncarnationId>, spread: Spread) {
-        self.on_outlined(parent, spread, None);
-    }
-
-    pub(super) fn on_outlined(
-        &mut self,
-        parent: Option<IncarnationId>,
-        spread: Spread,
-        outline: Option<crate::write::parcels::Outline>,
-    ) {
         if spread.term < self.knowledge.stamp.term.max(self.relay.term()) {
             return;
         }
@@ -170,11 +157,7 @@ impl Node {
             .company
             .on_spread(&spread, is_heard, &self.cx);
         self.reaching.on_spread(&spread, is_heard, self.cx.now);
-        self.relay
-            .spread(parent, &spread, outline.as_ref(), &mut self.cx);
-        if let Some(outline) = outline.filter(|_| spread.block.is_none()) {
-            self.relay.parcels.on_outline(outline, &mut self.cx);
-        }
+        self.relay.spread(parent, &spread, &mut self.cx);
         if let Some((ledger, block)) = self.ledger.as_mut().zip(spread.block) {
             let height = block.head().height;
             ledger.add(block);

@@ -100,11 +100,6 @@ impl Node {
 
     pub fn with_tuning(setup: Setup, tuning: Tuning) -> Self {
         let mut cx = Context::new(&setup);
-        cx.parcel_bytes = if tuning.large_batch_bytes < 4096 {
-            1
-        } else {
-            4096
-        };
         Self {
             stirred: true,
             replicas: Replicas::new(setup.root.replicas.len(), &mut cx),
@@ -194,9 +189,6 @@ impl Node {
             .advance(&self.setup, &mut self.replicas, &mut self.cx);
         self.knowledge.advance(&mut self.cx);
         self.open_disk();
-        for block in self.relay.parcels.advance(&mut self.cx) {
-            self.on_filled(block);
-        }
         self.apply();
         if let Some(secret) = &mut self.secret {
             let ledger = self.ledger.as_mut();
@@ -365,20 +357,12 @@ impl Node {
                     sequencer.on_recalled(recalled, &mut self.inbox);
                 }
             }
-            (Finished::Filled(block), _) => block.into_iter().for_each(|it| self.on_filled(it)),
             (Finished::Packed(batch), _) => {
                 if let Some(sequencer) = self.role.sequencer_mut() {
                     sequencer.on_packed(*batch);
                 }
             }
             (Finished::Synced(_) | Finished::Maintained(_), None) | (Finished::Tidied, _) => {}
-        }
-    }
-
-    fn on_filled(&mut self, block: kedge_core::log::Block) {
-        let is_current = block.header().term >= self.knowledge.stamp.term.max(self.relay.term());
-        if let Some(ledger) = self.ledger.as_mut().filter(|_| is_current) {
-            ledger.add(block);
         }
     }
 

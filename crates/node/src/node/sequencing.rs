@@ -110,8 +110,7 @@ impl Node {
             let Some(spread) = sequencer.next_spread(inbox, &facts, &mut self.cx) else {
                 break;
             };
-            let outline = sequencer.take_outline();
-            self.on_outlined(None, spread, outline);
+            self.on_spread(None, spread);
         }
     }
 

@@ -150,7 +150,6 @@ impl Forwards {
             caller: new.caller,
             id,
             hashed: new.write.write,
-            is_spread: false,
         };
         let client = Client {
             token: new.token,
@@ -366,25 +365,20 @@ impl Forwards {
             }
             let first = waiting.sent.map_or(cx.now, |(first, _)| first);
             waiting.sent = Some((first, Some(cx.now + RESEND)));
-            let is_spread = !std::mem::replace(&mut waiting.ever_sent, true);
+            waiting.ever_sent = true;
             let write = Forwarded {
                 ticket,
-                job: waiting.client.as_ref().map(|client| ClientWrite {
-                    is_spread,
-                    ..client.job.clone()
-                }),
+                job: waiting.client.as_ref().map(|client| client.job.clone()),
             };
             bytes += write.weight();
             writes.push(write);
             if bytes >= MAX_MESSAGE_BYTES {
-                relay.send_parcel(&mut writes, sequencer, cx);
                 way.send(std::mem::take(&mut writes), inbox, cx);
                 bytes = 0;
             }
             false
         });
         if !writes.is_empty() {
-            relay.send_parcel(&mut writes, sequencer, cx);
             way.send(writes, inbox, cx);
         }
     }

@@ -4,7 +4,6 @@ pub mod admission;
 pub mod forwards;
 pub mod intake;
 pub mod ledger;
-pub mod parcels;
 pub mod receipts;
 pub mod relay;
 pub mod sequencer;

@@ -51,7 +51,6 @@ impl Scene {
         let forward = |write: Write| Forwarded {
             ticket: 0,
             job: Some(ClientWrite {
-                is_spread: false,
                 caller: Arc::new(self.caller.clone()),
                 id: WriteId::new(birth, self.clock_ms, &mut self.rng),
                 hashed: Arc::new(HashedWrite {

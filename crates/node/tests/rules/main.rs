@@ -12,7 +12,6 @@ mod gaps;
 mod hubs;
 mod lifetimes;
 mod packing;
-mod parcels;
 mod quotas;
 mod registry;
 mod replicas;

@@ -145,7 +145,6 @@ fn decide(script: &mut Script, caller: Caller, writes: Vec<Write>) -> Vec<Outcom
     let forward = |(key, write): (u64, Write)| Forwarded {
         ticket: key,
         job: Some(ClientWrite {
-            is_spread: false,
             caller: caller.clone(),
             id: WriteId {
                 birth,

@@ -17,13 +17,11 @@ use kedge_core::{
 };
 
 pub(crate) use self::foster::{QUIET, Uplink};
-pub(crate) use self::tree::split;
 use self::{
     contacts::Contacts,
     foster::{Fostering, MAX_DETOURS},
     hub::Hub,
 };
-use super::parcels::{Outline, Parcels};
 use crate::{
     context::Context,
     message::{AckGroup, Message, Route, Spread},
@@ -53,7 +51,6 @@ pub(crate) enum Way {
 pub(crate) struct Relay {
     pub contacts: Contacts,
     pub fostering: Fostering,
-    pub parcels: Parcels,
     term: u64,
     parent: Option<IncarnationId>,
     route: Route,
@@ -100,23 +97,8 @@ impl Relay {
             .filter(|_| self.fostering.detours_forwards(now))
     }
 
-    pub fn send_parcel(
-        &mut self,
-        writes: &mut [crate::message::Forwarded],
-        sequencer: IncarnationId,
-        cx: &mut Context,
-    ) {
-        self.parcels.send(writes, sequencer, &self.route.prompt, cx);
-    }
-
     /// Passes news down. The sequencer has no parent.
-    pub fn spread(
-        &mut self,
-        parent: Option<IncarnationId>,
-        spread: &Spread,
-        outline: Option<&Outline>,
-        cx: &mut Context,
-    ) {
+    pub fn spread(&mut self, parent: Option<IncarnationId>, spread: &Spread, cx: &mut Context) {
         if spread.term != self.term {
             (self.term, self.parent) = (spread.term, None);
             (self.children, self.warm) = (None, None);
@@ -125,21 +107,13 @@ impl Relay {
             self.fostering.end_detour();
             (self.hub, self.height) = (None, 0);
         }
-        let news = |route| match outline {
-            Some(outline) => Message::Outlined(
-                Spread {
-                    route,
-                    block: None,
-                    ..spread.clone()
-                },
-                outline.clone(),
-            ),
-            None => Message::Spread(Spread {
+        let news = |route| {
+            Message::Spread(Spread {
                 route,
-                ..spread.clone()
-            }),
+                block: spread.block.clone(),
+                ..*spread
+            })
         };
-        self.height = self.height.max(outline.map_or(0, |it| it.height));
         self.fostering.spread(spread, cx);
         self.height =
             (spread.block.iter()).fold(self.height, |it, block| it.max(block.head().height));
@@ -175,7 +149,7 @@ impl Relay {
             let is_far = seat.is_some_and(|it| cx.view.slots[&it].region != cx.region);
             self.hub = (is_far && cx.view.format >= Format::V2).then(Hub::default);
         }
-        if self.hub.as_mut().is_some_and(|hub| !hub.on_spread(spread)) && outline.is_none() {
+        if self.hub.as_mut().is_some_and(|hub| !hub.on_spread(spread)) {
             return;
         }
         if spread.route != self.route {

@@ -147,11 +147,6 @@ impl Sequencer {
         }
     }
 
-    /// Of the block in the last spread.
-    pub fn take_outline(&mut self) -> Option<crate::write::parcels::Outline> {
-        self.packing.outline.take()
-    }
-
     pub fn forget(&mut self, receipt: &Receipt) {
         self.draft.forget(receipt);
     }
@@ -223,7 +218,7 @@ impl Sequencer {
     }
 
     fn is_striped(&self, cx: &Context) -> bool {
-        self.window.is_heavy && cx.view.format == Format::V2 && is_far(&self.tally, cx)
+        self.window.is_heavy && cx.view.format >= Format::V2 && is_far(&self.tally, cx)
     }
 
     fn spread(&mut self, block: Option<Block>) -> Option<Spread> {

@@ -13,12 +13,7 @@ use kedge_core::{
     write::Receipt,
 };
 
-use crate::{
-    context::Context,
-    job::Work,
-    message::ClientWrite,
-    write::parcels::{Outline, Piece},
-};
+use crate::{context::Context, job::Work, message::ClientWrite};
 
 /// Packing takes less time than deciding, so with this many it never holds that up.
 const MAX_WAITING: usize = 3;
@@ -49,7 +44,6 @@ pub(crate) struct PackedBatch {
     packed: Packed,
     /// What all its effects do to the digest.
     shift: Digest,
-    pieces: Vec<Piece>,
 }
 
 impl Decisions {
@@ -82,24 +76,6 @@ impl Batch {
                 shifts.extend_from_slice(&shift.0);
             }
         }
-        let piece = |effect: &Effect| {
-            let (value, at) = (
-                effect.value()?,
-                authors.binary_search_by_key(&effect.version(), |it| it.1),
-            );
-            let job = at.ok().map(|at| &authors[at].0).filter(|job| job.is_spread);
-            let spread = job.and_then(|job| {
-                Some((
-                    job.hashed.value_hash,
-                    job.hashed.write.action.value()?.len(),
-                ))
-            });
-            Some(Piece(
-                spread.map(|it| it.0),
-                value.slice(spread.map_or(0, |it| it.1)..),
-            ))
-        };
-        let pieces = self.effects.iter().filter_map(piece).collect();
         let mut audit = Vec::new();
         // † A write's audit record is in its own block, so neither outlives the other.
         for (job, version) in authors.into_iter().filter(|_| self.format >= Format::V2) {
@@ -125,7 +101,6 @@ impl Batch {
             height: self.header.height,
             packed: Packed::new(self.header, contents),
             shift: total,
-            pieces,
         }
     }
 }
@@ -137,7 +112,6 @@ pub(super) struct Packing {
     /// Of the last block that left.
     parent: Hash,
     digest: Digest,
-    pub outline: Option<Outline>,
 }
 
 impl Packing {
@@ -146,7 +120,6 @@ impl Packing {
             waiting: VecDeque::new(),
             parent: base.head().hash,
             digest: base.digest,
-            outline: None,
         }
     }
 
@@ -183,15 +156,6 @@ impl Packing {
         self.digest ^= batch.shift;
         let block = batch.packed.link(self.parent, self.digest);
         self.parent = block.head().hash;
-        self.outline = batch
-            .pieces
-            .iter()
-            .any(|it| it.0.is_some())
-            .then(|| Outline {
-                height: block.head().height,
-                listing: block.bytes().slice(..block.values_start()),
-                pieces: batch.pieces.into(),
-            });
         Some(block)
     }
 }
