@@ -7,7 +7,7 @@
 //!
 //! | Stage | What it does, after opening the store |
 //! |---|---|
-//! | `fill` | Writes every secret once, in a scattered order, beside a reader. It stops after 90 s, and the next goes on. Repeat it for previous values. |
+//! | `fill` | Writes every secret once, in a scattered order, beside a reader. It stops after 90 s, and the next goes on. Repeat it for older versions, of which ten are kept. |
 //! | `some` | The same for a fiftieth of them, and stops without waiting for upkeep |
 //! | `open` | Nothing more |
 //! | `read`, `copy` | Reads at random; copies the store, and catches up after missed writes |
@@ -30,6 +30,7 @@ use kedge_core::{
     crypto::SecretKey,
     ids::{AppId, Hash},
     log::{Block, DigestKey, Effect, Key, Record, Revision, ValueRef},
+    revise::KEPT_BY_REVISE,
     wire,
 };
 use kedge_store::{
@@ -286,25 +287,24 @@ impl Node {
                 },
             );
             let old = self.store.record(&key);
-            let previous = old.as_ref().and_then(Record::current).copied();
+            let kept = old.as_ref().map_or(&[][..], |old| &old.revisions);
+            let (current, value) = current.written_by(&value, "payments-api-7d9c5b6f4-x2k8p");
             let revision = Revision {
-                number: previous.map_or(1, |it| it.number + 1),
+                number: kept.last().map_or(1, |it| it.number + 1),
                 // As if there were a few writes a second.
                 created_s: 1_800_000_000 + (header.version / 4) as u32,
-                ..Revision::plain(current.shortened())
+                ..Revision::plain(current)
             };
+            let kept = &kept[kept.len().saturating_sub(KEPT_BY_REVISE as usize - 1)..];
             let record = Record {
                 version: header.version,
-                revisions: previous.into_iter().chain([revision]).collect(),
+                revisions: kept.iter().copied().chain([revision]).collect(),
                 ..Record::empty(key)
             };
             old.iter()
                 .chain([&record])
                 .for_each(|record| header.digest ^= digests.record(record));
-            Effect::Put {
-                record,
-                value: value.clone(),
-            }
+            Effect::Put { record, value }
         };
         let effects = keys.iter().map(put).collect();
         let block = Block::new(header, effects, Vec::new());
