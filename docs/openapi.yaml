@@ -244,6 +244,170 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "429": {$ref: "#/components/responses/TooMany"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/keys:
+    get:
+      operationId: listKeys
+      summary: List named keys
+      parameters:
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: after, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: Up to 1,000 names
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  keys: {type: array, items: {type: string}}
+                  next: {type: [string, "null"]}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/TooMany"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/keys/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string, minLength: 1}}
+    get:
+      operationId: describeKey
+      summary: Show a named key's state and versions
+      responses:
+        "200":
+          description: Newest first. Times are Unix seconds
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  name: {type: string}
+                  kind: {enum: [aes256, ed25519, p256]}
+                  state: {enum: [enabled, disabled, to_be_destroyed]}
+                  destroy_from: {type: [integer, "null"]}
+                  versions:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        version: {type: integer}
+                        created: {type: integer}
+                        retired: {type: boolean}
+                        public_key: {type: [string, "null"], contentEncoding: base64}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/TooMany"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    post:
+      operationId: changeKey
+      summary: Create, rotate, retire, disable or destroy a named key
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [action]
+              properties:
+                action: {enum: [create, rotate, retire, disable, enable, destroy, confirm, cancel]}
+                kind: {enum: [aes256, ed25519, p256], description: For create}
+                below: {type: integer, description: For retire}
+                wait: {type: integer, default: 604800, description: "For destroy, in seconds"}
+      responses:
+        "200":
+          description: The number of the key's newest version
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Written"
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/TooMany"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "409": {$ref: "#/components/responses/KeyReused"}
+        "412": {$ref: "#/components/responses/VersionMismatch"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+  /v1/jwks/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string, minLength: 1}}
+    get:
+      operationId: getJwks
+      summary: Get a signing key's public keys
+      responses:
+        "200":
+          description: As in RFC 7517
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  keys: {type: array, items: {type: object}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/TooMany"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/use:
+    post:
+      operationId: useKey
+      summary: Encrypt, decrypt, sign or check with a named key
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/KeyUse"
+      responses:
+        "200":
+          description: What it made or found
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/KeyUsed"
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/TooMany"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/use/batch:
+    post:
+      operationId: useKeys
+      summary: Use named keys up to 1,000 times
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [requests]
+              properties:
+                requests: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/KeyUse"}}
+      responses:
+        "200":
+          description: One for each request, in order
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  results:
+                    type: array
+                    items:
+                      anyOf: [{$ref: "#/components/schemas/KeyUsed"}, {$ref: "#/components/schemas/Error"}]
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/TooMany"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /v1/watch:
     get:
       operationId: watch
@@ -298,6 +462,23 @@ components:
   headers:
     ETag: {description: The version in double quotes, required: true, schema: {type: string, pattern: '^"[0-9]+"$'}}
   schemas:
+    KeyUse:
+      type: object
+      required: [op, key]
+      properties:
+        op: {enum: [encrypt, decrypt, data_key, rewrap, hmac, check_hmac, sign, verify]}
+        key: {type: string}
+        data: {type: string, contentEncoding: base64, description: "The plaintext, ciphertext or message"}
+        associated_data: {type: string, contentEncoding: base64}
+        signature: {type: string, contentEncoding: base64, description: The HMAC or signature to check}
+        version: {type: integer, description: A check needs it. Otherwise the default is the newest}
+    KeyUsed:
+      type: object
+      properties:
+        data: {type: string, contentEncoding: base64}
+        plaintext: {type: string, contentEncoding: base64, description: Of a data key}
+        version: {type: integer}
+        valid: {type: boolean}
     Version: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
     DeriveRequest:
       type: object

@@ -1,6 +1,6 @@
-"""Encrypts a tenant's data so that no key has to be stored anywhere.
+"""Encrypts a tenant's data, of any size, so that destroying the tenant's key erases it for good.
 
-Each message gets a random data key. The tenant's key, which Kedge derives on demand, wraps it, and
+Each message gets a random data key. The tenant's named key, which never leaves Kedge, wraps it, and
 the wrapped key travels with the message. With `kedge agent` running:
 
     pip install ./python cryptography
@@ -9,36 +9,33 @@ the wrapped key travels with the message. With `kedge agent` running:
 """
 
 import argparse
-import os
+import contextlib
 import sys
 
 import kedge
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from cryptography.hazmat.primitives.keywrap import (
-    InvalidUnwrap,
-    aes_key_unwrap,
-    aes_key_wrap,
-)
 
-FORMAT = b"\x01"
-KEY_PATH = "envelopes/v1"
-WRAPPED_KEY_BYTES = 40
-NONCE_BYTES = 12
-HEADER_BYTES = len(FORMAT) + WRAPPED_KEY_BYTES + NONCE_BYTES
+WRAPPED_KEY_BYTES = 77
+# Each data key seals only one message.
+NONCE = bytes(12)
 
 
 def seal(client: kedge.Client, tenant: str, message: bytes) -> bytes:
-    data_key, nonce = AESGCM.generate_key(256), os.urandom(NONCE_BYTES)
-    header = FORMAT + aes_key_wrap(client.derive(KEY_PATH, tenant), data_key) + nonce
-    return header + AESGCM(data_key).encrypt(nonce, message, header)
+    name = f"envelopes/{tenant}"
+    try:
+        key = client.keys.data_key(name)
+    except kedge.NotFound:
+        with contextlib.suppress(kedge.Conflict):
+            client.keys.create(name)
+        key = client.keys.data_key(name)
+    return key.data + AESGCM(key.plaintext).encrypt(NONCE, message, None)
 
 
 def unseal(client: kedge.Client, tenant: str, envelope: bytes) -> bytes:
-    header, body = envelope[:HEADER_BYTES], envelope[HEADER_BYTES:]
-    wrapped_key, nonce = header[len(FORMAT) : -NONCE_BYTES], header[-NONCE_BYTES:]
-    data_key = aes_key_unwrap(client.derive(KEY_PATH, tenant), wrapped_key)
-    return AESGCM(data_key).decrypt(nonce, body, header)
+    wrapped, body = envelope[:WRAPPED_KEY_BYTES], envelope[WRAPPED_KEY_BYTES:]
+    key = client.keys.decrypt(f"envelopes/{tenant}", wrapped)
+    return AESGCM(key).decrypt(NONCE, body, None)
 
 
 def main() -> None:
@@ -52,8 +49,10 @@ def main() -> None:
             sys.stdout.buffer.write(
                 action(client, arguments.tenant, sys.stdin.buffer.read())
             )
-    except (InvalidUnwrap, InvalidTag):
-        sys.exit("the envelope is damaged, or belongs to another tenant or app")
+    except (kedge.Invalid, kedge.NotFound, InvalidTag) as error:
+        sys.exit(
+            f"the envelope is damaged, or belongs to another tenant or app: {error}"
+        )
     except kedge.KedgeError as error:
         sys.exit(str(error))
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use hyper::http::request::Parts;
-use kedge_api::{self as api, BodyReader, DeriveJson, Response, Route, render};
+use kedge_api::{self as api, BodyReader, DeriveJson, KeyCall, KeyRoute, Response, Route, render};
 use kedge_client::Watch;
 use kedge_core::{error::Error, frames::Page, query::Values};
 use tokio::{
@@ -69,6 +69,10 @@ async fn follow(
             let secret = backend.get(&name, which).await?;
             render::secret(secret.version, secret.value, &preconditions)?
         }
+        Route::Keys(route) => render::json(&match route.call(&body)? {
+            KeyCall::Write(write) => KeyRoute::changed(client.write(write).await?.added),
+            KeyCall::Query(query) => route.answer(&query, client.query(query.clone()).await?)?,
+        }),
         Route::History(name) => {
             let history = client.history(&name, Values::Writers).await?;
             render::json(&api::describe_history(&name, history.as_ref())?)

@@ -10,7 +10,7 @@ use kedge_core::{
 };
 
 use super::{
-    Preconditions, check_coding, invalid,
+    KeyRoute, Preconditions, check_coding, invalid,
     target::{decode_path, decode_query, whole_number},
 };
 
@@ -35,6 +35,7 @@ pub enum Route {
         preconditions: Preconditions,
     },
     History(String),
+    Keys(KeyRoute),
     List {
         prefix: String,
         after: Option<String>,
@@ -100,9 +101,10 @@ impl Route {
                 Method::DELETE => delete(name, head),
                 _ => return Err(Rejection::Method("GET, HEAD, PUT, DELETE")),
             },
+            (_, None) if let Some(route) = KeyRoute::parse(head) => return route.map(Self::Keys),
             (_, None) => Err(Error::new(
                 Code::NotFound,
-                "no such route; try /v1/derive, /v1/derive/batch, /v1/secrets, /v1/read, /v1/history/NAME, /v1/watch or /v1/status",
+                "no such route; try /v1/derive, /v1/derive/batch, /v1/secrets, /v1/read, /v1/history/NAME, /v1/keys, /v1/use, /v1/watch or /v1/status",
             )),
         };
         Ok(route?)
@@ -114,6 +116,7 @@ impl Route {
             Self::Derive => Some(MAX_DERIVE_BODY_BYTES),
             Self::Batch => Some(MAX_BATCH_BODY_BYTES),
             Self::Read => Some(MAX_READ_BODY_BYTES),
+            Self::Keys(route) => route.body_limit(),
             Self::Put(_) => Some(limits::MAX_VALUE_BYTES),
             _ => None,
         }
@@ -197,13 +200,13 @@ fn watch(query: Option<&str>, headers: &HeaderMap) -> Result<Route, Error> {
     Ok(Route::Watch { prefix, after })
 }
 
-fn secret_name(encoded: &str) -> Result<String, Error> {
+pub(super) fn secret_name(encoded: &str) -> Result<String, Error> {
     let name = decode_path(encoded)?;
     limits::check_name(&name)?;
     Ok(name.into_owned())
 }
 
-fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Error> {
+pub(super) fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Error> {
     let key = single_header(headers, "Idempotency-Key")?;
     key.as_deref()
         .map_or(Ok(()), limits::check_idempotency_key)?;

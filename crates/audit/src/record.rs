@@ -6,7 +6,11 @@ use std::{
     sync::LazyLock,
 };
 
-use kedge_core::{audit::Verb, error::Code};
+use kedge_core::{
+    audit::Verb,
+    error::Code,
+    named::{KeyChange, KeyOp},
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +64,18 @@ pub enum Event<'a> {
         through: u64,
         write: Option<(Verb, &'a str, u64)>,
     },
+    KeyChanged {
+        change: KeyChange,
+        name: &'a str,
+        version: Result<u64, Code>,
+    },
+    /// So many times in one request. The version is the key's.
+    KeyUsed {
+        op: KeyOp,
+        name: &'a str,
+        version: Result<u32, Code>,
+        count: u32,
+    },
 }
 
 /// Whose room a record takes. An app's reads and refusals never displace its own writes.
@@ -75,6 +91,11 @@ impl<'a> Record<'a> {
         match self.event {
             Event::Put { name, version } => Some((Verb::Put, name, version.ok()?)),
             Event::Delete { name, version } => Some((Verb::Delete, name, version.ok()?)),
+            Event::KeyChanged {
+                change,
+                name,
+                version,
+            } => Some((Verb::Key(change), name, version.ok()?)),
             Event::Applied { write, .. } => write,
             _ => None,
         }
@@ -102,15 +123,21 @@ impl<'a> Event<'a> {
         match verb {
             Verb::Put => Self::Put { name, version },
             Verb::Delete => Self::Delete { name, version },
+            Verb::Key(change) => Self::KeyChanged {
+                change,
+                name,
+                version,
+            },
         }
     }
 
-    /// The secret that it is about.
+    /// The secret or the key that it is about.
     pub fn name(&self) -> Option<&'a str> {
         match *self {
             Self::Put { name, .. } | Self::Delete { name, .. } | Self::Get { name, .. } => {
                 Some(name)
             }
+            Self::KeyChanged { name, .. } | Self::KeyUsed { name, .. } => Some(name),
             Self::Applied { write, .. } => write.map(|(_, name, _)| name),
             _ => None,
         }

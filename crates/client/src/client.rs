@@ -1,6 +1,13 @@
 //! The handle through which a program makes requests.
 
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    net::IpAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use kedge_core::{
@@ -59,6 +66,8 @@ impl Config {
 pub struct Client {
     commands: mpsc::Sender<Command>,
     session: Arc<Session>,
+    /// The version of its last change to a named key.
+    changed_keys: Arc<AtomicU64>,
 }
 
 impl Client {
@@ -67,6 +76,7 @@ impl Client {
         Self {
             session: Session::of(&config.credential),
             commands: driver::spawn(config),
+            changed_keys: Arc::default(),
         }
     }
 
@@ -103,7 +113,11 @@ impl Client {
             session.clone(),
             channel,
         ));
-        Self { commands, session }
+        Self {
+            commands,
+            session,
+            changed_keys: Arc::default(),
+        }
     }
 
     /// When its certificate ends, in Unix time, if it has one.
@@ -213,8 +227,14 @@ impl Client {
     /// Any write. It is applied at most once, however often the client has to retry it.
     pub async fn write(&self, write: Write) -> Result<Written, Error> {
         write.check()?;
+        let is_of_key = matches!(write.action, Action::Key(_));
         match self.call(Operation::write(write)).await? {
-            Answer::Written(written) => Ok(written),
+            Answer::Written(written) => {
+                if is_of_key {
+                    self.changed_keys.fetch_max(written.version, Relaxed);
+                }
+                Ok(written)
+            }
             _ => unreachable!("the driver matches answers to operations"),
         }
     }
@@ -278,7 +298,12 @@ impl Client {
         }
     }
 
-    async fn query(&self, query: Query) -> Result<Found, Error> {
+    /// Any read that the methods above make, for a program that passes on others' requests.
+    #[doc(hidden)]
+    pub async fn query(&self, mut query: Query) -> Result<Found, Error> {
+        if let Query::Use(uses) = &mut query {
+            uses.seen.1 = self.changed_keys.load(Relaxed);
+        }
         query.check()?;
         match self.call(Operation::Query(Box::new(query))).await? {
             Answer::Found(found) => Ok(*found),

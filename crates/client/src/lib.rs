@@ -20,6 +20,7 @@
 mod answers;
 mod client;
 mod driver;
+mod named;
 mod notary;
 mod pages;
 mod profile;
@@ -38,6 +39,7 @@ pub use kedge_core::{
     frames::{Change, Listed, Page, Which},
     generations::NEWEST,
     log::Settings,
+    named::{KeyChange, KeyInfo, KeyOp, KeyState, KeyUse, KeyVersion, Kind, Used},
     query::{History, Kept, Named, Secrets, Selection, Values},
     revise::{Added, Revise, SettingsChange},
     write::{Action, Condition, Write},

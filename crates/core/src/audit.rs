@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     crypto::SecretKey,
     ids::{Hash, Nonce},
+    named::KeyChange,
+    policy::Right,
     wire,
     write::Action,
 };
@@ -53,6 +55,7 @@ pub struct WriteRecord<'a> {
 pub enum Verb {
     Put,
     Delete,
+    Key(KeyChange),
 }
 
 impl<'a> WriteRecord<'a> {
@@ -72,9 +75,17 @@ impl<'a> WriteRecord<'a> {
 
 impl Verb {
     pub fn of(action: &Action) -> Self {
-        match action.removes() {
-            true => Self::Delete,
-            false => Self::Put,
+        match action {
+            Action::Key(change) => Self::Key(*change),
+            _ if action.removes() => Self::Delete,
+            _ => Self::Put,
+        }
+    }
+
+    pub fn right(self) -> Right {
+        match self {
+            Self::Key(_) => Right::Manage,
+            Self::Put | Self::Delete => Right::Write,
         }
     }
 }

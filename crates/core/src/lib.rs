@@ -5,7 +5,7 @@
 //!
 //! | For | Read |
 //! |---|---|
-//! | Keys | [`derive`](mod@derive), [`genesis`], [`generations`], [`crypto`] |
+//! | Keys | [`derive`](mod@derive), [`genesis`], [`generations`], [`named`], [`crypto`] |
 //! | Who may take part | [`trust`], [`attest`], [`custody`], [`policy`], [`view`], [`seats`] |
 //! | The data | [`write`](mod@write), [`revise`], [`query`], [`log`], [`carry`] |
 //! | A node and the registry | [`session`], [`status`], [`audit`] |
@@ -32,6 +32,7 @@ pub mod lease;
 pub mod limits;
 pub mod log;
 pub mod login;
+pub mod named;
 pub mod policy;
 pub mod query;
 pub mod revise;

@@ -72,6 +72,8 @@ pub enum Space {
     Idempotency,
     /// An app's own [`Settings`], under the empty name.
     Settings,
+    /// [Named keys](crate::named).
+    Key,
 }
 
 impl Key {
@@ -80,6 +82,13 @@ impl Key {
             app,
             space: Space::Secret,
             name: name.into(),
+        }
+    }
+
+    pub fn named(app: AppId, name: &str) -> Self {
+        Self {
+            space: Space::Key,
+            ..Self::secret(app, name)
         }
     }
 

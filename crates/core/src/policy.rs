@@ -26,6 +26,7 @@ pub use sight::Sight;
 pub use standing::{Moment, Standing, Subject};
 
 use crate::{
+    audit::Verb,
     custody::{Custody, CustodyChange},
     error::{Code, Error},
     format::{Format, since_2, since_3},
@@ -33,6 +34,7 @@ use crate::{
     ids::{AppId, AppName, Hash, NodeId, PublicKey},
     revise::KEPT_BY_REVISE,
     trust::{AdminSet, Succession, TrustRoot},
+    write::Write,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -342,11 +344,12 @@ impl Policy {
     pub fn authorize_write(
         &self,
         caller: &Caller,
-        name: &str,
+        write: &Write,
         time_ms: u64,
     ) -> Result<&App, Error> {
         let app = self.authorize(caller, time_ms)?;
-        self.allow(app, caller, Right::Write, name).map(|_| app)
+        let right = Verb::of(&write.action).right();
+        self.allow(app, caller, right, &write.name).map(|_| app)
     }
 
     /// What the revoked clients add to a whole view.

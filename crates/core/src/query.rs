@@ -9,6 +9,7 @@ use crate::{
     frames::Page,
     limits,
     log::Settings,
+    named::{KeyInfo, KeyUses, Used},
 };
 
 /// An answer's values stop before they pass this size.
@@ -27,6 +28,15 @@ pub enum Query {
     Settings,
     /// Answered by [`Found::Secrets`].
     Secrets(Selection),
+    /// Answered by [`Found::Key`]. Nodes before release 0.3.0 can't read this one or the next.
+    Key(String),
+    /// Answered by [`Found::Names`].
+    Keys {
+        prefix: String,
+        after: Option<String>,
+    },
+    /// Answered by [`Found::Used`].
+    Use(KeyUses),
 }
 
 /// The secrets with any of these names or prefixes, in name order from `after` on.
@@ -57,6 +67,8 @@ pub enum Found {
     /// `None` at format 1, which takes no [`Revise`](crate::revise::Revise).
     Settings(Option<Settings>),
     Secrets(Secrets),
+    Key(KeyInfo),
+    Used(Vec<Result<Used, Error>>),
 }
 
 /// One page of a [`Selection`]: at most [`limits::MAX_PAGE`] secrets and [`MAX_ANSWER_BYTES`] of values.
@@ -124,16 +136,24 @@ impl Found {
                 let weight = |it: &Named| 1024 + it.name.len() + it.value.len();
                 page.secrets.iter().map(weight).sum()
             }
+            Self::Key(info) => 128 * info.versions.len(),
+            Self::Used(all) => (all.iter())
+                .map(|it| 128 + it.as_ref().map_or(0, |it| it.data.len()))
+                .sum(),
             Self::History(None) | Self::Settings(_) => 0,
         }
     }
 
     /// Whether it is of the kind that was asked for.
     pub fn answers(&self, query: &Query) -> bool {
+        if let (Self::Used(results), Query::Use(asked)) = (self, query) {
+            return results.len() == asked.uses.len();
+        }
         matches!(
             (self, query),
             (Self::History(_), Query::History { .. })
-                | (Self::Names(_), Query::Names { .. })
+                | (Self::Names(_), Query::Names { .. } | Query::Keys { .. })
+                | (Self::Key(_), Query::Key(_))
                 | (Self::Settings(_), Query::Settings)
                 | (Self::Secrets(_), Query::Secrets(_))
         )
@@ -143,8 +163,9 @@ impl Found {
 impl Query {
     pub fn check(&self) -> Result<(), Error> {
         match self {
-            Self::History { name, .. } => limits::check_name(name),
-            Self::Names { prefix, after } => {
+            Self::History { name, .. } | Self::Key(name) => limits::check_name(name),
+            Self::Use(uses) => uses.check(),
+            Self::Names { prefix, after } | Self::Keys { prefix, after } => {
                 limits::check_name_part(prefix)?;
                 limits::check_name_part(after.as_deref().unwrap_or_default())
             }

@@ -9,6 +9,7 @@ use crate::{
     error::{Code, Error},
     ids::Nonce,
     limits,
+    named::{KeyChange, KeyRefusal},
     revise::{Added, Revise},
 };
 
@@ -29,6 +30,8 @@ pub enum Action {
     },
     Delete,
     Revise(Revise),
+    /// The write's name is a key's. It needs format 3.
+    Key(KeyChange),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +74,7 @@ impl Action {
     pub fn value(&self) -> Option<&Bytes> {
         match self {
             Self::Put { value, .. } => Some(value),
-            Self::Delete => None,
+            Self::Delete | Self::Key(_) => None,
             Self::Revise(revise) => revise.value(),
         }
     }
@@ -105,6 +108,10 @@ impl Write {
             limits::check_idempotency_key(key)?;
         }
         match &self.action {
+            Action::Key(_) if self.condition != Condition::Always => Err(Error::new(
+                Code::Invalid,
+                "a change to a key takes no condition",
+            )),
             Action::Put {
                 ttl_seconds: Some(0),
                 ..
@@ -185,7 +192,7 @@ pub enum Outcome {
     /// client whose every other attempt certainly failed too may try again under a new id.
     IdTooOld,
     TooManyIdempotencyKeys,
-    /// Only a [`Revise::Add`] gets these two.
+    /// A [`Revise::Add`] gets these two, and a change to a key the first.
     Added {
         version: u64,
         added: Added,
@@ -193,6 +200,7 @@ pub enum Outcome {
     MustFollow,
     /// Format 2's. Clients get it as an error, which those of every release can read.
     DisksFull,
+    KeyRefused(KeyRefusal),
 }
 
 impl Outcome {
@@ -223,6 +231,7 @@ impl Outcome {
                 Code::Invalid,
                 "check-and-set parameter required for this call",
             ),
+            Self::KeyRefused(refusal) => return Err(refusal.into()),
             Self::NotFound => (Code::NotFound, "no secret has this name"),
             Self::QuotaExceeded => (
                 Code::QuotaExceeded,

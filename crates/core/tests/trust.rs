@@ -7,6 +7,7 @@ use kedge_core::{
     ids::{ClusterId, Hash, IncarnationId, Nonce, SealKey},
     policy::{Caller, Policy, PolicyChange, Quota},
     trust::{AdminSet, Charter, Endorsed, NotEndorsed, Succession, TrustRoot},
+    write::{Action, Condition, Write},
 };
 
 const ADMINS: [u8; 2] = [1, 2];
@@ -188,7 +189,8 @@ fn a_caller_is_refused_once_it_has_expired_or_it_its_app_or_its_ca_is_revoked() 
     policy.apply(PolicyChange::App(caller.app.clone(), Quota::default()));
     assert!(policy.authorize(&caller, 5).is_ok());
     assert!(policy.authorize(&caller, 6).is_err());
-    assert!(policy.authorize_write(&caller, "name", 5).is_err());
+    let delete = Write::new("name", Action::Delete, Condition::Always);
+    assert!(policy.authorize_write(&caller, &delete, 5).is_err());
     for revocation in [
         PolicyChange::RevokeApp(caller.app.clone()),
         PolicyChange::RevokeInstance(caller.app.clone(), caller.instance.clone()),

@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use hyper::{Method, header::DATE, http::request::Parts};
 use kedge_api::{
-    Body, BodyReader, DeriveJson, MAX_DERIVE_BODY_BYTES, Rejection, Response, Route, render,
+    Body, BodyReader, DeriveJson, KeyCall, KeyRoute, MAX_DERIVE_BODY_BYTES, Rejection, Response,
+    Route, render,
 };
 use kedge_core::{
     audit::Verb,
@@ -152,6 +153,19 @@ impl<'a> Exchange<'a> {
                 let page = client.list(&prefix, after.as_deref(), limit, call).await?;
                 Ok(render::json(&page))
             }
+            Route::Keys(route) => {
+                // Confirmed before the body is read, so that no plaintext enters a revoked node.
+                let confirmed = match route {
+                    KeyRoute::Use | KeyRoute::UseBatch => client.confirm_for_uses(call).await?,
+                    _ => (call, 0),
+                };
+                let body = match limit {
+                    Some(_) => body.finish(call.deadline()).await?,
+                    None => Bytes::new(),
+                };
+                let writer = Writer::Plain { clock_ms };
+                Box::pin(self.keys(route, body, confirmed, writer, held)).await
+            }
             Route::History(name) => self.history(name).await,
             Route::Put(pending) => {
                 // † Confirmed before the value is read, so that it never enters a revoked node.
@@ -197,6 +211,43 @@ impl<'a> Exchange<'a> {
             unreachable!("a query's answer is of its kind")
         };
         let render = move || Ok(kedge_api::render_read(&page));
+        match is_short {
+            true => render(),
+            false => client.parse_aside(call, render).await,
+        }
+    }
+
+    async fn keys(
+        &self,
+        route: KeyRoute,
+        body: Bytes,
+        (call, height): (Call, u64),
+        writer: Writer,
+        held: Held,
+    ) -> Result<Response, Error> {
+        let (client, parsed) = (self.client, route.clone());
+        let is_short = body.len() <= PARSED_AT_ONCE_BYTES;
+        let parse = move || parsed.call(&body);
+        let mut query = match if is_short {
+            parse()?
+        } else {
+            client.parse_aside(call, parse).await?
+        } {
+            KeyCall::Query(query) => query,
+            KeyCall::Write(write) => {
+                let writing = client.begin_write(Verb::of(&write.action), &write.name, call);
+                let outcome = writing.await?.finish(write, writer, held).await?;
+                return outcome
+                    .into_result()
+                    .map(|_| render::json(&KeyRoute::changed(outcome.added())));
+            }
+        };
+        if let Query::Use(uses) = &mut query {
+            uses.seen.0 = height;
+        }
+        let found = client.query(&query, call).await?;
+        let is_short = found.weight() <= PARSED_AT_ONCE_BYTES;
+        let render = move || Ok(render::json(&route.answer(&query, found)?));
         match is_short {
             true => render(),
             false => client.parse_aside(call, render).await,
@@ -314,6 +365,8 @@ fn op_of(route: &Route) -> Op {
         Route::Put(_) => Op::Put,
         Route::Delete(_) => Op::Delete,
         Route::Get { .. } | Route::Read | Route::History(_) => Op::Get,
+        Route::Keys(KeyRoute::Change(..)) => Op::Put,
+        Route::Keys(_) => Op::Get,
         Route::List { .. } => Op::List,
         Route::Watch { .. } => Op::Watch,
         Route::Status => Op::Status,

@@ -174,6 +174,8 @@ fn a_development_clusters_admin_undoes_a_bad_deploy_and_clones_the_cluster() {
         put(&cluster, "demo", name, "good");
     }
     put(&cluster, "other", "db/changed", "the other's");
+    let keys = |line: &str| run(&cluster.path(""), Some("dev/apps/demo.toml"), line).ok();
+    keys("keys create db/key");
     admin(&cluster, "backup --out file").ok();
     admin(&cluster, "backup --out file").fails(1, "exists");
     assert!(
@@ -226,6 +228,7 @@ fn a_development_clusters_admin_undoes_a_bad_deploy_and_clones_the_cluster() {
     });
     let clone = |line| run(&cluster.path(""), Some("clone/apps/demo.toml"), line).ok();
     assert_eq!(clone("get web/changed"), "good");
+    assert_eq!(clone("keys hmac db/key"), keys("keys hmac db/key"));
     assert_eq!(
         clone("derive a"),
         cluster.kedge("demo").args(["derive", "a"]).run().ok()

@@ -30,6 +30,8 @@ pub(crate) struct Context {
     pub now: Duration,
     pub unix_ms: u64,
     pub rng: ChaCha20Rng,
+    /// Random at each boot, and never stored. Named keys' seeds come from it.
+    pub fresh: SecretKey,
     pub cluster: ClusterId,
     pub me: IncarnationId,
     pub region: String,
@@ -51,6 +53,7 @@ impl Context {
             now: Duration::ZERO,
             unix_ms: 0,
             rng: ChaCha20Rng::from_seed(*setup.seed.subkey("kedge node rng", &[]).expose()),
+            fresh: setup.seed.subkey("kedge named keys", &[]),
             cluster: setup.root.cluster(),
             me: IncarnationId::of_tls_key(&setup.tls_key),
             region: setup.region.clone(),

@@ -258,6 +258,9 @@ impl Action {
     /// The format that the cluster must be at.
     pub fn format(&self) -> Format {
         match self {
+            Self::SetRole(.., Some(role)) if role.0.iter().any(|it| it.right.is_over_keys()) => {
+                Format::V3
+            }
             Self::Revoke(Revocation::Instances(..))
             | Self::Restore(_)
             | Self::Destroy(..)

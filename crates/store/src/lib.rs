@@ -23,6 +23,7 @@ mod index;
 mod load;
 mod log;
 mod maintenance;
+mod named;
 mod open;
 mod past;
 mod queries;
@@ -92,7 +93,7 @@ impl Usage {
                 add(&mut self.expired, 1);
                 add(&mut self.expired_bytes, record.charged_bytes());
             }
-            Space::Secret => {
+            Space::Secret | Space::Key => {
                 add(&mut self.secrets, 1);
                 add(&mut self.bytes, record.charged_bytes());
             }

@@ -12,6 +12,7 @@ from ._errors import (
     TooOld,
     Unavailable,
 )
+from ._keys import Keys, Use, Used
 
 __all__ = [
     "Change",
@@ -21,6 +22,7 @@ __all__ = [
     "Forbidden",
     "Invalid",
     "KedgeError",
+    "Keys",
     "Listing",
     "NotFound",
     "OutcomeUnknown",
@@ -29,5 +31,7 @@ __all__ = [
     "Secrets",
     "TooOld",
     "Unavailable",
+    "Use",
+    "Used",
     "Version",
 ]

@@ -14,6 +14,7 @@ from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode, urlsplit
 
 from ._errors import Invalid
+from ._keys import Keys
 from ._login import Login
 from ._tls import FilePath, tls_context
 from ._transport import Transport, UnixConnection
@@ -82,6 +83,7 @@ class Client:
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
+        self.keys = Keys(self._json, self._change)
 
     @classmethod
     def agent(
@@ -292,6 +294,10 @@ class Client:
             after = event.get("version", after)
             if "name" in event:
                 yield Change(event["name"], event["version"], event["deleted"])
+
+    def _change(self, target: str, request: object) -> Any:
+        body, headers = json.dumps(request).encode(), _write_headers(None)
+        return json.loads(self._transport.request("POST", target, body, headers)[1])
 
     def _json(
         self,

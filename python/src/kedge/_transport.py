@@ -95,7 +95,7 @@ class Transport:
                     self._budget.earn(was_retried=is_retry)
                     return answer
                 except (Unavailable, OutcomeUnknown) as error:
-                    is_write = method in ("PUT", "DELETE")
+                    is_write = "Idempotency-Key" in (headers or {})
                     in_doubt |= is_write and isinstance(error, OutcomeUnknown)
                     trouble = str(error)
                 except Forbidden as error:

@@ -2,13 +2,15 @@
 
 use bytes::{Bytes, BytesMut};
 use kedge_api::{
-    self as api, Route,
+    self as api, KeyCall, KeyRoute, Route,
     http1::{Head, Headers},
     render,
 };
 use kedge_core::{
     ids::Hash,
+    named::{Kind, Seed, Unlocked},
     policy::{Caller, ClientCa, ClientUri, UriMapping, UriScheme},
+    query::Query,
 };
 
 use crate::texts;
@@ -81,6 +83,15 @@ pub fn head_seeds() -> Vec<Vec<u8>> {
 }
 
 pub fn http_body(body: &[u8]) {
+    drop(KeyRoute::Change("k".into(), None).call(body));
+    if let Ok(KeyCall::Query(Query::Use(asked))) = KeyRoute::Use.call(body)
+        && let Ok(versions) = asked.uses[0].versions()
+    {
+        for kind in [Kind::Aes256, Kind::Ed25519, Kind::P256] {
+            let seeds = versions.map(|it| Seed::new(it?, &[7; 32]));
+            drop(Unlocked { kind, seeds }.run(&asked.uses[0], &mut rand::rng()));
+        }
+    }
     let single = api::parse_derive(body).map(|request| vec![request]);
     for parsed in [single, api::parse_batch(body)] {
         match parsed {
@@ -93,6 +104,9 @@ pub fn http_body(body: &[u8]) {
 pub fn body_seeds() -> Vec<Vec<u8>> {
     texts(&[
         r#"{"path":"a\u00e9","context":"b","length":32,"generation":0}"#,
+        r#"{"op":"decrypt","key":"k","data":"AQAAAAEAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"}"#,
+        r#"{"op":"verify","key":"k","data":"aGk=","signature":"aGk=","version":1}"#,
+        r#"{"action":"retire","below":2}"#,
         r#"{"requests":[{"path":"a"},{"path":"b","length":16}]}"#,
     ])
 }

@@ -98,6 +98,7 @@ impl Operation {
     pub(super) fn pace(&self) -> Pace {
         match self {
             Self::Derive(_) | Self::Batch(_) | Self::Status | Self::Ping => Pace::Instant,
+            Self::Query(query) if matches!(**query, Query::Use(_)) => Pace::Instant,
             Self::Get { .. } | Self::List { .. } | Self::Watch { .. } | Self::Query(_) => {
                 Pace::Read
             }
@@ -134,7 +135,12 @@ impl Operation {
                 prefix,
                 after: *after,
             },
-            Self::Query(query) => Request::Query(Query::clone(query)),
+            Self::Query(query) => {
+                if let Query::Use(uses) = &mut **query {
+                    uses.seen.0 = lease.height();
+                }
+                Request::Query(Query::clone(query))
+            }
             Self::Status => Request::Status,
             Self::Ping => Request::Ping,
             Self::Lease => lease.request(link),

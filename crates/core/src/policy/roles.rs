@@ -35,6 +35,21 @@ pub enum Right {
     List,
     Watch,
     Derive,
+    /// These are over [named keys](crate::named), and need format 3. Each includes the first.
+    Describe,
+    Encrypt,
+    Decrypt,
+    Rewrap,
+    Hmac,
+    Sign,
+    Verify,
+    Manage,
+}
+
+impl Right {
+    pub fn is_over_keys(self) -> bool {
+        self >= Self::Describe
+    }
 }
 
 /// A right over the names, or for [`Right::Derive`] the paths, that start with `prefix`.
@@ -84,7 +99,7 @@ impl Policy {
             name,
         };
         // A path names no other app's key, or sharing would change keys that are in use.
-        let shared = (right != Right::Derive).then(|| self.shared(caller, right, name));
+        let shared = (right < Right::Derive).then(|| self.shared(caller, right, name));
         let place = shared.flatten().transpose()?.unwrap_or(own);
         // An agent of release 0.1.0 keeps deleted values as secrets, for those who could undelete them.
         let is_deleted = right == Right::Read && place.name.starts_with(COPIES_FOLDER);
@@ -94,7 +109,7 @@ impl Policy {
         let right = if is_deleted { Right::Write } else { right };
         match role {
             Some(role) => role.allow(right, name)?,
-            None if right == Right::Write && !self.may_write(caller)? => {
+            None if matches!(right, Right::Write | Right::Manage) && !self.may_write(caller)? => {
                 return Err(forbid(if is_deleted { DELETED } else { READ_ONLY }));
             }
             None => {}
@@ -173,7 +188,11 @@ impl Role {
     /// The first grant that allows it.
     pub fn grant_for(&self, right: Right, name: &str) -> Option<&Grant> {
         // † Listings, watches and refused writes all show which names exist, so each comes with reading.
-        let gives = |given| given == right || (right == Right::Read && given != Right::Derive);
+        let gives = |given: Right| {
+            given == right
+                || (right == Right::Read && given != Right::Derive && !given.is_over_keys())
+                || (right == Right::Describe && given.is_over_keys())
+        };
         (self.0.iter()).find(|grant| gives(grant.right) && name.starts_with(&grant.prefix))
     }
 

@@ -51,7 +51,7 @@ pub enum Command {
         rates: NewRates,
     },
     /// Set what a role may do with which names, or show an app's roles and shares
-    Role(SetRole),
+    Role(Box<SetRole>),
     /// Let another app read some of an app's secrets
     Share(Share),
     /// Say whether a client may do something, and why

@@ -288,8 +288,25 @@ fn describe(
         Event::Applied { write, .. } => match write {
             Some((Verb::Put, name, version)) => versioned("put", name, Ok(version)),
             Some((Verb::Delete, name, version)) => versioned("delete", name, Ok(version)),
+            Some((Verb::Key(change), name, version)) => versioned(change.into(), name, Ok(version)),
             None => ("upkeep", None, None, Value::Null),
         },
+        Event::KeyChanged {
+            change,
+            name,
+            version,
+        } => versioned(change.into(), name, version),
+        Event::KeyUsed {
+            op,
+            name,
+            version,
+            count,
+        } => (
+            op.into(),
+            Some(name),
+            version.err(),
+            json!({"version": version.ok(), "count": count}),
+        ),
         Event::List { prefix } => ("list", Some(prefix), None, Value::Null),
         Event::Watch { prefix } => ("watch", Some(prefix), None, Value::Null),
         Event::Derives { keys } => ("derive", None, None, json!(keys)),

@@ -29,7 +29,7 @@ use crate::{
 pub struct Can {
     #[arg(value_name = "APP")]
     app: AppName,
-    /// read, write, list, watch or derive
+    /// read, write, list, watch or derive; or for a named key, any other option of `app role`
     right: Right,
     /// A secret's name, a listing's or a watch's prefix, or a key's path
     name: String,
@@ -107,7 +107,8 @@ impl Can {
                     secret: None,
                     chain: Chain::default(),
                 };
-                let matters = self.right == Right::Write || !find(view, app)?.roles.is_empty();
+                let matters = matches!(self.right, Right::Write | Right::Manage)
+                    || !find(view, app)?.roles.is_empty();
                 if let (Some(instance), None, true) = (instance, known, matters) {
                     admits(registry, view, &caller)??;
                     bail!(

@@ -40,8 +40,32 @@ pub struct SetRole {
     /// Derive the keys whose paths start so
     #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_prefix)]
     derive: Vec<String>,
+    /// See the state and public keys of the named keys whose names start so. Each of the next includes it
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_name_prefix)]
+    describe: Vec<String>,
+    /// Encrypt with them, and get data keys
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_name_prefix)]
+    encrypt: Vec<String>,
+    /// Decrypt with them
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_name_prefix)]
+    decrypt: Vec<String>,
+    /// Move ciphertexts to their newest versions
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_name_prefix)]
+    rewrap: Vec<String>,
+    /// Make HMACs with them
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_name_prefix)]
+    hmac: Vec<String>,
+    /// Sign with them
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_name_prefix)]
+    sign: Vec<String>,
+    /// Check their HMACs and signatures
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_name_prefix)]
+    verify: Vec<String>,
+    /// Create, rotate, retire, disable and destroy them
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_name_prefix)]
+    manage: Vec<String>,
     /// Delete the role, which cuts off its clients
-    #[arg(long, group = "grants", conflicts_with_all = ["read", "write", "list", "watch", "derive"])]
+    #[arg(long, group = "grants", conflicts_with_all = ["read", "write", "list", "watch", "derive", "describe", "encrypt", "decrypt", "rewrap", "hmac", "sign", "verify", "manage"])]
     delete: bool,
 }
 
@@ -76,6 +100,14 @@ impl SetRole {
             (Right::List, self.list),
             (Right::Watch, self.watch),
             (Right::Derive, self.derive),
+            (Right::Describe, self.describe),
+            (Right::Encrypt, self.encrypt),
+            (Right::Decrypt, self.decrypt),
+            (Right::Rewrap, self.rewrap),
+            (Right::Hmac, self.hmac),
+            (Right::Sign, self.sign),
+            (Right::Verify, self.verify),
+            (Right::Manage, self.manage),
         ];
         let grants = given.into_iter().flat_map(|(right, prefixes)| {
             (prefixes.into_iter()).map(move |prefix| Grant { right, prefix })

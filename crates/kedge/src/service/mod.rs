@@ -4,6 +4,7 @@ mod agent;
 mod credentials;
 mod exec;
 mod import;
+mod key;
 pub mod patience;
 mod rollback;
 mod secrets;
@@ -36,6 +37,9 @@ pub enum Command {
     List(secrets::List),
     /// Print each change to secrets as it happens
     Watch(secrets::Watch),
+    /// Make and use named keys, which never leave the cluster
+    #[command(subcommand)]
+    Keys(key::Command),
     /// Serve Kedge's HTTP interface and Vault's KV v2 to local programs
     Agent(agent::Agent),
     /// Run a command with secrets in its environment
@@ -63,6 +67,7 @@ impl Command {
                 Self::Delete(delete) => delete.run(&client, json).await?,
                 Self::List(list) => list.run(&client, json).await?,
                 Self::Watch(watch) => watch.run(&client, json).await?,
+                Self::Keys(keys) => keys.run(&client, json).await?,
                 Self::Agent(agent) => agent.run(client, profile, json).await?,
                 Self::Exec(exec) => return exec.run(&client, json).await,
                 Self::Import(import) => import.run(&client, json).await?,

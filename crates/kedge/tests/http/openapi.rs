@@ -15,13 +15,9 @@ static DOCUMENT: LazyLock<Value> = LazyLock::new(|| {
 
 pub fn check_exchange(method: &str, target: &str, sent: &[u8], answer: &Answer) {
     let path = target.split('?').next().unwrap();
-    let path = if path.starts_with("/v1/secrets/") {
-        "/v1/secrets/{name}"
-    } else if path.starts_with("/v1/history/") {
-        "/v1/history/{name}"
-    } else {
-        path
-    };
+    let folders = ["secrets", "history", "keys", "jwks"].map(|it| format!("/v1/{it}/"));
+    let folder = folders.iter().find(|it| path.starts_with(*it));
+    let path = &folder.map_or(path.into(), |it| format!("{it}{{name}}"));
     let operation = &DOCUMENT["paths"][path][method.to_lowercase()];
     let what = format!("{method} {path} answered {}", answer.status);
     if operation.is_null() {
@@ -89,6 +85,8 @@ fn resolve(value: &Value) -> &Value {
 #[test]
 fn each_documented_operation_takes_each_of_its_query_parameters() {
     let cluster = Cluster::start();
+    let create = r#"{"action": "create", "kind": "p256"}"#;
+    (Plain::new(&cluster, "demo", 0).ask("POST", "/v1/keys/it", &[], create)).ok();
     let mut operations = 0;
     for (path, methods) in DOCUMENT["paths"].as_object().unwrap() {
         for (method, operation) in methods
@@ -114,6 +112,9 @@ fn each_documented_operation_takes_each_of_its_query_parameters() {
                 "derive" => r#"{"path": "a", "context": "b", "length": 16, "generation": 0}"#,
                 "deriveBatch" => r#"{"requests": [{"path": "a"}]}"#,
                 "readSecrets" => r#"{"names": ["it", "no"], "prefixes": ["i"], "after": "a"}"#,
+                "changeKey" => r#"{"action": "rotate"}"#,
+                "useKey" => r#"{"op": "sign", "key": "it", "data": "aGk=", "version": 1}"#,
+                "useKeys" => r#"{"requests": [{"op": "data_key", "key": "it"}]}"#,
                 _ => "",
             };
             if path == "/v1/watch" {
@@ -131,5 +132,5 @@ fn each_documented_operation_takes_each_of_its_query_parameters() {
             operations += 1;
         }
     }
-    assert_eq!(operations, 10);
+    assert_eq!(operations, 16);
 }

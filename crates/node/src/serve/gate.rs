@@ -244,6 +244,10 @@ impl Gate {
     pub fn take_write(&self, write: Write) -> Result<TakenWrite, Error> {
         let standing = self.standing();
         let (right, view) = standing.reading()?;
+        if matches!(write.action, Action::Key(_)) && view.format < Format::V3 {
+            let why = "named keys need format 3, and an admin's `kedge format raise`; nothing was changed";
+            return Err(Error::new(Code::Invalid, why));
+        }
         if matches!(write.action, Action::Revise(_)) && view.format < Format::V2 {
             let why = "secrets have no history until an admin runs `kedge format raise`; nothing was changed";
             return Err(Error::new(Code::Invalid, why));

@@ -18,8 +18,8 @@ use crate::script::*;
 const START: u64 = 1_800_000_000_000;
 const DAY: u64 = 86_400_000;
 
-struct Scene {
-    script: Script,
+pub struct Scene {
+    pub script: Script,
     caller: Caller,
     /// What the writer says the time is.
     clock_ms: Option<u64>,
@@ -27,7 +27,7 @@ struct Scene {
 }
 
 impl Scene {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let mut scene = Self {
             script: Script::sequencing(),
             caller: caller(),
@@ -87,7 +87,7 @@ impl Scene {
         applied.map(block).collect()
     }
 
-    fn write(&mut self, write: Write) -> Outcome {
+    pub fn write(&mut self, write: Write) -> Outcome {
         self.forward([write]);
         let blocks = self.run();
         let mut receipts = blocks.iter().flat_map(Block::receipts);

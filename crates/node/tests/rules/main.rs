@@ -11,6 +11,7 @@ mod exchange;
 mod gaps;
 mod hubs;
 mod lifetimes;
+mod named;
 mod packing;
 mod quotas;
 mod registry;

@@ -168,7 +168,12 @@ impl Client {
         Ok(())
     }
 
-    fn leased(&self, lease: u64, count: usize, unix_ms: u64) -> Result<Option<Keys<'_>>, Error> {
+    pub(super) fn leased(
+        &self,
+        lease: u64,
+        count: usize,
+        unix_ms: u64,
+    ) -> Result<Option<Keys<'_>>, Error> {
         if lease == 0 || !self.admit_keys(count)? {
             return Ok(None);
         }
@@ -212,7 +217,7 @@ fn check_batch(requests: &[DeriveRequest<'_>]) -> Result<(), Error> {
     Ok(())
 }
 
-fn unix_ms() -> u64 {
+pub(super) fn unix_ms() -> u64 {
     let since_epoch = SystemTime::UNIX_EPOCH.elapsed();
     since_epoch.unwrap_or_default().as_millis() as u64
 }

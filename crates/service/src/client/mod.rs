@@ -1,6 +1,7 @@
 //! One connected client, and its requests in the form that every interface shares.
 
 mod derives;
+mod named;
 mod reads;
 mod watch;
 mod writes;

@@ -93,6 +93,9 @@ impl Client {
 
     pub async fn query(&self, query: &Query, call: Call) -> Result<Found, Error> {
         query.check()?;
+        if let Query::Use(uses) = query {
+            return self.use_keys(uses, call).await.map(Found::Used);
+        }
         let ticket = self.confirm_read(1, call).await?;
         turns::pause().await;
         let ask = |query: &Query, permit: &Permit, caller: &Caller| permit.query(caller, query);
@@ -120,7 +123,7 @@ impl Client {
                 (page.missing.iter()).for_each(|name| self.record_get(name, Err(Code::NotFound)));
             }
             (
-                Query::Secrets(_),
+                Query::Secrets(_) | Query::Key(_) | Query::Keys { .. },
                 Err(Error {
                     code: Code::Forbidden,
                     message,
@@ -146,7 +149,7 @@ impl Client {
     }
 
     /// † No client thread waits for the disk.
-    async fn read<A: ToOwned<Owned: Send + 'static> + ?Sized, T: Send + 'static>(
+    pub(super) async fn read<A: ToOwned<Owned: Send + 'static> + ?Sized, T: Send + 'static>(
         &self,
         ticket: &Ticket,
         asked: &A,

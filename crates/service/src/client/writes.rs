@@ -4,7 +4,6 @@ use kedge_audit::Event;
 use kedge_core::{
     audit::Verb,
     error::{Code, Error},
-    policy::Right,
     query::{Found, Query, Values},
     revise::copied_from,
     write::{Outcome, Write, WriteId},
@@ -49,7 +48,7 @@ impl Client {
         };
         call.check_lease(floor)?;
         let refused = |error: &Error| self.record(Event::of_write(verb, name, Err(error.code)));
-        (self.gate().allow(&self.caller, Right::Write, name)).inspect_err(refused)?;
+        (self.gate().allow(&self.caller, verb.right(), name)).inspect_err(refused)?;
         if let (Verb::Put, Some((name, _))) = (verb, copied_from(name)) {
             (Box::pin(self.spare_history(name, call)).await).inspect_err(refused)?;
         }

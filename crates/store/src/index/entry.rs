@@ -33,6 +33,7 @@ pub fn owner(key: &[u8]) -> (AppId, Space) {
         0 => Space::Secret,
         1 => Space::Idempotency,
         2 => Space::Settings,
+        3 => Space::Key,
         _ => unreachable!("the index holds only keys that `pack` made"),
     };
     (AppId(std::array::from_fn(|i| key[i])), space)

@@ -16,10 +16,21 @@ pub struct Data {
     pub marks: Vec<(u64, usize)>,
     /// By app and path.
     pub keys: BTreeMap<(Label, String), String>,
+    pub named: BTreeMap<(Label, String), NamedKey>,
+    pub has_changed_a_key: bool,
     /// Every version that was given out.
     pub versions: Vec<u64>,
     pub times: Vec<u64>,
     written: Vec<String>,
+}
+
+#[derive(Default)]
+pub struct NamedKey {
+    pub rotations: u32,
+    pub retired_below: u32,
+    pub is_disabled: bool,
+    /// Its ciphertexts, with their versions.
+    pub sealed: BTreeMap<String, u32>,
 }
 
 #[derive(Default, Clone)]

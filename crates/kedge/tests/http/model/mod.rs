@@ -91,10 +91,7 @@ impl Run<'_> {
         }
         assert_eq!(ran.json()["changed"], changes, "{}", ran.text());
         self.model.rights = rights;
-        // A leased derive waits for no confirm, so each node is made to learn of the order.
-        for node in 0..self.cluster.manifest.nodes.len() {
-            Plain::new(self.cluster, "demo", node).derive("any").ok();
-        }
+        self.settle();
         let after = self.standings();
         let touched = (0..after.len()).filter(|&who| before[who] != after[who]);
         let mut asked = Vec::from_iter(touched);
@@ -102,6 +99,13 @@ impl Run<'_> {
         asked.push(self.dice.below(after.len()));
         for who in asked {
             self.request(who, true);
+        }
+    }
+
+    /// A leased request waits for no confirm, so each node is made to learn of a change.
+    fn settle(&self) {
+        for node in 0..self.cluster.manifest.nodes.len() {
+            Plain::new(self.cluster, "demo", node).list("");
         }
     }
 
@@ -116,12 +120,17 @@ impl Run<'_> {
             }
             is_allowed &= may;
         }
+        is_allowed &=
+            !(standing.as_ref()).is_some_and(|it| request.is_barred_by_state(&self.model, it));
         let got = self.ask(who, &*request, is_allowed, &Way::ALL);
         self.tally[usize::from(!is_allowed)] += 1;
         let Some(standing) = standing.filter(|_| is_allowed) else {
             return assert_eq!(got, Err(Code::Forbidden));
         };
         assert_eq!(got, request.apply(&mut self.model, &standing, &got));
+        if std::mem::take(&mut self.model.data.has_changed_a_key) {
+            self.settle();
+        }
         // Only the cluster knows which versions and times it gave.
         for name in self.model.data.take_written() {
             let history = History(name.clone());
@@ -151,8 +160,8 @@ impl Run<'_> {
                 Err(Code::Forbidden) if is_allowed && is_readmitted => {
                     self.ways.hang_up(person, way)
                 }
-                // A reset can overtake the refusal of a certificate. The model would notice the write later.
-                Err(Code::OutcomeUnknown) if self.model.rights.app_of(person).is_none() => {
+                // A node may hang up on a client that it has barred. The model would notice the write later.
+                Err(Code::OutcomeUnknown) if self.model.rights.standing(person).is_none() => {
                     return Err(Code::Forbidden);
                 }
                 // It was certainly not applied.

@@ -47,9 +47,12 @@ impl Order {
             0 => Self::Role(app, Vec::new()),
             1..=3 => {
                 let grant = |dice: &mut Dice| {
-                    (dice.pick(&[Read, Write, List, Watch, Derive]), prefix(dice))
+                    (
+                        dice.pick(&[Read, Write, List, Watch, Derive, Encrypt, Decrypt, Manage]),
+                        prefix(dice),
+                    )
                 };
-                let mut grants = dice.several(8, grant);
+                let mut grants = dice.several(12, grant);
                 grants.sort_by_key(|it| it.0);
                 Self::Role(app, grants)
             }

@@ -80,7 +80,9 @@ impl Rights {
 
     pub fn may(&self, who: &Standing, right: Right, asked: &str) -> bool {
         let mut needed = right;
-        if right != Right::Derive {
+        let is_of_secrets =
+            |it| matches!(it, Right::Read | Right::Write | Right::List | Right::Watch);
+        if is_of_secrets(right) {
             let (app, name) = self.place(who.app, asked);
             let is_copy = right == Right::Read && name.starts_with(COPIES);
             if app != who.app {
@@ -95,10 +97,10 @@ impl Rights {
                 needed = Right::Write;
             }
         }
-        let gives = |given| given == needed || (needed == Right::Read && given != Right::Derive);
+        let gives = |given| given == needed || (needed == Right::Read && is_of_secrets(given));
         match &who.grants {
             Some(grants) => (grants.iter()).any(|it| gives(it.0) && asked.starts_with(&it.1)),
-            None => needed != Right::Write || who.may_write,
+            None => !matches!(needed, Right::Write | Right::Manage) || who.may_write,
         }
     }
 

@@ -1,5 +1,7 @@
 //! Reads under a [`Permit`]: each name is judged, and found in the app that stores it.
 
+mod named;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
@@ -78,6 +80,12 @@ impl Permit {
                     let (sight, prefix) = judge.sight(Right::List, prefix)?;
                     Found::Names(reader.names(sight, prefix, after.as_deref())?)
                 }
+                Query::Key(name) => Found::Key(judge.describe(reader, name)?),
+                Query::Keys { prefix, after } => {
+                    let prefix = judge.named(Right::Describe, prefix)?;
+                    Found::Names(reader.key_names(&prefix, after.as_deref())?)
+                }
+                Query::Use(_) => unreachable!("uses go through `unlock`"),
                 Query::Settings if judge.format < Format::V2 => Found::Settings(None),
                 Query::Settings => Found::Settings(Some(reader.settings(judge.app.id)?)),
                 Query::Secrets(asked) => {

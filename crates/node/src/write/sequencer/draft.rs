@@ -2,6 +2,7 @@
 
 mod decided;
 mod lifetimes;
+mod named;
 mod overlay;
 mod purge;
 mod revisions;
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use decided::Decided;
 use hashbrown::HashMap;
 use kedge_core::{
+    crypto::SecretKey,
     format::Format,
     ids::{AppId, AppName, Hash, Nonce},
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
@@ -53,6 +55,8 @@ pub(crate) struct Facts<'a> {
 
 pub(super) struct Draft {
     digest_key: DigestKey,
+    /// From which new keys' seeds come.
+    fresh: SecretKey,
     /// The last batch's height, and the version of the last effect.
     header: Header,
     decisions: Decisions,
@@ -70,9 +74,16 @@ pub(super) struct Draft {
 }
 
 impl Draft {
-    pub fn new(base: &Header, era: u32, digest_key: DigestKey, receipts: &Receipts) -> Self {
+    pub fn new(
+        base: &Header,
+        era: u32,
+        digest_key: DigestKey,
+        fresh: SecretKey,
+        receipts: &Receipts,
+    ) -> Self {
         Self {
             digest_key,
+            fresh,
             header: Header {
                 version: base.version.max(u64::from(era) << ERA_SHIFT),
                 height: base.height,
@@ -113,7 +124,7 @@ impl Draft {
         if let Some(job) = &forwarded.job {
             let app = facts
                 .policy
-                .authorize_write(&job.caller, &job.hashed.write.name, facts.time_ms)
+                .authorize_write(&job.caller, &job.hashed.write, facts.time_ms)
                 .ok();
             let app_id = app.map_or_else(|| job.caller.app.id(), |app| app.id);
             receipt.write = write_key(app_id, job.id.nonce);

@@ -88,7 +88,13 @@ impl Sequencer {
         cx.count(|counters| &counters.terms_sequenced, 1);
         Self {
             term: stamp.term,
-            draft: Draft::new(base, cx.view.era, secret.digest_key(), receipts),
+            draft: Draft::new(
+                base,
+                cx.view.era,
+                secret.digest_key(),
+                cx.fresh.clone(),
+                receipts,
+            ),
             packing: Packing::new(base),
             tally: Tally::new(prompt, cx),
             anchoring: Anchoring::new(stamp, secret.carry_key()),

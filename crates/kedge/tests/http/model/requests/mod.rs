@@ -2,6 +2,7 @@
 //! interface asks it. The run does the rest.
 
 mod keys;
+mod named;
 mod reads;
 mod rollback;
 mod vault;
@@ -20,8 +21,9 @@ use super::{
 };
 
 /// How often each comes.
-const KINDS: [(usize, Draw); 10] = [
+const KINDS: [(usize, Draw); 11] = [
     (2, keys::draw),
+    (6, named::draw),
     (10, writes::put),
     (1, writes::delete),
     (4, reads::get),
@@ -58,6 +60,11 @@ type Draw = fn(&mut Dice, &Model, Option<&Standing>) -> Box<dyn Request>;
 /// An interface that lacks the request returns `None`.
 pub trait Request: Debug {
     fn needs(&self) -> Vec<(Right, String)>;
+
+    /// Whether it is forbidden even with those rights.
+    fn is_barred_by_state(&self, _: &Model, _: &Standing) -> bool {
+        false
+    }
 
     /// Called if the client has those rights. Returns the right answer. From `got` it takes only
     /// what no model can know, such as a key's bytes.

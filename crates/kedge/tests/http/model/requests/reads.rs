@@ -301,6 +301,13 @@ impl Request for Read {
     }
 }
 
+/// A rollback writes several secrets at once, so only each name's changes have a known order.
+fn by_name(changes: impl Iterator<Item = Value>) -> Value {
+    let mut changes = Vec::from_iter(changes);
+    changes.sort_by_key(|it| it[0].to_string());
+    changes.into()
+}
+
 impl Request for Watch {
     fn needs(&self) -> Vec<(Right, String)> {
         vec![(Right::Watch, self.prefix.clone())]
@@ -313,10 +320,9 @@ impl Request for Watch {
                 deleted
             ]))
         };
-        Ok(model.data.changes[self.after.1..]
-            .iter()
-            .filter_map(shown)
-            .collect())
+        Ok(by_name(
+            model.data.changes[self.after.1..].iter().filter_map(shown),
+        ))
     }
 
     fn http(&self, http: &mut Http<'_>) -> Option<Answer> {
@@ -331,9 +337,7 @@ impl Request for Watch {
             };
             let events = events.take_while(|(kind, data)| !has_all(kind, data));
             let changes = events.filter(|(kind, _)| kind != "heartbeat");
-            changes
-                .map(|(_, it)| json!([it["name"], it["deleted"]]))
-                .collect()
+            by_name(changes.map(|(_, it)| json!([it["name"], it["deleted"]])))
         }))
     }
 
@@ -344,10 +348,9 @@ impl Request for Watch {
             while watch.version() < self.newest {
                 changes.extend(watch.next().await?.changes);
             }
-            Ok(changes
-                .iter()
-                .map(|it| json!([it.name, it.deleted]))
-                .collect())
+            Ok(by_name(
+                changes.iter().map(|it| json!([it.name, it.deleted])),
+            ))
         }))
     }
 }

@@ -15,7 +15,7 @@ use super::{Draft, Facts, revisions::Edit};
 use crate::{HashedWrite, message::ClientWrite};
 
 /// Roughly what each kept revision adds to a block.
-const REVISION_BYTES: usize = 40;
+pub(super) const REVISION_BYTES: usize = 40;
 
 /// Roughly what a record takes on disk, besides its values.
 const RECORD_BYTES: u64 = 256;
@@ -40,6 +40,7 @@ impl Draft {
             write, value_hash, ..
         } = &*job.hashed;
         let key = match write.action {
+            Action::Key(change) => return self.change_key((app, quota), change, job, facts),
             Action::Revise(Revise::ConfigureApp(_)) => Key::settings(app),
             _ => Key::secret(app, &write.name),
         };
@@ -77,6 +78,7 @@ impl Draft {
             // It also erases a history whose newest value Vault's delete has hidden.
             Action::Delete if seen.is_none() => Verdict::Leave(Outcome::NotFound),
             Action::Delete => Verdict::Erase,
+            Action::Key(_) => unreachable!("it was decided above"),
             Action::Put { ttl_seconds, .. } => {
                 edit.record.expires_ms = match ttl_seconds {
                     Some(seconds) => Some(self.lifetimes.end_after((*seconds).into(), facts)?),
@@ -236,7 +238,7 @@ impl Draft {
     }
 
     /// An app over its quota may still shrink or replace what it has.
-    fn fits(
+    pub(super) fn fits(
         &mut self,
         quota: Quota,
         old: Option<&Record>,
@@ -252,7 +254,12 @@ impl Draft {
     }
 
     /// Only a write that brings a value or a new name can be refused, so deletes always go on.
-    fn has_disk_for(&mut self, old: Option<&Record>, new: &Record, facts: &Facts<'_>) -> bool {
+    pub(super) fn has_disk_for(
+        &mut self,
+        old: Option<&Record>,
+        new: &Record,
+        facts: &Facts<'_>,
+    ) -> bool {
         if facts.disk_room == u64::MAX || (old.is_some() && new.brought().is_none()) {
             return true;
         }
@@ -282,7 +289,7 @@ impl Draft {
 }
 
 impl Facts<'_> {
-    fn now_s(&self) -> u32 {
+    pub(super) fn now_s(&self) -> u32 {
         let now_ms = self.time_ms + self.time_lag.unwrap_or_default().as_millis() as u64;
         (now_ms / 1000).try_into().unwrap_or(u32::MAX)
     }

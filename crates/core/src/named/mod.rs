@@ -1,0 +1,295 @@
+//! Named keys: random seeds that an app makes by name, which never leave the cluster. They need format 3.
+//!
+//! A key is a record in [`Space::Key`](crate::log::Space), and each of its revisions' values is the seed of one version.
+
+mod seed;
+
+use bytes::Bytes;
+pub use seed::{Seed, Unlocked, version_of};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    error::{Code, Error},
+    limits,
+    log::{Details, Record, Settings},
+    policy::Right,
+    query::MAX_ANSWER_BYTES,
+};
+
+pub const DEFAULT_WAIT_SECONDS: u32 = 7 * 24 * 60 * 60;
+/// A secret of the largest size, encrypted.
+pub const MAX_DATA_BYTES: usize = limits::MAX_VALUE_BYTES + seed::OVERHEAD;
+
+/// Every kind also makes and checks HMACs.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumString,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Kind {
+    #[default]
+    Aes256,
+    Ed25519,
+    P256,
+}
+
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    strum::IntoStaticStr,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case", prefix = "key_")]
+pub enum KeyChange {
+    Create(Kind),
+    Rotate,
+    /// Exactly the versions below this one are retired, so a lower number brings some back.
+    Retire(u32),
+    Disable,
+    Enable,
+    /// Disables it, and lets [`Self::Confirm`] erase it after so many seconds.
+    Destroy(u32),
+    Confirm,
+    Cancel,
+    /// Vault's `deletion_allowed`. Only its interface looks at it.
+    AllowDeletion(bool),
+}
+
+/// Why the sequencer did not make a change.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum KeyRefusal {
+    #[error("no key has this name")]
+    Missing,
+    #[error("a key with this name exists already")]
+    Exists,
+    #[error("this key is to be destroyed; call that off first")]
+    Doomed,
+    #[error("this key's destruction has not been announced")]
+    NotDoomed,
+    #[error(
+        "the wait before this key's destruction is not over, by the cluster's clock or by yours"
+    )]
+    TooEarly,
+    #[error("the newest version can't be retired; rotate first")]
+    Newest,
+    #[error("a key has at most 1,000 versions; retire the oldest first")]
+    TooManyVersions,
+}
+
+/// All that a key's record says besides its versions.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyState {
+    pub kind: Kind,
+    pub is_disabled: bool,
+    /// From when its destruction may be confirmed, in Unix seconds.
+    pub doomed_from_s: Option<u32>,
+    pub allows_deletion: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyInfo {
+    pub state: KeyState,
+    /// Oldest first.
+    pub versions: Vec<KeyVersion>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyVersion {
+    pub number: u32,
+    pub created_s: u32,
+    pub is_retired: bool,
+    /// Of a signing key's version that is not retired: Ed25519's 32 bytes, or P-256's uncompressed point.
+    pub public_key: Option<Bytes>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum KeyOp {
+    Encrypt,
+    Decrypt,
+    /// 32 random bytes, and their ciphertext.
+    DataKey,
+    /// From a ciphertext to one under the newest version.
+    Rewrap,
+    Hmac,
+    CheckHmac,
+    Sign,
+    Verify,
+}
+
+/// One use of a key.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyUse {
+    pub op: KeyOp,
+    pub key: String,
+    /// The plaintext, the ciphertext or the message.
+    pub data: Bytes,
+    /// The associated data, or the HMAC or signature to check.
+    pub extra: Bytes,
+    /// Of the key, or 0 for the newest. A ciphertext names its own, and a check needs one.
+    pub version: u32,
+}
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Used {
+    /// The ciphertext, plaintext, HMAC or signature. Empty from a check, which fails if they don't match.
+    pub data: Bytes,
+    /// A data key in the clear.
+    pub plaintext: Bytes,
+    pub version: u32,
+}
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyUses {
+    pub uses: Vec<KeyUse>,
+    /// The height in the client's lease, and the version of its own last change to a key. A node that
+    /// has applied both needs no confirm.
+    pub seen: (u64, u64),
+}
+
+impl KeyState {
+    const ALLOWS_DELETION: u32 = 1 << 8;
+
+    /// A key borrows the fields of a secret's details, so every layout of a record can hold it.
+    pub fn of<K>(record: &Record<K>) -> Self {
+        let details = record.details.as_deref().copied().unwrap_or_default();
+        let kinds = [Kind::Aes256, Kind::Ed25519, Kind::P256];
+        Self {
+            kind: kinds[usize::from(details.settings.keep as u8) % kinds.len()],
+            is_disabled: details.settings.must_follow,
+            doomed_from_s: Some(details.updated_s).filter(|it| *it > 0),
+            allows_deletion: details.settings.keep & Self::ALLOWS_DELETION != 0,
+        }
+    }
+
+    pub fn store_in(self, record: &mut Record) {
+        record.details = Some(Box::new(Details {
+            settings: Settings {
+                keep: self.kind as u32 | (Self::ALLOWS_DELETION * u32::from(self.allows_deletion)),
+                must_follow: self.is_disabled,
+            },
+            updated_s: self.doomed_from_s.unwrap_or(0),
+            ..Details::default()
+        }));
+    }
+
+    pub fn check_usable(self) -> Result<(), Error> {
+        // † A key that is disabled, or waits for its destruction, does nothing.
+        let why = match (self.doomed_from_s.is_some(), self.is_disabled) {
+            (true, _) => {
+                "this key is to be destroyed; `kedge keys destroy --cancel` calls that off"
+            }
+            (_, true) => "this key is disabled; `kedge keys enable` undoes that",
+            _ => return Ok(()),
+        };
+        Err(Error::new(Code::Forbidden, why))
+    }
+}
+
+impl From<KeyRefusal> for Error {
+    fn from(refusal: KeyRefusal) -> Self {
+        let code = match refusal {
+            KeyRefusal::Missing => Code::NotFound,
+            KeyRefusal::TooManyVersions => Code::QuotaExceeded,
+            _ => Code::VersionMismatch,
+        };
+        Self::new(code, refusal.to_string())
+    }
+}
+
+impl KeyOp {
+    pub fn right(self) -> Right {
+        match self {
+            Self::Encrypt | Self::DataKey => Right::Encrypt,
+            Self::Decrypt => Right::Decrypt,
+            Self::Rewrap => Right::Rewrap,
+            Self::Hmac => Right::Hmac,
+            Self::Sign => Right::Sign,
+            Self::CheckHmac | Self::Verify => Right::Verify,
+        }
+    }
+
+    pub fn is_check(self) -> bool {
+        self.right() == Right::Verify
+    }
+}
+
+impl KeyUse {
+    pub fn new(op: KeyOp, key: &str, data: impl Into<Bytes>, extra: impl Into<Bytes>) -> Self {
+        Self {
+            op,
+            key: key.into(),
+            data: data.into(),
+            extra: extra.into(),
+            version: 0,
+        }
+    }
+
+    pub fn at(self, version: u32) -> Self {
+        Self { version, ..self }
+    }
+
+    /// The version that opens its ciphertext, and the one that makes or checks anything else. 0 is the newest.
+    pub fn versions(&self) -> Result<[Option<u32>; 2], Error> {
+        limits::check_name(&self.key)?;
+        let invalid = |why| Err(Error::new(Code::Invalid, why));
+        let opens = matches!(self.op, KeyOp::Decrypt | KeyOp::Rewrap);
+        let most = if opens {
+            MAX_DATA_BYTES
+        } else {
+            limits::MAX_VALUE_BYTES
+        };
+        if self.data.len() > most || self.extra.len() > limits::MAX_VALUE_BYTES {
+            let why = "a key takes at most 65,536 bytes at once; for more, get a data key, or sign a hash";
+            return Err(Error::new(Code::TooLarge, why));
+        }
+        match self.op {
+            KeyOp::Decrypt if self.version != 0 => invalid("a ciphertext names its own version"),
+            KeyOp::Decrypt => Ok([Some(version_of(&self.data)?), None]),
+            KeyOp::Rewrap => Ok([Some(version_of(&self.data)?), Some(self.version)]),
+            KeyOp::DataKey if !self.data.is_empty() => invalid("a data key is made of no data"),
+            KeyOp::Hmac | KeyOp::Sign if !self.extra.is_empty() => {
+                invalid("an HMAC or a signature takes no associated data")
+            }
+            op if op.is_check() && self.version == 0 => {
+                invalid("a check needs the version that came with the HMAC or signature")
+            }
+            _ => Ok([None, Some(self.version)]),
+        }
+    }
+}
+
+impl KeyUses {
+    pub fn check(&self) -> Result<(), Error> {
+        let bytes = self
+            .uses
+            .iter()
+            .map(|it| it.key.len() + it.data.len() + it.extra.len());
+        if self.uses.len() > limits::MAX_BATCH || bytes.sum::<usize>() > MAX_ANSWER_BYTES {
+            let why = "a batch is at most 1,000 uses and 1 MiB; split it";
+            return Err(Error::new(Code::TooLarge, why));
+        }
+        Ok(())
+    }
+}

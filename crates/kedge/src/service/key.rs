@@ -1,0 +1,240 @@
+//! `kedge keys`: named keys, and their uses.
+
+use std::{
+    io::{Read as _, stdin},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use clap::{Args, Subcommand};
+use kedge_client::{Client, Code, Error, KeyChange, KeyOp, KeyUse, Kind};
+use kedge_core::named::{DEFAULT_WAIT_SECONDS, MAX_DATA_BYTES};
+use serde_json::{Value, json};
+
+use super::{invalid, print_line};
+use crate::report::{self, Report, table, timestamp};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make a key from a new random seed
+    Create {
+        name: String,
+        /// aes256 encrypts; ed25519 and p256 sign. All make HMACs
+        #[arg(long, default_value_t)]
+        kind: Kind,
+    },
+    /// Add a version. Older ones go on decrypting and verifying
+    Rotate { name: String },
+    /// Refuse the versions below one. A lower number brings them back
+    Retire {
+        name: String,
+        #[arg(long, value_name = "VERSION")]
+        below: u32,
+    },
+    /// Refuse every use, within 10 s
+    Disable { name: String },
+    /// Undo that
+    Enable { name: String },
+    /// Disable a key now, and after a wait erase it for good with --confirm
+    Destroy {
+        name: String,
+        /// [default: 7d]
+        #[arg(long, group = "step", value_name = "TIME", value_parser = humantime::parse_duration)]
+        wait: Option<Duration>,
+        #[arg(long, group = "step")]
+        confirm: bool,
+        #[arg(long, group = "step")]
+        cancel: bool,
+    },
+    /// Print a key's state and versions
+    Show { name: String },
+    /// Print the keys' names
+    List {
+        #[arg(default_value = "", hide_default_value = true)]
+        prefix: String,
+    },
+    /// Print a signing key's public keys as a JWKS
+    Jwks { name: String },
+    /// Encrypt standard input, and print the ciphertext in base64
+    Encrypt(Sealing),
+    /// Decrypt the base64 on standard input, and print the very bytes
+    Decrypt(Sealing),
+    /// Turn the ciphertext on standard input into one under the newest version
+    Rewrap(Sealing),
+    /// Print 32 random bytes and then their ciphertext, in base64
+    DataKey(Sealing),
+    /// Print VERSION:BASE64, an HMAC of standard input
+    Hmac { name: String },
+    /// Print VERSION:BASE64, a signature of standard input
+    Sign { name: String },
+    /// Check an HMAC of standard input. Exits with 4 if it does not match
+    CheckHmac(Check),
+    /// Check a signature of standard input. Exits with 4 if it does not match
+    Verify(Check),
+}
+
+#[derive(Args)]
+pub struct Sealing {
+    name: String,
+    /// Not secret, but decrypting needs the same
+    #[arg(
+        long,
+        value_name = "TEXT",
+        default_value = "",
+        hide_default_value = true,
+        allow_hyphen_values = true
+    )]
+    associated_data: String,
+}
+
+#[derive(Args)]
+pub struct Check {
+    name: String,
+    #[arg(value_name = "VERSION:BASE64")]
+    proof: String,
+}
+
+impl Command {
+    pub async fn run(self, client: &Client, json: bool) -> Result<()> {
+        let (name, change) = match self {
+            Self::Create { name, kind } => (name, KeyChange::Create(kind)),
+            Self::Rotate { name } => (name, KeyChange::Rotate),
+            Self::Retire { name, below } => (name, KeyChange::Retire(below)),
+            Self::Disable { name } => (name, KeyChange::Disable),
+            Self::Enable { name } => (name, KeyChange::Enable),
+            Self::Destroy {
+                name,
+                confirm: true,
+                ..
+            } => (name, KeyChange::Confirm),
+            Self::Destroy {
+                name, cancel: true, ..
+            } => (name, KeyChange::Cancel),
+            Self::Destroy { name, wait, .. } => {
+                let seconds = |it: Duration| it.as_secs().try_into().unwrap_or(u32::MAX);
+                (
+                    name,
+                    KeyChange::Destroy(wait.map_or(DEFAULT_WAIT_SECONDS, seconds)),
+                )
+            }
+            Self::Show { name } => return show(client, &name, json).await,
+            Self::List { prefix } => return list(client, &prefix, json).await,
+            Self::Jwks { name } => {
+                return print_line(kedge_api::jwks(&name, &client.key(&name).await?)?);
+            }
+            using => return use_key(client, using.into_use()?, json).await,
+        };
+        let version = client.change_key(&name, change).await?;
+        match (json, change) {
+            (true, _) => print_line(json!({"version": version})),
+            (_, KeyChange::Confirm) => print_line("Destroyed. Backups from before still hold it."),
+            _ => show(client, &name, json).await,
+        }
+    }
+
+    fn into_use(self) -> Result<KeyUse> {
+        let sealing =
+            |op, it: Sealing, data| Ok(KeyUse::new(op, &it.name, data, it.associated_data));
+        let check = |op, it: Check| {
+            let parts = it.proof.trim().split_once(':');
+            let parts = parts.and_then(|(version, text)| {
+                Some((version.parse().ok()?, BASE64_STANDARD.decode(text).ok()?))
+            });
+            let (version, proof) =
+                parts.ok_or_else(|| invalid("give VERSION:BASE64, as it was printed"))?;
+            Ok(KeyUse::new(op, &it.name, input()?, proof).at(version))
+        };
+        match self {
+            Self::Encrypt(it) => sealing(KeyOp::Encrypt, it, input()?),
+            Self::Decrypt(it) => sealing(KeyOp::Decrypt, it, ciphertext()?),
+            Self::Rewrap(it) => sealing(KeyOp::Rewrap, it, ciphertext()?),
+            Self::DataKey(it) => sealing(KeyOp::DataKey, it, Vec::new()),
+            Self::Hmac { name } => Ok(KeyUse::new(KeyOp::Hmac, &name, input()?, "")),
+            Self::Sign { name } => Ok(KeyUse::new(KeyOp::Sign, &name, input()?, "")),
+            Self::CheckHmac(it) => check(KeyOp::CheckHmac, it),
+            Self::Verify(it) => check(KeyOp::Verify, it),
+            _ => unreachable!("the others use no key"),
+        }
+    }
+}
+
+async fn use_key(client: &Client, asked: KeyUse, json: bool) -> Result<()> {
+    let (op, used) = (asked.op, client.use_key(asked).await?);
+    let text = BASE64_STANDARD.encode(&used.data);
+    match op {
+        _ if json => print_line(kedge_api::describe_use(op, Ok(used))?),
+        KeyOp::Decrypt => report::print(&used.data),
+        KeyOp::Encrypt | KeyOp::Rewrap => print_line(text),
+        KeyOp::DataKey => print_line(format!(
+            "{}\n{text}",
+            BASE64_STANDARD.encode(used.plaintext)
+        )),
+        KeyOp::Hmac | KeyOp::Sign => print_line(format!("{}:{text}", used.version)),
+        KeyOp::CheckHmac | KeyOp::Verify => print_line("It matches."),
+    }
+}
+
+async fn show(client: &Client, name: &str, json: bool) -> Result<()> {
+    let info = client.key(name).await?;
+    let time = |seconds: u32| timestamp(1000 * u64::from(seconds));
+    let rows = info.versions.iter().rev().map(|it| {
+        let state = if it.is_retired { "retired" } else { "in use" };
+        [it.number.to_string(), time(it.created_s), state.into()]
+    });
+    let state = match (info.state.doomed_from_s, info.state.is_disabled) {
+        (Some(from), _) => format!(
+            "to be destroyed: `kedge keys destroy --confirm` erases it from {} on",
+            time(from)
+        ),
+        (_, true) => "disabled".into(),
+        _ => "enabled".into(),
+    };
+    let text = format!(
+        "This {} key is {state}.\n{}",
+        info.state.kind,
+        table(["VERSION", "CREATED", "STATE"], rows)
+    );
+    Report::new(text, kedge_api::describe_key(name, &info))
+        .print(json)
+        .map(drop)
+}
+
+async fn list(client: &Client, prefix: &str, json: bool) -> Result<()> {
+    let (mut names, mut after) = (Vec::new(), None::<String>);
+    loop {
+        let page = client.keys(prefix, after.as_deref()).await?;
+        names.extend(page.secrets.into_iter().map(|it| it.name));
+        after = page.next;
+        if after.is_none() {
+            break;
+        }
+    }
+    match json {
+        true => print_line(json!({"keys": Value::from(names)})),
+        false => {
+            report::print(String::from_iter(names.iter().flat_map(|it| [it, "\n"])).as_bytes())
+        }
+    }
+}
+
+fn input() -> Result<Vec<u8>> {
+    let (mut bytes, most) = (Vec::new(), 2 * MAX_DATA_BYTES);
+    (stdin().take(most as u64).read_to_end(&mut bytes)).context("cannot read standard input")?;
+    if bytes.len() == most {
+        return Err(Error::new(
+            Code::TooLarge,
+            "a key takes at most 65,536 bytes; for more, get a data key",
+        )
+        .into());
+    }
+    Ok(bytes)
+}
+
+/// Base64 may have been wrapped, and saved with a byte order mark.
+fn ciphertext() -> Result<Vec<u8>> {
+    let mut text = kedge_api::without_bom(&input()?).to_vec();
+    text.retain(|byte| !byte.is_ascii_whitespace());
+    (BASE64_STANDARD.decode(text))
+        .map_err(|_| invalid("standard input is not a whole ciphertext in base64"))
+}

@@ -1,0 +1,130 @@
+//! Finding the seeds for uses of named keys, under a confirm or a client's lease.
+
+use kedge_core::{
+    error::{Code, Error},
+    log::{ERA_SHIFT, Key},
+    named::{KeyInfo, KeyRefusal, KeyState, KeyUse, KeyVersion, Seed, Unlocked},
+    policy::{Caller, Right},
+};
+use kedge_store::{ReadError, Reader};
+
+use super::{Failure, Judge};
+use crate::serve::gate::{Keys, Permit};
+
+/// One for each use.
+pub type Unlockings = Vec<Result<Unlocked, Error>>;
+
+impl Permit {
+    /// A thread that may not wait for the disk takes at most `quick` uses.
+    pub fn unlock(
+        &self,
+        caller: &Caller,
+        uses: &[KeyUse],
+        quick: usize,
+    ) -> Result<Unlockings, Error> {
+        if self.is_cached_only && uses.len() > quick {
+            return Err(Failure::Store(ReadError::NotCached).into());
+        }
+        self.read(caller, |judge, reader| judge.unlock(reader, uses))
+    }
+}
+
+impl Keys<'_> {
+    /// `seen` is [`KeyUses::seen`](kedge_core::named::KeyUses::seen).
+    /// `None` if they need a [`Permit`]. So does any refusal, since the key may be newer than this node knows.
+    pub fn unlock(&self, caller: &Caller, uses: &[KeyUse], seen: (u64, u64)) -> Option<Unlockings> {
+        let (right, view) = self.standing.reading().ok()?;
+        let reader = right.reader.clone().cached_only();
+        let (height, version) = reader.applied().ok()?;
+        // † A lease lasts 8 s by its client's clock, and names a head after every earlier disabling.
+        let is_current = height >= seen.0 && version >> ERA_SHIFT == u64::from(view.era);
+        if !is_current || version < seen.1 {
+            return None;
+        }
+        let judge = Judge {
+            policy: &view.policy,
+            app: view.policy.apps.get(self.app)?,
+            caller,
+            format: view.format,
+        };
+        let unlocked = judge.unlock(&reader, uses).ok()?;
+        unlocked.iter().all(Result::is_ok).then_some(unlocked)
+    }
+}
+
+impl Judge<'_> {
+    pub(super) fn named(&self, right: Right, name: &str) -> Result<Key, Error> {
+        (self.policy).allow(self.app, self.caller, right, name)?;
+        Ok(Key::named(self.app.id, name))
+    }
+
+    pub(super) fn describe(&self, reader: &Reader, name: &str) -> Result<KeyInfo, Failure> {
+        let found = reader.key(&self.named(Right::Describe, name)?, |_, _| true)?;
+        let (record, seeds) = found.ok_or(Error::from(KeyRefusal::Missing))?;
+        let state = KeyState::of(&record);
+        let versions = record.revisions.iter().map(|it| KeyVersion {
+            number: it.number as u32,
+            created_s: it.created_s,
+            is_retired: !it.is_live(),
+            public_key: seed(&seeds, it.number).and_then(|seed| seed.public_key(state.kind)),
+        });
+        let versions = versions.collect();
+        Ok(KeyInfo { state, versions })
+    }
+
+    fn unlock(&self, reader: &Reader, uses: &[KeyUse]) -> Result<Unlockings, Failure> {
+        let mut all = Unlockings::with_capacity(uses.len());
+        let mut last = None;
+        for asked in uses {
+            let wanted = asked.versions().map(|it| (asked.op, &asked.key, it));
+            let unlocked = match (&wanted, all.last()) {
+                (Err(error), _) => Err(error.clone()),
+                (Ok(wanted), Some(same)) if Some(*wanted) == last => same.clone(),
+                (Ok((.., versions)), _) => match self.unlock_one(reader, asked, *versions) {
+                    Ok(unlocked) => Ok(unlocked),
+                    Err(Failure::Refused(error)) => Err(error),
+                    Err(failure) => return Err(failure),
+                },
+            };
+            all.push(unlocked);
+            last = wanted.ok();
+        }
+        Ok(all)
+    }
+
+    fn unlock_one(
+        &self,
+        reader: &Reader,
+        asked: &KeyUse,
+        versions: [Option<u32>; 2],
+    ) -> Result<Unlocked, Failure> {
+        let key = self.named(asked.op.right(), &asked.key)?;
+        let found = reader.key(&key, |it, is_newest| {
+            versions.contains(&Some(it.number as u32)) || (is_newest && versions[1] == Some(0))
+        })?;
+        let (record, seeds) = found.ok_or(Error::from(KeyRefusal::Missing))?;
+        let state = KeyState::of(&record);
+        state.check_usable()?;
+        let newest = record.revisions.last().map_or(0, |it| it.number);
+        let find = |version: u32| {
+            let number = if version == 0 { newest } else { version.into() };
+            seed(&seeds, number).ok_or_else(|| {
+                let why = match number > newest {
+                    true => format!("this key has no version {number}; is this another key's?"),
+                    false => format!("version {number} of this key is retired"),
+                };
+                Error::new(Code::Invalid, why)
+            })
+        };
+        let [opening, making] = versions.map(|it| it.map(find).transpose());
+        Ok(Unlocked {
+            kind: state.kind,
+            seeds: [opening?, making?],
+        })
+    }
+}
+
+fn seed(seeds: &[(u64, bytes::Bytes)], number: u64) -> Option<Seed> {
+    let (_, stored) = seeds.iter().find(|it| it.0 == number)?;
+    Seed::new(number as u32, stored)
+}

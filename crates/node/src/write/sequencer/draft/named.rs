@@ -1,0 +1,109 @@
+//! Deciding one change to a named key.
+
+use bytes::Bytes;
+use kedge_core::{
+    format::Format,
+    ids::AppId,
+    log::{Effect, Key, Record, Revision, ValueRef},
+    named::{KeyChange, KeyRefusal, KeyState},
+    policy::Quota,
+    revise::{Added, MAX_KEPT},
+    wire,
+    write::Outcome,
+};
+
+use super::{Draft, Facts};
+use crate::message::ClientWrite;
+
+impl Draft {
+    /// `None` if it can't be decided yet.
+    pub(super) fn change_key(
+        &mut self,
+        (app, quota): (AppId, Quota),
+        change: KeyChange,
+        job: &ClientWrite,
+        facts: &Facts<'_>,
+    ) -> Option<Outcome> {
+        // Its node knew of the raise before this sequencer did.
+        (facts.format >= Format::V3).then_some(())?;
+        let key = Key::named(app, &job.hashed.write.name);
+        let (old, version, now_s) = (
+            self.record(&key, facts),
+            self.header.version + 1,
+            facts.now_s(),
+        );
+        let clock_s = (job.id.clock_ms()).map_or(now_s, |ms| (ms / 1000) as u32);
+        let mut record = old.clone().unwrap_or_else(|| Record::empty(key.clone()));
+        if let Err(refusal) = edit(&mut record, change, [now_s, clock_s]) {
+            return Some(Outcome::KeyRefused(refusal));
+        }
+        let mut value = Bytes::new();
+        if matches!(change, KeyChange::Create(_) | KeyChange::Rotate) {
+            let seed = (self.fresh).subkey("seed", &wire::encode(&(&key, version)));
+            value = Bytes::copy_from_slice(seed.expose());
+            let (len, hash) = (value.len() as u32, self.digest_key.value_hash(&value));
+            record.revisions.push(Revision {
+                number: record.revisions.last().map_or(1, |it| it.number + 1),
+                created_s: now_s,
+                ..Revision::plain(ValueRef { version, len, hash }.shortened())
+            });
+        }
+        let added = Added {
+            number: record.revisions.last().map_or(0, |it| it.number),
+            created_s: now_s,
+            has_labels: false,
+        };
+        record.version = version;
+        if change == KeyChange::Confirm {
+            self.delete(key, old, facts);
+        } else if !self.fits(quota, old.as_ref(), &record, facts) {
+            return Some(Outcome::QuotaExceeded);
+        } else if !self.has_disk_for(old.as_ref(), &record, facts) {
+            return Some(Outcome::DisksFull);
+        } else {
+            self.bytes += super::secrets::REVISION_BYTES * record.revisions.len();
+            self.push(old, Effect::Put { record, value }, facts);
+        }
+        Some(Outcome::Added { version, added })
+    }
+}
+
+/// All but a new version's seed. `times` are the cluster's and the client's, in seconds.
+fn edit(record: &mut Record, change: KeyChange, times: [u32; 2]) -> Result<(), KeyRefusal> {
+    let mut state = KeyState::of(record);
+    let newest = record.revisions.last().map(|it| it.number);
+    match (change, newest, state.doomed_from_s) {
+        (KeyChange::Create(kind), None, _) => state.kind = kind,
+        (_, None, _) => return Err(KeyRefusal::Missing),
+        (KeyChange::Confirm | KeyChange::Cancel, _, None) => return Err(KeyRefusal::NotDoomed),
+        (KeyChange::Cancel, ..) => state.doomed_from_s = None,
+        // † No clock destroys a key, and none but a client's own can cut its wait short.
+        (KeyChange::Confirm, _, Some(from_s)) if times.iter().any(|now_s| *now_s < from_s) => {
+            return Err(KeyRefusal::TooEarly);
+        }
+        (KeyChange::Confirm, ..) => {}
+        (KeyChange::Disable, ..) => state.is_disabled = true,
+        (_, _, Some(_)) => return Err(KeyRefusal::Doomed),
+        (KeyChange::Create(_), ..) => return Err(KeyRefusal::Exists),
+        (KeyChange::Enable, ..) => state.is_disabled = false,
+        (KeyChange::AllowDeletion(allows), ..) => state.allows_deletion = allows,
+        (KeyChange::Destroy(wait_s), ..) => {
+            state.doomed_from_s = Some(times[0].max(times[1]).saturating_add(wait_s));
+        }
+        (KeyChange::Retire(below), Some(newest), _) if u64::from(below) > newest => {
+            return Err(KeyRefusal::Newest);
+        }
+        (KeyChange::Retire(below), ..) => {
+            for it in &mut record.revisions {
+                it.deleted_s = (it.number < below.into()).then(|| it.deleted_s.unwrap_or(times[0]));
+            }
+        }
+        (KeyChange::Rotate, ..) if record.revisions.len() < MAX_KEPT as usize => {}
+        (KeyChange::Rotate, ..) if record.revisions[0].is_live() => {
+            return Err(KeyRefusal::TooManyVersions);
+        }
+        (KeyChange::Rotate, ..) => drop(record.revisions.remove(0)),
+    }
+    state.store_in(record);
+    Ok(())
+}

@@ -1,0 +1,86 @@
+//! Uses of named keys: at once under a lease, or else after a confirm.
+
+use kedge_audit::Event;
+use kedge_core::{
+    error::Error,
+    named::{KeyUse, KeyUses, Used},
+    policy::Caller,
+};
+use kedge_node::Permit;
+
+use super::{Call, Client, derives::unix_ms};
+use crate::{account::Rate, rounds::Need, turns};
+
+/// A longer batch finds its seeds on another thread.
+const FOUND_AT_ONCE: usize = 64;
+
+impl Client {
+    /// For a plain client, before its request's body is read. Returns the call and the height that
+    /// then stand in for a lease, for this one request.
+    pub async fn confirm_for_uses(&self, mut call: Call) -> Result<(Call, u64), Error> {
+        let ticket = self.lane.rounds.confirm_for(Need::Head, 1, call);
+        let permit = ticket.permit_by(call.deadline()).await?;
+        call.lease = permit.epoch;
+        Ok((call, permit.head.1))
+    }
+
+    /// Each use has its own result.
+    pub(super) async fn use_keys(
+        &self,
+        asked: &KeyUses,
+        call: Call,
+    ) -> Result<Vec<Result<Used, Error>>, Error> {
+        let uses = &asked.uses[..];
+        let mut unlocked = Vec::with_capacity(uses.len());
+        for part in uses.chunks(FOUND_AT_ONCE) {
+            if !unlocked.is_empty() {
+                turns::pause().await;
+            }
+            let keys = self.leased(call.lease, part.len(), unix_ms())?;
+            match keys.and_then(|keys| keys.unlock(&self.caller, part, asked.seen)) {
+                Some(found) => unlocked.extend(found),
+                None => break,
+            }
+        }
+        if let rest @ [_, ..] = &uses[unlocked.len()..] {
+            let ticket = self.confirm_read(1, call).await?;
+            self.app.account.owe(Rate::Reads, rest.len() - 1);
+            let unlock = |uses: &[KeyUse], permit: &Permit, caller: &Caller| {
+                permit.unlock(caller, uses, FOUND_AT_ONCE)
+            };
+            let found = self.read(&ticket, rest, unlock, |it| 128 * it.len(), call);
+            unlocked.extend(Box::pin(found).await?);
+        }
+        let mut results = Vec::with_capacity(uses.len());
+        for (asked, unlocked) in uses.iter().zip(unlocked) {
+            if !results.is_empty() {
+                turns::pause().await;
+            }
+            results.push(unlocked.and_then(|it| it.run(asked, &mut rand::rng())));
+        }
+        self.record_uses(uses, &results);
+        Ok(results)
+    }
+
+    /// Neighbours that are alike share a record.
+    fn record_uses(&self, uses: &[KeyUse], results: &[Result<Used, Error>]) {
+        let outcome =
+            |it: &Result<Used, Error>| it.as_ref().map(|it| it.version).map_err(|it| it.code);
+        let all = uses
+            .iter()
+            .zip(results)
+            .map(|(it, result)| (it.op, it.key.as_str(), outcome(result)));
+        let mut all = all.peekable();
+        while let Some(first @ (op, name, version)) = all.next() {
+            let count = 1 + std::iter::from_fn(|| all.next_if_eq(&first)).count() as u32;
+            // A name that is too long was refused, and must not fill the trail.
+            let name = &name[..name.floor_char_boundary(kedge_core::limits::MAX_NAME_BYTES)];
+            self.record(Event::KeyUsed {
+                op,
+                name,
+                version,
+                count,
+            });
+        }
+    }
+}

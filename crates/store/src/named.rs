@@ -1,0 +1,76 @@
+//! Reads of named keys. No read of secrets reaches their space.
+
+use bytes::Bytes;
+use kedge_core::{
+    frames::{Listed, Page},
+    limits::MAX_PAGE,
+    log::{Key, Record, Revision},
+};
+
+use crate::{
+    ReadError, Reader,
+    file::Source,
+    index::{NAME_START, pack},
+};
+
+/// The most seeds that a thread reads which may not wait for the disk.
+const QUICK_SEEDS: usize = 8;
+
+/// A key's record, and some of its seeds by their numbers.
+pub type KeyRecord = (Record<()>, Vec<(u64, Bytes)>);
+
+impl Reader {
+    /// The height and the version that have been applied.
+    pub fn applied(&self) -> Result<(u64, u64), ReadError> {
+        let state = self.verified()?;
+        Ok((state.applied.height, state.applied.version))
+    }
+
+    /// Gives no retired version's seed. `wants` is also told whether the version is the newest.
+    pub fn key(
+        &self,
+        key: &Key,
+        wants: impl Fn(&Revision, bool) -> bool,
+    ) -> Result<Option<KeyRecord>, ReadError> {
+        let (key, state) = (pack(key), self.verified()?);
+        let Some(entry) = state.index.get(&key) else {
+            return Ok(None);
+        };
+        let revisions = entry.held.revisions.iter().rev().enumerate();
+        let wanted = revisions.filter(|(age, it)| wants(it, *age == 0));
+        let locate =
+            |(_, it): (_, &Revision)| Some((it.number, state.locate(entry.slot(it.readable()?)?)));
+        let located = Vec::from_iter(wanted.filter_map(locate));
+        drop(state);
+        if self.2 == Source::Cache && located.len() > QUICK_SEEDS {
+            return Err(ReadError::NotCached);
+        }
+        let read = |(number, located)| Ok((number, self.value(&key, &located)?.0));
+        let seeds = located.into_iter().map(read).collect::<Result<_, _>>()?;
+        Ok(Some((entry.held, seeds)))
+    }
+
+    /// One page of an app's keys' names.
+    pub fn key_names(&self, prefix: &Key, after: Option<&str>) -> Result<Page, ReadError> {
+        let above = after.map(|name| [pack(&Key::named(prefix.app, name)), vec![0]].concat());
+        let (prefix, state) = (pack(prefix), self.verified()?);
+        let mut page = Page {
+            secrets: Vec::new(),
+            next: None,
+            version: state.applied.version,
+        };
+        (state.index).scan((&prefix).max(&above.unwrap_or_default()), |key, entry| {
+            if !key.starts_with(&prefix) {
+                return false;
+            } else if page.secrets.len() == MAX_PAGE {
+                page.next = page.secrets.last().map(|it| it.name.clone());
+                return false;
+            }
+            let name = String::from_utf8_lossy(&key[NAME_START..]).into();
+            let version = entry.held.version;
+            page.secrets.push(Listed { name, version });
+            true
+        });
+        Ok(page)
+    }
+}
