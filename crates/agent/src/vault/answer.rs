@@ -63,6 +63,20 @@ pub(super) fn invalid(why: impl Into<String>) -> Failure {
     Failure(Error::new(Code::Invalid, why))
 }
 
+/// Vault's transit engine answers 400 where a key is missing, or in the wrong state.
+pub(super) fn refused(error: kedge_client::Error) -> Failure {
+    match error.code {
+        Code::NotFound | Code::VersionMismatch => invalid(error.message),
+        _ => error.into(),
+    }
+}
+
+impl Failure {
+    pub(super) fn message(&self) -> &str {
+        &self.0.message
+    }
+}
+
 pub(super) fn missing() -> Failure {
     Failure(Error::new(Code::NotFound, ""))
 }

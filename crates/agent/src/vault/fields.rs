@@ -2,6 +2,7 @@
 //!
 //! No message here quotes a value or the parser's own report, since either may hold a secret.
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use kedge_api::without_bom;
 use serde_json::{Value, value::RawValue};
 
@@ -10,12 +11,14 @@ use super::{
     document::Document,
 };
 
+#[derive(Clone)]
 pub(super) struct Fields(Document);
 
 impl Fields {
     pub fn parse(body: &[u8]) -> Result<Self, Failure> {
         match without_bom(body).trim_ascii() {
-            [] => Ok(Self(Document::new())),
+            // `vault write -f` sends `null`.
+            b"" | b"null" => Ok(Self(Document::new())),
             json => (serde_json::from_slice(json).map(Self))
                 .map_err(|_| invalid("the body must be one JSON object, in UTF-8")),
         }
@@ -33,6 +36,41 @@ impl Fields {
 
     pub fn inner(&mut self, field: &str) -> Result<Self, Failure> {
         Ok(Self(self.object(field)?.unwrap_or_default()))
+    }
+
+    pub fn has(&self, field: &str) -> bool {
+        self.0.contains_key(field)
+    }
+
+    /// `None` if it is missing, `null` or empty.
+    pub fn list(&mut self, field: &str) -> Result<Option<Vec<Self>>, Failure> {
+        let list = self
+            .take(field)
+            .map_or(Ok(None), |raw| serde_json::from_str(raw.get()));
+        let list: Option<Vec<Document>> =
+            list.map_err(|_| invalid(format!("`{field}` must be a list of objects")))?;
+        Ok((list.filter(|it| !it.is_empty())).map(|it| it.into_iter().map(Self).collect()))
+    }
+
+    /// Likewise.
+    pub fn text(&mut self, field: &str) -> Result<Option<String>, Failure> {
+        let text = self.read(field, "text", |value| match value {
+            Value::Null => Some(String::new()),
+            value => value.as_str().map(String::from),
+        });
+        Ok(text?.filter(|it| !it.is_empty()))
+    }
+
+    /// The `base64` command wraps its lines, and Vault passes over that.
+    pub fn base64(&mut self, field: &str) -> Result<Option<Vec<u8>>, Failure> {
+        let bytes = self.read(field, "base64", |value| match value {
+            Value::Null => Some(None),
+            value => (BASE64_STANDARD
+                .decode(value.as_str()?.replace(['\r', '\n'], ""))
+                .ok())
+            .map(Some),
+        });
+        Ok(bytes?.flatten())
     }
 
     /// `null` is 0.

@@ -9,6 +9,7 @@ mod fields;
 mod metadata;
 mod plain;
 mod system;
+mod transit;
 
 pub(crate) use answer::Failure;
 use answer::{Answer, invalid, unsupported};
@@ -29,8 +30,9 @@ const MAX_BODY_BYTES: usize = 4 * limits::MAX_VALUE_BYTES;
 pub(crate) fn is_meant(head: &Parts) -> bool {
     let path = head.uri.path().strip_prefix("/v1/").unwrap_or_default();
     match path.split('/').next().unwrap_or_default() {
-        "secret" | "sys" | "auth" => true,
-        "derive" | "secrets" | "read" | "history" | "watch" | "status" => false,
+        "secret" | "transit" | "sys" | "auth" => true,
+        "derive" | "secrets" | "read" | "history" | "keys" | "jwks" | "use" | "watch"
+        | "status" => false,
         _ => ["x-vault-request", "x-vault-token"]
             .iter()
             .any(|name| head.headers.contains_key(*name)),
@@ -63,6 +65,9 @@ async fn route(backend: &Backend, head: &Parts, body: &mut Caller) -> Answer {
     let path = path.strip_prefix("/v1/").unwrap_or_default();
     if method == "POST" && matches!(path, "auth/token/create" | "auth/token/renew-self") {
         return auth::same_token(head, body).await;
+    }
+    if let Some(rest) = path.strip_prefix("transit/") {
+        return transit::answer(backend, head, method, rest, body).await;
     }
     let Some(rest) = path.strip_prefix("secret/") else {
         return system::answer(backend, head, method, path).await;

@@ -26,12 +26,15 @@ pub(crate) fn is_public(head: &Parts) -> bool {
 
 pub(super) async fn answer(backend: &Backend, head: &Parts, method: &str, path: &str) -> Answer {
     let mount = json!({"path": "secret/", "type": "kv", "options": {"version": "2"}});
+    let transit = json!({"path": "transit/", "type": "transit", "options": null});
     let probed = path.strip_prefix("sys/internal/ui/mounts/");
     let probed = probed.and_then(|path| path.split('/').next());
     Ok(match (method, path.trim_end_matches('/')) {
         ("GET", _) if probed == Some("secret") => answer::data(&mount),
         ("GET", "sys/mounts/secret") => answer::data(&mount),
-        ("GET", "sys/mounts") => answer::data(&json!({"secret/": mount})),
+        ("GET", _) if probed == Some("transit") => answer::data(&transit),
+        ("POST", "sys/mounts/transit") => answer::done(),
+        ("GET", "sys/mounts") => answer::data(&json!({"secret/": mount, "transit/": transit})),
         ("GET", "sys/init") => render::json(&json!({"initialized": true})),
         ("GET", "sys/leader") => render::json(&json!({"ha_enabled": false})),
         ("GET", "sys/health" | "sys/seal-status") => {
@@ -66,7 +69,7 @@ pub(super) async fn answer(backend: &Backend, head: &Parts, method: &str, path: 
         })),
         _ => {
             return Err(unsupported(
-                "this path; it serves only KV v2, under the mount secret/",
+                "this path; it serves only KV v2 at secret/, and transit at transit/",
             ));
         }
     })

@@ -1,0 +1,165 @@
+//! `transit/keys`: making, reading, rotating, configuring and deleting keys.
+
+use std::collections::BTreeMap;
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use kedge_client::{Client, Code, KeyChange, KeyInfo, KeyVersion, Kind};
+use kedge_core::named::DEFAULT_WAIT_SECONDS;
+use serde_json::{Value, json};
+
+use crate::vault::{
+    answer::{self, Answer, Failure, invalid, missing, refused, time, unsupported},
+    fields::Fields,
+};
+
+/// What comes before the point in a P-256 key's `SubjectPublicKeyInfo` (RFC 5480).
+const P256_INFO: &str = "3059301306072a8648ce3d020106082a8648ce3d030107034200";
+
+pub(super) async fn create(client: &Client, name: &str, mut fields: Fields) -> Answer {
+    refuse_options(&mut fields, &["derived", "convergent_encryption"])?;
+    let kind = match fields.text("type")?.as_deref() {
+        None | Some("aes256-gcm96" | "hmac") => Kind::Aes256,
+        Some("ed25519") => Kind::Ed25519,
+        Some("ecdsa-p256") => Kind::P256,
+        _ => {
+            return Err(unsupported(
+                "this type of key; there are aes256-gcm96, ed25519, ecdsa-p256 and hmac",
+            ));
+        }
+    };
+    match client.change_key(name, KeyChange::Create(kind)).await {
+        // As in Vault, making it again changes nothing.
+        Err(error) if error.code == Code::VersionMismatch => {
+            let state = client.key(name).await?.state;
+            if state.kind != kind || state.doomed_from_s.is_some() {
+                return Err(refused(error));
+            }
+        }
+        made => drop(made?),
+    }
+    read(client, name).await
+}
+
+pub(super) async fn rotate(client: &Client, name: &str) -> Answer {
+    (client.change_key(name, KeyChange::Rotate).await).map_err(refused)?;
+    read(client, name).await
+}
+
+pub(super) async fn configure(client: &Client, name: &str, mut fields: Fields) -> Answer {
+    refuse_options(&mut fields, &[])?;
+    if fields.number("min_encryption_version")? > Some(0) {
+        return Err(unsupported(
+            "min_encryption_version; the newest version encrypts unless a request names another",
+        ));
+    }
+    let below = fields.number("min_decryption_version")?;
+    let retire = below.map(|it| KeyChange::Retire(it.try_into().unwrap_or(u32::MAX)));
+    let allow = fields
+        .flag("deletion_allowed")?
+        .map(KeyChange::AllowDeletion);
+    if let Some(field) = fields.rest().first() {
+        return Err(unsupported(&format!("the setting {field:?}")));
+    }
+    for change in retire.into_iter().chain(allow) {
+        client.change_key(name, change).await.map_err(refused)?;
+    }
+    read(client, name).await
+}
+
+/// It only announces the destruction. From then on Vault's clients don't find the key.
+pub(super) async fn delete(client: &Client, name: &str) -> Answer {
+    let state = client.key(name).await.map_err(refused)?.state;
+    if !state.allows_deletion {
+        return Err(invalid(
+            "deletion is not allowed for this key; set deletion_allowed in its config",
+        ));
+    } else if state.doomed_from_s.is_none() {
+        let destroy = client.change_key(name, KeyChange::Destroy(DEFAULT_WAIT_SECONDS));
+        destroy.await.map_err(refused)?;
+    }
+    Ok(answer::done())
+}
+
+pub(super) async fn list(client: &Client) -> Answer {
+    let (mut keys, mut after) = (Vec::new(), None::<String>);
+    loop {
+        let page = client.keys("", after.as_deref()).await?;
+        keys.extend(page.secrets.into_iter().map(|it| it.name));
+        after = page.next;
+        match (&after, keys.is_empty()) {
+            (Some(_), _) => {}
+            (None, true) => return Err(missing()),
+            (None, false) => return Ok(answer::data(&json!({"keys": keys}))),
+        }
+    }
+}
+
+pub(super) async fn read(client: &Client, name: &str) -> Answer {
+    let KeyInfo { state, versions } = client.key(name).await?;
+    if state.doomed_from_s.is_some() {
+        return Err(missing());
+    }
+    let live = versions.iter().filter(|it| !it.is_retired);
+    let keys = BTreeMap::from_iter(live.map(|it| (it.number, describe(state.kind, it))));
+    let encrypts = state.kind == Kind::Aes256;
+    Ok(answer::data(&json!({
+        "name": name,
+        "type": match state.kind {
+            Kind::Aes256 => "aes256-gcm96",
+            Kind::Ed25519 => "ed25519",
+            Kind::P256 => "ecdsa-p256",
+        },
+        "latest_version": keys.keys().last(),
+        "min_decryption_version": keys.keys().next(),
+        "min_encryption_version": 0,
+        "min_available_version": 0,
+        "keys": keys,
+        "deletion_allowed": state.allows_deletion,
+        "allow_plaintext_backup": false,
+        "auto_rotate_period": 0,
+        "derived": false,
+        "exportable": false,
+        "imported_key": false,
+        "supports_decryption": encrypts,
+        "supports_derivation": false,
+        "supports_encryption": encrypts,
+        "supports_signing": !encrypts,
+    })))
+}
+
+fn describe(kind: Kind, version: &KeyVersion) -> Value {
+    let Some(public) = &version.public_key else {
+        return version.created_s.into();
+    };
+    let (name, text) = match kind {
+        Kind::P256 => {
+            let info = [&hex::decode(P256_INFO).expect("it is hex")[..], public].concat();
+            let text = BASE64_STANDARD.encode(info);
+            let (first, second) = text.split_at(64);
+            (
+                "P-256",
+                format!(
+                    "-----BEGIN PUBLIC KEY-----\n{first}\n{second}\n-----END PUBLIC KEY-----\n"
+                ),
+            )
+        }
+        _ => ("ed25519", BASE64_STANDARD.encode(public)),
+    };
+    json!({"name": name, "public_key": text, "creation_time": time(version.created_s), "certificate_chain": ""})
+}
+
+/// Their author would count on them.
+fn refuse_options(fields: &mut Fields, more: &[&str]) -> Result<(), Failure> {
+    for option in ["exportable", "allow_plaintext_backup"].iter().chain(more) {
+        if fields.flag(option)? == Some(true) {
+            return Err(unsupported(option));
+        }
+    }
+    let is_set = |text: &str| text.contains(|it| ('1'..='9').contains(&it));
+    match (fields.take("auto_rotate_period")).is_some_and(|it| is_set(it.get())) {
+        true => Err(unsupported(
+            "auto_rotate_period; rotate from a scheduled job",
+        )),
+        false => Ok(()),
+    }
+}

@@ -1,0 +1,261 @@
+//! Encrypting, decrypting, rewrapping, data keys, HMACs and signatures, singly or as `batch_input`.
+
+use base64::{
+    Engine,
+    prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD},
+};
+use hyper::StatusCode;
+use kedge_api::render;
+use kedge_client::{Client, Code, Error, KeyChange, KeyOp, KeyUse, Kind, Used};
+use kedge_core::named::version_of;
+use serde_json::{Value, json};
+
+use crate::vault::{
+    answer::{self, Answer, Failure, invalid, refused, unsupported},
+    fields::Fields,
+};
+
+/// What holds for every item of a request.
+#[derive(Clone, Copy)]
+struct Options {
+    version: u32,
+    /// Signatures are as in JWS: P-256's are two numbers end to end, and all are in base64url.
+    is_jws: bool,
+    /// P-256's are in ASN.1.
+    is_asn1: bool,
+    shows_data_key: bool,
+}
+
+pub(super) async fn run(
+    client: &Client,
+    op: KeyOp,
+    key: &str,
+    mut fields: Fields,
+    shows_data_key: bool,
+) -> Answer {
+    let mut options = Options::parse(&mut fields, shows_data_key)?;
+    let partial = fields.number("partial_failure_response_code")?;
+    let batch = fields.list("batch_input")?;
+    let is_batch = batch.is_some();
+    let mut items = batch.unwrap_or(vec![fields]);
+    let signs =
+        op == KeyOp::Sign || (op == KeyOp::Verify && items.iter().any(|it| it.has("signature")));
+    // Only the key's kind says how a signature is written.
+    options.is_asn1 = signs
+        && !options.is_jws
+        && client.key(key).await.map_err(refused)?.state.kind == Kind::P256;
+
+    let asked = Vec::from_iter(items.iter_mut().map(|it| options.read(op, key, it)));
+    let uses = Vec::from_iter(asked.iter().flatten().cloned());
+    let mut results = client.use_keys(uses.clone()).await?;
+    let is_missing =
+        |it: &Result<Used, Error>| it.as_ref().is_err_and(|it| it.code == Code::NotFound);
+    if op == KeyOp::Encrypt && results.iter().any(is_missing) {
+        // As in Vault, the first encryption makes the key. Another client may be making it too.
+        match client
+            .change_key(key, KeyChange::Create(Kind::Aes256))
+            .await
+        {
+            Err(error) if error.code != Code::VersionMismatch => return Err(error.into()),
+            _ => results = client.use_keys(uses).await?,
+        }
+    }
+    let mut results = results.into_iter();
+    let mut answers = asked
+        .into_iter()
+        .map(|asked| options.write(asked?.op, results.next().expect("each use has a result")));
+    if !is_batch {
+        return Ok(answer::data(&answers.next().expect("there is one")?));
+    }
+    let describe = |(answer, mut item): (Result<Value, Failure>, Fields)| {
+        let mut answer = answer.unwrap_or_else(|failure| json!({"error": failure.message()}));
+        answer["reference"] = item
+            .text("reference")
+            .ok()
+            .flatten()
+            .unwrap_or_default()
+            .into();
+        answer
+    };
+    let answers = Vec::from_iter(answers.zip(items).map(describe));
+    let failed = answers
+        .iter()
+        .filter(|it| it.get("error").is_some())
+        .count();
+    let partial = partial.filter(|_| failed < answers.len());
+    let partial = partial.and_then(|code| StatusCode::from_u16(code.try_into().ok()?).ok());
+    let status = match op {
+        KeyOp::Encrypt | KeyOp::Decrypt if failed > 0 => partial.unwrap_or(StatusCode::BAD_REQUEST),
+        _ => StatusCode::OK,
+    };
+    Ok(render::with_status(
+        status,
+        answer::data(&json!({"batch_results": answers})),
+    ))
+}
+
+impl Options {
+    fn parse(fields: &mut Fields, shows_data_key: bool) -> Result<Self, Failure> {
+        for option in ["prehashed", "convergent_encryption"] {
+            if fields.flag(option)? == Some(true) {
+                return Err(unsupported(option));
+            }
+        }
+        for (option, only) in [
+            ("algorithm", "sha2-256"),
+            ("hash_algorithm", "sha2-256"),
+            ("type", "aes256-gcm96"),
+        ] {
+            if fields.text(option)?.is_some_and(|it| it != only) {
+                return Err(unsupported(&format!("any `{option}` but {only} here")));
+            }
+        }
+        if fields.number("bits")?.is_some_and(|it| it != 256) {
+            return Err(unsupported("data keys of other than 256 bits"));
+        }
+        let is_jws = match fields.text("marshaling_algorithm")?.as_deref() {
+            None | Some("asn1") => false,
+            Some("jws") => true,
+            _ => return Err(invalid("`marshaling_algorithm` is asn1 or jws")),
+        };
+        Ok(Self {
+            version: version(fields)?.unwrap_or(0),
+            is_jws,
+            is_asn1: false,
+            shows_data_key,
+        })
+    }
+
+    fn read(self, op: KeyOp, key: &str, item: &mut Fields) -> Result<KeyUse, Failure> {
+        let version = version(item)?.unwrap_or(self.version);
+        if item.text("nonce")?.is_some() {
+            return Err(unsupported("`nonce`; each message gets a random one"));
+        }
+        let mut associated = item.base64("associated_data")?.unwrap_or_default();
+        // Vault would derive a key from it. Binding it keeps contexts apart just the same.
+        if let Some(context) = item.base64("context")?.filter(|it| !it.is_empty()) {
+            let length = (context.len() as u64).to_be_bytes();
+            associated = [&b"vault context\0"[..], &length, &context, &associated].concat();
+        }
+        let needed = |field: &str| invalid(format!("`{field}` is missing"));
+        let mut bytes = |field| item.base64(field)?.ok_or_else(|| needed(field));
+        let asked = match op {
+            KeyOp::Encrypt => KeyUse::new(op, key, bytes("plaintext")?, associated),
+            KeyOp::DataKey => KeyUse::new(op, key, "", associated),
+            KeyOp::Hmac | KeyOp::Sign => KeyUse::new(op, key, bytes("input")?, associated),
+            KeyOp::Decrypt | KeyOp::Rewrap => {
+                let text = item
+                    .text("ciphertext")?
+                    .ok_or_else(|| needed("ciphertext"))?;
+                let (named, ciphertext) = unmark(&text, false)?;
+                if version_of(&ciphertext)? != named {
+                    return Err(invalid("this ciphertext's version has been altered"));
+                }
+                let version = if op == KeyOp::Rewrap { version } else { 0 };
+                return Ok(KeyUse::new(op, key, ciphertext, associated).at(version));
+            }
+            KeyOp::Verify | KeyOp::CheckHmac => {
+                let input = bytes("input")?;
+                let (op, (version, mut proof)) = match (item.text("signature")?, item.text("hmac")?)
+                {
+                    (Some(text), None) => (KeyOp::Verify, unmark(&text, self.is_jws)?),
+                    (None, Some(text)) => (KeyOp::CheckHmac, unmark(&text, false)?),
+                    _ => return Err(invalid("give either `signature` or `hmac`")),
+                };
+                if op == KeyOp::Verify && self.is_asn1 {
+                    proof = from_asn1(&proof)
+                        .ok_or_else(|| invalid("this signature is not in ASN.1"))?;
+                }
+                return Ok(KeyUse::new(op, key, input, proof).at(version));
+            }
+        };
+        Ok(asked.at(version))
+    }
+
+    fn write(self, op: KeyOp, result: Result<Used, Error>) -> Result<Value, Failure> {
+        let Used {
+            data,
+            plaintext,
+            version,
+        } = match result {
+            Err(error) if op.is_check() && error.code == Code::VersionMismatch => {
+                return Ok(json!({"valid": false}));
+            }
+            result => result.map_err(refused)?,
+        };
+        let text = match op {
+            KeyOp::Sign if self.is_jws => BASE64_URL_SAFE_NO_PAD.encode(&data),
+            KeyOp::Sign if self.is_asn1 => BASE64_STANDARD.encode(to_asn1(&data)),
+            _ => BASE64_STANDARD.encode(&data),
+        };
+        let marked = format!("vault:v{version}:{text}");
+        Ok(match op {
+            KeyOp::Decrypt => json!({"plaintext": text}),
+            KeyOp::DataKey if self.shows_data_key => {
+                json!({"ciphertext": marked, "key_version": version, "plaintext": BASE64_STANDARD.encode(plaintext)})
+            }
+            KeyOp::Encrypt | KeyOp::Rewrap | KeyOp::DataKey => {
+                json!({"ciphertext": marked, "key_version": version})
+            }
+            KeyOp::Hmac => json!({"hmac": marked}),
+            KeyOp::Sign => json!({"signature": marked, "key_version": version}),
+            KeyOp::Verify | KeyOp::CheckHmac => json!({"valid": true}),
+        })
+    }
+}
+
+fn version(fields: &mut Fields) -> Result<Option<u32>, Failure> {
+    Ok((fields.number("key_version")?).map(|it| it.try_into().unwrap_or(u32::MAX)))
+}
+
+/// The version and the bytes of `vault:vN:BASE64`.
+fn unmark(text: &str, is_url_safe: bool) -> Result<(u32, Vec<u8>), Failure> {
+    let engine = if is_url_safe {
+        &BASE64_URL_SAFE_NO_PAD
+    } else {
+        &BASE64_STANDARD
+    };
+    let parts = text
+        .trim()
+        .strip_prefix("vault:v")
+        .and_then(|it| it.split_once(':'));
+    let parts =
+        parts.and_then(|(version, text)| Some((version.parse().ok()?, engine.decode(text).ok()?)));
+    parts
+        .ok_or_else(|| invalid("this is not of the form vault:v1:BASE64, or it has been cut short"))
+}
+
+/// A sequence of two integers (RFC 3279), each with no needless zero in front.
+fn to_asn1(fixed: &[u8]) -> Vec<u8> {
+    let integer = |half: &[u8]| {
+        let padded = [&[0], half].concat();
+        let is_needed = |pair: &[u8]| pair[0] != 0 || pair[1] >= 0x80;
+        let digits = &padded[padded.windows(2).position(is_needed).unwrap_or(half.len())..];
+        [&[2, digits.len() as u8], digits].concat()
+    };
+    let body = Vec::from_iter(fixed.chunks(32).flat_map(integer));
+    [&[0x30, body.len() as u8], &body[..]].concat()
+}
+
+fn from_asn1(der: &[u8]) -> Option<Vec<u8>> {
+    let (mut rest, mut fixed) = (der.get(2..)?, Vec::new());
+    for _ in 0..2 {
+        let digits;
+        (digits, rest) = rest.get(2..)?.split_at_checked(usize::from(rest[1]))?;
+        let padded = [&[0; 32], digits].concat();
+        fixed.extend_from_slice(&padded[digits.len()..]);
+    }
+    // So only the one right encoding is taken.
+    (to_asn1(&fixed) == der).then_some(fixed)
+}
+
+#[test]
+fn a_signature_has_one_encoding_whatever_its_numbers_start_with() {
+    for (zeros, first) in [(0, 0x7f), (0, 0x80), (1, 0x80), (2, 1), (31, 0)] {
+        let half = [vec![0; zeros], vec![first; 32 - zeros]].concat();
+        let (fixed, digits) = (half.repeat(2), 32 - zeros + usize::from(first >= 0x80));
+        let der = to_asn1(&fixed);
+        assert_eq!((der.len(), from_asn1(&der)), (6 + 2 * digits, Some(fixed)));
+        assert!((0..der.len()).all(|cut| from_asn1(&der[..cut]).is_none()));
+    }
+}
