@@ -135,26 +135,39 @@ impl Call {
             }
         };
         let may_send = pace == Pace::Lease || lease.is_good();
-        let repeat_at = may_send.then(|| self.repeat_lost(id, pool, now)).flatten();
+        let repeat_at = may_send
+            .then(|| self.repeat_lost(id, pool, lease.is_good(), now))
+            .flatten();
         self.due = due.min(repeat_at.unwrap_or(due)).min(self.deadline);
     }
 
     /// A hedge makes up for most lost datagrams. When there has been none for long, the oldest is sent
     /// again. Returns when to look again, if any is out.
-    fn repeat_lost(&mut self, id: u64, pool: &mut Pool, now: Instant) -> Option<Instant> {
+    fn repeat_lost(
+        &mut self,
+        id: u64,
+        pool: &mut Pool,
+        is_leased: bool,
+        now: Instant,
+    ) -> Option<Instant> {
         let pace = self.operation.pace();
         let links = (pool.links.iter_mut()).filter(|it| self.awaits(it.id) && it.can_take(pace));
         let links = links.filter_map(|link| Some((link.connection.may_have_lost(id)?, link)));
         let (_, link) = links.min_by_key(|(sent, _)| *sent)?;
         let patience = match pace {
+            // A stalled node's kernel drops most, and every request waits for this one.
+            Pace::Lease if !is_leased && link.health < Health::Refusing => PROBE,
             Pace::Lease => LOST,
             _ => pace.patience().1 + link.queue_patience(now),
         };
-        let lost_at = self.sent.max(self.repeated) + patience;
+        let last = self.sent.max(self.repeated);
+        let lost_at = last + patience;
         if now < lost_at {
             return Some(lost_at);
         }
-        if pace == Pace::Lease || pool.budget.spend(Claim::Overdue, now) {
+        // No copy, if the node has no queue and has answered later derives.
+        let is_lost = pace == Pace::Instant && link.has_served(pace, last) && !link.is_busy(now);
+        if pace == Pace::Lease || is_lost || pool.budget.spend(Claim::Overdue, now) {
             link.repeat(id, now);
             // † The next reply may be the copy's, and say nothing of the first.
             self.in_doubt = true;

@@ -145,12 +145,12 @@ impl Driver {
             self.wake_starved(now);
         }
         self.run_timers(now);
-        again |= self.pool.flush(cx) || (room == 0 && self.room() > 0);
+        again |= self.pool.flush(cx, now) || (room == 0 && self.room() > 0);
 
         let due = [self.next_call, self.lease.renew_at()]
             .into_iter()
             .flatten();
-        let due = due.fold(self.pool.upkeep_at(), Instant::min);
+        let due = due.fold(self.pool.due(), Instant::min);
         if timer.deadline() != due {
             timer.as_mut().reset(due);
         }

@@ -263,8 +263,9 @@ impl Pool {
     }
 
     /// Returns whether the driver must poll again at once.
-    pub fn flush(&mut self, cx: &mut Context<'_>) -> bool {
+    pub fn flush(&mut self, cx: &mut Context<'_>, now: Instant) -> bool {
         for link in self.links.iter_mut().filter(|link| link.broken.is_none()) {
+            link.connection.gather_for(link.queue_patience(now));
             if let Poll::Ready(Err(error)) = link.connection.poll_flush(cx) {
                 link.broken = Some(explain(&link.address, &error));
             }
@@ -286,6 +287,15 @@ impl Pool {
 
     pub fn upkeep_at(&self) -> Instant {
         self.upkeep_at
+    }
+
+    /// When it must next be flushed or kept up.
+    pub fn due(&self) -> Instant {
+        let gathering = self
+            .links
+            .iter()
+            .filter_map(|it| it.connection.gathers_until());
+        gathering.fold(self.upkeep_at, Instant::min)
     }
 
     fn upkeep_by(&mut self, at: Instant) {

@@ -11,11 +11,11 @@
 //!
 //! Invariants: no number seals two datagrams under one key, and none is opened twice.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, time::Duration};
 
 use crate::{
     crypto::{Cipher, SecretKey},
-    frames,
+    frames::{self, Request, RequestFrame},
 };
 
 /// Crosses any path that QUIC does.
@@ -36,6 +36,9 @@ const MAX_PIECES: usize = 16;
 const MAX_UNFINISHED: usize = 4;
 /// No more bytes than TLS 1.3 seals under one AES-GCM key (RFC 8446, section 5.5).
 const MAX_NUMBER: u32 = 1 << 28;
+
+/// Leaves a derive that is answered the time for a trip abroad.
+const STALE: Duration = Duration::from_millis(100);
 
 const FRAMES: u8 = 0;
 const TOKEN: u8 = 1;
@@ -256,6 +259,19 @@ pub fn session_of(datagram: &[u8]) -> Option<SessionId> {
 
 pub fn reset(session: SessionId) -> [u8; ID_BYTES] {
     session.to_le_bytes()
+}
+
+/// How many derives these frames are, if a node should drop them after this wait for their app's turn. Past
+/// its capacity it would otherwise answer every derive late. Anything else has longer, or is a lease.
+pub fn stale_derives(mut frames: &[u8], waited: Duration) -> Option<usize> {
+    let mut count = 0;
+    while waited > STALE
+        && let Ok(Some((RequestFrame { request, .. }, length))) = frames::decode(frames)
+        && matches!(request, Request::Derive(_))
+    {
+        (frames, count) = (&frames[length..], count + 1);
+    }
+    frames.is_empty().then_some(count)
 }
 
 /// Packs encoded frames into messages. A frame is cut into pieces only if no datagram holds it,

@@ -20,10 +20,11 @@ use std::{
 use futures_util::StreamExt as _;
 use kedge_core::{
     crypto::SecretKey,
+    error::{Code, Error},
     frames::datagram::{self, Message, SessionId, Unopened},
     frames::{self, Reply, ReplyFrame},
 };
-use kedge_service::{Held, Lane, Order, turns};
+use kedge_service::{Call, Held, Lane, Op, Order, turns};
 use parking_lot::Mutex;
 use quinn_udp::RecvMeta;
 use tokio::{io::Interest, time::sleep};
@@ -229,11 +230,17 @@ async fn answer(
     beat: Beat,
 ) {
     let (client, step) = (remote.lock().client.clone(), turns::Step::current());
+    let queued = step.began.saturating_duration_since(step.woken);
+    if let Some(count) = datagram::stale_derives(&frames, queued) {
+        // A refusal would cost as much as the answer.
+        let dropped = Error::new(Code::Unavailable, "");
+        return (0..count).for_each(|_| client.answered(Op::Derive, Call::new(0), Some(&dropped)));
+    }
     let mut answers = Answers::without_watches(&client);
     {
         let stated_ms = &mut remote.lock().stated_ms;
         answers.stated_ms = *stated_ms;
-        answers.state_queue(waited + step.began.saturating_duration_since(step.woken));
+        answers.state_queue(waited + queued);
         *stated_ms = answers.stated_ms;
     }
     let send = |answers: &mut Answers<'_>| {

@@ -6,7 +6,10 @@ mod nodes;
 use std::{
     io::ErrorKind,
     ops::Range,
-    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -38,7 +41,14 @@ const USUAL: usize = 3;
 const ON_TIME: Duration = Duration::from_millis(250);
 const STEPS_A_SECOND: usize = 200;
 
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Udp {
+    Blocked,
+    Open,
+}
+
 struct Machine {
+    udp: Udp,
     start: Instant,
     rng: ChaCha8Rng,
     nodes: Vec<Arc<Node>>,
@@ -58,9 +68,17 @@ impl Surroundings for Machine {
         let (node, (caller, accepted)) = (node.expect("all are seeds"), oneshot::channel());
         let incarnation = node.entry.incarnation;
         tokio::spawn(node.clone().accept(hello, caller));
+        let (node, keys) = (
+            node.clone(),
+            (self.udp == Udp::Open).then(|| self.rng.random()),
+        );
         Box::pin(async move {
             let stream = accepted.await.or(Err(ErrorKind::ConnectionRefused))??;
-            Ok((incarnation, stream, None))
+            Ok((
+                incarnation,
+                stream,
+                keys.map(|keys| (keys, node.session(&keys))),
+            ))
         })
     }
 }
@@ -75,7 +93,7 @@ struct Fleet {
 }
 
 impl Fleet {
-    fn new() -> Self {
+    fn new(udp: Udp) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         let keys = Keys::new(3, 1, Format::NEWEST, &mut rng);
         let trust = Trust::new(&keys.trust).expect("the node CA is a certificate");
@@ -90,6 +108,7 @@ impl Fleet {
         let node = |number| Node::new(entry(number), registry.clone());
         let nodes: Vec<_> = (0..NODES).map(node).collect();
         surroundings::replace(Some(Box::new(Machine {
+            udp,
             start: Instant::now(),
             rng: ChaCha8Rng::from_rng(&mut rng),
             nodes: nodes.clone(),
@@ -104,8 +123,8 @@ impl Fleet {
     }
 
     /// Started gently, and with its spares.
-    async fn settled() -> Self {
-        let mut fleet = Self::new();
+    async fn settled(udp: Udp) -> Self {
+        let mut fleet = Self::new(udp);
         for _ in 0..12 {
             fleet.grow(CLIENTS / 12);
             fleet.run(1, 0).await;
@@ -147,10 +166,13 @@ impl Fleet {
                 }
                 sleep(Duration::from_secs(1) / STEPS_A_SECOND as u32).await;
             }
-            let wakes = self.nodes.iter().map(|node| node.wakes.swap(0, Relaxed));
+            let taken = |count: fn(&Node) -> &AtomicUsize| -> usize {
+                self.nodes.iter().map(|it| count(it).swap(0, Relaxed)).sum()
+            };
             println!(
-                "{second}: {:?} wakes, {} handshakes so far",
-                Vec::from_iter(wakes),
+                "{second}: {} wakes, {} hellos, {} handshakes so far",
+                taken(|it| &it.wakes),
+                taken(|it| &it.hellos),
                 self.handshakes()
             );
         }
@@ -169,6 +191,10 @@ impl Fleet {
         (self.nodes.iter().map(|node| node.handshakes.load(Relaxed))).sum()
     }
 
+    fn slow(&self, times: u32) {
+        (self.nodes.iter()).for_each(|node| node.slowness.store(times, Relaxed));
+    }
+
     fn stall(&self, which: impl Fn(&RosterEntry) -> bool, seconds: u64) {
         for node in self.nodes.iter().filter(|node| which(&node.entry)) {
             tokio::spawn(node.clone().stall(Duration::from_secs(seconds)));
@@ -183,9 +209,8 @@ impl Fleet {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_surge_is_served_without_a_handshake_and_leaves_nothing_behind() {
-    let mut fleet = Fleet::settled().await;
+async fn a_surge_is_served_without_a_handshake_and_leaves_nothing_behind(udp: Udp) {
+    let mut fleet = Fleet::settled(udp).await;
     let handshakes = fleet.handshakes();
     let surge = fleet.run(4, 5 * USUAL).await;
     let (after, during) = (fleet.recovery(1).await, fleet.share(surge).await);
@@ -193,26 +218,23 @@ async fn a_surge_is_served_without_a_handshake_and_leaves_nothing_behind() {
     assert!(fleet.handshakes() - handshakes < CLIENTS / 20);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_stall_of_every_node_is_over_two_seconds_later() {
-    let mut fleet = Fleet::settled().await;
+async fn a_stall_of_every_node_is_over_two_seconds_later(udp: Udp) {
+    let mut fleet = Fleet::settled(udp).await;
     fleet.stall(|_| true, 2);
     let after = fleet.recovery(2 + 2).await;
     assert!(after > 0.999, "{after}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_fleet_that_starts_at_once_is_served_about_as_soon_as_its_handshakes_allow() {
-    let mut fleet = Fleet::new();
+async fn a_fleet_that_starts_at_once_is_served_about_as_soon_as_its_handshakes_allow(udp: Udp) {
+    let mut fleet = Fleet::new(udp);
     fleet.grow(CLIENTS);
     // One handshake each takes the nodes 2 s, or 4 s beside the requests.
     let after = fleet.recovery(6).await;
     assert!(after > 0.99, "{after}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_frozen_region_and_a_lost_node_make_next_to_nobody_late() {
-    let mut fleet = Fleet::settled().await;
+async fn a_frozen_region_and_a_lost_node_make_next_to_nobody_late(udp: Udp) {
+    let mut fleet = Fleet::settled(udp).await;
     fleet.stall(|entry| entry.region == "region-0", 6);
     let frozen = fleet.run(12, USUAL).await;
     fleet.nodes[1].is_dead.store(true, Relaxed);
@@ -221,13 +243,59 @@ async fn a_frozen_region_and_a_lost_node_make_next_to_nobody_late() {
     assert!(frozen > 0.999 && lost > 0.999, "{frozen} and {lost}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_small_fleet_is_served_at_once_after_a_stall_that_outlasts_its_leases() {
-    let mut fleet = Fleet::new();
+async fn a_small_fleet_is_served_at_once_after_a_stall_that_outlasts_its_leases(udp: Udp) {
+    let mut fleet = Fleet::new(udp);
     fleet.grow(CLIENTS / 6);
     fleet.run(20, USUAL).await;
     fleet.stall(|_| true, 10);
     let span = fleet.run(13, USUAL).await;
     let share = fleet.share(span.start + 10..span.end).await;
     assert!(share > 0.99, "{share}");
+}
+
+async fn twice_the_requests_that_nodes_can_answer_leave_their_goodput_whole(udp: Udp) {
+    const RATE: usize = 5 * USUAL;
+    let mut fleet = Fleet::settled(udp).await;
+    // Alone in a datagram each, they could then answer a little under half.
+    fleet.slow(2);
+    let span = fleet.run(4, RATE).await;
+    fleet.slow(1);
+    let after = fleet.recovery(1).await;
+    let during = fleet.share(span.start + 1..span.end).await;
+    assert!(during > 0.45 && after > 0.999, "{during}, and then {after}");
+}
+
+async fn far_more_clients_than_nodes_can_serve_leave_nothing_behind(udp: Udp) {
+    let mut fleet = Fleet::settled(udp).await;
+    fleet.slow(20);
+    let span = fleet.run(6, USUAL).await;
+    fleet.slow(1);
+    let (after, during) = (fleet.recovery(2).await, fleet.share(span).await);
+    assert!(during < 0.5 && after > 0.99, "{during}, and then {after}");
+}
+
+macro_rules! both_ways {
+    ($($test:ident,)*) => {$(
+        mod $test {
+            #[tokio::test(start_paused = true)]
+            async fn on_streams() {
+                super::$test(super::Udp::Blocked).await;
+            }
+
+            #[tokio::test(start_paused = true)]
+            async fn in_datagrams() {
+                super::$test(super::Udp::Open).await;
+            }
+        }
+    )*};
+}
+
+both_ways! {
+    a_surge_is_served_without_a_handshake_and_leaves_nothing_behind,
+    a_stall_of_every_node_is_over_two_seconds_later,
+    a_fleet_that_starts_at_once_is_served_about_as_soon_as_its_handshakes_allow,
+    a_frozen_region_and_a_lost_node_make_next_to_nobody_late,
+    a_small_fleet_is_served_at_once_after_a_stall_that_outlasts_its_leases,
+    twice_the_requests_that_nodes_can_answer_leave_their_goodput_whole,
+    far_more_clients_than_nodes_can_serve_leave_nothing_behind,
 }

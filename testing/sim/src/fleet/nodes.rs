@@ -2,11 +2,13 @@
 //!
 //! Work costs twenty times what it does on a real core, so that a twentieth of a fleet will do.
 
+mod datagrams;
+
 use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -33,6 +35,8 @@ const FRAME: Duration = Duration::from_micros(SCALE as u64);
 /// In wakes.
 const HELLO: u32 = 2;
 const HANDSHAKE: u32 = 16;
+/// How long one line works before the next may.
+const SLICE: Duration = Duration::from_micros(80);
 const ROUND_TRIP: Duration = Duration::from_millis(1);
 /// Of Tokio's clock.
 const TICK: Duration = Duration::from_millis(1);
@@ -47,11 +51,16 @@ pub struct Node {
     pub is_dead: AtomicBool,
     pub handshakes: AtomicUsize,
     pub wakes: AtomicUsize,
+    pub hellos: AtomicUsize,
+    /// All its work takes this many times as long.
+    pub slowness: AtomicU32,
     registry: Arc<Registry>,
-    /// When its thread is free. These locks are first come, first served, so the two lines share it evenly.
+    /// When its thread is free. These locks are first come, first served, so the lines share it evenly.
     thread: Mutex<Instant>,
     app: Mutex<()>,
     strangers: Mutex<()>,
+    reader: Mutex<()>,
+    unread: AtomicUsize,
     door: Mutex<()>,
     at_door: AtomicUsize,
     /// The last connection's wait for its turn.
@@ -66,6 +75,10 @@ impl Node {
             is_dead: false.into(),
             handshakes: 0.into(),
             wakes: 0.into(),
+            hellos: 0.into(),
+            slowness: 1.into(),
+            reader: ().into(),
+            unread: 0.into(),
             thread: Instant::now().into(),
             app: ().into(),
             strangers: ().into(),
@@ -89,6 +102,7 @@ impl Node {
             return;
         }
         self.greet(HELLO).await;
+        self.hellos.fetch_add(1, Relaxed);
         let has_time =
             || Duration::from_millis(self.queue_ms.load(Relaxed)) < hello.need().longest_queue();
         let line = self
@@ -115,17 +129,18 @@ impl Node {
 
     async fn greet(&self, wakes: u32) {
         let _line = self.strangers.lock().await;
-        for _ in 0..wakes {
-            self.work(WAKE).await;
-        }
+        self.work(WAKE * wakes).await;
     }
 
-    async fn work(&self, cost: Duration) {
-        let mut free_at = self.thread.lock().await;
-        let now = Instant::now();
-        *free_at = (*free_at).max(now - TICK) + cost;
-        if *free_at > now {
-            sleep_until(*free_at).await;
+    async fn work(&self, mut cost: Duration) {
+        cost *= self.slowness.load(Relaxed);
+        while !cost.is_zero() {
+            let slice = cost.min(SLICE);
+            let (mut free_at, now) = (self.thread.lock().await, Instant::now());
+            (*free_at, cost) = ((*free_at).max(now - TICK) + slice, cost - slice);
+            if *free_at > now {
+                sleep_until(*free_at).await;
+            }
         }
     }
 
@@ -137,9 +152,8 @@ impl Node {
                 .await
                 .ok()
                 .filter(|&count| count > 0)?;
-            let woken = Instant::now();
             self.wakes.fetch_add(1, Relaxed);
-            let line = self.app.lock().await;
+            let (woken, line) = (Instant::now(), self.app.lock().await);
             self.queue_ms
                 .store(woken.elapsed().as_millis() as u64, Relaxed);
             self.work(WAKE).await;
@@ -149,24 +163,34 @@ impl Node {
             // All that has come meanwhile shares the wake.
             input.reserve(1 << 16);
             at_once(stream.read_buf(&mut input));
-            let mut output = Vec::new();
-            if hears_queue {
-                let reply = Reply::Queue {
-                    ms: self.queue_ms.load(Relaxed) as u16,
-                };
-                frames::encode(&ReplyFrame { id: 0, reply }, &mut output);
-            }
-            let (mut rest, mut count) = (&input[..], 0);
-            while let Some((frame, length)) = frames::decode(rest).expect("the library wrote it") {
-                self.answer(&frame, &mut output);
-                (rest, count) = (&rest[length..], count + 1);
-            }
+            let queue = hears_queue.then(|| Duration::from_millis(self.queue_ms.load(Relaxed)));
+            let (output, rest, count) = self.answer_all(&input, queue);
             input = rest.to_vec();
             self.work(FRAME * count).await;
             drop(line);
             sleep(ROUND_TRIP).await;
             stream.write_all(&output).await.ok()?;
         }
+    }
+
+    /// Returns the replies, what is left of the input, and how many frames it held.
+    fn answer_all<'a>(
+        &self,
+        mut input: &'a [u8],
+        queue: Option<Duration>,
+    ) -> (Vec<u8>, &'a [u8], u32) {
+        let (mut output, mut count) = (Vec::new(), 0);
+        if let Some(queue) = queue {
+            let reply = Reply::Queue {
+                ms: queue.as_millis() as u16,
+            };
+            frames::encode(&ReplyFrame { id: 0, reply }, &mut output);
+        }
+        while let Some((frame, length)) = frames::decode(input).expect("the library wrote it") {
+            self.answer(&frame, &mut output);
+            (input, count) = (&input[length..], count + 1);
+        }
+        (output, input, count)
     }
 
     fn answer(&self, frame: &RequestFrame<'_>, output: &mut Vec<u8>) {

@@ -20,6 +20,8 @@ use super::carrier::Carrier;
 /// Datagrams have no congestion control, so a client has only this much weight out at a node. The answers
 /// then fit a socket's default buffer, unless most are large. More takes a connection.
 const WINDOW: usize = 256;
+/// The last datagram may have been lost or dropped.
+const LONGEST_GATHERING: Duration = Duration::from_millis(150);
 /// The most that are read before other connections and callers get a turn.
 const READ_AT_ONCE: usize = 256;
 /// While UDP is blocked, one in this many chances to probe is taken.
@@ -35,6 +37,9 @@ pub(super) struct Path {
     asked: Vec<Asked>,
     /// Frames for the next flush.
     outbox: Vec<u8>,
+    flushed: Instant,
+    /// How long the node may take to come to a datagram, by its own account.
+    pub patience: Duration,
     heard: Instant,
 }
 
@@ -74,6 +79,8 @@ impl Path {
             chances: 0,
             asked: Vec::new(),
             outbox: Vec::new(),
+            flushed: Instant::now(),
+            patience: Duration::ZERO,
             heard: Instant::now(),
         }
     }
@@ -150,7 +157,19 @@ impl Path {
         outbox.extend(asked.flat_map(|asked| asked.frame));
     }
 
+    /// Until the node has come to the last datagram, further requests gather for the next. So a longer
+    /// queue brings larger batches, as it does on a stream.
+    pub fn gathers_until(&self) -> Option<Instant> {
+        let gathers =
+            self.heard <= self.flushed && !self.patience.is_zero() && !self.outbox.is_empty();
+        gathers.then(|| self.flushed + self.patience.min(LONGEST_GATHERING))
+    }
+
     pub fn flush(&mut self) -> io::Result<()> {
+        if self.outbox.is_empty() || self.gathers_until().is_some_and(|at| Instant::now() < at) {
+            return Ok(());
+        }
+        self.flushed = Instant::now();
         let frames = std::mem::take(&mut self.outbox);
         datagram::pack(&frames).try_for_each(|message| self.send(&message))
     }

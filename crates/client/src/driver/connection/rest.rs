@@ -45,6 +45,14 @@ impl Connection {
         self.needed = Some(Instant::now());
     }
 
+    pub fn gather_for(&mut self, patience: Duration) {
+        (self.path.iter_mut()).for_each(|path| path.patience = patience);
+    }
+
+    pub fn gathers_until(&self) -> Option<Instant> {
+        self.path.as_ref()?.gathers_until()
+    }
+
     pub fn is_resting(&self) -> bool {
         self.stream.is_none()
     }

@@ -1,8 +1,8 @@
 //! Dials, and the one budget that they all come out of.
 //!
 //! Invariants: whatever happens, a client costs the cluster no more handshakes than [`RESERVE`], and
-//! then one each [`REFILL`] or [`ANSWERS_A_DIAL`]. A dial is never called off, since the node may have
-//! paid for it already.
+//! then one each [`REFILL`] or [`ANSWERS_A_DIAL`]. A dial for a new link is never called off, since
+//! the node may have paid for it already.
 
 use std::{
     pin::Pin,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kedge_core::{error::Code, hello::Need, ids::IncarnationId};
 use tokio::time::Instant;
 
-use super::{NEAR_PATIENCE, Pool, UPKEEP_BUSY};
+use super::Pool;
 use crate::{
     Error,
     driver::{
@@ -19,8 +19,8 @@ const HALF_LIFE: Duration = Duration::from_secs(2);
 /// About 50 requests a second. Above it, a stream's batches and its congestion control are worth a file.
 const QUIET: f32 = 150.0;
 const BUSY: f32 = 2.0 * QUIET;
-/// The longest silence that leaves a derive the time for a handshake nearby. A shorter one is likelier a stall.
-const BLOCKED: Duration = Duration::from_millis(150);
+/// A shorter silence is likelier a stall or the start of an overload, which a fleet's dials would lengthen.
+const BLOCKED: Duration = Duration::from_secs(1);
 
 /// The client's recent requests.
 pub(super) struct Activity {
@@ -86,7 +86,7 @@ impl Pool {
                     link.pinged.max(sent)
                 }
             };
-            since + BLOCKED.max(NEAR_PATIENCE + link.quickest.min(UPKEEP_BUSY))
+            since + BLOCKED
         });
         let overdue_at = overdue_at.max()?;
         if now < overdue_at {
@@ -122,7 +122,12 @@ impl Pool {
             match (link.connection.wants_stream(), dial) {
                 (true, None) if link.broken.is_none() => {
                     let address = entry.address.clone();
-                    self.dial(address, Some((node, region)), Need::Extra, Instant::now());
+                    // What waits for a stream has no other way, and a refusal would cost the session too.
+                    let need = match link.connection.outbox.is_empty() {
+                        true => Need::Extra,
+                        false => Need::Only,
+                    };
+                    self.dial(address, Some((node, region)), need, Instant::now());
                 }
                 (false, Some(dial)) => drop(self.dials.swap_remove(dial)),
                 _ => {}

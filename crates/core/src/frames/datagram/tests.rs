@@ -108,3 +108,35 @@ proptest! {
         prop_assert!(expected.is_empty() && client.unfinished_bytes() == 0);
     }
 }
+
+#[test]
+fn only_derives_go_stale() {
+    let encoded = |requests: &[Request<'_>]| {
+        let mut bytes = Vec::new();
+        for request in requests.iter().cloned() {
+            frames::encode(
+                &RequestFrame {
+                    id: 1,
+                    epoch: 1,
+                    request,
+                },
+                &mut bytes,
+            );
+        }
+        bytes
+    };
+    let derive = Request::Derive(crate::derive::DeriveRequest {
+        path: "a",
+        context: "",
+        length: 32,
+        generation: 0,
+    });
+    let lease = Request::Lease {
+        nonce: Default::default(),
+        roster: None,
+    };
+    let derives = encoded(&[derive.clone(), derive.clone()]);
+    assert_eq!(stale_derives(&derives, STALE), None);
+    assert_eq!(stale_derives(&derives, 2 * STALE), Some(2));
+    assert_eq!(stale_derives(&encoded(&[derive, lease]), 2 * STALE), None);
+}

@@ -1,0 +1,36 @@
+# Datagrams past a node's capacity
+
+## Problem
+A stream [batches by itself](ending-the-feedback.md#what-a-stream-gives-for-nothing) as its node's queue grows. Datagrams don't: each is paid for, so past capacity the queue
+grows until memory ends it, and every answer is late. I saw this in reading, and then gave the simulated fleet sessions. With datagrams as first landed, nothing at all was on time
+from the second second of an overload, and for a second after it.
+
+## Options
+Requests on time in the fifth second of an overload. The nodes were slowed so that they could answer about 8,800 lone datagrams a second, leases included.
+
+| | 18,000 a second | 44,400 |
+|---|---|---|
+| Neither | 0 | |
+| Clients gather requests while the node has their last datagram | 2,400 | |
+| Nodes drop derives that have waited 100 ms | 6,700 | 7,300 |
+| Both | 10,800 | 20,500 |
+| Both, dropping at 60 ms | 10,700 | 21,000 |
+| Both, dropping at 150 ms | 9,600 | 16,400 |
+
+Both are kept, at 100 ms: a shorter wait gained little, and would drop more in a brief queue. Gathering alone fails because a request then waits twice, in the client and in the node.
+
+**Newest first lost again.** I expected it to beat dropping, since nothing would have to be asked twice. With nodes a little slower than above, it gave 1,100 of 12,000 in datagrams, and it
+halved what streams gave (3,900 against 7,400). It undoes their batches, and those who are left waiting probably hedge.
+
+**Silence is a poor sign of blocked UDP.** A client that heard nothing for 150 ms dialled. So did the whole fleet as an overload began, and turning them away took a third
+of the nodes' time. At 1 s, the first second had 7,500 on time in place of 3,900. The price is that when UDP really is cut off, each client is late once, for a second.
+
+**A stall fills the kernel's buffer,** which then drops the renewals. After a stall of 10 s, 62% were on time in the first second. A client without a lease now repeats its renewal every 250 ms,
+unless the node is refusing and so holds it: 98.5%. A wrong turn: adding the stated queue to that wait made it 43%, since a node's first word after a stall is that its queue is long.
+
+**A refused dial cost the session.** A resting client that needed a stream, for a watch or a large write, dialled as if it could do without. A busy node turned it away, and the client then closed
+the link. Such a dial now says that it is the only way.
+
+## Too many clients is still missed
+With so many clients that each datagram holds one request, there is nothing to gather. At about the capacity, 65% were on time; at twice it, from 0 to 24% in each second; at five times, none. Reading
+datagrams and renewing leases take the whole thread by then. The fleet is on time again within 2 s of the end. Untried: renewing less often while the node is busy, and clients that take turns at keeping quiet.

@@ -1,0 +1,88 @@
+//! A stand-in node's sessions. Unlike a stream's requests, each datagram is paid for by itself.
+
+use std::{
+    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use kedge_client::surroundings::Post;
+use kedge_core::frames::datagram::{self, DATAGRAM_BYTES, Exported, Message, Session, Side};
+use tokio::{
+    sync::mpsc::{UnboundedSender, unbounded_channel},
+    time::{Instant, sleep},
+};
+
+use super::{FRAME, Node, ROUND_TRIP, SCALE};
+
+/// Reading one and opening it.
+const READ: Duration = Duration::from_micros(4 * SCALE as u64);
+/// In reads.
+const ANSWER: u32 = 3;
+/// What the kernel holds. It drops the rest.
+const UNREAD: usize = 10_000 / SCALE as usize;
+
+struct Remote {
+    session: Mutex<Session>,
+    to_client: UnboundedSender<Vec<u8>>,
+}
+
+impl Node {
+    pub fn session(self: Arc<Self>, keys: &Exported) -> Post {
+        let ((to_node, mut from_client), (to_client, from_node)) =
+            (unbounded_channel(), unbounded_channel());
+        let session = Session::new(keys, Side::Node).into();
+        let remote = Arc::new(Remote { session, to_client });
+        tokio::spawn(async move {
+            while let Some(datagram) = from_client.recv().await
+                && !self.is_dead.load(Relaxed)
+            {
+                if self.unread.load(Relaxed) < UNREAD / self.slowness.load(Relaxed) as usize {
+                    self.unread.fetch_add(1, Relaxed);
+                    tokio::spawn(self.clone().take(remote.clone(), datagram));
+                }
+            }
+        });
+        Post { to_node, from_node }
+    }
+
+    async fn take(self: Arc<Self>, remote: Arc<Remote>, mut datagram: Vec<u8>) {
+        let (arrived, reader) = (Instant::now(), self.reader.lock().await);
+        self.work(READ).await;
+        self.unread.fetch_sub(1, Relaxed);
+        drop(reader);
+        let message = remote.session.lock().unwrap().open(&mut datagram);
+        let frames = match message {
+            Ok(Message::Frames(frames)) => frames,
+            Ok(Message::Token { token: 0, .. }) => {
+                let (token, datagram_bytes) = (7, DATAGRAM_BYTES);
+                return remote.send(&Message::Token {
+                    token,
+                    datagram_bytes,
+                });
+            }
+            _ => return,
+        };
+        let (woken, line) = (Instant::now(), self.app.lock().await);
+        self.queue_ms
+            .store(woken.elapsed().as_millis() as u64, Relaxed);
+        if datagram::stale_derives(&frames, woken.elapsed()).is_some() {
+            return;
+        }
+        let (output, _, count) = self.answer_all(&frames, Some(arrived.elapsed()));
+        self.wakes.fetch_add(1, Relaxed);
+        self.work(READ * ANSWER + FRAME * count).await;
+        drop(line);
+        sleep(ROUND_TRIP).await;
+        datagram::pack(&output).for_each(|message| remote.send(&message));
+    }
+}
+
+impl Remote {
+    fn send(&self, message: &Message<'_>) {
+        let mut sealed = Vec::new();
+        self.session.lock().unwrap().seal(message, &mut sealed);
+        for datagram in sealed.chunks(DATAGRAM_BYTES) {
+            let _ = self.to_client.send(datagram.into());
+        }
+    }
+}
