@@ -33,6 +33,7 @@ fn blocks_leave_in_the_order_of_their_decisions() {
 fn a_batch_from_an_earlier_term_is_dropped() {
     let mut script = holding_jobs();
     let old = decide(&mut script, "first");
+    script.anchor(&script.last_block().unwrap());
     script.begin_term(ME);
     // The new term's first block, which is as high as the old one's, has the write again.
     let again = script.held_syncs.replace(Vec::new()).unwrap();
