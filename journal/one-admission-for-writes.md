@@ -47,6 +47,23 @@ any node, where its second worst wait is 209 ms when quiet. The last two use its
   A block stays in the window for two round trips and its writer waits for one, so half a window keeps it nearly full.
 - An idle window of 4 MiB, behind a 100 Mbit/s ocean, took 1.3 s to drain and ended the term. A window that is not in use now shrinks to 2 MiB.
 
+## On real processes
+Commits 7f74865 and 197c113 in turn, three runs each, on a quiet 32-core machine. `one-app-floods.toml` with floods of 6 s, then `./compare`. The other apps' quiet write p99 was 112 to 115 ms, and 131 in one run.
+
+| | Six limits | The credit |
+|---|---|---|
+| Others' write p99 beside small writes, ms | 255, 137, 187 | 132, 133, 135 |
+| The same beside 64 KiB writes | 221, 235, 222 | 149, 143, 139 |
+| Their read p99 beside small writes | 206, 129, 187 | 123, 123, 125 |
+| The flood's own small writes, thousands | 111, 150, 159 | 167, 171, 167 |
+| `put`, thousands a second | 42, 42, 43 | 43, 45, 45 |
+| `put_4k` | 79, 72, 78 | 71, 76, 79 |
+| `put_flood` | 67, 63, 65 | 57, 65, 66 |
+| Its refusals, thousands; its p99, ms | 750; 560 | 30 to 90; 1,500 |
+| Its slowest client, over the mean | 0.43 | 0.69 to 0.75 |
+
+So the flood now pays with its own wait, where it used to pay with refusals. These ran with the library's throttle still in. It has not run on separate machines.
+
 ## What it does not do
 The sequencer sees only writes, so a flood beside apps that only *read* is held to half again the quiet wait, plus 30 ms, and not to the idle size. A burst of more than
 the node's idle part, 17 KB for one app on 60 nodes, waits one more round trip for its credit.
