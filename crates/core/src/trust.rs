@@ -100,6 +100,25 @@ impl TryFrom<StoredRoot> for TrustRoot {
 }
 
 impl TrustRoot {
+    /// For tests: it trusts nobody.
+    #[doc(hidden)]
+    pub fn empty(format: Format) -> Self {
+        Self {
+            admins: AdminSet {
+                generation: 0,
+                keys: Vec::new(),
+                threshold: 1,
+            },
+            authority: PublicKey::default(),
+            registry: PublicKey::default(),
+            node_ca: Vec::new(),
+            replicas: Vec::new(),
+            client_ca: Vec::new(),
+            min_nodes: 1,
+            charter: Charter::of(format),
+        }
+    }
+
     /// The admins to whom these lead, if each is signed by the set before it.
     pub fn admins_after<'a>(
         &'a self,

@@ -2,12 +2,12 @@
 
 use kedge_core::{
     format::Format,
-    ids::{Hash, PublicKey},
+    ids::Hash,
     policy::{
         Access, Caller, ClientCa, ClientUri, Policy, PolicyChange, Quota, Right, UriMapping,
         UriScheme,
     },
-    trust::{AdminSet, Charter, TrustRoot},
+    trust::TrustRoot,
     wire,
 };
 
@@ -21,20 +21,7 @@ fn mapping(pattern: &str, app: Option<&str>, may_write: bool) -> UriMapping {
 }
 
 fn policy() -> Policy {
-    let mut policy = Policy::first(&TrustRoot {
-        admins: AdminSet {
-            generation: 0,
-            keys: Vec::new(),
-            threshold: 1,
-        },
-        authority: PublicKey::default(),
-        registry: PublicKey::default(),
-        node_ca: Vec::new(),
-        replicas: Vec::new(),
-        client_ca: Vec::new(),
-        min_nodes: 1,
-        charter: Charter::of(Format::NEWEST),
-    });
+    let mut policy = Policy::first(&TrustRoot::empty(Format::NEWEST));
     for app in ["pay", "ops"] {
         policy.apply(PolicyChange::App(app.parse().unwrap(), Quota::default()));
     }

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use kedge_core::{
     format::Format,
-    ids::{AppName, Hash, NodeId, PublicKey},
+    ids::{AppName, Hash, NodeId},
     policy::{
         Caller, Expiry, Fate, Moment, Policy, PolicyChange, Quota, Shared, Standing, Subject,
         digest,
     },
-    trust::{AdminSet, Charter, TrustRoot},
+    trust::TrustRoot,
     view::{Change, View},
     wire,
 };
@@ -22,20 +22,7 @@ fn app(name: &str) -> AppName {
 }
 
 fn view(format: Format) -> View {
-    let mut view = View::first(&TrustRoot {
-        admins: AdminSet {
-            generation: 0,
-            keys: Vec::new(),
-            threshold: 1,
-        },
-        authority: PublicKey::default(),
-        registry: PublicKey::default(),
-        node_ca: Vec::new(),
-        replicas: Vec::new(),
-        client_ca: Vec::new(),
-        min_nodes: 1,
-        charter: Charter::of(format),
-    });
+    let mut view = View::first(&TrustRoot::empty(format));
     for name in ["pay", "web"] {
         set(&mut view, PolicyChange::App(app(name), Quota::default()));
     }

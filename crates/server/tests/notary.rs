@@ -5,10 +5,10 @@ use std::time::{Duration, SystemTime};
 use kedge_core::{
     crypto::SecretKey,
     format::Format,
-    ids::{Hash, PublicKey},
+    ids::Hash,
     login::{Envelope, Petition, Plea, Ruling, Wish},
     policy::{ClientCa, PolicyChange, Quota, UriScheme},
-    trust::{AdminSet, Charter, RegistryRoot, TrustRoot},
+    trust::{RegistryRoot, TrustRoot},
     view::{Change, SecretState, View},
 };
 use kedge_server::{
@@ -27,18 +27,10 @@ fn a_signature_serves_only_its_own_petition_and_certificate() {
         Ca::for_clients(&SecretKey::random(rng)),
     );
     let trust = TrustRoot {
-        admins: AdminSet {
-            generation: 0,
-            keys: Vec::new(),
-            threshold: 1,
-        },
-        authority: PublicKey::default(),
         registry: root.signing_key().public(),
         node_ca: Ca::for_nodes(&root).certificate().unwrap(),
-        replicas: Vec::new(),
         client_ca: ca.certificate().unwrap(),
-        min_nodes: 1,
-        charter: Charter::of(Format::NEWEST),
+        ..TrustRoot::empty(Format::NEWEST)
     };
     let grant = ClientGrant {
         app: "pay".parse().unwrap(),

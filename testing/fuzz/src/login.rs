@@ -4,10 +4,10 @@ use std::sync::LazyLock;
 
 use kedge_core::{
     format::Format,
-    ids::{Hash, PublicKey},
+    ids::Hash,
     login::{Envelope, Petition, Plea, Ruling, Wish},
     policy::{Named, Tokens},
-    trust::{AdminSet, Charter, RegistryRoot, TrustRoot},
+    trust::{RegistryRoot, TrustRoot},
     view::{SecretState, View},
     wire,
 };
@@ -18,20 +18,7 @@ use crate::texts;
 const KEYS: &str = r#"{"keys": [{"kty": "OKP", "crv": "Ed25519", "x": "MTIzNDU2Nzg5MDEyMzQ1Njc4OTAxMjM0NTY3ODkwMTI"}]}"#;
 
 static CLUSTER: LazyLock<(Notary, View)> = LazyLock::new(|| {
-    let trust = TrustRoot {
-        admins: AdminSet {
-            generation: 0,
-            keys: Vec::new(),
-            threshold: 1,
-        },
-        authority: PublicKey::default(),
-        registry: PublicKey::default(),
-        node_ca: Vec::new(),
-        replicas: Vec::new(),
-        client_ca: Vec::new(),
-        min_nodes: 1,
-        charter: Charter::of(Format::NEWEST),
-    };
+    let trust = TrustRoot::empty(Format::NEWEST);
     let mut view = View::first(&trust);
     view.secret = SecretState::Anchored {
         generation: 0,
