@@ -8,7 +8,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use common::{Cluster, Ran, Run, kedge, wait_until};
+use common::{Cluster, Ran, Run, Running, kedge, wait_until};
 use jsonwebtoken::{Algorithm, EncodingKey, Header, jwk::Jwk};
 use kedge_client::{Client, Code, Profile};
 use serde_json::{Value, json};
@@ -290,4 +290,30 @@ fn a_renewal_needs_the_admins_leave_and_escapes_no_revocation() {
     .ok();
     keep_deriving(&cluster, "brief.toml", 15);
     run(&cluster, "brief.toml", "derive k").ok();
+}
+
+#[test]
+fn an_agent_logs_in_past_dead_servers_and_keeps_its_files_current() {
+    let (mut cluster, _) = with_issuer(MAP);
+    let plain = cluster.curl("demo", 2);
+    plain.put("db/password", "one").ok();
+    for server in [&cluster.manifest.nodes[0], &cluster.manifest.registry[0]].map(Clone::clone) {
+        cluster.kill(&server);
+    }
+    let read = |name| fs::read_to_string(cluster.path(name)).unwrap_or_default();
+    let mut agent = kedge(cluster.path("ci.toml"));
+    agent
+        .current_dir(cluster.path(""))
+        .args(["agent", "--socket", "socket", "--render", "db/=live"]);
+    let _agent = Running::start(
+        agent.args(["--on-change", "cat live/* >seen"]),
+        &cluster.path("agent.log"),
+    );
+    wait_until("the first files", || read("seen") == "one");
+    plain.put("db/user", "two").ok();
+    wait_until("a new file", || read("seen") == "onetwo");
+    run(&cluster, "ci.toml", "delete db/password").ok();
+    wait_until("a file to go", || read("seen") == "two");
+    run(&cluster, "ci.toml", "agent --render db/=once --once").ok();
+    assert_eq!(read("once/user"), "two");
 }
