@@ -22,7 +22,7 @@ use tokio::{
 
 use crate::{
     connections::Connections,
-    datagrams::{Datagrams, Sessions},
+    datagrams::{self, Datagrams},
     socket,
     tls::Tls,
 };
@@ -74,7 +74,7 @@ impl Front {
         let service = Service::start(service, metrics)?;
         let tls = Arc::new(Tls::new(setup.tls_key, &setup.root));
 
-        let (address, sessions) = (setup.listener.local_addr()?, Sessions::new());
+        let udp = datagrams::Port::bind(setup.listener.local_addr()?)?;
         let (mut threads, mut datagrams, mut runtimes) = (Vec::new(), Vec::new(), Vec::new());
         for index in 0..lanes {
             let runtime = runtime::Builder::new_current_thread()
@@ -86,16 +86,11 @@ impl Front {
                 Lane::start(index, service.clone()),
                 handshakes.div_ceil(lanes),
             );
-            datagrams.push(Datagrams::start(
-                lane.clone(),
-                (index, lanes),
-                address,
-                sessions.clone(),
-            )?);
+            datagrams.push(Datagrams::start(lane.clone(), (index, lanes), udp.clone()));
             threads.push(Connections::start(
                 lane,
                 tls.clone(),
-                sessions.clone(),
+                udp.sessions.clone(),
                 handshakes,
             ));
             runtimes.push(runtime.handle().clone());

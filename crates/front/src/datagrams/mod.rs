@@ -7,6 +7,7 @@
 //! An address that has not shown that it hears gets no more bytes than came from it.
 
 mod beat;
+mod reader;
 mod sessions;
 mod socket;
 
@@ -27,11 +28,11 @@ use kedge_core::{
 use kedge_service::{Call, Held, Lane, Op, Order, turns};
 use parking_lot::Mutex;
 use quinn_udp::RecvMeta;
-use tokio::{io::Interest, time::sleep};
+use tokio::{sync::Notify, time::sleep};
 
 pub use self::sessions::Sessions;
 use self::{
-    beat::{Beat, Traffic},
+    beat::Beat,
     sessions::{Remote, SHARDS},
     socket::{Batch, Route, Socket},
 };
@@ -40,39 +41,53 @@ use crate::{
     framed::Answers,
 };
 
-/// One thread's part.
-pub struct Datagrams {
-    lane: Arc<Lane>,
-    sessions: Arc<Sessions>,
+/// What all threads have in common.
+pub struct Port {
+    pub sessions: Arc<Sessions>,
+    /// The first reader's. All replies leave through it.
     socket: Arc<Socket>,
-    /// The shards that it keeps tidy.
-    shards: Vec<usize>,
+    is_behind: Notify,
     token_key: SecretKey,
     beat: Beat,
 }
 
-impl Datagrams {
-    /// On the lane's runtime. It is number `index` of `lanes`.
-    pub fn start(
-        lane: Arc<Lane>,
-        (index, lanes): (usize, usize),
-        address: SocketAddr,
-        sessions: Arc<Sessions>,
-    ) -> io::Result<Arc<Self>> {
-        let datagrams = Arc::new(Self {
-            lane,
-            beat: sessions.beat,
-            sessions,
-            socket: Socket::bind(address)?,
-            shards: (index..SHARDS).step_by(lanes).collect(),
+/// One thread's part.
+pub struct Datagrams {
+    lane: Arc<Lane>,
+    port: Arc<Port>,
+    /// The shards that it keeps tidy.
+    shards: Vec<usize>,
+}
+
+impl Port {
+    pub fn bind(address: SocketAddr) -> io::Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            sessions: Sessions::new(),
+            socket: Socket::bind(address)?.into(),
+            is_behind: Notify::new(),
             token_key: SecretKey::random(&mut rand::rng()),
-        });
+            beat: Beat::new(),
+        }))
+    }
+}
+
+impl Datagrams {
+    /// The lane is number `index` of `lanes`. The last reads first, since the first accepts connections.
+    pub fn start(lane: Arc<Lane>, (index, lanes): (usize, usize), port: Arc<Port>) -> Arc<Self> {
+        let shards = (index..SHARDS).step_by(lanes).collect();
+        let datagrams = Arc::new(Self { lane, port, shards });
         // A line of its own, so that no rush of handshakes holds it up.
         let line = datagrams.lane.strangers.turns().strangers_line();
         let (reader, sweeper) = (datagrams.clone(), datagrams.clone());
-        line.spawn(async move { reader.read().await }).detach();
+        let read = async move {
+            match index + 1 == lanes {
+                true => reader.read_first().await,
+                false => reader.help().await,
+            }
+        };
+        line.spawn(read).detach();
         line.spawn(async move { sweeper.keep().await }).detach();
-        Ok(datagrams)
+        datagrams
     }
 
     /// From any thread. It returns before the order is carried out.
@@ -82,7 +97,7 @@ impl Datagrams {
         frames::encode(&ReplyFrame { id, reply }, &mut going_away);
         let tell = async move {
             for &shard in &this.shards {
-                this.sessions.retain(shard, |remote| {
+                this.port.sessions.retain(shard, |remote| {
                     remote.send_frames(&going_away);
                     matches!(order, Order::Leave)
                 });
@@ -92,39 +107,7 @@ impl Datagrams {
         self.lane.strangers.spawn(tell).detach();
     }
 
-    /// The thread is woken for each datagram, or glances at the socket while they come steadily.
-    async fn read(&self) {
-        let (mut batch, mut watched, mut traffic) =
-            (Batch::new(), self.socket.watch().ok(), Traffic::new());
-        loop {
-            match &watched {
-                Some(watched) => drop(watched.readable().await),
-                None => self.beat.glance().await,
-            }
-            let mut count = 0;
-            loop {
-                let is_empty = self.socket.receive(&mut batch);
-                count += batch.count;
-                self.take_all(&mut batch);
-                if is_empty {
-                    break;
-                }
-                turns::pause().await;
-            }
-            if let Some(watched) = &watched {
-                let emptied = || Err::<(), _>(io::ErrorKind::WouldBlock.into());
-                let _ = watched.try_io(Interest::READABLE, emptied);
-            }
-            watched = match traffic.is_steady(&self.lane, count) {
-                true => None,
-                false => watched.or_else(|| self.socket.watch().ok()),
-            };
-            turns::pause().await;
-        }
-    }
-
-    fn take_all(&self, batch: &mut Batch) {
-        let waited = batch.waited();
+    fn take_all(&self, batch: &mut Batch, waited: Duration) {
         for (datagram, arrival) in batch.datagrams() {
             if self.take(datagram, arrival, waited).is_none() {
                 self.lane.meters.datagrams_refused.fetch_add(1, Relaxed);
@@ -135,11 +118,11 @@ impl Datagrams {
     fn take(&self, datagram: &mut [u8], arrival: &RecvMeta, waited: Duration) -> Option<()> {
         let (id, datagram_bytes) = (datagram::session_of(datagram)?, datagram.len());
         let route = Route {
-            socket: self.socket.clone(),
+            socket: self.port.socket.clone(),
             to: arrival.addr,
             from: arrival.dst_ip,
         };
-        let Some(shared) = self.sessions.get(id) else {
+        let Some(shared) = self.port.sessions.get(id) else {
             route.send(&datagram::reset(id));
             return None;
         };
@@ -152,7 +135,7 @@ impl Datagrams {
         if message == Some(Message::Bye) || self.adopt(&mut remote).is_none() {
             remote.route = None;
             drop(remote);
-            self.sessions.remove(id);
+            self.port.sessions.remove(id);
             return Some(());
         }
         // † Else a client could aim long answers at any address that it names.
@@ -175,7 +158,12 @@ impl Datagrams {
         if let Some(Message::Frames(frames)) = message {
             // Beyond the app's share for requests, so that each is refused in words.
             let held = remote.client.hold_unsent(frames.len())?;
-            let answer = answer(shared.clone(), (frames.into(), held), waited, self.beat);
+            let answer = answer(
+                shared.clone(),
+                (frames.into(), held),
+                waited,
+                self.port.beat,
+            );
             remote.client.spawn(answer).detach();
         }
         Some(())
@@ -200,7 +188,7 @@ impl Datagrams {
     /// Not for a port, which a NAT may change at any time.
     fn token(&self, session: SessionId, address: IpAddr) -> u64 {
         let asker = format!("{session} {address}");
-        let token = self.token_key.subkey("kedge token", asker.as_bytes());
+        let token = self.port.token_key.subkey("kedge token", asker.as_bytes());
         u64::from_le_bytes(*token.expose().first_chunk().expect("it is long enough"))
     }
 
@@ -210,7 +198,7 @@ impl Datagrams {
         for shards in self.shards.chunks(parts).cycle() {
             sleep(Lane::TICK).await;
             for &shard in shards {
-                self.sessions.retain(shard, |remote| {
+                self.port.sessions.retain(shard, |remote| {
                     remote.client.record_derives();
                     remote.session.forget_unfinished();
                     remote.unfinished = None;

@@ -9,16 +9,13 @@ use kedge_service::{Client, Held};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::{beat::Beat, socket::Route};
+use super::socket::Route;
 use crate::tls::Stream;
 
 /// So many that threads seldom meet, and that going through one is a short step.
 pub const SHARDS: usize = 640;
 
-pub struct Sessions {
-    shards: Box<[Shard]>,
-    pub beat: Beat,
-}
+pub struct Sessions(Box<[Shard]>);
 
 /// Ids are random, so no caller can crowd a shard or a bucket.
 type Shard = Mutex<FxHashMap<SessionId, Arc<Mutex<Remote>>>>;
@@ -41,10 +38,7 @@ pub struct Offer(Arc<Sessions>, SessionId);
 
 impl Sessions {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self {
-            shards: (0..SHARDS).map(|_| Shard::default()).collect(),
-            beat: Beat::new(),
-        })
+        Arc::new(Self((0..SHARDS).map(|_| Shard::default()).collect()))
     }
 
     /// Nothing is said of it. A client that knows of sessions exports the same keys, and tries them.
@@ -80,12 +74,12 @@ impl Sessions {
     }
 
     pub fn retain(&self, shard: usize, mut keep: impl FnMut(&mut Remote) -> bool) {
-        let mut shard = self.shards[shard].lock();
+        let mut shard = self.0[shard].lock();
         shard.retain(|_, remote| keep(&mut remote.lock()));
     }
 
     fn shard(&self, id: SessionId) -> &Shard {
-        &self.shards[id as usize % SHARDS]
+        &self.0[id as usize % SHARDS]
     }
 }
 

@@ -1,4 +1,4 @@
-//! One thread's UDP socket. All share the client port's number, and the kernel keeps each sender with one.
+//! A UDP socket on the client port.
 
 use std::{
     io::{self, IoSliceMut},
@@ -40,7 +40,7 @@ pub struct Batch {
 }
 
 impl Socket {
-    pub fn bind(address: SocketAddr) -> io::Result<Arc<Self>> {
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
         socket.set_reuse_port(true)?;
         socket.set_recv_buffer_size(KERNEL_BYTES)?;
@@ -53,7 +53,12 @@ impl Socket {
         })?;
         let state = UdpSocketState::new((&socket).into())?;
         let udp = socket.into();
-        Ok(Arc::new(Self { udp, state }))
+        Ok(Self { udp, state })
+    }
+
+    /// Another on the same port, which takes its share of the senders for as long as it is open.
+    pub fn sibling(&self) -> io::Result<Self> {
+        Self::bind(self.udp.local_addr()?)
     }
 
     /// While this lasts, each datagram wakes the thread.
