@@ -85,3 +85,23 @@ impl Carrier {
         Ok(Self::Udp { socket, refusal })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_waiting_reader_learns_that_nothing_listens() {
+        // It holds the port, but hears only itself.
+        let deaf = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let node = deaf.local_addr().unwrap();
+        deaf.connect(node).unwrap();
+        let mut carrier = Carrier::Unopened { local: node, node };
+        carrier.send(b"anyone?").unwrap();
+        let refused = poll_fn(|cx| carrier.poll_receive(cx, &mut ReadBuf::new(&mut [0; 8])));
+        let refused = tokio::time::timeout(std::time::Duration::from_secs(20), refused).await;
+        assert_eq!(refused.unwrap().unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+    }
+}
