@@ -1,34 +1,22 @@
 //! Batches for a crowd. Its clients ask one request at a time, so alone each request that needs
 //! the registry would wake it, and each write would be a block.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use kedge_service::Lane;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::sleep;
 
 /// With fewer sessions there is little to share, and nobody waits.
 const CROWD: usize = 256;
-/// Requests that need the registry have 2 s, and leave together this often. A round across regions is as rare.
-const BEAT: Duration = Duration::from_millis(8);
-
-/// All threads keep the same.
-#[derive(Clone, Copy)]
-pub struct Beat(Instant);
-
-impl Beat {
-    pub fn new() -> Self {
-        Self(Instant::now())
-    }
-
-    /// Waits for the next round's time, in a crowd.
-    pub async fn round(self, lane: &Lane) {
-        if is_crowd(lane) {
-            let beats = self.0.elapsed().div_duration_f64(BEAT).ceil();
-            sleep_until(self.0 + BEAT.mul_f64(beats)).await;
-        }
-    }
-}
+/// Such requests have 2 s, and leave together this often. A round across regions is as rare.
+const BEAT_US: u128 = 8000;
 
 pub fn is_crowd(lane: &Lane) -> bool {
     lane.service.sessions() >= CROWD
+}
+
+/// By the wall clock, so that nodes whose clocks agree share the registry's rounds and blocks too.
+pub async fn next() {
+    let past_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() % BEAT_US;
+    sleep(Duration::from_micros((BEAT_US - past_us) as u64)).await;
 }

@@ -32,7 +32,6 @@ use tokio::{sync::Notify, time::sleep};
 
 pub use self::sessions::Sessions;
 use self::{
-    beat::Beat,
     sessions::{Remote, SHARDS},
     socket::{Batch, Route, Socket},
 };
@@ -48,7 +47,6 @@ pub struct Port {
     socket: Arc<Socket>,
     is_behind: Notify,
     token_key: SecretKey,
-    beat: Beat,
 }
 
 /// One thread's part.
@@ -66,7 +64,6 @@ impl Port {
             socket: Socket::bind(address)?.into(),
             is_behind: Notify::new(),
             token_key: SecretKey::random(&mut rand::rng()),
-            beat: Beat::new(),
         }))
     }
 }
@@ -123,7 +120,10 @@ impl Datagrams {
             from: arrival.dst_ip,
         };
         let Some(shared) = self.port.sessions.get(id) else {
-            route.send(&datagram::reset(id));
+            // Anyone can send these, so they get no time that clients are waiting for.
+            if waited < reader::BEHIND {
+                route.send(&datagram::reset(id));
+            }
             return None;
         };
         let mut remote = shared.lock();
@@ -158,12 +158,7 @@ impl Datagrams {
         if let Some(Message::Frames(frames)) = message {
             // Beyond the app's share for requests, so that each is refused in words.
             let held = remote.client.hold_unsent(frames.len())?;
-            let answer = answer(
-                shared.clone(),
-                (frames.into(), held),
-                waited,
-                self.port.beat,
-            );
+            let answer = answer(shared.clone(), (frames.into(), held), waited);
             remote.client.spawn(answer).detach();
         }
         Some(())
@@ -211,12 +206,7 @@ impl Datagrams {
 }
 
 /// `waited` is how long the frames were in the kernel.
-async fn answer(
-    remote: Arc<Mutex<Remote>>,
-    (frames, held): (Vec<u8>, Held),
-    waited: Duration,
-    beat: Beat,
-) {
+async fn answer(remote: Arc<Mutex<Remote>>, (frames, held): (Vec<u8>, Held), waited: Duration) {
     let (client, step) = (remote.lock().client.clone(), turns::Step::current());
     let queued = step.began.saturating_duration_since(step.woken);
     if let Some(count) = datagram::stale_derives(&frames, queued) {
@@ -245,8 +235,8 @@ async fn answer(
     }
     drop((frames, held));
     send(&mut answers);
-    if !answers.pending.is_empty() {
-        Box::pin(beat.round(&client.lane)).await;
+    if !answers.pending.is_empty() && beat::is_crowd(&client.lane) {
+        Box::pin(beat::next()).await;
     }
     while let Some(done) = answers.pending.next().await {
         answers.finish(done);

@@ -21,7 +21,7 @@ use super::{
 const STEADY_RATE: f32 = 1500.0;
 const COUNTED_OVER: Duration = Duration::from_millis(50);
 /// A thread is behind if its queue was never shorter than this while it counted.
-const BEHIND: Duration = Duration::from_millis(1);
+pub const BEHIND: Duration = Duration::from_millis(1);
 /// A helper leaves once it has had under this many datagrams a second, and has not been behind, for this long.
 const SLACK: (f32, Duration) = (10_000.0, Duration::from_secs(5));
 

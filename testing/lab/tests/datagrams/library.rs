@@ -111,6 +111,36 @@ fn a_burst_beyond_the_window_is_answered_in_full() -> Result<()> {
 }
 
 #[test]
+fn a_crowd_is_served_in_batches_also_by_a_node_that_falls_behind() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        hostile: false,
+        threads: 2.try_into().ok(),
+        ..Spec::new(1)
+    })?;
+    let (app, node) = (cluster.app(APP)?, cluster.nodes()[0]);
+    let crowd: Vec<_> = (0..300)
+        .map(|_| cluster.library(&app))
+        .collect::<Result<_>>()?;
+    wait_for_links(&cluster, 300, 0)?;
+    let key = cluster.reference()?.derive(APP, "db", "tenant");
+    let ask = async |(number, client): (usize, &Blocking)| {
+        let (name, client) = (format!("secret-{number}"), library(client));
+        client.put(&name, name.clone()).await?;
+        for _ in 0..10 {
+            ensure!(client.derive("db", "tenant", key.len()).await?[..] == key);
+        }
+        ensure!(client.get(&name).await?.value == name);
+        Ok(())
+    };
+    for factor in [1, 4] {
+        cluster[node].slow(factor);
+        let all = crowd.iter().enumerate().map(ask);
+        cluster.block_on(futures_util::future::try_join_all(all))?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_client_whose_udp_is_cut_off_goes_on_over_tls_and_rests_again_afterwards() -> Result<()> {
     let (mut cluster, deriver) = start(3)?;
     let others = [(); 2].map(|()| cluster.library(&cluster.app(APP).unwrap()).unwrap());

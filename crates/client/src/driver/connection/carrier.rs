@@ -102,6 +102,9 @@ mod tests {
         carrier.send(b"anyone?").unwrap();
         let refused = poll_fn(|cx| carrier.poll_receive(cx, &mut ReadBuf::new(&mut [0; 8])));
         let refused = tokio::time::timeout(std::time::Duration::from_secs(20), refused).await;
-        assert_eq!(refused.unwrap().unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+        assert_eq!(
+            refused.unwrap().unwrap_err().kind(),
+            io::ErrorKind::ConnectionRefused
+        );
     }
 }
