@@ -156,7 +156,9 @@ impl Call {
         let (_, link) = links.min_by_key(|(sent, _)| *sent)?;
         let patience = match pace {
             // A stalled node's kernel drops most, and every request waits for this one.
-            Pace::Lease if !is_leased && link.health < Health::Refusing => PROBE,
+            Pace::Lease if !is_leased && link.health < Health::Refusing && !link.is_busy(now) => {
+                PROBE
+            }
             Pace::Lease => LOST,
             _ => pace.patience().1 + link.queue_patience(now),
         };

@@ -261,7 +261,7 @@ pub fn reset(session: SessionId) -> [u8; ID_BYTES] {
     session.to_le_bytes()
 }
 
-/// How many derives these frames are, if a node should drop them after this wait for their app's turn. Past
+/// How many derives these frames are, if a node should drop them after this wait in one of its queues. Past
 /// its capacity it would otherwise answer every derive late. Anything else has longer, or is a lease.
 pub fn stale_derives(mut frames: &[u8], waited: Duration) -> Option<usize> {
     let mut count = 0;

@@ -25,7 +25,7 @@ use kedge_core::{
     frames::datagram::{self, Message, SessionId, Unopened},
     frames::{self, Reply, ReplyFrame},
 };
-use kedge_service::{Call, Held, Lane, Op, Order, turns};
+use kedge_service::{Call, Client, Held, Lane, Op, Order, turns};
 use parking_lot::Mutex;
 use quinn_udp::RecvMeta;
 use tokio::{sync::Notify, time::sleep};
@@ -155,7 +155,9 @@ impl Datagrams {
             return Some(());
         }
         remote.route = Some(route);
-        if let Some(Message::Frames(frames)) = message {
+        if let Some(Message::Frames(frames)) = message
+            && !drops(&remote.client, &frames, waited)
+        {
             // Beyond the app's share for requests, so that each is refused in words.
             let held = remote.client.hold_unsent(frames.len())?;
             let answer = answer(shared.clone(), (frames.into(), held), waited);
@@ -205,14 +207,22 @@ impl Datagrams {
     }
 }
 
+/// The queue forms in the kernel when many apps share the load, and in an app's line when one makes it. A
+/// refusal would cost as much as the answer.
+fn drops(client: &Client, frames: &[u8], waited: Duration) -> bool {
+    let count = datagram::stale_derives(frames, waited).inspect(|&count| {
+        let dropped = Error::new(Code::Unavailable, "");
+        (0..count).for_each(|_| client.answered(Op::Derive, Call::new(0), Some(&dropped)));
+    });
+    count.is_some()
+}
+
 /// `waited` is how long the frames were in the kernel.
 async fn answer(remote: Arc<Mutex<Remote>>, (frames, held): (Vec<u8>, Held), waited: Duration) {
     let (client, step) = (remote.lock().client.clone(), turns::Step::current());
     let queued = step.began.saturating_duration_since(step.woken);
-    if let Some(count) = datagram::stale_derives(&frames, queued) {
-        // A refusal would cost as much as the answer.
-        let dropped = Error::new(Code::Unavailable, "");
-        return (0..count).for_each(|_| client.answered(Op::Derive, Call::new(0), Some(&dropped)));
+    if drops(&client, &frames, queued) {
+        return;
     }
     let mut answers = Answers::without_watches(&client);
     {

@@ -52,7 +52,11 @@ impl Node {
         drop(reader);
         let message = remote.session.lock().unwrap().open(&mut datagram);
         let frames = match message {
-            Ok(Message::Frames(frames)) => frames,
+            Ok(Message::Frames(frames))
+                if datagram::stale_derives(&frames, arrived.elapsed()).is_none() =>
+            {
+                frames
+            }
             Ok(Message::Token { token: 0, .. }) => {
                 let (token, datagram_bytes) = (7, DATAGRAM_BYTES);
                 return remote.send(&Message::Token {
