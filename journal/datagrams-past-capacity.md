@@ -26,10 +26,26 @@ halved what streams gave (3,900 against 7,400). It undoes their batches, and tho
 of the nodes' time. At 1 s, the first second had 7,500 on time in place of 3,900. The price is that when UDP really is cut off, each client is late once, for a second.
 
 **A stall fills the kernel's buffer,** which then drops the renewals. After a stall of 10 s, 62% were on time in the first second. A client without a lease now repeats its renewal every 250 ms,
-unless the node is refusing and so holds it: 98.5%. A wrong turn: adding the stated queue to that wait made it 43%, since a node's first word after a stall is that its queue is long.
+while its node is silent and once more when it wakes: 97.8%. My first rule, to do so at any node that did not refuse, fed an overload with 2,700 renewals a second from 1,500 clients. A wrong turn: adding the stated queue to that wait made it 43%, since a node's first word after a stall is that its queue is long.
 
 **A refused dial cost the session.** A resting client that needed a stream, for a watch or a large write, dialled as if it could do without. A busy node turned it away, and the client then closed
 the link. Such a dial now says that it is the only way.
+
+## What the simulator hid
+It has one app, so the queue formed in that app's line, and only there did I drop. On real processes with 20 apps the reader has no more than its share, and the queue forms in the
+kernel. Nothing was dropped, and the cluster stayed under 3% on time after the load had fallen back. Now the reader drops too.
+
+Three nodes on a quarter of one core, with 1,500 clients, a tenth of whose requests were reads. The machine's load was over 100, so these show only the kind of behaviour:
+
+| Percent on time | Datagrams as first landed | With both drops, two runs |
+|---|---|---|
+| At 5,000 a second | 100 | 59, 85 |
+| At 10,000 (14,000 for the first) | 2 | 16, 16 |
+| At 25,000 (35,000) | 1 | 10, 4 |
+| 6 s after the last, at half the capacity | 5 | 100, 66 |
+
+So goodput there is a third to a half of the peak, not 90%, and recovery takes 4 s or more. In one run it did not come between the two overloads. Reads, leases and pings are never
+dropped, and by my estimate fill so small a node by themselves. I did not drop reads: a cold start sends 30 at once, and the budget could repeat only eight.
 
 ## Too many clients is still missed
 With so many clients that each datagram holds one request, there is nothing to gather. At about the capacity, 65% were on time; at twice it, from 0 to 24% in each second; at five times, none. Reading

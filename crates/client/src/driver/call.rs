@@ -154,15 +154,13 @@ impl Call {
         let links = (pool.links.iter_mut()).filter(|it| self.awaits(it.id) && it.can_take(pace));
         let links = links.filter_map(|link| Some((link.connection.may_have_lost(id)?, link)));
         let (_, link) = links.min_by_key(|(sent, _)| *sent)?;
+        let last = self.sent.max(self.repeated);
         let patience = match pace {
             // A stalled node's kernel drops most, and every request waits for this one.
-            Pace::Lease if !is_leased && link.health < Health::Refusing && !link.is_busy(now) => {
-                PROBE
-            }
+            Pace::Lease if !is_leased && link.was_stalled(last, now) => PROBE,
             Pace::Lease => LOST,
             _ => pace.patience().1 + link.queue_patience(now),
         };
-        let last = self.sent.max(self.repeated);
         let lost_at = last + patience;
         if now < lost_at {
             return Some(lost_at);

@@ -123,6 +123,8 @@ pub(super) struct Link {
     /// Closed by the client's choice, through no fault of the node.
     pub retired: bool,
     stalled_until: Instant,
+    /// When it last broke a long silence.
+    woke: Instant,
     /// How long it last said that requests wait for its CPU, and when.
     stated: Option<(Duration, Instant)>,
     meters: [Meter; 3],
@@ -152,6 +154,7 @@ impl Link {
             is_owed_renewal: false,
             broken: None,
             stalled_until: now,
+            woke: now,
             stated: None,
             meters: Default::default(),
         }
@@ -241,7 +244,9 @@ impl Link {
 
     /// Notes any reply, even one that nobody waits for any more.
     pub fn replied(&mut self, id: u64, served: bool, now: Instant) {
-        self.heard = now;
+        if now - std::mem::replace(&mut self.heard, now) > LOST {
+            self.woke = now;
+        }
         for (index, meter) in self.meters.iter_mut().enumerate() {
             let timed = meter.timing.take_if(|(timed, _)| *timed == id);
             if let Some((_, sent)) = timed.filter(|_| served) {
@@ -264,6 +269,13 @@ impl Link {
     pub fn stated(&mut self, queue: Duration, now: Instant) {
         let queue = queue.min(MAX_QUEUE).max(self.queue(now) / 4);
         self.stated = (queue >= Duration::from_millis(1)).then_some((queue, now));
+    }
+
+    /// Whether it had stopped altogether at `then`, as far as the client can tell. One that refuses holds
+    /// renewals, and one that is busy must not be asked more often.
+    pub fn was_stalled(&self, then: Instant, now: Instant) -> bool {
+        let is_silent = now - self.heard > LOST && !self.is_busy(now);
+        self.health < Health::Refusing && (is_silent || self.woke > then)
     }
 
     pub fn is_busy(&self, now: Instant) -> bool {
