@@ -36,3 +36,6 @@ Derives were still late for 1.6 to 1.8 s, although the registry had a leader aft
 | Replicas that had met waited a round trip for each other's reports | Each sends its own unasked | 40 ms, by reckoning |
 
 A dial's longest back-off went from 500 to 250 ms, so that the nodes' links and reports are there before the leader is.
+
+On one busy machine (`outages.toml`, 9 nodes), derives then stayed late for 0.66 and 0.83 s. In the quicker run the leader was there after 0.62 s, the nodes served after 0.66 to 0.73 s,
+and nine in ten of the waiting derives were answered by 0.86 s. So the target of 0.5 s is missed, and what is left is the cold start: three round trips to meet, and three more to form and commit.

@@ -87,3 +87,8 @@ The simulator has no CPU limit, so there the last rule only costs time. It is me
 - I first preferred prompt peers for every question. In a partial cut those are the ones out of reach, and the pause in
   writes grew. Now only a node that is far behind does so.
 - A fixed large window would time out for ever on a slow link, so it shrinks when answers are late.
+
+## Where a joiner's time goes
+One joiner copying 600,000 secrets (640 MB) took 6 CPU-seconds, 40% of them in the kernel (release build, one busy machine). The largest parts were the check of each value's
+hash at 16%, clearing new pages at 15%, copies in memory at 11%, and AES at 6%. No change to one of them would bring 140 joins from 69 s to the 39 s that is 1.3 times the best
+plain copies, so none was made.

@@ -36,3 +36,5 @@ new, and every node restarts, that client gets keys until the stores are open. T
 |---|---|
 | The key nodes restart | 0.6 s |
 | The registry too | 1.0 s |
+
+On one busy machine, with 9 nodes, small stores and 600 clients, the nodes served 0.85 s after a restart and derives were late for 1.6 and 1.7 s. The rest is the clients' handshakes.

@@ -131,6 +131,12 @@ Making a quarter of the seeds open their stores slowly changed every run, and on
 the anchors that it has lately seen, and a rise between two pongs proves an anchor after the first was asked for. A pong that was held up for seconds, and so
 came after later ones that said 0, looked like such a rise. A node now ignores a pong that is older than the last.
 
+## Seed 1443
+It stalled in `recover` at 4ed6ff7, passed on later builds, and nobody knew whether it was mended or had merely become another run. Replayed there: two
+releases are revoked, which makes two new generations of disk keys, and the registry is then restored from the copy that `init` left. It gives the only member
+too few keys, so the member finds no secret on its disk, and does not look again when the recovery brings the others. That is the fault that a471353 mended. With
+only that commit's change to the node, the run is the same line for line until the member reads its disk, and the recovery ends.
+
 ## Two excuses that were too wide
 - Once most members' clocks had kept the time from catching up, no check of time held for the rest of that seed. Now that excuses only an early end, of a write that began
   before the time had caught up.

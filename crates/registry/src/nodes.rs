@@ -80,6 +80,10 @@ impl Nodes {
         }
     }
 
+    pub fn is_linked(&self, id: &IncarnationId) -> bool {
+        self.linked.contains_key(id)
+    }
+
     pub fn disconnected(&mut self, id: &IncarnationId) {
         self.linked.remove(id);
         self.sent.remove(id);

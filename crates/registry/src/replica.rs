@@ -358,7 +358,11 @@ impl Registry {
                 }
             }
             Event::Confirmed(confirmed) => self.rounds.confirmed(&confirmed),
-            Event::Elected => Leader::on_elected(&mut self.context()),
+            Event::Elected => {
+                let is_linked =
+                    (self.state().sequencer).is_some_and(|it| self.nodes.is_linked(&it));
+                Leader::on_elected(&mut self.context(), is_linked);
+            }
             Event::StartedLeading { term } => {
                 tracing::info!(term, "leading the registry");
                 let time = std::mem::take(&mut self.time);

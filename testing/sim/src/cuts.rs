@@ -1,6 +1,6 @@
 //! Cuts between key nodes that all still reach the registry.
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use kedge_core::write::Outcome;
 use kedge_store::Tuning;
@@ -298,7 +298,7 @@ fn writes_pause_for_under_a_second_however_the_leaders_region_goes() -> Checked 
         world.set_load(Some(Load::Puts(Duration::from_millis(2))));
         let lead_in = SECOND / 2 + world.up_to(SECOND / 2);
         world.run_for(lead_in)?;
-        let home = world.home();
+        let (home, term) = (world.home(), world.stamp().map_or(0, |it| it.term));
         let (inside, outside): (Vec<_>, Vec<_>) =
             (0..world.machines.len()).partition(|&it| world.machines[it].region == home);
         let first = [
@@ -324,6 +324,16 @@ fn writes_pause_for_under_a_second_however_the_leaders_region_goes() -> Checked 
             world.run_for(STEP)?;
         }
         println!("seed {seed}: {:?}", world.now - cut_at);
+        world.run_for(SECOND)?;
+        let terms = world.sides(home).1.into_iter().map(|it| {
+            let gate = world.processes[world.machines[it].running[0]].gate();
+            gate.map_or(0, |gate| gate.counters.term.load(Relaxed))
+        });
+        require!(
+            Progress,
+            terms.max() == Some(term + 1),
+            "seed {seed}: more than one term ended"
+        );
     }
     Ok(())
 }

@@ -31,6 +31,9 @@ const LOYAL_FOR: Duration = Duration::from_millis(150);
 /// After the leader's link breaks: time for the others to notice the same, so that they are no longer loyal.
 const UNLINKED_TIME_OUT: Duration = Duration::from_millis(20);
 
+/// A first pre-vote is repeated this often, for the members that were still loyal when it came.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+
 /// Each term that a member starts, after the first, doubles its time-outs, so that slow machines finish an election.
 const MAX_DOUBLINGS: u32 = 4;
 
@@ -39,6 +42,7 @@ const CALM_AFTER: Duration = Duration::from_secs(3);
 
 pub(super) struct Election {
     campaign_at: Duration,
+    ask_again_at: Duration,
     loyal_until: Duration,
     /// The last leader's successors that come before this member.
     ahead: Vec<NodeId>,
@@ -56,6 +60,7 @@ impl Election {
     pub fn new(now: Duration, slot: Slot) -> Self {
         Self {
             campaign_at: now + TIME_OUT + STAGGER * u32::from(slot),
+            ask_again_at: Duration::ZERO,
             loyal_until: Duration::ZERO,
             ahead: Vec::new(),
             waits_for: Vec::new(),
@@ -132,6 +137,10 @@ impl Group {
     }
 
     pub(super) fn campaign_if_due<M: StateMachine>(&mut self, cx: &mut Context<M>) {
+        let is_asking = self.raft.state == StateRole::PreCandidate && self.election.campaigns == 1;
+        if is_asking && cx.now() >= self.election.ask_again_at {
+            self.ask_for_pre_votes(cx.now());
+        }
         if self.raft.state == StateRole::Leader || cx.now() < self.election.campaign_at {
             return;
         }
@@ -144,15 +153,20 @@ impl Group {
         self.election.postpone(cx);
         if self.raft.promotable() && !cx.retiring {
             self.election.campaigns += 1;
-            // Starting a campaign can't fail.
-            let _ = self.raft.step(Message {
-                msg_type: MessageType::MsgHup,
-                ..Message::default()
-            });
+            self.ask_for_pre_votes(cx.now());
         } else {
             // It can't campaign, but should stop naming a silent leader.
             self.stand_down();
         }
+    }
+
+    fn ask_for_pre_votes(&mut self, now: Duration) {
+        self.election.ask_again_at = now + ASK_AGAIN_AFTER;
+        // Starting a campaign can't fail.
+        let _ = self.raft.step(Message {
+            msg_type: MessageType::MsgHup,
+            ..Message::default()
+        });
     }
 
     /// Whether Raft should see this message. The library's own `check_quorum` is off, since it counts ticks.

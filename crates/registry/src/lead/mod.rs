@@ -146,8 +146,10 @@ impl Leader {
     }
 
     /// Before it leads, while its state may be behind.
-    pub fn on_elected(cx: &mut Context) {
-        if let Some(command) = terms::after_lost_region(cx).filter(|_| cx.state().is_open()) {
+    pub fn on_elected(cx: &mut Context, is_sequencer_linked: bool) {
+        if let Some(command) =
+            terms::after_lost_region(cx, is_sequencer_linked).filter(|_| cx.state().is_open())
+        {
             cx.propose(&command);
         }
     }

@@ -66,13 +66,13 @@ enum Reason {
 }
 
 /// Ends the term along with an election, if nothing has come from the sequencer's region since the
-/// last leader fell silent. A mistake costs little: the sequencer would soon be moved here anyway.
-pub(super) fn after_lost_region(cx: &Context) -> Option<Command> {
+/// last leader fell silent, or its link is gone. A mistake costs little: the sequencer would soon be moved here anyway.
+pub(super) fn after_lost_region(cx: &Context, is_linked: bool) -> Option<Command> {
     let state = cx.state();
     let region = &cx.census.seated.get(&state.sequencer?)?.slot.region;
     let is_heard =
         |node: &Seated| node.slot.region == *region && node.silence(cx.now) < UNLINKED_FOR;
-    if *region == cx.me.region || cx.census.seated.values().any(is_heard) {
+    if *region == cx.me.region || (is_linked && cx.census.seated.values().any(is_heard)) {
         return None;
     }
     let near = cx.census.members().filter_map(|(&id, node)| {
@@ -99,7 +99,9 @@ impl Terms {
             term: state.term,
             sequencer: state.sequencer,
             began_at: now,
-            excused_at: census.anchored_at.unwrap_or(now),
+            // A term without a block may have begun with this leader's first commit.
+            excused_at: (census.anchored_at.filter(|_| state.head_term == state.term))
+                .unwrap_or(now),
             unlinked_at: None,
             apart_since: None,
             resigned: None,

@@ -27,7 +27,7 @@ struct settings {
     int64_t real_anchor, fake_anchor; /* monotonic nanoseconds that correspond */
     int64_t rate_permille;
     int64_t wall_offset;
-    int64_t disk_full;
+    int64_t disk_full, disk_stalled;
 };
 
 /* The lab fills the slot that is not in use, then switches to it. */
@@ -178,6 +178,7 @@ int ftruncate(int, off_t) __attribute__((alias("ftruncate64")));
 
 /* A sync covers the writes made before it began, and counts only once it has returned. */
 static int synced(int fd, int (*sync)(int)) {
+    while (settings().disk_stalled) usleep(10000);
     struct undo_entry entry;
     struct stat log;
     if (undo_log < 0 || !on_disk(fd, &entry) || fstat(undo_log, &log)) return sync(fd);

@@ -14,7 +14,7 @@ use super::disk;
 
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
 const WORD: usize = size_of::<i64>();
-const SETTINGS_WORDS: usize = 5;
+const SETTINGS_WORDS: usize = 6;
 const ENTRY_WORDS: usize = 5;
 
 /// One host's settings. They take effect at once, and outlast restarts of the server.
@@ -27,6 +27,7 @@ pub struct Shim {
     rate_permille: i64,
     wall_offset: i64,
     disk_full: bool,
+    disk_stalled: bool,
     tracks_writes: bool,
 }
 
@@ -45,6 +46,7 @@ impl Shim {
             rate_permille: 1000,
             wall_offset: 0,
             disk_full: false,
+            disk_stalled: false,
             tracks_writes,
         };
         shim.publish()?;
@@ -94,6 +96,12 @@ impl Shim {
         self.publish()
     }
 
+    /// While the disk is stalled, no sync returns.
+    pub fn set_disk_stalled(&mut self, stalled: bool) -> Result<()> {
+        self.disk_stalled = stalled;
+        self.publish()
+    }
+
     /// Undoes every write under `data` that no completed sync covers. The server must be dead.
     /// Creating, renaming and deleting files count as durable at once.
     pub fn lose_unsynced(&self, data: &Path) -> Result<()> {
@@ -135,6 +143,7 @@ impl Shim {
             self.rate_permille,
             self.wall_offset,
             self.disk_full.into(),
+            self.disk_stalled.into(),
         ];
         let slot = (1 + self.in_use * SETTINGS_WORDS) * WORD;
         self.control

@@ -226,6 +226,30 @@ fn the_library_gets_leases_and_keys_while_every_disk_is_full() -> Result<()> {
     scene.finish().map(drop)
 }
 
+#[test]
+fn restarted_nodes_give_keys_and_nothing_else_while_their_stores_open() -> Result<()> {
+    let mut scene = Scene::start(three_regions(3))?;
+    let nodes = scene.cluster.nodes();
+    let key = scene.cluster.reference()?.derive(APP, "db", "tenant");
+    scene.cluster.kill_servers(&nodes);
+    for &node in &nodes {
+        scene.cluster[node].shim().set_disk_stalled(true)?;
+    }
+    scene.cluster.start_servers(&nodes)?;
+    for client in scene.clients()? {
+        assert_eq!(
+            wait::for_ok("a key", || Ok(client.derive("db", "tenant")?))?,
+            key
+        );
+    }
+    for &node in &nodes {
+        wait_for_refusal(&scene.cluster, node, &text(Refusal::Opening))?;
+        assert!(found(scene.plain(node)?.get("rotated")).is_err());
+        scene.cluster[node].shim().set_disk_stalled(false)?;
+    }
+    scene.finish().map(drop)
+}
+
 /// Keys need no disk, so a node with a full one still gives the right ones, and nothing else.
 fn expect_only_keys(scene: &Scene, node: Id) -> Result<()> {
     wait_for_refusal(&scene.cluster, node, "No space left")?;
