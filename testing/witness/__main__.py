@@ -11,12 +11,12 @@ import tempfile
 from pathlib import Path
 from time import monotonic
 
-from . import revocations, shocks  # noqa: F401 (they add their faults)
+from . import backups, datagrams, logins, revocations, rights, shocks  # noqa: F401 (they add their faults)
 from .audit import Archive
 from .check import EXPIRY_PATIENCE, check
-from .cluster import NODE_REGIONS, ROOT, Cluster, Stuck
+from .cluster import NEWEST_FORMAT, NODE_REGIONS, ROOT, Cluster, Stuck
 from .crowd import grow
-from .faults import FAULTS, SINCE_2, Hosts
+from .faults import FAULTS, SINCE, Hosts
 from .kept import Keeper
 from .load import LONGEST_TTL, MARK, Load
 from .record import Record
@@ -72,7 +72,7 @@ def main() -> int:
         "--upgrade-from",
         type=Path,
         metavar="KEDGE",
-        help="begin with this executable of 0.1.0, and cause the faults first while half upgraded",
+        help="begin with this executable of an earlier release, and cause the faults first while half upgraded",
     )
     add("--one-region", action="store_true", help="no distance between the servers")
     add("--out", type=Path, help="use and keep this new folder")
@@ -121,21 +121,30 @@ async def run(cluster: Cluster, record: Record, options: argparse.Namespace) -> 
         await hosts.save_disks()
         await asyncio.sleep(2)
         for name in hosts.rng.sample(names, len(names)):
-            if cluster.format == 1:
+            if cluster.format < NEWEST_FORMAT:
                 await upgrade.shuffle()
             await hosts.strike(name)
             await archive.collect()
             await asyncio.sleep(hosts.rng.uniform(0.5, 2))
 
+    async def begin_format_2() -> float:
+        """Starts the clients that need it, and returns that time, or else 0."""
+        if cluster.format < 2:
+            return 0
+        await Keeper(load).start()
+        await rights.start(load)
+        return monotonic()
+
     try:
         await cluster.start()
         await load.start()
+        await datagrams.start(load)
+        audited = await begin_format_2()
         if upgrade:
             await upgrade.begin()
-            await deal([name for name in options.faults if name not in SINCE_2])
+            await deal([n for n in options.faults if SINCE.get(n, 1) <= cluster.format])
             await upgrade.finish()
-        raised = monotonic()
-        await Keeper(load).start()
+        audited = audited or await begin_format_2()
         await asyncio.sleep(2)
         end = monotonic() + options.seconds
         while options.faults:
@@ -150,7 +159,7 @@ async def run(cluster: Cluster, record: Record, options: argparse.Namespace) -> 
         await load.read_back()
         if any(call.status not in (200, 404) for call in record.calls[before:]):
             record.troubles.append("the calm cluster refused a read")
-        record.trails.append(await archive.search(raised))
+        record.trails.append(await archive.search(audited))
     except Stuck as stuck:
         record.troubles.append(str(stuck))
     finally:

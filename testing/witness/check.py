@@ -9,7 +9,16 @@ from statistics import mean
 
 from .history import Gap, History
 from .kept import check_histories
-from .record import INFORMATIVE, NO_ANSWER, NOT_SENT, Crowd, Duty, Record, Silence
+from .record import (
+    INFORMATIVE,
+    NO_ANSWER,
+    NOT_SENT,
+    WRITES,
+    Crowd,
+    Duty,
+    Record,
+    Silence,
+)
 from .verdict import Verdict
 
 LONGEST_WAIT = 5.0
@@ -22,6 +31,8 @@ FEW_SEALS = 6
 STALLS_A_CALL = 4
 # Routes and acks carry a few bits a node. Anything sent to each node would at least double.
 MOST_GROWTH = 1.5
+# The versions that an app keeps, if it was made at format 3 and if before.
+KEPT, KEPT_BEFORE = 10, 2
 CODES = {
     403: {"forbidden"},
     404: {"not_found"},
@@ -43,6 +54,7 @@ def check(record: Record) -> Verdict:
     ]
     _one_log(history, verdict)
     _watches(record, history, verdict)
+    _versions_kept(record, history, gaps, verdict)
     _keys(record, verdict)
     _statuses(record, verdict)
     _waits(record, verdict)
@@ -131,6 +143,34 @@ def _watches(record: Record, history: History, verdict: Verdict) -> None:
         verdict.require("watch", due == sent, what, "lacks", missing, "and has", stray)
 
 
+def _versions_kept(
+    record: Record, history: History, gaps: list[Gap], verdict: Verdict
+) -> None:
+    """A history is the last puts since a delete, each with the client that made it."""
+    most = KEPT_BEFORE if record.raised else KEPT
+    for call in (call for call in record.calls if call.writers):
+        changes = history.secrets[call.app, call.name].changes
+        earlier = sorted((v for v in changes if v <= call.version), reverse=True)
+        erased = max((v for v in earlier if changes[v].deleted), default=0)
+        due = [version for version in earlier if version > erased][:most]
+        shown = [version for version, _ in call.writers]
+        # Where no watch looked, a delete may have ended it sooner.
+        before = max((v for v in earlier if v < shown[-1]), default=0)
+        if any(
+            g.app == call.app and g.after < shown[-1] and before < g.through
+            for g in gaps
+        ):
+            due = due[: len(shown)]
+        verdict.require("history", shown == due, call, "has", shown, "and not", due)
+        for version, writer in call.writers:
+            if write := changes[version].write:
+                due_writers = {attempt.client for attempt in write.attempts}
+                if write.asked.sent < record.raised:
+                    due_writers.add("")
+                named = writer.rpartition("/")[2] in due_writers
+                verdict.require("history", named, call, version, "is not by", writer)
+
+
 def _keys(record: Record, verdict: Verdict) -> None:
     keys: dict[tuple[str, str, str, int], str] = {}
     requests: dict[str, tuple[str, str, str, int]] = {}
@@ -152,7 +192,8 @@ def _statuses(record: Record, verdict: Verdict) -> None:
             continue
         allowed = {429, 503, *[403] * (call.client in revoked)}
         if call.must_refuse:
-            promise = "read-only" if call.must_refuse == 403 else "idempotency"
+            promise = "read-only" if call.op in WRITES else "roles"
+            promise = "idempotency" if call.must_refuse == 409 else promise
             # An agent whose node fell silent can't know what that node did.
             unsure = call.must_refuse == 409 or call.via.startswith("agent")
             allowed |= {call.must_refuse, *[504] * unsure}
@@ -161,6 +202,8 @@ def _statuses(record: Record, verdict: Verdict) -> None:
         allowed |= {200} | {
             "get": {404},
             "previous": {404},
+            "version": {404},
+            "history": {404},
             "put": {412, 504},
             "delete": {404, 412, 504},
         }.get(call.op, set())
@@ -179,7 +222,7 @@ def _waits(record: Record, verdict: Verdict) -> None:
     """The time in which the recorder was kept waiting is not counted, and a stalled node owes no answer."""
     longest = 0.0
     for call in record.calls:
-        wait = call.ended - call.sent
+        wait = 0 if call.op == "backup" else call.ended - call.sent
         if wait > LONGEST_WAIT / 2:
             if _stalls(record, call.via, call.sent, call.ended):
                 continue

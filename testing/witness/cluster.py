@@ -4,6 +4,7 @@ import asyncio
 import json
 import random
 import re
+import shutil
 import socket
 import subprocess
 import sys
@@ -13,7 +14,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
-from .host import HIDDEN_PORT, PEER_PORT, PORT, Host, start_tied
+from .host import DIRECT_PORT, HIDDEN_PORT, PEER_PORT, PORT, Host, start_tied
 from .record import Record
 
 ROOT = Path(__file__).parents[2]
@@ -22,6 +23,9 @@ REPLICA_REGIONS = (0, 0, 1, 1, 2)
 NODE_REGIONS = (0, 1, 2, 0, 1, 2, 0)
 FIRST_NODE_IP, LAST_IP = 10, 250
 PATIENCE = 90
+NEWEST_FORMAT = 3
+# The address that agents and commands call from.
+AGENTS = Host("agents", Path("agents"), "127.0.0.1", 0)
 
 
 class Stuck(Exception):
@@ -34,7 +38,8 @@ class Cluster:
     ) -> None:
         # `kedge` runs the admin's commands, new servers and new agents. An upgrade replaces it.
         self.kedge, self.folder, self.record = kedge, folder / "cluster", record
-        self.format = 2
+        self.format = NEWEST_FORMAT
+        self.newest = kedge
         # In one region, the three groups of hosts share a name and have no delay between them.
         self.one_region = one_region
         self.regions = REGIONS[:1] * len(REGIONS) if one_region else REGIONS
@@ -47,6 +52,7 @@ class Cluster:
         ]
         self.nodes: list[Host] = []
         self.revoked: list[Host] = []
+        self.clones: list[Host] = []
         self.agents: dict[str, subprocess.Popen[bytes]] = {}
         self.proxies: list[subprocess.Popen[bytes]] = []
 
@@ -56,7 +62,9 @@ class Cluster:
 
     async def start(self) -> None:
         source = ROOT / "testing/lab/src/host/shim.c"
-        await _run("cc", "-shared", "-fPIC", "-O2", "-o", self.shim, source, "-ldl")
+        await run_command(
+            "cc", "-shared", "-fPIC", "-O2", "-o", self.shim, source, "-ldl"
+        )
         init = ["--authority", f"{self.authority.ip}:{PORT}"]
         for replica in self.replicas:
             init += [
@@ -65,7 +73,7 @@ class Cluster:
             ]
         for number in range(len(NODE_REGIONS)):
             init += ["--seed", f"{self.subnet}.{FIRST_NODE_IP + number}:{PORT}"]
-        await _run(self.kedge, "init", self.folder, *init)
+        await run_command(self.kedge, "init", self.folder, *init)
         await self._start_proxies()
         for host in (self.authority, *self.replicas):
             host.install(self.kedge, self.shim, self.record)
@@ -74,24 +82,45 @@ class Cluster:
         for node in [await self.add_node(region) for region in NODE_REGIONS]:
             node.start()
         await self.wait_safe()
+        self.format = (await self.status()).get("format", 1)
 
     def stop(self) -> None:
-        for host in (self.authority, *self.servers, *self.revoked):
+        for host in (self.authority, *self.servers, *self.revoked, *self.clones):
             host.kill()
         for process in (*self.agents.values(), *self.proxies):
             process.kill()
             process.communicate()
         self.claim.close()
 
-    async def add_node(self, region: int) -> Host:
-        """Regions follow from addresses, so the new node takes the next free one of its region."""
-        taken = {host.ip for host in self.nodes + self.revoked}
+    def _free_host(self, region: int) -> Host:
+        """Regions follow from addresses, so it has the next free one of its region."""
+        taken = {host.ip for host in self.nodes + self.revoked + self.clones}
         last = next(
             last
             for last in range(FIRST_NODE_IP + region, LAST_IP, len(REGIONS))
             if f"{self.subnet}.{last}" not in taken
         )
-        node = self._host("node", len(taken), last, region)
+        return self._host("node", len(taken), last, region)
+
+    async def clone(self, original: Host) -> Host:
+        """A second boot from a copy of its folder, at another address."""
+        twin = self._free_host(original.region)
+        await original.pause()
+        spare = shutil.ignore_patterns("old", "good", "server.log")
+        await asyncio.to_thread(
+            shutil.copytree, original.folder, twin.folder, ignore=spare
+        )
+        original.mend()
+        config = twin.folder / "server.toml"
+        config.write_text(
+            config.read_text().replace(f'"{original.ip}:', f'"{twin.ip}:')
+        )
+        twin.install(original.kedge, self.shim, self.record)
+        self.clones.append(twin)
+        return twin
+
+    async def add_node(self, region: int) -> Host:
+        node = self._free_host(region)
         place = "--region", self.regions[region], "--address", f"{node.ip}:{PORT}"
         issued = await self.admin("platform", "issue", *place, "--out", node.folder)
         node.id = json.loads(issued)["id"]
@@ -99,9 +128,11 @@ class Cluster:
         self.nodes.append(node)
         return node
 
-    async def issue(self, app: str, instance: str, may_write: bool) -> Path:
+    async def issue(
+        self, app: str, instance: str, may_write: bool, *options: str
+    ) -> Path:
         profile = self.folder / f"{instance}.toml"
-        rights = ["--write"] if may_write else []
+        rights = ["--write", *options] if may_write else options
         await self.admin(
             "app", "issue", app, "--instance", instance, *rights, "--out", profile
         )
@@ -111,7 +142,9 @@ class Cluster:
         beacons = (f"registry@{each.ip}:{PORT}" for each in replicas)
         return [f"{node.ip}:{PORT}", *beacons]
 
-    async def start_agent(self, profile: Path, region: int, seeds: list[str]) -> Path:
+    async def start_agent(
+        self, profile: Path, region: int, seeds: list[str], kedge: Path | None = None
+    ) -> Path:
         text = f'region = "{self.regions[region]}"\n{profile.read_text()}'
         if seeds:
             only = f"seeds = {json.dumps(seeds)}"
@@ -119,7 +152,7 @@ class Cluster:
             assert found == 1
         profile.write_text(text)
         path = profile.with_suffix(".sock")
-        command = self.kedge, "--profile", profile, "agent", "--socket", path
+        command = kedge or self.kedge, "--profile", profile, "agent", "--socket", path
         agent = start_tied(command, profile.with_suffix(".log"))
         self.agents[profile.stem] = agent
         while not path.exists():
@@ -129,7 +162,7 @@ class Cluster:
         return path
 
     async def admin(self, *words: str | Path) -> str:
-        return await _run(
+        return await run_command(
             self.kedge, "--json", "--profile", self.folder / "admin.toml", *words
         )
 
@@ -163,6 +196,10 @@ class Cluster:
 
     async def break_links(self, pairs: Iterable[tuple[Host, Host]]) -> None:
         await self._order({"break": [(a.ip, b.ip) for a, b in pairs]})
+
+    async def set_weather(self, **shares: float) -> int:
+        """For the agents' datagrams, as network.py names the harms. Returns how many there have been so far."""
+        return (await self._order({"weather": shares}))["datagrams"]
 
     async def bytes_sent(self) -> list[int]:
         """By each key node to other nodes and to the registry, so far, with TLS's overhead."""
@@ -202,7 +239,8 @@ class Cluster:
                 start_tied((sys.executable, ROOT / "testing/witness/network.py"))
             )
             own = [ip for ip in regions if regions[ip] == region]
-            routes = [(ip, ports[ip], HIDDEN_PORT) for ip in own]
+            routes = [(ip, ports[ip], HIDDEN_PORT, False) for ip in own]
+            routes += [(ip, PORT, DIRECT_PORT, True) for ip in own if ports[ip] != PORT]
             setups.append(
                 {"routes": routes, "regions": {} if self.one_region else regions}
             )
@@ -237,7 +275,7 @@ def _claim_subnet() -> tuple[socket.socket, str]:
     raise Stuck("no loopback subnet is free")
 
 
-async def _run(*command: str | Path) -> str:
+async def run_command(*command: str | Path) -> str:
     done = await asyncio.to_thread(
         subprocess.run,
         command,

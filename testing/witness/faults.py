@@ -4,7 +4,7 @@ import asyncio
 import random
 import signal
 from asyncio import sleep
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from math import inf
 from time import monotonic
 
@@ -21,8 +21,8 @@ FRAIL = [f"frail/{MARK}{number}" for number in range(6)]
 
 Fault = Callable[["Hosts"], Awaitable[None]]
 FAULTS: dict[str, Fault] = {}
-# Those that hold a cluster to what only format 2 promises.
-SINCE_2: set[str] = set()
+# For those that hold a cluster to what only a later format promises: that format.
+SINCE: dict[str, int] = {}
 
 
 def fault(strike: Fault) -> Fault:
@@ -31,7 +31,12 @@ def fault(strike: Fault) -> Fault:
 
 
 def since_2(strike: Fault) -> Fault:
-    SINCE_2.add(strike.__name__)
+    SINCE[strike.__name__] = 2
+    return fault(strike)
+
+
+def since_3(strike: Fault) -> Fault:
+    SINCE[strike.__name__] = 3
     return fault(strike)
 
 
@@ -50,6 +55,7 @@ class Hosts:
             await sleep(self.rng.uniform(0, 0.3))
         await FAULTS[name](self)
         await cluster.cut([])
+        await cluster.set_weather()
         for host in cluster.servers:
             host.mend()
         mended = monotonic()
@@ -432,14 +438,13 @@ async def damage_every_running_copy(hosts: Hosts) -> None:
         await sleep(1)
 
 
-@fault
-async def flood_with_writes(hosts: Hosts) -> None:
-    """Each has a name of its own, so that no other write can explain one that was refused and applied."""
-    load, sequencer = hosts.load, hosts.cluster.sequencer
+async def flood(hosts: Hosts, beside: Coroutine[None, None, None]) -> None:
+    """Each write has a name of its own, so that no other can explain one that was refused and applied."""
+    load = hosts.load
     routes = [r for r in load.routes if r.client in ("red-east", "blue-eu")]
     routes.append(load.route("red-plain", hosts.rng.choice(hosts.cluster.nodes)))
     start, puts = monotonic(), []
-    await sequencer.pause()
+    harm = load.spawn(beside, load.requests)
     for wave in range(12):
         for route in routes * (120 if wave == 0 else 10):
             name = f"flood/{MARK}{next(load.numbers)}"
@@ -451,13 +456,37 @@ async def flood_with_writes(hosts: Hosts) -> None:
                 )
             )
         await sleep(0.25)
-        if wave == 2:
-            sequencer.mend()
-    await asyncio.wait([task for _, _, task in puts])
+    await asyncio.wait([harm, *(task for _, _, task in puts)])
     refused = sum(c.status == 429 for c in hosts.record.calls if c.sent >= start)
     hosts.measured("errors", "requests refused in a flood", refused)
     # What stays would only slow the later faults.
     await asyncio.gather(*(load.delete(route, name) for route, name, _ in puts))
+
+
+@fault
+async def flood_with_writes(hosts: Hosts) -> None:
+    async def stall() -> None:
+        await sleep(0.75)
+        hosts.cluster.sequencer.mend()
+
+    await hosts.cluster.sequencer.pause()
+    await flood(hosts, stall())
+
+
+@fault
+async def flood_while_sequencers_fail(hosts: Hosts) -> None:
+    """Writes that wait for room, or are under way, meet a new term and broken links."""
+    cluster, rng = hosts.cluster, hosts.rng
+    pairs = [(a, b) for a in cluster.nodes for b in cluster.nodes]
+
+    async def harm() -> None:
+        await sleep(rng.uniform(0.2, 1))
+        await cluster.sequencer.lose_power()
+        for _ in range(4):
+            await sleep(rng.uniform(0.2, 0.8))
+            await cluster.break_links(rng.sample(pairs, len(pairs) // 4))
+
+    await flood(hosts, harm())
 
 
 @fault

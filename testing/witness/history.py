@@ -18,6 +18,9 @@ from .record import INFORMATIVE, NO_ANSWER, WRITES, Call, Record
 from .verdict import Verdict
 
 Key = tuple[str, str]  # app, name
+# The promise that each request is held to. A backup counts as one read of many secrets.
+READS = {"get": "P2", "previous": "previous", "history": "history"}
+PAGES = {"list": "lists", "batch": "batches", "backup": "backup"}
 
 
 @dataclass
@@ -112,12 +115,13 @@ class History:
         for write in self.writes:
             self._add_write(write)
         for call in record.calls:
-            if call.op in ("get", "previous") and call.status in INFORMATIVE:
+            if call.op in READS and call.status in INFORMATIVE:
                 self._add_read(call)
-        pages = [
-            c for c in record.calls if c.op in ("list", "batch") and c.status == 200
-        ]
-        self.batches = [call for call in pages if call.op == "batch"]
+            if call.op == "version" and call.status == 200:
+                verdict.require("history", call.version == call.if_match, call)
+                self._saw_value((call.app, call.name), call.version, call.value, call)
+        pages = [c for c in record.calls if c.op in PAGES and c.status == 200]
+        self.batches = [call for call in pages if call.op != "list"]
         for call in pages:
             for name, version in call.listed:
                 self._saw((call.app, name), version, False, call.ended)
@@ -206,24 +210,25 @@ class History:
 
     def _add_read(self, call: Call) -> None:
         key, found = (call.app, call.name), call.status == 200
-        if found:
+        for version, _ in call.writers:
+            self._saw(key, version, False, call.ended)
+        if found and call.op != "history":
             self._saw_value(key, call.version, call.value, call)
+        current = call.op != "previous"
 
         def fits(now: Change, before: Change) -> bool:
-            if call.op == "get":
+            if current:
                 return now.version == call.version if found else now.deleted
             if now.deleted or before.deleted:
                 return not found
             return found and before.version == call.version
 
-        current = call.op == "get"
-        promise = "P2" if current else "previous"
-        sight = Sight(promise, call, call.sent, fits, found and current)
+        sight = Sight(READS[call.op], call, call.sent, fits, found and current)
         self.secrets[key].sights.append(sight)
 
     def _add_page(self, call: Call) -> None:
         listed, names = dict(call.listed), [name for name, _ in call.listed]
-        promise = "lists" if call.op == "list" else "batches"
+        promise = PAGES[call.op]
         orderly = names == sorted(listed) and all(_spans(call, n) for n in names)
         self.verdict.require(promise, orderly, call, names)
         absent = {n for n in call.names if _spans(call, n)} - listed.keys()
@@ -268,7 +273,7 @@ class History:
         )
         moments = chain([first], later)
         holds = any(all(shows(key, moment) for key in keys) for moment in moments)
-        self.verdict.require("batches", holds, batch, "is of no one moment")
+        self.verdict.require(PAGES[batch.op], holds, batch, "is of no one moment")
 
 
 def _spans(page: Call, name: str) -> bool:

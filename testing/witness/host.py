@@ -12,10 +12,13 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
+from .power import drop_unsynced
 from .record import Record, Span
 from .wire import Route
 
-PORT, METRICS_PORT, PEER_PORT, HIDDEN_PORT = 7300, 7301, 7302, 7303
+PORT, METRICS_PORT, PEER_PORT = 7300, 7301, 7302
+# Where servers really listen, behind the proxy: for other servers, and for clients.
+HIDDEN_PORT, DIRECT_PORT = 7303, 7304
 # The settings of the lab's preloaded library: two anchors, a rate, the wall clock's offset, a full disk.
 SETTINGS = struct.Struct("5q")
 
@@ -24,21 +27,23 @@ class Host:
     def __init__(self, role: str, folder: Path, ip: str, region: int) -> None:
         self.role, self.folder, self.ip, self.region = role, folder, ip, region
         self.name, self.data = folder.name, folder / "data"
-        self.id = ""
+        self.id, self.undo = "", folder / "undo"
         self.process: subprocess.Popen[bytes] | None = None
         self.stall: Span | None = None
 
     def install(self, kedge: Path, shim: Path, record: Record) -> None:
-        """Moves the port that other servers dial behind the proxy. Clients reach a node directly."""
+        """Moves its ports behind the proxy. Only the recorder's plain clients reach a node directly."""
         self.record, config = record, self.folder / "server.toml"
         text = config.read_text()
         if self.role != "authority":
             port = PEER_PORT if self.role == "node" else PORT
             hidden = f'listen = "{self.ip}:{HIDDEN_PORT}"'
             text = text.replace(f'listen = "{self.ip}:{port}"', hidden)
+            direct = f'listen = "{self.ip}:{DIRECT_PORT}"'
+            text = text.replace(f'listen = "{self.ip}:{PORT}"', direct)
             # Every other node has two threads for clients, which must share their confirms.
             threads = 1 + (self.role == "node" and int(self.name[-1]) % 2)
-            text = f"threads = {threads}\n{text}"
+            text = f"threads = {threads}\n" + re.sub(r"^threads = .*\n", "", text)
         config.write_text(text)
         control = self.folder / "clocks"
         control.write_bytes(bytes(8 + 2 * SETTINGS.size))
@@ -51,12 +56,14 @@ class Host:
             **os.environ,
             "LD_PRELOAD": str(shim),
             "KEDGE_LAB_CONTROL": str(control),
+            "KEDGE_LAB_UNDO": str(self.undo),
         }
 
     def start(self) -> None:
         if self.process and self.process.poll() is None:
             return
         self.kill()
+        self.undo.write_bytes(b"")
         command = self.kedge, *self.arguments
         self.process = start_tied(command, self.folder / "server.log", self.env)
 
@@ -68,6 +75,11 @@ class Host:
             self.process.kill()
             self.process.wait()
         self.process = None
+
+    async def lose_power(self) -> int:
+        """Returns how many writes its disk has lost."""
+        self.kill()
+        return await asyncio.to_thread(drop_unsynced, self.undo, self.data)
 
     async def stop(self) -> None:
         """In good order."""

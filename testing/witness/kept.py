@@ -33,8 +33,7 @@ class Keeper:
             profile = await cluster.issue(APP, f"{APP}-{name}", True)
             path = await cluster.start_agent(profile, region, [])
             self.routes.append(Route(APP, profile.stem, "", path))
-        load.sidelines.append(self.run)
-        load.spawn(self.run(), load.steady)
+        load.add_sideline(self.run)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:

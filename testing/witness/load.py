@@ -13,10 +13,12 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import replace
 from itertools import count
+from math import inf
+from pathlib import Path
 from time import monotonic
 
 from .cluster import REGIONS, Cluster
-from .host import METRICS_PORT, PORT, Host
+from .host import DIRECT_PORT, METRICS_PORT, Host
 from .record import INFORMATIVE, Call, Record, Sample, Span, Stream
 from .recorder import digest, send, watch
 from .wire import BROKEN, Route
@@ -28,6 +30,8 @@ HOT = [f"hot/{MARK}{end}" for end in ("", "/a b", "/a+b", "/100%41", "/é鍵", "
 MOST_IN_FLIGHT = 12  # on one route
 LONGEST_TTL = 4
 
+Ask = Callable[[Route], Coroutine[None, None, None]]
+
 
 class Load:
     def __init__(
@@ -37,8 +41,11 @@ class Load:
         self.plain: dict[str, tuple[str, ssl.SSLContext]] = {}
         self.routes: list[Route] = []
         self.writers: set[str] = set()
-        # Those of 0.1.0, which have no batch read.
-        self.old_agents: set[str] = set()
+        # The cluster's format when each agent started. Older releases lack some requests.
+        self.formats: dict[str, int] = {}
+        # Agents that ask so little that they use datagrams, and clients with roles. They have sidelines of their own.
+        self.light: list[Route] = []
+        self.guests: list[Route] = []
         self.versions: dict[tuple[str, str], int] = {}
         self.names: set[tuple[str, str]] = set()
         self.numbers = count()
@@ -101,17 +108,46 @@ class Load:
         if may_write:
             self.writers.add(client)
         if agent_in is None:
-            tls = ssl.create_default_context(cafile=self.cluster.folder / "ca.pem")
-            tls.load_cert_chain(profile.with_suffix(".pem"))
-            self.plain[client] = app, tls
+            self.plain[client] = app, self.tls(client)
             routes = [self.route(client, node) for node in self.cluster.nodes]
         else:
             path = await self.cluster.start_agent(profile, agent_in, list(seeds))
             routes = [Route(app, client, f"agent-{client}", path)]
-            if self.cluster.format == 1:
-                self.old_agents.add(routes[0].via)
+            self.formats[routes[0].via] = self.cluster.format
         self.routes += routes
         return routes
+
+    def tls(self, client: str, ca: Path | None = None) -> ssl.SSLContext:
+        tls = ssl.create_default_context(cafile=ca or self.cluster.folder / "ca.pem")
+        tls.load_cert_chain(self.cluster.folder / f"{client}.pem")
+        return tls
+
+    def at_every_node(self, app: str, client: str) -> list[Route]:
+        """Routes that the steady load does not use."""
+        tls = self.tls(client)
+        return [
+            Route(app, client, node.name, (node.ip, DIRECT_PORT), tls)
+            for node in self.cluster.nodes
+        ]
+
+    async def new_agent(self, app: str, profile: Path, region: int) -> Route:
+        """Of the newest release. The steady load does not use it."""
+        path = await self.cluster.start_agent(profile, region, [], self.cluster.newest)
+        return Route(app, profile.stem, f"agent-{profile.stem}", path)
+
+    def add_sideline(self, sideline: Callable[[], Coroutine[None, None, None]]) -> None:
+        self.sidelines.append(sideline)
+        self.spawn(sideline(), self.steady)
+
+    async def keep_asking(
+        self, routes: Sequence[Route], ask: Ask, rate: float, seconds: float = inf
+    ) -> None:
+        end = monotonic() + seconds
+        while monotonic() < end and not self.sending.done():
+            route = self.rng.choice(routes)
+            if route.busy < MOST_IN_FLIGHT:
+                self.spawn(ask(route), self.requests)
+            await asyncio.sleep(self.rng.expovariate(rate))
 
     def add_node(self, node: Host) -> None:
         self.routes += [self.route(client, node) for client in self.plain]
@@ -125,7 +161,7 @@ class Load:
 
     def route(self, client: str, node: Host) -> Route:
         app, tls = self.plain[client]
-        return Route(app, client, node.name, (node.ip, PORT), tls)
+        return Route(app, client, node.name, (node.ip, DIRECT_PORT), tls)
 
     def spawn(
         self, work: Coroutine[None, None, object], group: set[asyncio.Task[object]]
@@ -200,12 +236,14 @@ class Load:
             if rng.random() < 0.6
             else f"cold/{MARK}{rng.randrange(300)}"
         )
+        known = self.formats.get(route.via, self.cluster.format)
         kinds = {
             "derive": 20,
             "get": 35,
             "previous": 6,
             "list": 4,
-            "batch": 5 * (self.cluster.format > 1 and route.via not in self.old_agents),
+            "batch": 5 * (known > 1),
+            "history": 5 * (known > 2),
             "put": 25,
             "delete": 6,
             "ttl": 2,
@@ -224,6 +262,10 @@ class Load:
                 await self.batch(route, rng.choice(["cold/", *["hot/"] * 30]), [])
         elif kind in ("get", "previous"):
             await self.read(route, kind, name)
+        elif kind == "history":
+            if kept := (await self.read(route, kind, name)).writers:
+                old = Call("version", app, name, if_match=rng.choice(kept)[0])
+                await send(self.record, route, old)
         elif kind == "ttl":
             name, ttl = f"brief/{MARK}{rng.randrange(40)}", rng.randint(0, LONGEST_TTL)
             await self.write(route, Call("put", app, name, ttl=ttl))

@@ -1,12 +1,14 @@
 """A proxy process that delays the links between regions, and cuts links.
 
-Its first input line is {"routes": [[ip, port, hidden port]], "regions": {ip: index}}. Each further line may have
+Its first input line is {"routes": [[ip, port, hidden port, is for clients]], "regions": {ip: index}}. Each further line may have
 "cut" and "break", as lists of [from, to] pairs. A cut keeps bytes back, as TCP does, until the next list leaves it out, and loses datagrams.
-A break closes the connections and loses what was under way. The answer is the bytes that each address has sent so far.
+A break closes the connections and loses what was under way. The answer is the bytes that each address has sent so far
+to other servers, and under "datagrams" the number of those on clients' ports. A line's "weather" says what becomes of the latter.
 """
 
 import asyncio
 import json
+import random
 import socket
 import sys
 from collections import Counter, deque
@@ -18,6 +20,7 @@ ROUND_TRIP_MS = [[0, 65, 80], [65, 0, 140], [80, 140, 0]]
 # A full socket stops the sender, here as on a real link.
 MOST_CHUNKS_HELD = 1024
 FORGET_AFTER_S = 15
+LATEST_COPY_S = 14
 
 
 class Network:
@@ -26,6 +29,11 @@ class Network:
         self.cuts: set[tuple[str, str]] = set()
         self.ends: set[End] = set()
         self.sent: Counter[str] = Counter()
+        # The shares of datagrams that are "lost", "altered", "late" and "replayed".
+        self.weather: dict[str, float] = {}
+
+    def befalls(self, harm: str) -> bool:
+        return random.random() < self.weather.get(harm, 0)
 
     def delay(self, a: str, b: str) -> float:
         if a in self.regions and b in self.regions:
@@ -36,8 +44,8 @@ class Network:
 class End(asyncio.Protocol):
     """One socket of a link, with the bytes that it has read and the other end has not yet written."""
 
-    def __init__(self, network: Network) -> None:
-        self.network = network
+    def __init__(self, network: Network, for_clients: bool) -> None:
+        self.network, self.for_clients = network, for_clients
         self.loop = asyncio.get_running_loop()
         self.transport: asyncio.Transport | None = None
         self.other: End | None = None
@@ -51,7 +59,8 @@ class End(asyncio.Protocol):
         self.network.ends.add(self)
 
     def data_received(self, data: bytes) -> None:
-        self.network.sent[self.way[0]] += len(data)
+        if not self.for_clients:
+            self.network.sent[self.way[0]] += len(data)
         self.held.append((self.loop.time() + self.network.delay(*self.way), data))
         if len(self.held) > MOST_CHUNKS_HELD and self.transport:
             self.transport.pause_reading()
@@ -88,9 +97,11 @@ class End(asyncio.Protocol):
 
 
 class Accepted(End):
-    def __init__(self, network: Network, ip: str, hidden_port: int) -> None:
-        super().__init__(network)
-        self.target = ip, hidden_port
+    def __init__(
+        self, network: Network, target: tuple[str, int], for_clients: bool
+    ) -> None:
+        super().__init__(network, for_clients)
+        self.target = target
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -99,7 +110,7 @@ class Accepted(End):
         self.dialling = asyncio.create_task(self.dial(transport))
 
     async def dial(self, own: asyncio.BaseTransport) -> None:
-        other = End(self.network)
+        other = End(self.network, self.for_clients)
         other.way, other.other = (self.way[1], self.way[0]), self
         try:
             await self.loop.create_connection(lambda: other, *self.target)
@@ -114,8 +125,10 @@ class Accepted(End):
 class Datagrams(asyncio.DatagramProtocol):
     """Passes clients' datagrams to a server, each client's through a socket of its own, and the answers back."""
 
-    def __init__(self, network: Network, target: tuple[str, int]) -> None:
-        self.network, self.target = network, target
+    def __init__(
+        self, network: Network, target: tuple[str, int], for_clients: bool
+    ) -> None:
+        self.network, self.target, self.for_clients = network, target, for_clients
         self.loop = asyncio.get_running_loop()
         self.sockets: dict[tuple[str, int], socket.socket] = {}
         self.active: set[tuple[str, int]] = set()
@@ -141,13 +154,29 @@ class Datagrams(asyncio.DatagramProtocol):
     def pass_on(
         self, way: tuple[str, str], data: bytes, out: Any, to: tuple[str, int]
     ) -> None:
-        def send() -> None:
+        def send(data: bytes) -> None:
             with suppress(OSError):
                 out.sendto(data, to)
 
-        self.network.sent[way[0]] += len(data)
-        if way not in self.network.cuts:
-            self.loop.call_later(self.network.delay(*way), send)
+        network = self.network
+        if way in network.cuts:
+            return
+        if not self.for_clients:
+            network.sent[way[0]] += len(data)
+            self.loop.call_later(network.delay(*way), send, data)
+            return
+        network.sent["datagrams"] += 1
+        if network.befalls("replayed"):
+            for latest in (0.01, 1, LATEST_COPY_S):
+                self.loop.call_later(random.uniform(0, latest), send, data)
+        if network.befalls("altered"):
+            altered = bytearray(data)
+            altered[random.randrange(len(data))] ^= 1
+            send(bytes(altered))
+        if network.befalls("late"):
+            self.loop.call_later(random.expovariate(1), send, data)
+        elif not network.befalls("lost"):
+            send(data)
 
     def forget(self, client: tuple[str, int]) -> None:
         if client in self.active:
@@ -165,14 +194,16 @@ async def main() -> None:
     )
     setup = json.loads(await orders.readline())
     network = Network(setup["regions"])
-    for ip, port, hidden in setup["routes"]:
-        await loop.create_server(partial(Accepted, network, ip, hidden), ip, port)
-        relay = partial(Datagrams, network, (ip, hidden))
+    for ip, port, hidden, for_clients in setup["routes"]:
+        route = network, (ip, hidden), for_clients
+        await loop.create_server(partial(Accepted, *route), ip, port)
+        relay = partial(Datagrams, *route)
         await loop.create_datagram_endpoint(relay, (ip, port))
     print("{}", flush=True)
     while line := await orders.readline():
         order = json.loads(line)
         network.cuts = {(a, b) for a, b in order.get("cut", network.cuts)}
+        network.weather = order.get("weather", network.weather)
         broken = {(a, b) for a, b in order.get("break", ())}
         for end in list(network.ends):
             if end.way in broken:

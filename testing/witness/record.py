@@ -17,7 +17,7 @@ WRITES = ("put", "delete")
 class Call:
     """One request. A write that is repeated under its idempotency key makes several, with one `write`."""
 
-    op: str  # derive, get, previous, list, batch, put or delete
+    op: str  # derive, get, previous, version, history, list, batch, backup, put or delete
     app: str
     name: str = ""  # for a list or a batch, its prefix
     client: str = ""
@@ -33,7 +33,7 @@ class Call:
     if_match: int = 0
     if_absent: bool = False
     ttl: int = 0
-    must_refuse: int = 0  # the status that a forbidden write, or a reused key, is due
+    must_refuse: int = 0  # the status that a forbidden request, or a reused key, is due
     after: str = ""
     next: str | None = None
     listed: list[tuple[str, int]] = field(default_factory=list)
@@ -42,6 +42,8 @@ class Call:
     names: list[str] = field(default_factory=list)
     missing: list[str] = field(default_factory=list)
     values: list[str] = field(default_factory=list)
+    # Of a history, newest first: each version with its writer.
+    writers: list[tuple[int, str]] = field(default_factory=list)
 
     def __str__(self) -> str:
         return (
@@ -193,9 +195,11 @@ class Record:
     vault: list[VaultCall] = field(default_factory=list)
     trails: list[Trail] = field(default_factory=list)
     bars: list[Bar] = field(default_factory=list)
+    # When an upgraded cluster got format 3.
+    raised: float = 0
 
     def save(self, path: Path) -> None:
-        path.write_text(json.dumps({"format": 3, **asdict(self)}))
+        path.write_text(json.dumps({"format": 4, **asdict(self)}))
 
     @staticmethod
     def load(path: Path) -> "Record":
@@ -216,4 +220,5 @@ class Record:
             vault=[VaultCall(**each) for each in saved["vault"]],
             trails=[Trail(**each) for each in saved["trails"]],
             bars=[Bar(**each) for each in saved["bars"]],
+            raised=saved["raised"],
         )

@@ -28,9 +28,10 @@ async def send(
         connection = await route.connect()
         call.sent, call.status = monotonic(), NO_ANSWER
         async with asyncio.timeout(PATIENCE):
-            connection.send(*_request(call, body, limit))
+            connection.send(*_request(call, body, limit, route.mount))
             status, answer = await connection.status(), await connection.body()
         _take(call, status, connection.headers, answer)
+        call.listed = [(name.removeprefix(route.mount), v) for name, v in call.listed]
         route.keep(connection)
         connection = None
     except BROKEN:
@@ -83,7 +84,7 @@ async def watch(record: Record, route: Route, stream: Stream, seconds: float) ->
 
 
 def _request(
-    call: Call, body: bytes, limit: int
+    call: Call, body: bytes, limit: int, mount: str
 ) -> tuple[str, str, dict[str, str], bytes]:
     if call.op == "derive":
         asked = [{"path": p, "context": c, "length": n} for p, c, n, _ in call.keys]
@@ -95,11 +96,19 @@ def _request(
         page = {**which, "after": call.after or None}
         return "POST", "/v1/read", {}, json.dumps(page).encode()
     if call.op == "list":
-        query = {"prefix": call.name, "after": call.after, "limit": limit}
+        query = {"prefix": mount + call.name, "after": call.after, "limit": limit}
         return "GET", f"/v1/secrets?{urlencode(query)}", {}, b""
-    target = f"/v1/secrets/{quote(call.name)}"
+    if call.op == "history":
+        return "GET", f"/v1/history/{quote(mount + call.name)}", {}, b""
+    target = f"/v1/secrets/{quote(mount + call.name)}"
     if call.op not in WRITES:
-        return "GET", target + "?version=previous" * (call.op == "previous"), {}, b""
+        which_version = {"previous": "previous", "version": call.if_match}.get(call.op)
+        return (
+            "GET",
+            target + f"?version={which_version}" * bool(which_version),
+            {},
+            b"",
+        )
     headers = {
         "If-Match": f'"{call.if_match}"' if call.if_match else "",
         "If-None-Match": "*" if call.if_absent else "",
@@ -111,12 +120,15 @@ def _request(
 
 def _take(call: Call, status: int, headers: dict[str, str], answer: bytes) -> None:
     call.status = status
-    if status == 200 and call.op in ("get", "previous"):
+    if status == 200 and call.op in ("get", "previous", "version"):
         call.version, call.value = int(headers["etag"].strip('"')), digest(answer)
         return
     fields = json.loads(answer)
     if status != 200:
         call.code = fields["code"]
+    elif call.op == "history":
+        call.writers = [(v["version"], v["writer"] or "") for v in fields["versions"]]
+        call.version = call.writers[0][0]
     elif call.op == "derive":
         keys = [
             base64.b64decode(each["key"]).hex() for each in fields.get("keys", [fields])

@@ -167,6 +167,42 @@ async def leave_a_region_far_behind(hosts: Hosts) -> None:
     await asyncio.gather(*(load.delete(route, name) for name in bulk[1::2]))
 
 
+@fault
+async def cut_all_power_in_mid_write(hosts: Hosts) -> None:
+    servers = hosts.cluster.servers
+    chase(hosts, 3)
+    await sleep(hosts.rng.uniform(0.5, 1))
+    await hosts.load.burst()
+    await sleep(hosts.rng.uniform(0.1, 0.4))
+    for host in servers:
+        host.signal(signal.SIGSTOP)
+    lost = await asyncio.gather(*(host.lose_power() for host in servers))
+    hosts.measured("P2", "unsynced writes that a power loss undid", sum(lost))
+
+
+@fault
+async def clone_nodes(hosts: Hosts) -> None:
+    """Both boots of each are asked. The first may have no clock, and hear nothing of the second."""
+    cluster, load, rng = hosts.cluster, hosts.load, hosts.rng
+    originals = hosts.some(cluster.nodes, cluster.sequencer, 2)
+    twins = [await cluster.clone(node) for node in originals]
+    chase(hosts, 7)
+    await sleep(1)
+    for twin in twins:
+        twin.start()
+        load.add_node(twin)
+    deaf = rng.sample(originals, rng.randrange(3))
+    for node in deaf:
+        node.freeze()
+    await cluster.cut((a, b) for a in cluster.replicas for b in deaf)
+    start = monotonic()
+    await load.press(load.at(originals + twins), 8)
+    hosts.goes_on("nodes are cloned:", start, names(twins), {"get": 7})
+    load.forget(names(twins))
+    for host in originals + twins:
+        host.kill()
+
+
 async def lose_two_replicas(hosts: Hosts) -> tuple[list[Host], list[Host]]:
     """With their region's nodes. Returns those replicas and the others, once the first have lost their votes."""
     cluster, region = hosts.cluster, hosts.rng.randrange(2)

@@ -1,4 +1,4 @@
-"""A cluster that 0.1.0 made, taken through the upgrade in docs/install.md while its first agents go on."""
+"""A cluster that an earlier release made, taken through the upgrade in docs/install.md while its first agents go on."""
 
 import asyncio
 import json
@@ -6,7 +6,7 @@ import shutil
 from pathlib import Path
 from time import monotonic
 
-from .cluster import PATIENCE, Stuck
+from .cluster import NEWEST_FORMAT, PATIENCE, Stuck
 from .faults import Hosts
 from .host import Host
 
@@ -15,7 +15,7 @@ class Upgrade:
     def __init__(self, hosts: Hosts, old: Path) -> None:
         self.hosts, self.cluster = hosts, hosts.cluster
         self.old, self.new = old, hosts.cluster.kedge
-        self.cluster.kedge, self.cluster.format = old, 1
+        self.cluster.kedge = old
 
     async def begin(self) -> None:
         cluster = self.cluster
@@ -37,16 +37,17 @@ class Upgrade:
             if host.kedge == self.old:
                 await self._restart(host, self.new)
         cluster.kedge, deadline = self.new, monotonic() + PATIENCE
-        while cluster.format == 1:
+        while cluster.format < NEWEST_FORMAT:
             try:
                 await cluster.admin("format", "raise")
-                cluster.format = 2
+                cluster.format = NEWEST_FORMAT
             except Stuck:
                 # Until the registry has heard from every node what it reads.
                 if monotonic() > deadline:
                     raise
                 await asyncio.sleep(1)
         await cluster.wait_safe()
+        cluster.record.raised = monotonic()
         print(f"{monotonic():.1f} the format is raised", flush=True)
 
     async def _restart(self, host: Host, kedge: Path) -> None:

@@ -56,6 +56,8 @@ class Route:
     tls: ssl.SSLContext | None = None
     idle: list[Connection] = field(default_factory=list)
     busy: int = 0
+    # For a client of another app than `app`: what it puts before that app's names.
+    mount: str = ""
 
     async def connect(self) -> Connection:
         while self.idle:
