@@ -11,7 +11,7 @@ import tempfile
 from pathlib import Path
 from time import monotonic
 
-from . import backups, datagrams, logins, revocations, rights, shocks  # noqa: F401 (they add their faults)
+from . import backups, datagrams, logins, revocations, rights, rotations, shocks  # noqa: F401 (they add their faults)
 from .audit import Archive
 from .check import EXPIRY_PATIENCE, check
 from .cluster import NEWEST_FORMAT, NODE_REGIONS, ROOT, Cluster, Stuck

@@ -33,6 +33,8 @@ STALLS_A_CALL = 4
 MOST_GROWTH = 1.5
 # The versions that an app keeps, if it was made at format 3 and if before.
 KEPT, KEPT_BEFORE = 10, 2
+# Requests that must get the version or generation that they name, and by which promise.
+NAMING = {"derive": "P1", "numbered": "rotation", "version": "history"}
 CODES = {
     403: {"forbidden"},
     404: {"not_found"},
@@ -167,16 +169,24 @@ def _versions_kept(
                 due_writers = {attempt.client for attempt in write.attempts}
                 if write.asked.sent < record.raised:
                     due_writers.add("")
-                named = writer.rpartition("/")[2] in due_writers
+                named = writer in due_writers
                 verdict.require("history", named, call, version, "is not by", writer)
 
 
 def _keys(record: Record, verdict: Verdict) -> None:
-    keys: dict[tuple[str, str, str, int], str] = {}
-    requests: dict[str, tuple[str, str, str, int]] = {}
+    keys: dict[tuple[object, ...], str] = {}
+    requests: dict[str, tuple[object, ...]] = {}
     for call in record.calls:
+        if call.status == 200 and call.op in NAMING:
+            verdict.require(
+                NAMING[call.op],
+                call.version == call.wanted,
+                call,
+                "is not",
+                call.wanted,
+            )
         for path, context, length, key in call.keys if call.status == 200 else []:
-            asked = call.app, path, context, length
+            asked = call.app, call.op == "hmac", call.version, path, context, length
             same = keys.setdefault(asked, key) == key and len(key) == 2 * length
             verdict.require("P1", same, call, "has another key for", asked)
             # By their first 16 bytes, so that a short key can't be the start of a long one.
@@ -334,7 +344,8 @@ def _silence(record: Record, silence: Silence, verdict: Verdict) -> None:
     for call in record.calls:
         if silence.covers(call.via, call.client, call.op):
             answered, sent = call.status in INFORMATIVE, call.sent
-            if silence.ops:
+            answered &= call.version < silence.below
+            if set(silence.ops) & set(WRITES):
                 # A repeat may hear of a write that was stored earlier, and a refusal stores nothing.
                 answered, sent = call.status == 200, began[call.write]
             if silence.start <= sent < silence.end:

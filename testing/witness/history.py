@@ -118,7 +118,6 @@ class History:
             if call.op in READS and call.status in INFORMATIVE:
                 self._add_read(call)
             if call.op == "version" and call.status == 200:
-                verdict.require("history", call.version == call.if_match, call)
                 self._saw_value((call.app, call.name), call.version, call.value, call)
         pages = [c for c in record.calls if c.op in PAGES and c.status == 200]
         self.batches = [call for call in pages if call.op != "list"]

@@ -264,7 +264,7 @@ class Load:
             await self.read(route, kind, name)
         elif kind == "history":
             if kept := (await self.read(route, kind, name)).writers:
-                old = Call("version", app, name, if_match=rng.choice(kept)[0])
+                old = Call("version", app, name, wanted=rng.choice(kept)[0])
                 await send(self.record, route, old)
         elif kind == "ttl":
             name, ttl = f"brief/{MARK}{rng.randrange(40)}", rng.randint(0, LONGEST_TTL)

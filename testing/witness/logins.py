@@ -94,7 +94,8 @@ async def log_in_and_renew_while_leaders_die(hosts: Hosts) -> None:
         await load.new_agent(APP, each, hosts.rng.randrange(3))
         for each in (profile, renewable)
     ]
-    load.writers |= {pod, renewer}
+    uri = routes[0].client = f"oidc://{name}/{pod}"
+    load.writers |= {uri, renewer}
     small, start = partial(ask, load), monotonic()
     asking = load.spawn(load.keep_asking(routes, small, 2 * RATE_EACH), load.background)
     for victim in (cluster.leader, cluster.sequencer):
@@ -107,7 +108,7 @@ async def log_in_and_renew_while_leaders_die(hosts: Hosts) -> None:
     hosts.goes_on("a token's certificates end:", start, [routes[0].via], {"derive": 4})
     asking.cancel()
     asking = load.spawn(load.keep_asking(routes[1:], small, RATE_EACH), load.background)
-    which = APP, "--instance", f"oidc://{name}/{pod}"
+    which = APP, "--instance", uri
 
     async def restore() -> None:
         hosts.measured(

@@ -17,7 +17,8 @@ WRITES = ("put", "delete")
 class Call:
     """One request. A write that is repeated under its idempotency key makes several, with one `write`."""
 
-    op: str  # derive, get, previous, version, history, list, batch, backup, put or delete
+    # A key is asked for by derive, numbered or newest, and a named key's hmac is recorded as one.
+    op: str  # those, or get, previous, version, history, list, batch, backup, put or delete
     app: str
     name: str = ""  # for a list or a batch, its prefix
     client: str = ""
@@ -30,6 +31,7 @@ class Call:
     value: str = ""  # the digest of the bytes written or read
     write: str = ""
     idempotency_key: str = ""
+    wanted: int = 0  # the version or generation that it names
     if_match: int = 0
     if_absent: bool = False
     ttl: int = 0
@@ -111,6 +113,7 @@ class Silence:
     clients: list[str] = field(default_factory=list)
     ops: list[str] = field(default_factory=list)
     ordered: float = 0  # for a revocation: when the admin's command returned
+    below: float = inf  # it forbids only older versions or generations than this
 
     def covers(self, via: str, client: str, op: str) -> bool:
         asked = ((via, self.vias), (client, self.clients), (op, self.ops))

@@ -91,6 +91,23 @@ def _request(
         if len(asked) == 1:
             return "POST", "/v1/derive", {}, json.dumps(asked[0]).encode()
         return "POST", "/v1/derive/batch", {}, json.dumps({"requests": asked}).encode()
+    if call.op in ("numbered", "newest", "hmac"):
+        ((path, context, length, _),) = call.keys
+        if call.op == "hmac":
+            use = {
+                "op": "hmac",
+                "key": path,
+                "data": base64.b64encode(context.encode()).decode(),
+            }
+            return "POST", "/v1/use", {}, json.dumps(use).encode()
+        generation = call.wanted if call.op == "numbered" else call.op
+        one = {
+            "path": path,
+            "context": context,
+            "length": length,
+            "generation": generation,
+        }
+        return "POST", "/v1/derive", {}, json.dumps(one).encode()
     if call.op == "batch":
         which = {"names": call.names} if call.names else {"prefixes": [call.name]}
         page = {**which, "after": call.after or None}
@@ -102,7 +119,7 @@ def _request(
         return "GET", f"/v1/history/{quote(mount + call.name)}", {}, b""
     target = f"/v1/secrets/{quote(mount + call.name)}"
     if call.op not in WRITES:
-        which_version = {"previous": "previous", "version": call.if_match}.get(call.op)
+        which_version = {"previous": "previous", "version": call.wanted}.get(call.op)
         return (
             "GET",
             target + f"?version={which_version}" * bool(which_version),
@@ -129,9 +146,13 @@ def _take(call: Call, status: int, headers: dict[str, str], answer: bytes) -> No
     elif call.op == "history":
         call.writers = [(v["version"], v["writer"] or "") for v in fields["versions"]]
         call.version = call.writers[0][0]
-    elif call.op == "derive":
+    elif call.keys:
+        made, number = (
+            ("data", "version") if call.op == "hmac" else ("key", "generation")
+        )
+        call.version = fields.get(number, 0)
         keys = [
-            base64.b64decode(each["key"]).hex() for each in fields.get("keys", [fields])
+            base64.b64decode(each[made]).hex() for each in fields.get("keys", [fields])
         ]
         call.keys = [
             (p, c, n, key) for (p, c, n, _), key in zip(call.keys, keys, strict=True)

@@ -207,12 +207,19 @@ async def lose_two_replicas(hosts: Hosts) -> tuple[list[Host], list[Host]]:
     """With their region's nodes. Returns those replicas and the others, once the first have lost their votes."""
     cluster, region = hosts.cluster, hosts.rng.randrange(2)
     side = [host for host in cluster.servers if host.region == region]
-    if hosts.rng.random() < 0.5:
+    lost = [each for each in cluster.replicas if each in side]
+    harm = hosts.rng.choice(("cut", "frozen", "killed"))
+    if harm == "frozen":
         for host in side:
             host.freeze()
+    if harm == "killed":
+        for replica in lost:
+            replica.kill()
+        # Until their links have closed.
+        await sleep(0.2)
     await cluster.isolate(side)
-    await sleep(13)
-    lost = [each for each in cluster.replicas if each in side]
+    # They are demoted after 1 s if they were killed, and after 10 s of silence.
+    await sleep(4 if harm == "killed" else 13)
     return lost, [each for each in cluster.replicas if each not in side]
 
 

@@ -23,6 +23,8 @@ PROMISES = {
     "roles": "a client gets nothing outside its role or a share",
     "login": "only a good token of a client that is not revoked gets a certificate",
     "datagrams": "they are used, and copies and altered ones are refused",
+    "rotation": "the generation named, or the newest within 10 s; none that is retired",
+    "named keys": "a rotation or disabling bites within 10 s; ciphertexts open everywhere",
     "barred": "no write applies that a client sent after its revocation returned",
     "audit": "every acknowledged write has its record, with its instance",
     "isolation": "an app sees only its own",

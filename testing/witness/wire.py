@@ -78,11 +78,13 @@ class Route:
         else:
             self.idle.append(connection)
 
-    async def fetch(self, target: str) -> bytes:
+    async def fetch(
+        self, target: str, headers: dict[str, str] | None = None, body: bytes = b""
+    ) -> bytes:
         connection = await self.connect()
         try:
             async with asyncio.timeout(CONNECT_PATIENCE):
-                connection.send("GET", target, {}, b"")
+                connection.send("POST" if body else "GET", target, headers or {}, body)
                 await connection.status()
                 return await connection.body()
         finally:

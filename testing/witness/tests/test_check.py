@@ -54,6 +54,9 @@ def right():
         "read": call(3, "get", 200, 2, value="b"),
         "previous": call(3, "previous", 200, 1, value="a"),
         "early list": call(3, "list", 200, 2, name="", listed=[("k", 2)]),
+        "history": call(3, "history", 200, 2, writers=[(2, "client"), (1, "client")]),
+        "old version": call(3, "version", 200, 1, wanted=1, value="a"),
+        "outside a role": call(3, "get", 403, must_refuse=403),
         "lost swap": put(4, "c", 412, if_match=1),
         "refused": put(4, "d", 503),
         "read-only": put(4, "e", 403, must_refuse=403),
@@ -82,11 +85,24 @@ def right():
             values=["l", "m"],
             missing=["p/3"],
         ),
+        "backup": call(
+            20,
+            "backup",
+            200,
+            names=["p/1", "p/2"],
+            listed=[("p/1", 11), ("p/2", 12)],
+            values=["l", "m"],
+        ),
         "barred": replace(put(21, "n", 504, name="p/4"), client="thief"),
         "never applied": call(22, "get", 404, name="p/4"),
         "key": call(16, "derive", keys=[("p", "", 16, "01" * 16)]),
         "same key": call(17, "derive", keys=[("p", "", 16, "01" * 16)]),
         "blue key": call(17, "derive", app="blue", keys=[("p", "", 16, "02" * 16)]),
+        "generation": call(
+            17, "numbered", 200, 1, wanted=1, keys=[("p", "", 16, "03" * 16)]
+        ),
+        "newest": call(19, "newest", 200, 1, keys=[("p", "", 16, "03" * 16)]),
+        "hmac": call(19, "hmac", 200, 2, keys=[("p", "", 16, "04" * 16)]),
         "revoked": call(31, "get", 503, via="node-1"),
         "cut off": call(41, "get", 503, via="node-2"),
         "no majority": put(51, "j", 504, name="other"),
@@ -114,6 +130,8 @@ def right():
         ],
         silences=[
             Silence("P3", "revoked", 30, 99, ["node-1"], ordered=20),
+            Silence("rotation", "rotated", 18, 99, ops=["newest"], below=1),
+            Silence("named keys", "rotated", 18, 99, ops=["hmac"], below=2),
             Silence("P4", "cut off", 40, 45, ["node-2"]),
             Silence("P2", "no majority", 50, 55, ops=["put", "delete"]),
         ],
@@ -152,6 +170,77 @@ def test_a_right_record_passes_also_after_saving(tmp_path):
 
 
 WRONG_ANSWERS = {
+    "a stale history": (
+        "history",
+        "history",
+        {"version": 1, "writers": [(1, "client")]},
+    ),
+    "a short history": ("history", "history", {"writers": [(2, "client")]}),
+    "a history from before a delete": (
+        "history",
+        "history",
+        {
+            "sent": 12,
+            "ended": 13,
+            "version": 5,
+            "writers": [(5, "client"), (3, "client")],
+        },
+    ),
+    "another writer": (
+        "history",
+        "history",
+        {"writers": [(2, "thief"), (1, "client")]},
+    ),
+    "no writer": ("history", "history", {"writers": [(2, ""), (1, "client")]}),
+    "another version than was named": (
+        "history",
+        "old version",
+        {"version": 2, "value": "b"},
+    ),
+    "an old version with another's value": ("P2", "old version", {"value": "b"}),
+    "a refusal that shows which names exist": (
+        "roles",
+        "outside a role",
+        {"status": 404, "code": "not_found"},
+    ),
+    "a read outside a role": (
+        "roles",
+        "outside a role",
+        {"status": 200, "version": 2, "value": "b"},
+    ),
+    "a backup without an earlier write": (
+        "backup",
+        "backup",
+        {"listed": [("p/1", 11)], "missing": ["p/2"]},
+    ),
+    "a backup of no one moment": (
+        "backup",
+        "backup",
+        {
+            "sent": 2,
+            "names": ["k", "p/2"],
+            "listed": [("k", 2), ("p/2", 12)],
+            "values": ["b", "m"],
+        },
+    ),
+    "another generation than was named": ("rotation", "generation", {"wanted": 2}),
+    "a new generation for a plain derive": (
+        "P1",
+        "key",
+        {"version": 1, "keys": [("p", "", 16, "03" * 16)]},
+    ),
+    "two keys in one generation": (
+        "P1",
+        "newest",
+        {"keys": [("p", "", 16, "05" * 16)]},
+    ),
+    "a generation with the last one's key": ("P1", "newest", {"version": 2}),
+    "an old generation as the newest": (
+        "rotation",
+        "newest",
+        {"version": 0, "keys": [("p", "", 16, "01" * 16)]},
+    ),
+    "a named key's old version": ("named keys", "hmac", {"version": 1}),
     "a stale read": ("P2", "read", {"version": 1, "value": "a"}),
     "a lost write": ("P2", "read", {"status": 404, "code": "not_found"}),
     "the previous value for a damaged one": ("P2", "read", {"value": "a"}),

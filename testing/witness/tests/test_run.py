@@ -20,6 +20,11 @@ FAULTS = [
     "damage_a_few_values",
     "keep_breaking_the_leaders_links",
     "kill_the_authority",
+    "lose_replay_and_alter_datagrams",
+    "log_in_and_renew_while_leaders_die",
+    "back_up_while_nodes_die_and_restore",
+    "rotate_the_secret_while_leaders_die",
+    "rotate_and_disable_a_named_key",
 ]
 
 
