@@ -99,9 +99,11 @@ def main() -> int:
     # A copy, since a build during the run would change the servers' measurement.
     kedge = Path(shutil.copy(options.kedge, folder / "kedge"))
     cluster = Cluster(kedge, folder, record, options.one_region)
-    asyncio.run(run(cluster, record, options))
-    record.leaks += leaks(folder / "cluster", record)
-    record.save(folder / "record.json")
+    try:
+        asyncio.run(run(cluster, record, options))
+        record.leaks += leaks(folder / "cluster", record)
+    finally:
+        record.save(folder / "record.json")
     verdict = check(record)
     print(verdict)
     if verdict.exit_code() == 0 and not options.out:

@@ -2,7 +2,6 @@
 
 import base64
 import json
-import re
 from asyncio import gather, sleep
 from contextlib import suppress
 from dataclasses import replace
@@ -84,8 +83,8 @@ async def rotate_the_secret_while_leaders_die(hosts: Hosts) -> None:
     )
     for _ in range(2):
         rotated, _ = await gather(cluster.admin("secret", "rotate"), harm())
-        (number,) = re.findall(r"generation (\d+) is the newest", rotated)
-        outdates(hosts, "rotation", "newest", int(number), plain[0], agent)
+        number = json.loads(rotated)["generation"]
+        outdates(hosts, "rotation", "newest", number, plain[0], agent)
         await cluster.wait_safe()
     retire, restore = (
         partial(cluster.admin, "secret", verb, "0", "--app", app)
