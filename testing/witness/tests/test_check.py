@@ -145,6 +145,8 @@ def right():
             Figure("status", "SAFE verdicts", 0, most=0),
             Figure("damage", "counted", 3, least=1),
             Figure("fail-over", "seconds", 1, most=4),
+            Figure("login", "bad tokens that logged in", 0, most=0),
+            Figure("datagrams", "refused", 9, least=1),
         ],
         crowds=[Crowd(35, 9, [7, 4, 4, *[2] * 10, *[0] * 37])],
         traffic=[
@@ -393,6 +395,8 @@ WRONG_RECORDS = {
         "status",
         lambda r: setattr(r.figures[0], "value", 1),
     ),
+    "a bad token's login": ("login", lambda r: setattr(r.figures[3], "value", 1)),
+    "no refused copy": ("datagrams", lambda r: setattr(r.figures[4], "value", 0)),
     "uncounted damage": ("damage", lambda r: setattr(r.figures[1], "value", 0)),
     "a leader that stays": (
         "fail-over",
