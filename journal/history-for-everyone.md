@@ -31,6 +31,19 @@ shortened self", which a fifth byte fails. Shortening now leaves a short hash al
 Format 2 sends 34 bytes for a revision, 12 of them the zeros after a short hash. Format 3 counts each number, version and time
 from the revision before, and a put takes about 13. The index uses the same steps.
 
+Puts of 1,000 bytes for each CPU-second of all servers, with `kedge-lab bench --only put`, in three runs each on a very busy machine. Each writer
+overwrites one name, which is the worst case. This was before the sequencer's work was split over threads.
+
+| Kept | Writer's name | Puts |
+|---|---|---|
+| 2 | No | 11,100 to 11,800 |
+| 2 | Yes | 11,000 to 11,300 |
+| 10 | Yes | 8,300 to 9,700 |
+
+So the name costs about 3%, and ten versions about a quarter. The profile was flat: encoding and decoding steps, buffers that grow, and revisions that
+no longer fit inline. An effect that carried only the change would end that, but it could not be applied to a half-copied state. In a store of 300,000 keys,
+each version beyond the second took about 30 bytes of memory.
+
 ## Ten versions, and the quota
 Old versions count towards the quota. Had they simply done so, an app at a fifth of its quota would have started to fail after ten
 rotations, for versions that nobody asked for. So by default a history grows only below three quarters of the quota, and gives way
@@ -47,3 +60,5 @@ block entry with no bound on its size, to spare readers a mix that the bad deplo
 A secret that did not exist then is hidden, not erased, so the rollback can be undone. A delete leaves no record, so an erased secret
 would have gone unmentioned, and one erased and made anew would have been hidden as new. The command now asks a watch for deletes. Those have
 versions but no times, so it places the time between the prefix's own writes, and says "perhaps" for a delete in between.
+
+Rolling back 20,000 secrets of 100 bytes took 5 s on a development cluster.

@@ -37,5 +37,16 @@ The vectors were made in Python from the manual's words, and the Rust tests read
 A lifetime would have let the sequencer erase the key by itself, and so let hosts that push cluster time destroy it early. As with apps, a second request confirms, and
 the client's own clock must agree. Vault's delete is immediate. Here it only starts the wait, and Vault's clients are told that the key is gone.
 
+## What it costs
+An HMAC with one of 1,000 keys, through the library, against Vault's transit HMAC with one key, for each CPU-second of all servers. The machine was very busy.
+
+| | Two runs of `kedge-lab compare --only vault3.http1,kedge3.hmac` | Three of `bench` |
+|---|---|---|
+| Kedge | 199,000 and 162,000 | 163,000 to 168,000 |
+| Vault | 4,700 and 4,700 | |
+
+That is 38 times, against an aim of 20, and a fifth of a derive's rate. Each use reads its seed from the page cache and makes an audit record. A cache of
+seeds was not tried: it would keep a destroyed key in memory, and would be one more thing to invalidate.
+
 ## What the real clients showed
 `vault write -f` sends the body `null`, which the agent refused. hvac, sops and a real Vault's auto-unseal worked at the first try.

@@ -178,7 +178,7 @@ fn bench_prints_every_figure_of_every_operation() {
         .filter(|(_, rate)| rate.parse::<f64>().unwrap() > 0.0)
         .map(|(name, _)| name)
         .collect();
-    let all = "derive_plain derive batch get_plain get put_plain put list connect";
+    let all = "derive_plain derive batch hmac get_plain get put_plain put list connect";
     assert_eq!(named.join(" "), all);
 }
 

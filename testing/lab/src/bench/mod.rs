@@ -61,6 +61,7 @@ pub(crate) struct Bench {
     pub cluster: Cluster,
     pub derives: Arc<Derives>,
     secrets: Arc<Secrets>,
+    keys: Arc<Secrets>,
 }
 
 /// How much load there is.
@@ -169,6 +170,7 @@ impl Bench {
                 reference.derive(APP, path, context)
             })),
             secrets: Arc::default(),
+            keys: Arc::default(),
             cluster,
         })
     }
@@ -183,6 +185,10 @@ impl Bench {
         let loaded = self.secrets.first().map(|(.., value)| value.len() as u32);
         if operation.reads() && loaded != Some(shape.value_bytes) {
             self.secrets = Arc::new(self.preload(shape)?);
+        }
+        if operation == Operation::Hmac && self.keys.is_empty() {
+            let caller = &self.cluster.library(&self.cluster.app(APP)?)?.caller;
+            self.keys = Arc::new(self.cluster.block_on(operation::make_keys(caller))?);
         }
         let (cluster, nodes) = (&self.cluster, self.cluster.nodes());
         let connect = async |client: usize| {
@@ -201,7 +207,10 @@ impl Bench {
                 operation,
                 caller: caller.clone(),
                 derives: self.derives.clone(),
-                secrets: self.secrets.clone(),
+                secrets: match operation {
+                    Operation::Hmac => self.keys.clone(),
+                    _ => self.secrets.clone(),
+                },
                 rng: rand::SeedableRng::seed_from_u64(number.into()),
                 own_key: SECRETS + number,
                 value_bytes: shape.value_bytes,

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use kedge_client::{Code, Condition, Error, Which};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kedge_client::{Client, Code, Condition, Error, KeyChange, KeyOp, KeyUse, Kind, Which};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
@@ -21,6 +22,8 @@ pub enum Operation {
     Derive,
     /// 1,000 keys through the library. Rates count keys.
     Batch,
+    /// An HMAC with one of 1,000 named keys, through the library.
+    Hmac,
     /// A read of 1 KB over HTTP/1.1.
     GetPlain,
     Get,
@@ -81,7 +84,7 @@ impl Operation {
 
     pub(crate) const fn shape(self) -> Shape {
         match self {
-            Self::Derive | Self::Get => Shape::new(24, 64),
+            Self::Derive | Self::Hmac | Self::Get => Shape::new(24, 64),
             Self::Put => Shape::new(24, 16),
             Self::Batch | Self::List => Shape::new(24, 2),
             Self::Fleet => Shape::new(6000, 1),
@@ -110,6 +113,34 @@ impl Derives {
     /// Each path and context, and its key.
     pub fn iter(&self) -> impl Iterator<Item = (&(String, String), &[u8])> {
         self.requests.iter().zip(self.keys.chunks(KEY_BYTES))
+    }
+}
+
+/// Of the key's own name.
+pub async fn hmac(caller: &Caller, key: &str) -> Result<Vec<u8>, Error> {
+    let asked = KeyUse::new(KeyOp::Hmac, key, key.to_owned(), "");
+    Ok(library(caller).use_key(asked).await?.data.into())
+}
+
+/// Makes the named keys, and gives each with its HMAC in the place of a value.
+pub async fn make_keys(caller: &Caller) -> Result<Secrets, Error> {
+    let make = async |number| {
+        let name = format!("tenant/{number}");
+        (library(caller).change_key(&name, KeyChange::Create(Kind::Aes256))).await?;
+        let first = hmac(caller, &name).await?;
+        Ok((name, 1, first))
+    };
+    stream::iter(0..1000)
+        .map(make)
+        .buffered(256)
+        .try_collect()
+        .await
+}
+
+fn library(caller: &Caller) -> &Client {
+    match caller {
+        Caller::Library(client) => client,
+        Caller::Plain(_) => unreachable!("named keys are timed through the library"),
     }
 }
 
@@ -178,6 +209,10 @@ impl Lane {
                     .await?
                     .bytes
                     == keys(first, BATCH)
+            }
+            Operation::Hmac => {
+                let (name, _, first) = &secrets[self.rng.random_range(0..secrets.len())];
+                hmac(&self.caller, name).await? == *first
             }
             Operation::GetPlain | Operation::Get => {
                 let (name, version, value) = &secrets[self.rng.random_range(0..secrets.len())];
