@@ -33,9 +33,14 @@ There are no tombstones, so an increment must say what is still there. A list of
 having a version of its own. Front-coded names rest on nothing. After a recovery that lost writes, an old record can be back that the base
 did not have, so a base counts only in its own era.
 
+## Speed
+The first run copied 200,000 secrets in 4.5 s, which would have been 110 s for five million. The data was on tmpfs, which I take to refuse reads that must not wait, so
+every value counted as cold, and 16 threads were started for each 512 records. With pages of 8 MiB, a million took 4.5 s there. Both runs were unoptimised builds on a busy machine.
+Five million took 27 s in a release build: see `docs/backup.md`. A disk that is truly cold has not been timed.
+
 ## Restoring
 Feeding the records through the sequencer would take a new kind of write, a way to hand a secret to a cluster before its genesis, and
-four minutes at the best write rate. Instead `restore` writes the first members' disks and the registry's first log itself. No server has
+four minutes at the 21,000 writes a second that three regions then gave. Instead `restore` writes the first members' disks and the registry's first log itself. No server has
 any code for it: they boot as after a power loss, and the others join as ever. The price is that the machine sees the secret. The holders
 who meet there could read it anyway.
 

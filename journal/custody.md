@@ -49,4 +49,5 @@ forget it.
 
 ## Swap
 Locking the secret's page would miss its copies in HKDF's state and on stacks. `mlockall` gets them all, but the allocator can then give nothing back,
-and under a finite limit a later allocation fails. So it is used where there is swap, and only once the limit is lifted.
+and under a finite limit a later allocation fails. So it is used where there is swap, and only once the limit is lifted. Only the warning has been seen to work: the
+development machine has no swap, and may not lift its limit.

@@ -255,6 +255,15 @@ fn roll_back_and_forth_and_raise(old: &Old) {
 
     cluster.run_again(KEDGE);
     check_facts(&cluster);
+
+    let profile = std::fs::read_to_string(&cluster.manifest.admin).unwrap();
+    assert!(
+        !profile.contains("ADMIN KEY"),
+        "it still has the registry's root"
+    );
+    cluster.admin(&["backup", "--out", "backup"]).ok();
+    let verified = cluster.admin(&["backup", "verify", "backup", "--json"]);
+    assert!(verified.json()["secrets"].as_u64() > Some(0));
 }
 
 #[test]

@@ -23,6 +23,10 @@ use crate::{dev, report::Report};
 #[command(mut_arg("authorities", |it| it.required(false).requires("out")))]
 #[command(mut_arg("replicas", |it| it.required(false).requires("out")))]
 #[command(mut_arg("seeds", |it| it.required(false).requires("out")))]
+#[command(mut_arg("admins", |it| it.requires("out")))]
+#[command(mut_arg("admin_keys", |it| it.requires("out")))]
+#[command(mut_arg("threshold", |it| it.requires("out")))]
+#[command(mut_arg("min_nodes", |it| it.requires("out")))]
 pub struct Restore {
     #[command(flatten)]
     files: Files,
