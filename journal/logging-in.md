@@ -42,3 +42,21 @@ admins name, and it signs like a renewal. The registry checks its standing again
 
 ## Python
 Its standard library can't make a key. A dependency would still have left HPKE and postcard to write twice, so it runs `kedge login`.
+
+## What it costs
+`examples/logins`, for 10 s on 12 cores of a machine whose load was 100 to 140, with every process on it:
+
+| Logins a second | Failed | Their p50 | Another client's longest wait | CPU ms a login: nodes, notaries, rest of the replicas |
+|---|---|---|---|---|
+| 1,000 | 0 of 10,000 | 17 ms | 53 ms | 0.76, 0.34, 0.13 |
+| 2,000 | 28 of 20,000 | 3.4 s | 51 ms | 0.96, 0.36, 0.21 |
+| 4,000 | 25,829 of 40,000 | 7.9 s | 69 ms | Not comparable, since many never arrived |
+
+The machine could not carry the aim of 4,000, and I did not find whether the clients or the notaries' low priority gave out first. The
+other client was never late. In my first try it shared the logins' threads, and two thirds of its requests failed, which said nothing of the servers.
+Nearly half of a notary's time is X25519 in the `hpke` crate.
+
+## Found afterwards
+A restore from a backup makes a new registry, so every renewed certificate had an unknown signer, with nothing to fall back on. A CA now lists
+the registries that may renew for it. `app can` judged a token's client without an issuer's key, and said no. A URI with an unescaped
+character matched a `*`, so its revocation was "Done", which is the very fault that [one name](who-a-client-is.md) was to end.

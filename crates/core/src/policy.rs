@@ -82,9 +82,9 @@ pub struct ClientCa {
     /// With one, `der` is no certificate, and only gives the CA its hash.
     #[serde(with = "crate::format::since_3")]
     pub named: Option<Named>,
-    /// Whether the registry renews those of its certificates that say that it may.
+    /// The CAs of the registries that may renew its certificates: this cluster's, and any it was restored from.
     #[serde(with = "crate::format::since_3")]
-    pub renews: bool,
+    pub renewers: Vec<Vec<u8>>,
     #[serde(skip)]
     key: identity::KeyId,
 }

@@ -52,19 +52,30 @@ impl Grounds {
     }
 
     /// † The registry's signature counts only where the admins have allowed logins or renewals.
-    fn allowed(self, policy: &Policy) -> Option<(Hash, &Arc<ClientCa>, Option<ClientId>)> {
+    fn roots<'a>(self, policy: &'a Policy, registry_ca: &'a [u8]) -> Vec<Root<'a>> {
         let (Self::Token(hash, _) | Self::Renewal(hash)) = self;
-        let ca = policy.client_cas.get(&hash)?;
-        let (is_allowed, anchor) = match self {
+        let Some(ca) = policy.client_cas.get(&hash) else {
+            return Vec::new();
+        };
+        let root = |anchor, der| (hash, ca, (Some(anchor), der));
+        match self {
             Self::Token(_, key) => {
                 let issuer = ca.named.as_ref().filter(|it| it.tokens.is_some());
-                (issuer.is_some_and(|it| it.anchors.contains_key(&key)), key)
+                let is_listed = issuer.is_some_and(|it| it.anchors.contains_key(&key));
+                Vec::from_iter(is_listed.then(|| root(key, registry_ca)))
             }
-            Self::Renewal(_) => (ca.renews, ClientId::of(RENEWABLE)),
-        };
-        is_allowed.then_some((hash, ca, Some(anchor)))
+            Self::Renewal(_) => {
+                let renewers = ca.renewers.iter().map(Vec::as_slice);
+                renewers
+                    .map(|der| root(ClientId::of(RENEWABLE), der))
+                    .collect()
+            }
+        }
     }
 }
+
+/// A listed CA with its hash, and one certificate from which its chains start, with that anchor's id.
+type Root<'a> = (Hash, &'a Arc<ClientCa>, (Option<ClientId>, &'a [u8]));
 
 pub fn has_signed(
     leaf: &CertificateDer<'_>,
@@ -99,8 +110,9 @@ pub fn identify(
     let uri = uris.next().filter(|_| uris.next().is_none());
     let uri = uri.and_then(|uri| ClientUri::parse(uri).ok());
     let (mut admitted, mut failure) = (Vec::new(), CertificateError::UnknownIssuer);
-    let online = terms.grounds.and_then(|it| it.allowed(policy));
-    let online = online.map(|(hash, ca, anchor)| (hash, ca, (anchor, registry_ca)));
+    let online = terms
+        .grounds
+        .map_or(Vec::new(), |it| it.roots(policy, registry_ca));
     let listed = policy.client_cas.iter();
     let listed = listed.flat_map(|(&hash, ca)| ca.roots().map(move |root| (hash, ca, root)));
     for (hash, ca, (anchor_id, root)) in online.into_iter().chain(listed) {

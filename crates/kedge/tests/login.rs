@@ -317,3 +317,35 @@ fn an_agent_logs_in_past_dead_servers_and_keeps_its_files_current() {
     run(&cluster, "ci.toml", "agent --render db/=once --once").ok();
     assert_eq!(read("once/user"), "two");
 }
+
+#[test]
+fn a_restored_cluster_takes_logins_and_renewed_certificates() {
+    let (cluster, _) = with_issuer(MAP);
+    admin(&cluster, "ca renewals on").ok();
+    admin(&cluster, "app issue demo --renewable --out a.toml").ok();
+    run(&cluster, "a.toml", "renew").ok();
+    let key = run(&cluster, "a.toml", "derive k").ok();
+    admin(&cluster, "backup --out all").ok();
+    admin(&cluster, "restore all --dev copy").ok();
+    let mut dev = Command::new(common::KEDGE);
+    let _dev = Running::start(
+        dev.args(["dev", "--dir"]).arg(cluster.path("copy")),
+        &cluster.path("copy.log"),
+    );
+    wait_until("the copy to serve", || {
+        cluster.path("copy/cluster.json").exists()
+    });
+    run(
+        &cluster,
+        "copy/cluster/admin.toml",
+        "repoint a.toml ci.toml",
+    )
+    .ok();
+    let derive = |profile| run(&cluster, profile, "derive k").ok();
+    assert_eq!(
+        ["a.toml", "ci.toml"].map(derive),
+        [key.clone(), key.clone()]
+    );
+    run(&cluster, "a.toml", "renew").ok();
+    assert_eq!(derive("a.toml"), key);
+}

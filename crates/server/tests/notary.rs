@@ -45,7 +45,7 @@ fn a_signature_serves_only_its_own_petition_and_certificate() {
         View::first(&trust),
         ClientCa::new(trust.client_ca.clone(), UriScheme::Native),
     );
-    listed.renews = true;
+    listed.renewers = vec![trust.node_ca.clone()];
     view.advance(&[
         Change::Secret(SecretState::Anchored {
             generation: 0,

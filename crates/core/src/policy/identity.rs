@@ -178,7 +178,7 @@ impl ClientCa {
             der,
             uris,
             named: None,
-            renews: false,
+            renewers: Vec::new(),
             key,
         }
     }

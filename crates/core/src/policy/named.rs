@@ -71,6 +71,10 @@ impl ClientCa {
         ca
     }
 
+    pub fn renews(&self) -> bool {
+        !self.renewers.is_empty()
+    }
+
     pub fn tokens(&self) -> Option<&Tokens> {
         self.named.as_ref()?.tokens.as_ref()
     }
@@ -86,13 +90,14 @@ impl ClientCa {
     /// Whether the two differ in more than when their anchors were set.
     pub fn differs_from(&self, other: &Self) -> bool {
         let undated = |ca: &Self| ca.named.clone().map(|it| Named { as_of_ms: 0, ..it });
-        (&self.uris, self.renews) != (&other.uris, other.renews) || undated(self) != undated(other)
+        (&self.uris, &self.renewers) != (&other.uris, &other.renewers)
+            || undated(self) != undated(other)
     }
 
     pub(super) fn has_anchor_of(&self, caller: &Caller) -> bool {
         match (&self.named, caller.chain.anchor) {
             (Some(named), anchor) => anchor.is_some_and(|id| named.anchors.contains_key(&id)),
-            (None, anchor) => anchor.is_none() || self.renews,
+            (None, anchor) => anchor.is_none() || self.renews(),
         }
     }
 }
@@ -132,7 +137,7 @@ impl fmt::Display for ClientCa {
             Hash::of_bytes(&self.der),
             self.uris
         )?;
-        f.write_str(if self.renews { ", with renewals" } else { "" })?;
+        f.write_str(if self.renews() { ", with renewals" } else { "" })?;
         let Some(Named {
             name,
             anchors,

@@ -94,8 +94,8 @@ impl Command {
                         ClientCa::new(der, UriScheme::Mapped(mappings))
                     }
                 };
-                ca.renews =
-                    (policy.client_cas.get(&Hash::of_bytes(&ca.der))).is_some_and(|it| it.renews);
+                let listed = policy.client_cas.get(&Hash::of_bytes(&ca.der));
+                ca.renewers = listed.map(|it| it.renewers.clone()).unwrap_or_default();
                 check_revives_none(&ca, ca.der == operator.trust().client_ca, policy)?;
                 operator.check_genesis(&status.view)?;
                 remember_genesis(operator, &certificate, &status.view)?;
@@ -110,7 +110,7 @@ impl Command {
                     .into_iter()
                     .find(|it| it.der == operator.trust().client_ca);
                 let mut ca = ClientCa::clone(own.context("the cluster's own CA is revoked")?);
-                ca.renews = are_allowed;
+                ca.renewers = Vec::from_iter(are_allowed.then(|| operator.trust().node_ca.clone()));
                 issuers::order(operator, ca, &status)
             }
             Self::Revoke { id, only } => {

@@ -1,6 +1,7 @@
 //! What an action would do to a view: whether anything, what it would take away, and what it rests on.
 
 use kedge_core::{
+    custody::CustodyChange,
     format::Format,
     ids::{AppName, Hash},
     policy::{ClientCa, Expiry, Policy, ReleaseState, Right, Role, Subject, UriScheme},
@@ -51,6 +52,7 @@ impl Action {
             Self::ReplaceReplica { slot, .. } => format!("replica {slot}"),
             Self::SetMinNodes(_) => "min_nodes".into(),
             Self::Remove(_) | Self::CancelRemoval => "removal".into(),
+            Self::Custody(CustodyChange::Grant(key, _)) => format!("delegate {key}"),
             Self::SetTime(_) => "time".into(),
             Self::Retire(app, number, _) => format!("generation {number} {app}"),
             _ => return None,
@@ -107,6 +109,10 @@ impl Action {
                 let now = retired.is_some_and(|it| it.contains(number));
                 Outlook::of_setting(Some(now), *new)
                     .taking(new.then(|| format!("app {app}'s keys of generation {number}")))
+            }
+            Self::Custody(CustodyChange::Grant(key, duties)) => {
+                let now = policy.custody.delegates.get(key);
+                Outlook::on(now, now.is_none_or(|it| !it.is_superset(duties)))
             }
             Self::CancelRemoval => Outlook::on((), leaving().next().is_some()),
             Self::Destroy(name, _) => Outlook::on(policy.standings.get(&subject(name)), true),
@@ -182,7 +188,7 @@ fn of_ca(policy: &Policy, new: &ClientCa) -> Outlook {
     let gone = gone
         .values()
         .map(|it| format!("the key {:.16}", Hash::of_bytes(it)));
-    let renewed = now.filter(|it| it.renews && !new.renews);
+    let renewed = now.filter(|it| it.renews() && !new.renews());
     Outlook::on((now, policy.standings.get(&subject)), changes)
         .taking(lost)
         .taking(gone)

@@ -1,6 +1,7 @@
 //! Orders that wait for signatures while the cluster moves on.
 
 use kedge_core::{
+    custody::{CustodyChange, Duty},
     ids::AppName,
     login::Publication,
     policy::{Anchors, ClientCa, ClientId, ClientUri, Expiry, Named, Quota, Scope},
@@ -148,4 +149,15 @@ fn a_keepers_file_counts_only_while_it_is_the_newest_and_the_keeper_is_not_revok
     assert_eq!([2, 1].map(|key| publish(&mut world, key)), [2, 2]);
     world.must(Action::Revoke(Revocation::Instance(pay(), "keeper".into())));
     assert_eq!(publish(&mut world, 3), 2);
+}
+
+#[test]
+fn a_leftover_proposal_gives_a_dismissed_delegate_no_duty() {
+    let mut world = with_app();
+    let key = world.keys.admins[2].public();
+    let grant = || Action::Custody(CustodyChange::Grant(key, [Duty::Backup].into()));
+    let stale = propose(&mut world, grant());
+    world.must(grant());
+    world.must(Action::Custody(CustodyChange::Dismiss(key)));
+    assert_eq!(refusal(&mut world, &stale).unwrap(), CHANGED_SINCE);
 }

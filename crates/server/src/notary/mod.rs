@@ -188,7 +188,7 @@ fn log_in(
 }
 
 fn renewal(caller: &Caller, certificate: &[u8], view: &View) -> Result<Online, Error> {
-    if !view.policy.client_cas[&caller.ca].renews {
+    if !view.policy.client_cas[&caller.ca].renews() {
         return Err(forbid(
             "this certificate's CA allows no renewals; an admin can run `kedge ca renewals on`",
         ));

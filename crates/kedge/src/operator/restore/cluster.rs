@@ -75,7 +75,11 @@ fn begin(
     opened: &mut Opened<'_>,
 ) -> Result<usize> {
     let (label, view) = (opened.contents.label.clone(), &mut beginning.view);
-    inherit(view, &opened.contents.policy);
+    inherit(
+        view,
+        &opened.contents.policy,
+        &founding.operator.trust().node_ca,
+    );
     view.era = label.era + ERA_LEAP;
     view.secret = SecretState::Anchored {
         generation: 0,
@@ -126,7 +130,7 @@ fn begin(
 }
 
 /// All that the old admins ruled about apps and clients stays. Who runs the cluster is new.
-fn inherit(view: &mut View, old: &Policy) {
+fn inherit(view: &mut View, old: &Policy, registry_ca: &[u8]) {
     let new = Policy::clone(&view.policy);
     let mut policy = Policy {
         admins: new.admins,
@@ -136,6 +140,10 @@ fn inherit(view: &mut View, old: &Policy) {
         custody: new.custody,
         ..old.clone()
     };
+    let cas = (policy.client_cas.values_mut()).chain(policy.revoked_cas.values_mut());
+    for ca in cas.filter(|it| it.renews()) {
+        Arc::make_mut(ca).renewers.push(registry_ca.into());
+    }
     policy.client_cas.extend(new.client_cas);
     // Those that were allowed need the new admins' signatures, and a revocation stays.
     (policy.releases).retain(|_, state| *state == kedge_core::policy::ReleaseState::Revoked);
