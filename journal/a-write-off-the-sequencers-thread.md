@@ -68,9 +68,25 @@ Meanwhile secrets came to keep ten versions. The benchmark rewrites each name fo
 
 Revisions were then about a quarter of a write's cost, much of it serde's, one byte at a time. 0ef9419 reads and writes them by hand.
 
+## Result
+Three alternating runs of 2 s. The three old builds ran under 0.2.0's lab, and keep two versions.
+
+| | `put` | `put_4k` | Its p99, ms | For each CPU-second |
+|---|---|---|---|---|
+| `first-working` | 39, 39, 39 | 69, 64, 65 | 92, 96, 94 | 20.4, 19.6, 19.8 |
+| 0.1.0 | 49, 45, 48 | 95, 85, 88 | 64, 69, 72 | 18.3, 17.0, 18.3 |
+| 0.2.0 | 42, 40, 38 | 74, 72, 75 | 95, 92, 82 | 14.7, 14.7, 14.7 |
+| **0ef9419's write path, ten versions** | 42, 40, 43 | 93, 91, 91 | 70, 77, 74 | 13.3, 13.3, 13.6 |
+| The same, with blocks of a fifth of the window, not a sixteenth | 44, 42, 43 | 102, 91, 95 | 71, 79, 73 | 14.4, 13.5, 14.3 |
+
+So saturation is 1.24 times 0.2.0's and level with 0.1.0's, where two versions gave 1.44 times. For each CPU-second it is two thirds of `first-working`, which is
+worse than before. With 384 in flight the loss against 0.1.0 is not won back, and I did not find its cause. The larger blocks were not kept: their gain is near
+the noise, and I did not test them beside a flood. The codec by hand was not timed alone, and these ratios to 0.2.0 are within the range of those before it; only a
+follower's profile shows it, where the index fell from 59% of the thread to 41%, on different machines.
+
 ## What stands in the way
 The sequencer's thread is still the limit. With ten versions about 45% of it is deciding, and 25% applying. Over half of both is decoding, copying and
-encoding revisions, much of it into memory that is not in the cache. Every other node pays the applying too, which is half of its thread.
+encoding revisions, much of it into memory that is not in the cache. Every other node pays the applying too, which is nearly half of its thread.
 
 | Not built | Why it should help |
 |---|---|

@@ -32,9 +32,23 @@ A node takes only 500 writes a second there. In 10 ms it gathers too few, so mos
 quarter better than stripes do, but every write waits for it, and every node handles five times the messages. The fall in the sequencer's messages comes from the
 gathering, not from the parcels.
 
+On 5 nodes on one machine, three alternating runs of `kedge-lab compare`, in thousands:
+
+| | 384 in flight | 4,096 in flight | For each CPU-second |
+|---|---|---|---|
+| Whole blocks | 42, 40, 43 | 93, 91, 91 | 13.3, 13.3, 13.6 |
+| Parcels | 42, 42, 44 | 98, 95, 98 | 12.6, 12.1, 12.8 |
+
+That is 7% more at saturation for 6% more CPU on each write, where we had hoped for twice as many. The values were already off the thread that is the limit.
+
 ## Why stripes stay
 With stripes the sequencer already receives and sends each value once. What limited 60 machines last was every node's own CPU, to which parcels add. They also open links between
 nearly all pairs of nodes, and make each block wait for the slowest of 60 trees. And with ten versions an outline is a quarter of its block, which on one tree would
 soon need stripes again.
 
 Neither build ran on 60 separate machines, since none were to be had. That run could still overturn this. So a block travels in as many ways as before.
+
+## Stripes in turn
+Each stripe drew its relays at random, and entered a far region through a node to which a link was already warm. Among 15 nodes the same one was often drawn for
+four stripes, and the simulator's busiest node sent from 1,700 to 3,700 bytes a write, by the luck of the commit. Now a region's seats stand in one circle, and each
+stripe starts further round it. The price is a new link for most stripes when a heavy load begins, for which a gap already gets 500 ms. That has not run on separate machines.

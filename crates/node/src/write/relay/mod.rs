@@ -16,11 +16,14 @@ use kedge_core::{
     view::{Storers, View},
 };
 
-pub(crate) use self::foster::{QUIET, Uplink};
 use self::{
     contacts::Contacts,
     foster::{Fostering, MAX_DETOURS},
     hub::Hub,
+};
+pub(crate) use self::{
+    foster::{QUIET, Uplink},
+    tree::STRIPES,
 };
 use crate::{
     context::Context,
@@ -129,7 +132,7 @@ impl Relay {
             let root = parent
                 .is_none()
                 .then(|| tree::stripe_root(&spread.route, &cx.region, &cx.view));
-            let split = || tree::split(&spread.route, &self.far_contacts(cx), &cx.region, &cx.view);
+            let split = || tree::split(&spread.route, &Seats::default(), &cx.region, &cx.view);
             for (child, below) in root.flatten().map_or_else(split, |root| vec![root]) {
                 cx.send(
                     child,
@@ -170,13 +173,6 @@ impl Relay {
                 }),
             );
         }
-    }
-
-    fn far_contacts(&self, cx: &Context) -> Seats {
-        let warm = self.contacts.warm(cx);
-        warm.iter()
-            .filter(|seat| cx.view.slots[seat].region != cx.region)
-            .collect()
     }
 
     /// The children in other regions that count acks for themselves.

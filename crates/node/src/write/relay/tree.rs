@@ -11,6 +11,8 @@ use crate::message::Route;
 
 /// No node sends a block more often than this while all are prompt, whatever the cluster's size.
 const FANOUT: usize = 4;
+/// Each has its own relays, and its own connection across each ocean.
+pub(crate) const STRIPES: u8 = 6;
 
 /// Returns each child with the seats below it. A block enters each other region once. A seat that
 /// is not prompt is always a leaf, so nobody waits behind it. A term's first tree takes the
@@ -32,16 +34,24 @@ pub(crate) fn split(route: &Route, warm: &Seats, region: &str, view: &View) -> V
             .push(seat);
         }
     }
-    for (prompt, late) in regions.values_mut() {
+    for (&name, (prompt, late)) in &mut regions {
         // A region that lags as a whole would only lag more if each of its nodes got a copy from afar.
         if prompt.is_empty() {
             prompt.extend(late.extract_if(.., |seat| route.heard.contains(*seat)));
         }
+        if route.stripe > 0 {
+            // A new way across an ocean starts cold, so those change less often.
+            let shuffle = route.shuffle / if name == region { 1 } else { 4 };
+            let turns = turns(route.stripe, shuffle, name, view);
+            let turn = |seat| turns.iter().position(|it| *it == seat);
+            prompt.sort_by_cached_key(|&seat| (route.shaky.contains(seat), turn(seat)));
+            continue;
+        }
         prompt.sort_by_key(|&seat| {
             (
                 route.shaky.contains(seat),
-                (route.shuffle > 0 && route.stripe == 0) || !warm.contains(seat),
-                rank(seat, route.shuffle ^ u32::from(route.stripe) << 24),
+                route.shuffle > 0 || !warm.contains(seat),
+                rank(seat, route.shuffle),
             )
         });
     }
@@ -80,6 +90,17 @@ pub(crate) fn split(route: &Route, warm: &Seats, region: &str, view: &View) -> V
     children.extend(branches);
     children.extend(late[..direct].iter().map(|&seat| (seat, Seats::default())));
     children
+}
+
+/// A region's seats in the order in which they relay for a stripe. Each stripe starts further round one
+/// circle, so no seat is among the first of more than two.
+fn turns(stripe: u8, shuffle: u32, region: &str, view: &View) -> Vec<Seat> {
+    let slots = view.slots.iter().filter(|(_, slot)| slot.region == region);
+    let mut seats: Vec<_> = slots.map(|(&seat, _)| seat).collect();
+    seats.sort_by_key(|&seat| rank(seat, shuffle));
+    let start = seats.len() * usize::from(stripe % STRIPES) / usize::from(STRIPES);
+    seats.rotate_left(start);
+    seats
 }
 
 /// The one child to which the sequencer hands a stripe's blocks, if a prompt one is near.
@@ -203,25 +224,32 @@ mod tests {
 
     #[test]
     fn stripes_share_the_sending_and_cross_each_ocean_on_links_of_their_own() {
-        let (view, mut all) = (view(60), Vec::new());
-        for stripe in 1..=6 {
-            let route = Route {
-                below: (1..60).collect(),
-                prompt: (0..60).collect(),
-                stripe,
-                ..Route::default()
-            };
-            let (root, below) = stripe_root(&route, "0", &view).unwrap();
-            let edges = edges(root, &Route { below, ..route }, &view);
-            assert_eq!(edges.len(), 58);
-            all.extend(edges);
+        for (nodes, shuffle) in [15, 30, 60, 200]
+            .into_iter()
+            .flat_map(|it| (0..20).map(move |shuffle| (it, shuffle)))
+        {
+            let (view, mut all) = (view(nodes), Vec::new());
+            for stripe in 1..=STRIPES {
+                let route = Route {
+                    below: (1..nodes).collect(),
+                    prompt: (0..nodes).collect(),
+                    stripe,
+                    shuffle,
+                    ..Route::default()
+                };
+                let (root, below) = stripe_root(&route, "0", &view).unwrap();
+                let edges = edges(root, &Route { below, ..route }, &view);
+                assert_eq!(edges.len(), usize::from(nodes) - 2);
+                all.extend(edges);
+            }
+            let sends = |seat| all.iter().filter(|&&(parent, _)| parent == seat).count();
+            let most = (0..nodes).map(sends).max().unwrap();
+            assert!(most <= 6 * FANOUT * 2 / 3, "{most} of {nodes} at {shuffle}");
+            all.retain(|(parent, child)| parent % 3 != child % 3);
+            all.sort_unstable();
+            all.dedup();
+            assert_eq!(all.len(), 12, "{nodes} at {shuffle}");
         }
-        let sends = |seat| all.iter().filter(|&&(parent, _)| parent == seat).count();
-        assert!((0..60).map(sends).max() <= Some(6 * FANOUT * 3 / 4));
-        all.retain(|(parent, child)| parent % 3 != child % 3);
-        all.sort_unstable();
-        all.dedup();
-        assert_eq!(all.len(), 12);
     }
 
     #[test]

@@ -38,7 +38,7 @@ use crate::{
     message::{Message, Route, Spread},
     replicas::Replicas,
     write::receipts::Receipts,
-    write::relay::{Ack, Relay, Way},
+    write::relay::{Ack, Relay, STRIPES, Way},
 };
 
 pub(crate) const MAX_FLIGHT_BLOCKS: usize = 512;
@@ -50,8 +50,6 @@ const BUSY_SPACING: Duration = Duration::from_millis(2);
 /// A client's revocation is done only once a block made under it is anchored.
 const NEWS_PERIOD: Duration = Duration::from_millis(10);
 const IDLE_PERIOD: Duration = Duration::from_millis(200);
-/// Each has its own relays, and its own connection across each ocean.
-const STRIPES: u64 = 6;
 
 pub(crate) struct Sequencer {
     pub term: u64,
@@ -209,7 +207,7 @@ impl Sequencer {
         let Some(block) = block.take_if(|_| is_striped) else {
             return self.spread(block);
         };
-        let stripe = 1 + (block.head().height % STRIPES) as u8;
+        let stripe = 1 + (block.head().height % u64::from(STRIPES)) as u8;
         // The usual tree still brings the verdicts, which keeps up the way for acks.
         Some(Spread {
             term: self.term,
