@@ -39,6 +39,8 @@ const MAX_NUMBER: u32 = 1 << 28;
 
 /// Leaves a derive that is answered the time for a trip abroad.
 const STALE: Duration = Duration::from_millis(100);
+/// Clients repeat renewals and pings outside their budget, so a queue as long as their patience would feed itself.
+const SUPERSEDED: Duration = Duration::from_millis(500);
 
 const FRAMES: u8 = 0;
 const TOKEN: u8 = 1;
@@ -261,15 +263,19 @@ pub fn reset(session: SessionId) -> [u8; ID_BYTES] {
     session.to_le_bytes()
 }
 
-/// How many derives these frames are, if a node should drop them after this wait in one of its queues. Past
-/// its capacity it would otherwise answer every derive late. Anything else has longer, or is a lease.
+/// How many derives are among these frames, if a node should drop them all after this wait in one of its
+/// queues. Past its capacity it would otherwise answer every derive late.
 pub fn stale_derives(mut frames: &[u8], waited: Duration) -> Option<usize> {
     let mut count = 0;
     while waited > STALE
         && let Ok(Some((RequestFrame { request, .. }, length))) = frames::decode(frames)
-        && matches!(request, Request::Derive(_))
     {
-        (frames, count) = (&frames[length..], count + 1);
+        match request {
+            Request::Derive(_) => count += 1,
+            Request::Lease { .. } | Request::Ping if waited > SUPERSEDED => {}
+            _ => return None,
+        }
+        frames = &frames[length..];
     }
     frames.is_empty().then_some(count)
 }

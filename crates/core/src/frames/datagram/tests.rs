@@ -110,7 +110,7 @@ proptest! {
 }
 
 #[test]
-fn only_derives_go_stale() {
+fn only_what_a_client_will_ask_again_goes_stale() {
     let encoded = |requests: &[Request<'_>]| {
         let mut bytes = Vec::new();
         for request in requests.iter().cloned() {
@@ -138,5 +138,15 @@ fn only_derives_go_stale() {
     let derives = encoded(&[derive.clone(), derive.clone()]);
     assert_eq!(stale_derives(&derives, STALE), None);
     assert_eq!(stale_derives(&derives, 2 * STALE), Some(2));
-    assert_eq!(stale_derives(&encoded(&[derive, lease]), 2 * STALE), None);
+    let mixed = encoded(&[derive.clone(), lease, Request::Ping]);
+    assert_eq!(stale_derives(&mixed, SUPERSEDED), None);
+    assert_eq!(stale_derives(&mixed, 2 * SUPERSEDED), Some(1));
+    let with_a_read = encoded(&[
+        derive,
+        Request::Get {
+            name: "a",
+            which: frames::Which::Current,
+        },
+    ]);
+    assert_eq!(stale_derives(&with_a_read, 2 * SUPERSEDED), None);
 }
