@@ -28,3 +28,8 @@ and the chain must still be checked, so a ticket saves one signature and one ver
 
 With Python's client, one connection at a time, a node's client thread took 1,262, 1,143 and 1,183 µs for a resumed connection and its derive, against 1,568, 1,300 and
 1,299 for a full one. A build without tickets took 1,185 to 1,445 beside it. About a tenth, for the few clients that resume, did not pay for a second way past the verifier.
+
+## New connections in 0.2.0
+`compare` had them 18% dearer than in 0.1.0, with ranges that touched. I ran `bench --only connect` against both releases side by side, from one lab, and profiled the servers. With 64 clients
+both gave 1,003 for each CPU-second. With 256, I counted all samples for each 100 in P-256, which both do equally: 578 and 499 in 0.1.0, and 487 and 471 in 0.2.0. So I found nothing
+to trace. The machine was busy, and a cost that shows only on a quiet one, such as waking idle threads, would have been hidden.
