@@ -44,8 +44,16 @@ Three nodes on a quarter of one core, with 1,500 clients, a tenth of whose reque
 | At 25,000 (35,000) | 1 | 10, 4 |
 | 6 s after the last, at half the capacity | 5 | 100, 66 |
 
-So goodput there is a third to a half of the peak, not 90%, and recovery takes 4 s or more. In one run it did not come between the two overloads. Reads, leases and pings are never
+So goodput there is a third to a half of the peak, not 90%, and recovery takes 4 s or more. In one run it did not come between the two overloads. Reads, leases and pings were never
 dropped, and by my estimate fill so small a node by themselves. I did not drop reads: a cold start sends 30 at once, and the budget could repeat only eight.
+
+## Renewals fed themselves
+Six nodes on one core, with 4,000 clients at 70% of their capacity, were stalled for 2 s. Their kernels then held seconds of datagrams. Each renewal was hedged and repeated before its
+answer came, and was due again when it did: 8,700 a second, where 2,000 are needed, and 14% on time at best for 8 s. Nodes now drop renewals and pings that have waited 500 ms.
+The three seconds after the stall were then 18, 84 and 100% on time. One later second, the ninth, was 90%, and I don't know why; the machine's load was over 70.
+
+In that run, twice the capacity of 17,000 a second gave 192% of its goodput, since requests gather. 8,000 clients that started in one second were all on time after 15 s. A step from 2,000
+to 12,000 a second, while clients were still making their spares, cost 2 s at about 36%. Every run had such a dip, on streams too, and I have not traced it.
 
 ## Too many clients is still missed
 With so many clients that each datagram holds one request, there is nothing to gather. At about the capacity, 65% were on time; at twice it, from 0 to 24% in each second; at five times, none. Reading
