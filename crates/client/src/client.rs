@@ -305,7 +305,8 @@ impl Client {
             uses.seen.1 = self.changed_keys.load(Relaxed);
         }
         query.check()?;
-        match self.call(Operation::Query(Box::new(query))).await? {
+        let answer = self.call(Operation::Query(Box::new(query))).await;
+        match answer.map_err(or_too_old)? {
             Answer::Found(found) => Ok(*found),
             _ => unreachable!("the driver matches answers to operations"),
         }
@@ -355,6 +356,14 @@ where
         }
     }
     ask().await
+}
+
+/// A node hangs up on a request that it can't read, and its answers to others don't name its release.
+fn or_too_old(mut error: Error) -> Error {
+    if error.code == Code::Unavailable && error.message.contains("closed the connection") {
+        error.message += ". A key node of an older release than this client's does that to a request that it lacks, so upgrade the key nodes first";
+    }
+    error
 }
 
 fn stopped(code: Code) -> Error {

@@ -299,3 +299,16 @@ fn use_a_new_cluster(old: &Old) {
         });
     });
 }
+
+#[test]
+fn a_new_agent_on_the_first_releases_nodes_names_the_cause_and_is_not_healthy() {
+    let cluster = Cluster::of_release(&Old::first().executable);
+    let (mut command, socket) = (cluster.kedge("demo"), cluster.path("agent.sock"));
+    command.args(["agent", "--socket"]).arg(&socket);
+    let _agent = Running::start(&mut command, &cluster.path("agent.log"));
+    let get = |path| Curl::through(&socket).request("GET", path, &[], b"");
+    wait_until("the agent", || get("/v1/status").status == 200);
+    let read = get("/v1/secret/data/db").json().to_string();
+    assert!(read.contains("upgrade the key nodes first"), "{read}");
+    assert_eq!(get("/v1/sys/health").status, 503);
+}
