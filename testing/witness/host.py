@@ -19,8 +19,8 @@ from .wire import Route
 PORT, METRICS_PORT, PEER_PORT = 7300, 7301, 7302
 # Where servers really listen, behind the proxy: for other servers, and for clients.
 HIDDEN_PORT, DIRECT_PORT = 7303, 7304
-# The settings of the lab's preloaded library: two anchors, a rate, the wall clock's offset, a full disk.
-SETTINGS = struct.Struct("5q")
+# The settings of the lab's preloaded library: two anchors, a rate, the wall clock's offset, a full and a stalled disk.
+SETTINGS = struct.Struct("6q")
 
 
 class Host:
@@ -106,8 +106,16 @@ class Host:
     def fill_disk(self) -> None:
         self.set_clocks(full=True)
 
+    def stall_disk(self) -> None:
+        """No sync returns."""
+        self.set_clocks(stalled=True)
+
     def set_clocks(
-        self, rate: int = 1000, wall_offset: int = 0, full: bool = False
+        self,
+        rate: int = 1000,
+        wall_offset: int = 0,
+        full: bool = False,
+        stalled: bool = False,
     ) -> None:
         real, fake, old_rate = self.clock
         now = time.monotonic_ns()
@@ -116,7 +124,7 @@ class Host:
         at = 8 + slot * SETTINGS.size
         behind = self.clock[0] - self.clock[1]
         wall = behind + wall_offset * 10**9
-        SETTINGS.pack_into(self.control, at, *self.clock, wall, full)
+        SETTINGS.pack_into(self.control, at, *self.clock, wall, full, stalled)
         self.control[0] = slot
 
     def mend(self) -> None:

@@ -181,6 +181,21 @@ async def cut_all_power_in_mid_write(hosts: Hosts) -> None:
 
 
 @fault
+async def stall_most_disks_and_cut_their_power(hosts: Hosts) -> None:
+    nodes = hosts.cluster.nodes
+    most = hosts.rng.sample(nodes, len(nodes) // 2 + 1)
+    for node in most:
+        node.stall_disk()
+    start, why = monotonic(), "most disks don't sync:"
+    await sleep(3)
+    lost = await asyncio.gather(*(node.lose_power() for node in most))
+    hosts.record.silences.append(
+        Silence("P2", why, start, monotonic(), ops=list(WRITES))
+    )
+    hosts.measured("P2", f"{why} writes that a power loss undid", sum(lost))
+
+
+@fault
 async def clone_nodes(hosts: Hosts) -> None:
     """Both boots of each are asked. The first may have no clock, and hear nothing of the second."""
     cluster, load, rng = hosts.cluster, hosts.load, hosts.rng
