@@ -331,13 +331,22 @@ impl Request for Watch {
             escaped(&self.prefix),
             self.after.0
         ));
-        Some(events.map(|events| {
+        Some(events.and_then(|events| {
             let has_all = |kind: &str, data: &Value| {
                 kind == "heartbeat" && data["version"].as_u64() >= Some(self.newest)
             };
             let events = events.take_while(|(kind, data)| !has_all(kind, data));
-            let changes = events.filter(|(kind, _)| kind != "heartbeat");
-            by_name(changes.map(|(_, it)| json!([it["name"], it["deleted"]])))
+            let changes = Vec::from_iter(events.filter(|(kind, _)| kind != "heartbeat"));
+            // A connection that was made while its client was barred is told to come in anew.
+            if let Some((_, error)) = changes.iter().find(|(kind, _)| kind == "error") {
+                println!("  {error}");
+                return Err(serde_json::from_value(error["code"].clone()).unwrap());
+            }
+            Ok(by_name(
+                changes
+                    .iter()
+                    .map(|(_, it)| json!([it["name"], it["deleted"]])),
+            ))
         }))
     }
 
