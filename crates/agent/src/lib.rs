@@ -6,6 +6,7 @@
 
 mod backend;
 mod cache;
+pub mod document;
 mod duties;
 mod folders;
 mod listener;

@@ -10,7 +10,7 @@
 //! | The data | [`write`](mod@write), [`revise`], [`query`], [`log`], [`carry`] |
 //! | A node and the registry | [`session`], [`status`], [`audit`] |
 //! | A client and a node | [`frames`], [`lease`], [`beacon`], [`limits`], [`error`] |
-//! | Names, time and encoding | [`ids`], [`clock`], [`wire`], [`format`](mod@format), [`frozen`] |
+//! | Names, time and encoding | [`ids`], [`clock`], [`timing`], [`wire`], [`format`](mod@format), [`frozen`] |
 
 pub mod attest;
 pub mod audit;
@@ -39,6 +39,7 @@ pub mod revise;
 pub mod seats;
 pub mod session;
 pub mod status;
+pub mod timing;
 pub mod trust;
 pub mod view;
 pub mod wire;

@@ -1,9 +1,5 @@
 //! The client port's safety rules, in front of a scripted node that confirms only when told to.
 
-#[allow(dead_code)]
-#[path = "../../node/tests/rules/script.rs"]
-mod script;
-
 use std::{
     io::{self, BufRead, BufReader, Read, Write},
     net::{SocketAddr, TcpListener, TcpStream},
@@ -25,6 +21,7 @@ use kedge_core::{
 };
 use kedge_front::{Front, Setup};
 use kedge_node::{Event, Output, Reply, Request};
+use kedge_testkit::script::{self, Script, caller, child_of, root, secret};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair, SanType};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::{
@@ -40,7 +37,6 @@ use rustls::{
     pki_types::PrivateKeyDer,
     sign::{CertifiedKey, SigningKey, SingleCertAndKey},
 };
-use script::{Script, caller, child_of, root, secret};
 use tempfile::TempDir;
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -301,7 +297,10 @@ impl Port {
         let listed = ClientCa::new(ca.der().to_vec(), UriScheme::Native);
         script.change_policy(PolicyChange::AddClientCa(listed));
         script.confirm();
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        // The kernel picks a port that is free for TCP, and the node needs it for UDP too.
+        let listener = std::iter::repeat_with(|| TcpListener::bind("127.0.0.1:0").unwrap())
+            .find(|it| std::net::UdpSocket::bind(it.local_addr().unwrap()).is_ok())
+            .unwrap();
         let (address, audit) = (listener.local_addr().unwrap(), TempDir::new().unwrap());
         let ((to_node, requests), own) = (mpsc::channel(), issue(&ca, 1));
         let setup = Setup {

@@ -156,7 +156,8 @@ impl fmt::Debug for Done {
 
 #[cfg(test)]
 mod tests {
-    use kedge_store::{MemDisk, write_sealed};
+    use kedge_store::write_sealed;
+    use kedge_testkit::MemDisk;
 
     use super::*;
 

@@ -8,6 +8,7 @@ use kedge_core::{
     ids::{Hash, PublicKey},
     log::{Head, Header},
     session::Stamp,
+    timing::{MAX_REGISTRY_SILENCE, OUT_OF_TOUCH},
     view::{SignedView, View, ViewUpdate},
 };
 use kedge_store::DiskError;
@@ -16,10 +17,6 @@ use kedge_store::{Disk, read_sealed};
 use crate::{Setup, context::Context, kept_file::KeptFile};
 
 pub(crate) const FILE: &str = "view";
-/// A node serves only with news from the registry that is younger than this.
-const SILENCE: Duration = Duration::from_secs(8);
-/// An idle node's pause between rounds, two long round trips, and some slack.
-const OUT_OF_TOUCH: Duration = Duration::from_secs(1);
 /// Cluster time moves about twice a second while it is kept up.
 const MAX_TIME_LAG: Duration = Duration::from_secs(4);
 const MIN_KEEP_PAUSE: Duration = Duration::from_millis(500);
@@ -265,7 +262,8 @@ impl Knowledge {
     }
 
     pub fn hears_registry(&self, cx: &mut Context) -> bool {
-        self.confirmed_at.is_some_and(|at| !cx.due(at + SILENCE))
+        self.confirmed_at
+            .is_some_and(|at| !cx.due(at + MAX_REGISTRY_SILENCE))
     }
 
     pub fn is_out_of_touch(&self, now: Duration) -> bool {
@@ -275,15 +273,16 @@ impl Knowledge {
     /// A node that was cut off refuses until it has caught up, since its reads would only wait for that.
     pub fn on_confirmed(&mut self, round_started_at: Duration, now: Duration) {
         let last = self.confirmed_at.replace(round_started_at);
-        if last.is_some_and(|at| now >= at + SILENCE) {
+        if last.is_some_and(|at| now >= at + MAX_REGISTRY_SILENCE) {
             self.first_height = Some(self.stamp.head.height);
         }
     }
 
     /// How much longer this node may serve without news.
     pub fn good_for(&self, now: Duration) -> Duration {
-        self.confirmed_at
-            .map_or(Duration::ZERO, |at| (at + SILENCE).saturating_sub(now))
+        self.confirmed_at.map_or(Duration::ZERO, |at| {
+            (at + MAX_REGISTRY_SILENCE).saturating_sub(now)
+        })
     }
 
     /// How far cluster time may have fallen behind, unless that is too far to tell. It counts from the

@@ -7,6 +7,7 @@ use kedge_core::{
     seats::Seat,
     session::Links,
     status::{Refusal, Report},
+    timing::LIVE_FOR,
     view::{Slot, SlotState, Storers, View},
 };
 
@@ -16,8 +17,6 @@ use crate::{
     reach::Graph,
 };
 
-/// Five missed reports.
-const LIVE_FOR: Duration = Duration::from_secs(2);
 /// A waiting node asks every second.
 const WAITS_FOR: Duration = Duration::from_millis(2500);
 const OUTSIDER_SHOWN_FOR: Duration = Duration::from_secs(60);

@@ -1,10 +1,6 @@
 //! Checks that no honest group exercises: commands that reach the log although the leader's own
 //! check has gone stale, and greetings from processes that are no replicas.
 
-#[allow(dead_code)]
-#[path = "../tests/rules/world/keys.rs"]
-mod keys;
-
 use std::sync::Arc;
 
 use kedge_consensus::StateMachine;
@@ -21,7 +17,7 @@ use kedge_core::{
     view::{Change, Incarnation, SecretState, Slot, SlotState, Storers, View},
     wire,
 };
-use keys::{Keys, RELEASE, key, seed};
+use kedge_testkit::keys::{Keys, RELEASE, key, seed};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 

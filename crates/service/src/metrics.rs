@@ -9,7 +9,11 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{error::Code, status::Served};
+use kedge_core::{
+    error::Code,
+    status::Served,
+    timing::{DERIVE_ON_TIME, OTHER_ON_TIME},
+};
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet},
@@ -29,8 +33,6 @@ use crate::{Service, shares::Pool, turns::Turns};
 const MEMORY_BYTES: usize = 64 << 20;
 /// Every client of the largest fleet three times over, in under 100 MB.
 const SESSIONS: usize = 1 << 17;
-const DERIVE_ON_TIME: Duration = Duration::from_millis(250);
-const OTHER_ON_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Op {

@@ -15,6 +15,7 @@ use kedge_core::{
     lease::{Lease, MerkleTree, Roster, nonce_leaf},
     policy::Caller,
     status::Refusal,
+    timing::ROUND_PATIENCE,
     write::{Outcome, WriteId},
 };
 use kedge_node::{Permit, Reply, Request, TakenWrite};
@@ -37,8 +38,6 @@ use crate::{
 pub const MAX_LANES: usize = 256;
 /// Of the lane's slices. They take longer than [`OVERLAP`], so this only matters on a frozen clock.
 const MAX_GATHERING_PASSES: usize = 64;
-/// The node answers sooner, unless its thread is stuck.
-const PATIENCE: Duration = Duration::from_millis(3300);
 /// For a turn after the round. Longer than a line of small requests can get within the app's memory.
 const MAX_WAIT: Duration = Duration::from_secs(1);
 /// Cheaper than a way for the node to wake each lane, since it runs only while a round is out.
@@ -245,7 +244,7 @@ impl Ticket {
     /// Fails if the app's turn then comes so late that its caller has probably gone.
     pub async fn permit_by(&self, deadline: Instant) -> Result<&Permit, Error> {
         // Only a request that has used up some of its time needs a timer.
-        let confirmed = if Step::current().began + OVERLAP + PATIENCE <= deadline {
+        let confirmed = if Step::current().began + OVERLAP + ROUND_PATIENCE <= deadline {
             self.confirmed().await?
         } else if let Ok(confirmed) = Box::pin(timeout_at(deadline, self.confirmed())).await {
             confirmed?
@@ -333,7 +332,8 @@ impl Courier {
     /// Sends a round if one is due, and fails those that are overdue. Returns when to come back.
     fn advance(&self) -> Option<Instant> {
         let now = Instant::now();
-        let expiry = || (self.part().oldest_sent()).map(|sent| (sent.token, sent.at + PATIENCE));
+        let expiry =
+            || (self.part().oldest_sent()).map(|sent| (sent.token, sent.at + ROUND_PATIENCE));
         while let Some((token, _)) = expiry().filter(|(_, at)| *at <= now) {
             self.confirmed(token, Err(Refusal::NoRegistry));
         }

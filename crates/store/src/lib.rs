@@ -37,7 +37,7 @@ mod tuning;
 use std::{io, sync::Arc};
 
 pub use copy::{CopyReply, CopyRequest, Pool, UnpackJob, Unpacked};
-pub use disk::{Disk, File, FsDisk, MemDisk, make_folder};
+pub use disk::{Disk, File, FsDisk, make_folder};
 pub use index::Queue;
 pub use kedge_core::frames::Which;
 use kedge_core::log::{Record, Space};

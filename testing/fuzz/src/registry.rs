@@ -1,9 +1,5 @@
 //! A replica's log file, and what a process without a slot can say to a replica.
 
-#[allow(dead_code)]
-#[path = "../../../crates/registry/tests/rules/world/keys.rs"]
-mod keys;
-
 use std::{sync::LazyLock, time::Duration};
 
 use kedge_core::{
@@ -13,7 +9,7 @@ use kedge_core::{
     wire,
 };
 use kedge_registry::{Clock, Config, Output, Registry, StartError, admin, first_log};
-use keys::{Keys, RELEASE, seed};
+use kedge_testkit::keys::{Keys, RELEASE, seed};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 

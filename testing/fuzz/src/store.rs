@@ -1,17 +1,14 @@
 //! A key node's files, and the messages of a state copy.
 
-#[allow(dead_code)]
-#[path = "../../../crates/store/tests/store/support.rs"]
-mod support;
-
 use std::{
     collections::BTreeMap,
     sync::{LazyLock, Mutex},
 };
 
 use kedge_core::wire;
-use kedge_store::{MemDisk, read_sealed, write_sealed};
-use support::{Node, Truth, history, secret};
+use kedge_store::{read_sealed, write_sealed};
+use kedge_testkit::MemDisk;
+use kedge_testkit::store::{Node, Truth, history, secret};
 
 use crate::registry::rng;
 

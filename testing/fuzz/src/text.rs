@@ -1,14 +1,8 @@
 //! Text that people write.
 
-#[path = "../../../crates/agent/src/vault/document.rs"]
-mod document;
-#[path = "../../../crates/kedge/src/service/import/dotenv.rs"]
-mod dotenv;
-#[path = "../../../crates/kedge/src/service/import/json.rs"]
-mod json;
-
-use bytes::Bytes;
+use kedge_agent::document;
 use kedge_client::files::decode_text;
+use kedge_import::{Entry, dotenv, json};
 use kedge_lab::{
     layout::Sites,
     workload::{Overrides, Workload},
@@ -16,12 +10,6 @@ use kedge_lab::{
 use serde_json::Value;
 
 use crate::texts;
-
-/// What the importers give their parent module.
-struct Entry {
-    name: String,
-    value: Bytes,
-}
 
 pub fn import(input: &[u8]) {
     let Some(text) = decode_text(input) else {

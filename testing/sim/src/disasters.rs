@@ -4,7 +4,7 @@
 use std::{ops::Range, time::Duration};
 
 use kedge_registry::admin::Action;
-use kedge_store::MemDisk;
+use kedge_testkit::MemDisk;
 use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom, SliceRandom},

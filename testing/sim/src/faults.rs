@@ -12,7 +12,8 @@ use std::{
 
 use kedge_core::{format::Format, view::SlotState};
 use kedge_registry::admin::{Action, Revocation};
-use kedge_store::{Disk, MemDisk};
+use kedge_store::Disk;
+use kedge_testkit::MemDisk;
 use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom},

@@ -10,7 +10,7 @@ use kedge_core::{
     policy::Fate,
 };
 use kedge_registry::admin::{Action, Destruction, Recover, Revocation, SetTime};
-use kedge_store::MemDisk;
+use kedge_testkit::MemDisk;
 use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, IteratorRandom},

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use kedge_core::{ids::Nonce, status::Refusal};
 use kedge_registry::admin::{Action, Recover, Revocation};
-use kedge_store::{MemDisk, Tuning};
+use kedge_store::Tuning;
+use kedge_testkit::MemDisk;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

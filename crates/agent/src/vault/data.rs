@@ -14,11 +14,11 @@ use serde_json::{Value, json};
 
 use super::{
     answer::{self, Answer, Failure, PATCH_ATTEMPTS, invalid, mismatch, missing},
-    document::{self, Document},
     fields::Fields,
     metadata, plain,
 };
 use crate::backend::Backend;
+use crate::document::{self, Document};
 
 struct Put {
     document: Document,

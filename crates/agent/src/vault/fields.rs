@@ -6,10 +6,8 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use kedge_api::without_bom;
 use serde_json::{Value, value::RawValue};
 
-use super::{
-    answer::{Failure, invalid},
-    document::Document,
-};
+use super::answer::{Failure, invalid};
+use crate::document::Document;
 
 #[derive(Clone)]
 pub(super) struct Fields(Document);

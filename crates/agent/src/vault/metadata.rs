@@ -13,10 +13,10 @@ use serde_json::{Value, json};
 
 use super::{
     answer::{self, Answer, Failure, PATCH_ATTEMPTS, invalid, missing, time, unsupported},
-    document::Document,
     fields::Fields,
 };
 use crate::backend::Backend;
+use crate::document::Document;
 
 /// Vault's limits on custom metadata.
 const MAX_LABELS: usize = 64;

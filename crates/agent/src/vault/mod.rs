@@ -4,7 +4,6 @@ mod answer;
 mod auth;
 mod copies;
 mod data;
-mod document;
 mod fields;
 mod metadata;
 mod plain;

@@ -7,10 +7,8 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use kedge_core::query::History;
 
-use super::{
-    answer::{Failure, invalid},
-    document::{self, BINARY_FIELD, Document, TEXT_FIELD},
-};
+use super::answer::{Failure, invalid};
+use crate::document::{self, BINARY_FIELD, Document, TEXT_FIELD};
 
 /// Whether the document looks like a plain value.
 pub(super) fn is_like(document: &Document) -> bool {

@@ -8,11 +8,12 @@ use kedge_core::{
     ids::IncarnationId,
     seats::Seats,
     session::{Links, Reach, ToRegistry},
+    timing::TREE_QUIET_AFTER,
     view::Slot,
 };
 
 use super::Node;
-use crate::{Message, Spread, write::relay::QUIET};
+use crate::{Message, Spread};
 
 /// Just over the longest round trip, at first.
 const EAGER_PERIOD: Duration = Duration::from_millis(160);
@@ -49,7 +50,7 @@ impl Reaching {
     }
 
     pub fn is_stuck(&self, now: Duration) -> bool {
-        self.troubled_since.is_some() && now >= self.progress_at + QUIET
+        self.troubled_since.is_some() && now >= self.progress_at + TREE_QUIET_AFTER
     }
 
     pub fn majority(&self, now: Duration) -> Option<&Seats> {
@@ -64,7 +65,7 @@ impl Node {
             return;
         }
         let (now, reaching, fostering) = (self.cx.now, &mut self.reaching, &self.relay.fostering);
-        let is_stuck = self.cx.due(reaching.progress_at + QUIET);
+        let is_stuck = self.cx.due(reaching.progress_at + TREE_QUIET_AFTER);
         let (foster, is_needy) = (fostering.foster(), fostering.needs_foster(now));
         let is_troubled = is_stuck || (is_needy && foster.is_none());
         if is_troubled != reaching.troubled_since.is_some() {
@@ -87,7 +88,7 @@ impl Node {
         let explores = reaching.majority(now).is_none();
         let mut peers = match reaching.troubled_since {
             Some(since) => {
-                let explores = explores && now >= since + QUIET;
+                let explores = explores && now >= since + TREE_QUIET_AFTER;
                 if is_stuck && now > since {
                     self.tell_of_links(since);
                 }

@@ -14,12 +14,11 @@ use kedge_core::{
     lease::{Lease, MerkleTree, Roster},
     session::Stamp,
     status::Refusal,
+    timing::CONFIRM_PATIENCE,
     view::View,
 };
 
 use crate::{Permit, Reply, context::Context, serve::rounds::Rounds};
-
-const PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Permits {
@@ -76,7 +75,7 @@ impl Permits {
         rounds: &mut Rounds,
         cx: &Context,
     ) {
-        let deadline = cx.now + PATIENCE;
+        let deadline = cx.now + CONFIRM_PATIENCE;
         self.confirming.push_back(Waiter {
             token,
             round: rounds.want(),
@@ -99,7 +98,11 @@ impl Permits {
         let going = newest.take_while(|waiter| is_new_try || waiter.round == round);
         let (tokens, leaves): (Vec<_>, _) =
             going.filter_map(|it| Some((it.token, it.nonces?))).unzip();
-        while (self.nonces.pop_front_if(|it| now >= it.sent_at + PATIENCE)).is_some() {}
+        while (self
+            .nonces
+            .pop_front_if(|it| now >= it.sent_at + CONFIRM_PATIENCE))
+        .is_some()
+        {}
         let tree = MerkleTree::new(leaves)?;
         let root = tree.root();
         self.nonces.push_back(Nonces {

@@ -9,11 +9,11 @@ use kedge_core::{
     ids::Hash,
     session::{Confirm, Stamp, ToRegistry},
     status::Report,
+    timing::IDLE_CONFIRM_PERIOD,
 };
 
 use crate::{context::Context, replicas::Replicas};
 
-const IDLE_PERIOD: Duration = Duration::from_millis(400);
 const REPORT_PERIOD: Duration = Duration::from_millis(250);
 /// Overlapping rounds start at least this far apart, or a sixteenth of a round if that is more.
 const MIN_SPACING: Duration = Duration::from_millis(1);
@@ -105,7 +105,7 @@ impl Rounds {
                 true
             }
             Some(_) => self.wanted && cx.due(self.started_at + MIN_SPACING.max(self.usual / 16)),
-            None => self.wanted || cx.due(self.started_at + IDLE_PERIOD),
+            None => self.wanted || cx.due(self.started_at + IDLE_CONFIRM_PERIOD),
         }
     }
 

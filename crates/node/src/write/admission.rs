@@ -1,6 +1,6 @@
 //! The one admission of writes: a node has no more on their way than its part of the sequencer's window.
 //!
-//! The rest wait here, where they delay no other app, and are refused after [`MAX_HOLD`].
+//! The rest wait here, where they delay no other app, and are refused after [`MAX_WRITE_HOLD`].
 //!
 //! - An app leaves free as much of the node's room as it takes, so a modest app finds room beside any flood.
 //! - The writes of one instance go in the order in which they came.
@@ -20,6 +20,7 @@ use kedge_core::{
     format::Format,
     ids::AppName,
     session::Stamp,
+    timing::MAX_WRITE_HOLD,
 };
 
 use crate::{
@@ -29,8 +30,6 @@ use crate::{
     write::forwards::NewWrite,
 };
 
-/// Leaves a write that does get in the time to be done within its 2 s.
-const MAX_HOLD: Duration = Duration::from_millis(600);
 /// How often a node that holds writes says so, and looks for those that have waited too long.
 pub(crate) const ASK_PERIOD: Duration = Duration::from_millis(50);
 /// Stands in for the window where the sequencer names none, as before format 3.
@@ -108,7 +107,7 @@ impl Admission {
         if self.held.queues.is_empty() || !cx.every(&mut self.next_ask, ASK_PERIOD) {
             return false;
         }
-        self.refuse(cx.now.saturating_sub(MAX_HOLD), cx);
+        self.refuse(cx.now.saturating_sub(MAX_WRITE_HOLD), cx);
         let sequencer = stamp.sequencer.filter(|_| cx.view.format >= Format::V3);
         if let Some(other) = sequencer.filter(|it| *it != cx.me) {
             cx.send_to(&other, Message::WantsCredit);

@@ -13,6 +13,7 @@ use kedge_core::{
     log::Block,
     policy::Caller,
     session::Stamp,
+    timing::{RESEND_WRITE_AFTER, WRITE_PATIENCE},
     write::{Outcome, WriteId},
 };
 use rand::Rng;
@@ -28,8 +29,6 @@ use crate::{
     write::sequencer::{Inbox, write_key},
 };
 
-const PATIENCE: Duration = Duration::from_secs(4);
-const RESEND: Duration = Duration::from_millis(700);
 /// How long after a term's start the link to a far sequencer may still be shaking hands.
 const COLD_FOR: Duration = Duration::from_millis(450);
 /// After this long without a result, another way to the sequencer is sought.
@@ -196,7 +195,7 @@ impl Forwards {
             client,
             floor,
             own_id,
-            deadline: cx.now + PATIENCE,
+            deadline: cx.now + WRITE_PATIENCE,
             sent: None,
             ever_sent: false,
             is_decided: false,
@@ -247,8 +246,10 @@ impl Forwards {
                 }
             }
             (self.stalled, self.decided_at) = (false, cx.now);
-            let sent_at = waiting.sent.and_then(|(_, again)| Some(again? - RESEND));
-            self.was_slow = sent_at.is_none_or(|at| cx.now >= at + RESEND / 2);
+            let sent_at = waiting
+                .sent
+                .and_then(|(_, again)| Some(again? - RESEND_WRITE_AFTER));
+            self.was_slow = sent_at.is_none_or(|at| cx.now >= at + RESEND_WRITE_AFTER / 2);
             waiting.is_decided = true;
             let (term, height) = (block.header().term, block.head().height);
             self.decided.push_back(Decided {
@@ -364,7 +365,7 @@ impl Forwards {
                 return true;
             }
             let first = waiting.sent.map_or(cx.now, |(first, _)| first);
-            waiting.sent = Some((first, Some(cx.now + RESEND)));
+            waiting.sent = Some((first, Some(cx.now + RESEND_WRITE_AFTER)));
             waiting.ever_sent = true;
             let write = Forwarded {
                 ticket,
@@ -418,7 +419,11 @@ impl Forwards {
         let limit = if is_moving { QUEUED_STALL } else { STALL };
         // A copy of a forward that only queues would lengthen the queue.
         let is_queue = is_moving && self.was_slow;
-        let slack = if is_queue { RESEND } else { Duration::ZERO };
+        let slack = if is_queue {
+            RESEND_WRITE_AFTER
+        } else {
+            Duration::ZERO
+        };
         for (&ticket, waiting) in self
             .waiting
             .iter_mut()

@@ -2,10 +2,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kedge_core::{log::Block, write::Receipt};
+use kedge_core::{log::Block, timing::RECEIPTS_KEPT_FOR, write::Receipt};
 
-/// Several times as long as a client retries.
-const KEEP_FOR: Duration = Duration::from_secs(60);
 /// An idle minute's blocks, so that a clock that jumps fails no retry.
 const MIN_BLOCKS: usize = 300;
 /// 32 MB, and several seconds of writes at the highest rate.
@@ -42,8 +40,9 @@ impl Receipts {
         self.blocks
             .push_back((block.head().height, now, block.receipts().into()));
         while (self.blocks.len() > MIN_BLOCKS || self.count > MAX_RECEIPTS)
-            && let Some((height, _, receipts)) = (self.blocks)
-                .pop_front_if(|(_, at, _)| now > *at + KEEP_FOR || self.count > MAX_RECEIPTS)
+            && let Some((height, _, receipts)) = (self.blocks).pop_front_if(|(_, at, _)| {
+                now > *at + RECEIPTS_KEPT_FOR || self.count > MAX_RECEIPTS
+            })
         {
             self.count -= receipts.len();
             receipts.into_iter().for_each(&mut forget);

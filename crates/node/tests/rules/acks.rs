@@ -9,7 +9,7 @@ use kedge_core::{
 };
 use kedge_node::{Answer, Envelope, Event, Message, Output, Route, Spread};
 
-use crate::script::*;
+use kedge_testkit::script::*;
 
 #[test]
 fn only_a_process_in_the_view_and_its_era_is_heard() {

@@ -10,7 +10,7 @@ use kedge_core::{
 use kedge_node::{Answer, Message};
 use kedge_store::Disk;
 
-use crate::script::*;
+use kedge_testkit::script::*;
 
 fn labels(script: &Script) -> Vec<String> {
     script.disk.list_aside().unwrap()

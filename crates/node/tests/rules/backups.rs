@@ -8,7 +8,7 @@ use kedge_core::{
     trust::{AdminSet, Endorsed, Succession, TrustRoot},
 };
 
-use crate::script::{Script, key, root};
+use kedge_testkit::script::{Script, key, root};
 
 fn admin(byte: u8) -> SigningKey {
     SigningKey::from_seed(&key(byte))

@@ -9,7 +9,7 @@ use kedge_core::{
 };
 use kedge_node::{Event, Message, Output, Reply, Request};
 
-use crate::script::*;
+use kedge_testkit::script::*;
 
 #[test]
 fn a_node_makes_a_majority_only_for_keys_before_its_disk_is_checked_and_none_once_it_is_fenced() {

@@ -10,7 +10,7 @@ use kedge_core::{
 };
 use kedge_node::{Answer, Ask, Message, exchange_binding};
 
-use crate::script::*;
+use kedge_testkit::script::*;
 
 struct Exchange {
     secret: MasterSecret,

@@ -3,7 +3,7 @@
 use kedge_core::{ids::IncarnationId, log::Block, status::Refusal};
 use kedge_node::{Answer, Message};
 
-use crate::script::*;
+use kedge_testkit::script::*;
 
 #[test]
 fn a_peer_that_is_further_behind_is_not_asked_for_ever() {

@@ -10,7 +10,7 @@ use kedge_core::{
 };
 use kedge_node::{Message, Route, Spread};
 
-use crate::script::*;
+use kedge_testkit::script::*;
 
 #[test]
 fn a_hub_tells_its_region_of_a_block_once_it_is_anchored_and_on_a_majority() {

@@ -13,7 +13,7 @@ use kedge_store::Which;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
-use crate::script::*;
+use kedge_testkit::script::*;
 
 const START: u64 = 1_800_000_000_000;
 const DAY: u64 = 86_400_000;

@@ -18,6 +18,5 @@ mod registry;
 mod replicas;
 mod rotation;
 mod runs;
-mod script;
 mod serving;
 mod writes;

@@ -5,7 +5,8 @@ use kedge_core::{
     write::{Action, Condition, Write},
 };
 
-use crate::{lifetimes::Scene, script::caller};
+use crate::lifetimes::Scene;
+use kedge_testkit::script::caller;
 
 #[test]
 fn a_node_behind_a_clients_lease_unlocks_no_key() {

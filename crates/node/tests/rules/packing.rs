@@ -8,7 +8,7 @@ use kedge_core::{
 };
 use kedge_node::{Event, Job, Message, Request};
 
-use crate::script::*;
+use kedge_testkit::script::*;
 
 #[test]
 fn blocks_leave_in_the_order_of_their_decisions() {

@@ -14,7 +14,7 @@ use kedge_core::{
 };
 use kedge_node::{ClientWrite, Forwarded, HashedWrite, Message, Output};
 
-use crate::script::*;
+use kedge_testkit::script::*;
 
 #[test]
 fn an_apps_idempotency_keys_are_limited_and_those_it_has_still_answer() {

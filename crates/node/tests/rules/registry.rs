@@ -11,7 +11,7 @@ use kedge_core::{
     view::{SignedView, ViewUpdate},
 };
 
-use crate::script::*;
+use kedge_testkit::script::*;
 
 const ROLLED_BACK: Option<Refusal> = Some(Refusal::RegistryRolledBack);
 

@@ -8,7 +8,7 @@ use kedge_core::{
 };
 use kedge_node::{Event, Output};
 
-use crate::script::*;
+use kedge_testkit::script::*;
 
 const NEAR: u8 = 1;
 const FAR: u8 = 2;

@@ -11,7 +11,7 @@ use kedge_core::{
 };
 use kedge_node::{Message, Output};
 
-use crate::script::{ME, SECOND, Script, caller, child_of, key, secret};
+use kedge_testkit::script::{ME, SECOND, Script, caller, child_of, key, secret};
 
 const FIRST: Rotation = Rotation {
     number: 1,

@@ -3,7 +3,7 @@
 use kedge_core::{ids::IncarnationId, log::Block, view::Change};
 use kedge_node::{Answer, Ask, Message};
 
-use crate::script::*;
+use kedge_testkit::script::*;
 
 /// The node has been given the first of 300 anchored blocks that it missed, and heard of each.
 fn replaying() -> (Script, Vec<Block>) {

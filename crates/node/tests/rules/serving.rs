@@ -6,7 +6,7 @@ use kedge_core::{
 };
 use kedge_node::{ANSWER_BUDGET, Event, Message, Reply, Request, Route, Spread};
 
-use crate::script::*;
+use kedge_testkit::script::*;
 
 #[test]
 fn a_round_that_began_before_a_request_does_not_vouch_for_it() {

@@ -14,7 +14,7 @@ use kedge_core::{
 };
 use kedge_node::{Ask, Event, Message, Output, Reply, Request};
 
-use crate::script::*;
+use kedge_testkit::script::*;
 
 #[test]
 fn a_write_is_not_forwarded_under_a_view_older_than_its_floor() {

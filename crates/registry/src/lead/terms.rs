@@ -5,6 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use kedge_core::{
     ids::{IncarnationId, NodeId},
     status::Refusal,
+    timing::{MAX_SEQUENCER_SLOW_FOR, SEQUENCER_SILENT_FOR, SEQUENCER_SLOW_FOR},
     view::SlotState,
 };
 
@@ -14,17 +15,12 @@ use crate::{
     state::{Command, State},
 };
 
-/// How long anchors may stop: if the sequencer's link broke, if it is silent, and if it still
-/// reports. An idle one anchors every 200 ms. One that reports is more likely slow than dead.
+/// How long anchors may stop if the sequencer's link broke.
 const UNLINKED_FOR: Duration = Duration::from_millis(300);
-const SILENT_FOR: Duration = Duration::from_millis(700);
-const SLOW_FOR: Duration = Duration::from_millis(1400);
 /// Each term that fails doubles the waits, until anchors have been steady for this long. If the next
 /// sequencer is no better, the cause is load, and takeovers add to it.
 const STEADY_AFTER: Duration = Duration::from_secs(5);
 const MAX_DOUBLINGS: u32 = 4;
-/// No one term may use up the 8 s for which nodes serve without an anchor.
-const MAX_SLOW_FOR: Duration = Duration::from_secs(6);
 /// For the links of a sequencer that was merely stalled with everyone else to be reported too.
 const APART_FOR: Duration = Duration::from_millis(100);
 /// Longer than the links of nodes that are no longer stuck are remembered.
@@ -77,7 +73,8 @@ pub(super) fn after_lost_region(cx: &Context, is_linked: bool) -> Option<Command
     }
     let near = cx.census.members().filter_map(|(&id, node)| {
         let report = node.live_report(cx.now).filter(|it| it.refusal.is_none())?;
-        let is_fit = node.slot.region == cx.me.region && node.silence(cx.now) < SILENT_FOR;
+        let is_fit =
+            node.slot.region == cx.me.region && node.silence(cx.now) < SEQUENCER_SILENT_FOR;
         let rank = (
             !node.slot.leaving,
             report.height?,
@@ -188,7 +185,7 @@ impl Terms {
         let silence = current.silence(cx.now);
         if quiet >= UNLINKED_FOR && !census.can_anchor(&state.view, cx.now) {
             // No sequencer could do better. A live one gets its time again when the majority is back.
-            if silence < SILENT_FOR {
+            if silence < SEQUENCER_SILENT_FOR {
                 self.excused_at = cx.now - UNLINKED_FOR;
             }
             return None;
@@ -201,24 +198,26 @@ impl Terms {
             .filter_map(|(_, it)| it.live_report(cx.now));
         let stalls = reports.filter(|it| it.stalled_term == Some(self.term));
         let is_stalled = 3 * stalls.count() >= members;
-        if is_stalled || quiet >= SILENT_FOR {
+        if is_stalled || quiet >= SEQUENCER_SILENT_FOR {
             self.troubled_at = cx.now;
         } else if cx.since(self.troubled_at) >= STEADY_AFTER {
             self.failures = 0;
         }
-        let slow_for = MAX_SLOW_FOR.min(SLOW_FOR * (1 << self.failures));
+        let slow_for = MAX_SEQUENCER_SLOW_FOR.min(SEQUENCER_SLOW_FOR * (1 << self.failures));
         // Two machines often die together, so the first failure does not slow this.
-        let is_unlinked = self.unlinked_at.is_some_and(|at| cx.since(at) < SILENT_FOR);
+        let is_unlinked = self
+            .unlinked_at
+            .is_some_and(|at| cx.since(at) < SEQUENCER_SILENT_FOR);
         let silent_for = if is_unlinked {
             UNLINKED_FOR
         } else {
-            SILENT_FOR
+            SEQUENCER_SILENT_FOR
         };
         let silent_for = silent_for * (1 << self.failures.saturating_sub(1));
         // If most members seem silent too, it is more likely this replica that hears late.
         let heard = census
             .members()
-            .filter(|(_, it)| it.silence(cx.now) < SILENT_FOR);
+            .filter(|(_, it)| it.silence(cx.now) < SEQUENCER_SILENT_FOR);
         let age = cx.since(self.began_at);
         // An inherited term's last anchors are applied only once the election is over.
         let is_inherited =
@@ -253,7 +252,8 @@ impl Terms {
         // It has tried too, and reached nobody of them.
         let is_stuck = graph.is_stuck(current.seat) && self.quiet(cx) >= UNLINKED_FOR;
         // A new leader need not give it time to call: the nodes have missed it too.
-        let is_gone = self.began_at <= leading_since && current.silence(cx.now) >= SILENT_FOR;
+        let is_gone =
+            self.began_at <= leading_since && current.silence(cx.now) >= SEQUENCER_SILENT_FOR;
         let wait = if is_stuck { APART_FOR } else { OUTLIVED_FOR };
         is_gone || cx.since(since) >= wait * patience
     }
@@ -271,7 +271,8 @@ impl Terms {
                 distances.entry(&fellow.region).or_insert(round_trip);
             }
         }
-        let is_moving = (cx.census.anchored_at).is_some_and(|at| cx.since(at) < SILENT_FOR);
+        let is_moving =
+            (cx.census.anchored_at).is_some_and(|at| cx.since(at) < SEQUENCER_SILENT_FOR);
         let ranked = cx.census.members().filter_map(|(&id, node)| {
             let report = node.live_report(cx.now)?;
             let height = report.height.filter(|_| node.is_storing(cx.now))?;
@@ -286,7 +287,7 @@ impl Terms {
             };
             let rank = (
                 is_apart,
-                node.silence(cx.now) >= SILENT_FOR,
+                node.silence(cx.now) >= SEQUENCER_SILENT_FOR,
                 self.failed_at.get(&node.slot.node),
                 node.slot.leaving,
                 distance.unwrap_or(Duration::MAX),

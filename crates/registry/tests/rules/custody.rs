@@ -7,10 +7,8 @@ use kedge_core::{
 };
 use kedge_registry::admin::*;
 
-use crate::{
-    orders::create,
-    world::{World, keys::*},
-};
+use crate::{orders::create, world::World};
+use kedge_testkit::keys::*;
 
 #[test]
 fn an_escrow_needs_the_threshold_and_no_earlier_one_comes_back() {

@@ -3,7 +3,8 @@
 use kedge_core::{format::Format, status::Refusal};
 use kedge_registry::admin::Action;
 
-use crate::world::{OLD_RELEASE, World, keys::RELEASE};
+use crate::world::{OLD_RELEASE, World};
+use kedge_testkit::keys::RELEASE;
 
 const RAISE: Action = Action::RaiseFormat(Format::V2);
 

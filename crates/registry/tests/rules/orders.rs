@@ -9,8 +9,9 @@ use kedge_registry::admin::*;
 
 use crate::{
     registration::await_rejection,
-    world::{REGIONS, World, keys::*},
+    world::{REGIONS, World},
 };
+use kedge_testkit::keys::*;
 
 pub fn create(names: &[&str]) -> Action {
     let app = |name: &&str| (name.parse().unwrap(), Quota::default());

@@ -6,7 +6,8 @@ use kedge_core::{
 };
 use kedge_registry::admin::{Action, Revocation};
 
-use crate::world::{World, keys::*};
+use crate::world::World;
+use kedge_testkit::keys::*;
 
 const OTHER_RELEASE: Hash = Hash([2; 32]);
 

@@ -8,10 +8,8 @@ use kedge_core::{
 };
 use kedge_registry::admin::*;
 
-use crate::{
-    orders::create,
-    world::{World, keys::RELEASE},
-};
+use crate::{orders::create, world::World};
+use kedge_testkit::keys::RELEASE;
 
 fn pay() -> AppName {
     "pay".parse().unwrap()

@@ -3,12 +3,10 @@
 //! Nothing that a disk returns is trusted.
 
 mod fs;
-mod memory;
 
 use std::{io, sync::Arc};
 
 pub use fs::{FsDisk, make_folder};
-pub use memory::MemDisk;
 
 /// A folder. Creations, renames and removals are durable only after [`Disk::sync`].
 pub trait Disk: Send + Sync {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kedge_store::{Disk, FsDisk};
 
-use crate::support::*;
+use kedge_testkit::store::*;
 
 fn open_aside(node: &Node, label: &str) -> Node {
     let mut opened = Node::new(2);

@@ -6,10 +6,11 @@ use std::sync::{
 };
 
 use kedge_core::log::Header;
-use kedge_store::{Disk, FsDisk, MemDisk, Queue, Store, Which, read_sealed, write_sealed};
+use kedge_store::{Disk, FsDisk, Queue, Store, Which, read_sealed, write_sealed};
+use kedge_testkit::MemDisk;
 use rand::SeedableRng;
 
-use crate::support::*;
+use kedge_testkit::store::*;
 
 #[test]
 fn an_empty_disk_is_the_whole_empty_state() {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use kedge_core::wire;
 use kedge_store::{ReadError, Tuning, Which};
 
-use crate::support::*;
+use kedge_testkit::store::*;
 
 #[test]
 fn a_new_node_refuses_until_it_has_copied_and_then_survives_a_crash() {

@@ -2,7 +2,7 @@
 
 use kedge_store::{Disk, Pool, Tuning};
 
-use crate::support::*;
+use kedge_testkit::store::*;
 
 #[test]
 fn one_damaged_byte_anywhere_gives_no_wrong_answer_and_a_small_repair() {

@@ -1,6 +1,6 @@
 //! Records with many revisions, beside those of format 1.
 
-use crate::support::*;
+use kedge_testkit::store::*;
 
 #[test]
 fn a_deleted_value_is_unread_but_survives_restarts_and_copies() {

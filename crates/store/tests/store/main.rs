@@ -10,4 +10,3 @@ mod releases;
 mod snapshots;
 mod space;
 mod spans;
-mod support;

@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 
 use kedge_core::log::Block;
 use kedge_store::{
-    CopyReply, CopyRequest, Disk, Maintained, MaintenanceJob, MemDisk, SyncDone, SyncJob,
-    UnpackJob, Unpacked,
+    CopyReply, CopyRequest, Disk, Maintained, MaintenanceJob, SyncDone, SyncJob, UnpackJob,
+    Unpacked,
 };
+use kedge_testkit::MemDisk;
 use proptest::{collection::vec, prelude::*, sample::Index};
 
-use crate::support::*;
+use kedge_testkit::store::*;
 
 #[derive(Debug, Clone)]
 enum Step {

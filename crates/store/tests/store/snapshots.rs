@@ -2,7 +2,7 @@
 
 use kedge_store::{ReadError, Snapshot};
 
-use crate::support::{Node, Truth, Write, digest_key, history, puts};
+use kedge_testkit::store::{Node, Truth, Write, digest_key, history, puts};
 
 fn snapshot(node: &Node) -> Snapshot {
     node.store.reader().snapshot(digest_key()).unwrap()

@@ -1,6 +1,6 @@
 //! A disk that is too small for all that is offered to it.
 
-use crate::support::*;
+use kedge_testkit::store::*;
 
 const SIZE: u64 = 400 << 10;
 

@@ -3,7 +3,7 @@
 use kedge_core::wire;
 use kedge_store::Tuning;
 
-use crate::support::*;
+use kedge_testkit::store::*;
 
 fn joiner(truth: &Truth) -> Node {
     let mut node = Node::new(2);

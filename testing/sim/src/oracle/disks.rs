@@ -9,7 +9,8 @@ use kedge_core::{
     session::Stamp,
     view::{SlotState, View},
 };
-use kedge_store::{MemDisk, Store};
+use kedge_store::Store;
+use kedge_testkit::MemDisk;
 
 use super::{Checked, require};
 use crate::{

@@ -2,7 +2,8 @@
 
 use std::{fmt, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use kedge_store::{MemDisk, Tuning};
+use kedge_store::Tuning;
+use kedge_testkit::MemDisk;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

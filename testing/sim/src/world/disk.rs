@@ -8,7 +8,8 @@ use std::{
     },
 };
 
-use kedge_store::{Disk, File, MemDisk};
+use kedge_store::{Disk, File};
+use kedge_testkit::MemDisk;
 
 pub(crate) struct Mount {
     pub disk: Arc<MemDisk>,

@@ -24,7 +24,8 @@ use kedge_core::{
     ids::{IncarnationId, NodeId},
     wire,
 };
-use kedge_store::{MemDisk, Tuning};
+use kedge_store::Tuning;
+use kedge_testkit::MemDisk;
 use keys::Keys;
 use network::{Network, OVERHEAD_BYTES, REGIONS};
 pub(crate) use process::{Ending, Input, Name, Process};

@@ -9,7 +9,7 @@ use kedge_core::{
     ids::{IncarnationId, Nonce},
 };
 use kedge_node::Done;
-use kedge_store::MemDisk;
+use kedge_testkit::MemDisk;
 use rand::RngExt;
 
 use super::{

@@ -10,7 +10,7 @@ use kedge_core::{
     wire,
 };
 use kedge_registry::{Config, Output, Registry, StartError, Store};
-use kedge_store::MemDisk;
+use kedge_testkit::MemDisk;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 

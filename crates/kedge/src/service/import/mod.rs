@@ -1,12 +1,8 @@
 //! `import`. The whole source is read and checked before anything is written. It keeps no record of
 //! its progress: the cluster is that record, so running it again does only what is left.
 
-mod dotenv;
-mod json;
 mod load;
-mod placeholders;
 mod vault;
-mod wrappers;
 
 use std::{
     fs::File,
@@ -15,11 +11,11 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
 use clap::{Args, ValueEnum};
 use indicatif::{ProgressBar, ProgressStyle};
 use kedge_client::{Client, Code, Error, files::decode_text};
 use kedge_core::limits;
+use kedge_import::{Entry, dotenv, json, placeholders, wrappers};
 
 use self::load::{Policy, Report};
 use super::{invalid, print_line};
@@ -58,11 +54,6 @@ pub struct Import {
 enum Format {
     Env,
     Json,
-}
-
-struct Entry {
-    name: String,
-    value: Bytes,
 }
 
 impl Import {

@@ -6,12 +6,9 @@
 
 use std::time::Duration;
 
-use kedge_core::{format::Format, session::Stamp};
+use kedge_core::{format::Format, session::Stamp, timing::MAJORITY_PROOF_FOR};
 
 use crate::{Spread, context::Context, message::HEARD_FOR};
-
-/// A node serves only with proof that is younger than this.
-const GOOD_FOR: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(crate) struct Company {
@@ -81,15 +78,19 @@ impl Company {
     }
 
     pub fn is_proven(&self, cx: &mut Context) -> bool {
-        self.proven_at.is_some_and(|at| !cx.due(at + GOOD_FOR))
+        self.proven_at
+            .is_some_and(|at| !cx.due(at + MAJORITY_PROOF_FOR))
     }
 
     pub fn is_proven_for_keys(&self, cx: &mut Context) -> bool {
-        self.for_keys_at.is_some_and(|at| !cx.due(at + GOOD_FOR))
+        self.for_keys_at
+            .is_some_and(|at| !cx.due(at + MAJORITY_PROOF_FOR))
     }
 
     /// How much longer the proof for keys holds.
     pub fn good_for(&self, now: Duration) -> Duration {
-        (self.for_keys_at).map_or(Duration::ZERO, |at| (at + GOOD_FOR).saturating_sub(now))
+        (self.for_keys_at).map_or(Duration::ZERO, |at| {
+            (at + MAJORITY_PROOF_FOR).saturating_sub(now)
+        })
     }
 }

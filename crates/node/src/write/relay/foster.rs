@@ -6,7 +6,9 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{format::Format, ids::IncarnationId, log::Block, seats::Seats};
+use kedge_core::{
+    format::Format, ids::IncarnationId, log::Block, seats::Seats, timing::TREE_QUIET_AFTER,
+};
 
 use crate::{
     context::Context,
@@ -14,8 +16,6 @@ use crate::{
     write::sequencer::Inbox,
 };
 
-/// An idle sequencer's pause between blocks, and most of another.
-pub(crate) const QUIET: Duration = Duration::from_millis(350);
 /// Just over that pause.
 const SURE_FOR: Duration = Duration::from_millis(230);
 /// Of fosters in a row. It also ends any loop that stale answers have made.
@@ -69,7 +69,7 @@ impl Fostering {
     }
 
     pub fn is_orphan(&self, now: Duration) -> bool {
-        now >= self.fed_at + QUIET
+        now >= self.fed_at + TREE_QUIET_AFTER
     }
 
     /// Whether this node's own forwards go the way of its acks. Being slow is no reason for that.
@@ -79,7 +79,7 @@ impl Fostering {
     }
 
     pub fn needs_foster(&self, now: Duration) -> bool {
-        now >= self.prompt_at + QUIET
+        now >= self.prompt_at + TREE_QUIET_AFTER
     }
 
     pub fn foster(&self) -> Option<IncarnationId> {

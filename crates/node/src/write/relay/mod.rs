@@ -21,10 +21,7 @@ use self::{
     foster::{Fostering, MAX_DETOURS},
     hub::Hub,
 };
-pub(crate) use self::{
-    foster::{QUIET, Uplink},
-    tree::STRIPES,
-};
+pub(crate) use self::{foster::Uplink, tree::STRIPES};
 use crate::{
     context::Context,
     message::{AckGroup, Message, Route, Spread},

@@ -23,6 +23,7 @@ use kedge_core::{
     log::{Block, Head, Header},
     seats::{Seat, Seats},
     session::Stamp,
+    timing::IDLE_BLOCK_PERIOD,
     write::Receipt,
 };
 use packing::Packing;
@@ -49,7 +50,6 @@ const SPACING_PER_NODE: Duration = Duration::from_micros(100);
 const BUSY_SPACING: Duration = Duration::from_millis(2);
 /// A client's revocation is done only once a block made under it is anchored.
 const NEWS_PERIOD: Duration = Duration::from_millis(10);
-const IDLE_PERIOD: Duration = Duration::from_millis(200);
 
 pub(crate) struct Sequencer {
     pub term: u64,
@@ -258,7 +258,7 @@ impl Sequencer {
         // way, but stop when anchors do.
         let period = match self.floor < cx.view.epoch {
             true => NEWS_PERIOD,
-            false => IDLE_PERIOD,
+            false => IDLE_BLOCK_PERIOD,
         };
         let is_beat_due = self
             .made_at
@@ -277,7 +277,7 @@ impl Sequencer {
             return;
         }
         if cx.now >= self.next_expiry {
-            self.next_expiry = cx.now + IDLE_PERIOD / 2;
+            self.next_expiry = cx.now + IDLE_BLOCK_PERIOD / 2;
             self.draft.sweep(facts);
             self.draft.mint(cx.view.era, facts, &mut cx.rng);
         }

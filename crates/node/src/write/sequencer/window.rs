@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{ids::AppName, seats::Seat};
+use kedge_core::{ids::AppName, seats::Seat, timing::MAX_BLOCK_WAIT};
 
 use crate::{message::Credit, write::admission::ASK_PERIOD};
 
@@ -27,8 +27,6 @@ const WARM_UP: Duration = Duration::from_secs(2);
 const MAX_BLOCK_BYTES: usize = 1 << 20;
 /// Beyond half of the quiet wait again. Inside one region, it is what filling the blocks takes.
 const SLACK: Duration = Duration::from_millis(30);
-/// Above two of the longest round trips, and below the registry's patience.
-const MAX_WAIT: Duration = Duration::from_millis(450);
 /// Bytes a second from which a load is heavy, and below which it no longer is. One connection across an ocean
 /// carries not much more, and the registry should not.
 const HEAVY_FROM: f64 = 20e6;
@@ -70,7 +68,7 @@ impl Window {
             used: 0,
             sent_at: VecDeque::new(),
             warm_at: now + WARM_UP,
-            quiet_wait: MAX_WAIT,
+            quiet_wait: MAX_BLOCK_WAIT,
             round: Round::new(now, 0),
             wanting: BTreeMap::new(),
         }
@@ -89,7 +87,7 @@ impl Window {
     }
 
     pub fn credit(&mut self, now: Duration) -> Credit {
-        let heard_for = MAX_WAIT + ASK_PERIOD;
+        let heard_for = MAX_BLOCK_WAIT + ASK_PERIOD;
         self.wanting.retain(|_, at| now < *at + heard_for);
         Credit {
             window: self.size as u32,
@@ -136,7 +134,7 @@ impl Window {
             // The majority may have moved further away.
             self.quiet_wait += (wait - self.quiet_wait) / 4;
         }
-        let target = MAX_WAIT.min(self.quiet_wait * 3 / 2 + SLACK);
+        let target = MAX_BLOCK_WAIT.min(self.quiet_wait * 3 / 2 + SLACK);
         let is_wanted = !self.wanting.is_empty() || 2 * round.most_used > self.size;
         let least = if sent_at < self.warm_at { 1.0 } else { 0.7 };
         // What is not in use shrinks, or the next flood would take it all at once. Nor does one app's flood

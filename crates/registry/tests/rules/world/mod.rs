@@ -1,7 +1,6 @@
 //! Five replicas and any number of nodes in three regions, 65, 80 and 140 ms apart. Times are in ms.
 
 mod admin;
-pub mod keys;
 pub mod node;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -18,7 +17,7 @@ use kedge_core::{
     wire,
 };
 use kedge_registry::{Clock, Config, Output, Registry, Store, admin::Reply, first_log};
-use keys::{Keys, RELEASE, seed};
+use kedge_testkit::keys::{Keys, RELEASE, seed};
 use node::{Boot, Node, Script};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;

@@ -14,7 +14,7 @@ use kedge_core::{
     view::*,
 };
 
-use super::keys::Keys;
+use kedge_testkit::keys::Keys;
 
 pub struct Node {
     pub credential: PlatformCredential,

@@ -37,7 +37,7 @@ const MASKS: [&str; 5] = [
     "[masked]",
 ];
 
-pub(super) fn refuse(entries: &[Entry]) -> Result<(), String> {
+pub fn refuse(entries: &[Entry]) -> Result<(), String> {
     let found = entries
         .iter()
         .find_map(|entry| Some((entry, cause(entry)?)));

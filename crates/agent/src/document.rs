@@ -11,13 +11,13 @@ use serde_json::{
 /// Far deeper than any secret, and keeps a patch from using up the stack.
 const MAX_DEPTH: usize = 64;
 
-pub(super) const TEXT_FIELD: &str = "value";
-pub(super) const BINARY_FIELD: &str = "value_base64";
+pub const TEXT_FIELD: &str = "value";
+pub const BINARY_FIELD: &str = "value_base64";
 
-pub(super) type Document = BTreeMap<String, Box<RawValue>>;
+pub type Document = BTreeMap<String, Box<RawValue>>;
 
 /// A value that is not a JSON object appears as one field: `value`, or `value_base64` if not text.
-pub(super) fn from_value(value: &[u8]) -> Document {
+pub fn from_value(value: &[u8]) -> Document {
     serde_json::from_slice(value).unwrap_or_else(|_| {
         let (field, text) = match str::from_utf8(value) {
             Ok(text) => (TEXT_FIELD, text.into()),
@@ -27,12 +27,12 @@ pub(super) fn from_value(value: &[u8]) -> Document {
     })
 }
 
-pub(super) fn to_value(document: &Document) -> Vec<u8> {
+pub fn to_value(document: &Document) -> Vec<u8> {
     serde_json::to_vec(document).expect("a document has only text keys")
 }
 
 /// A JSON merge patch (RFC 7396). `None` if it is nested too deeply.
-pub(super) fn merge(target: Document, patch: &Document) -> Option<Document> {
+pub fn merge(target: Document, patch: &Document) -> Option<Document> {
     merge_at(target, patch, 0)
 }
 
@@ -52,7 +52,7 @@ fn merge_at(mut target: Document, patch: &Document, depth: usize) -> Option<Docu
 }
 
 /// Whether two documents differ only in spacing, escapes and the order of fields.
-pub(super) fn is_same(a: &Document, b: &Document) -> bool {
+pub fn is_same(a: &Document, b: &Document) -> bool {
     has_same_fields(a, b, MAX_DEPTH)
 }
 
@@ -79,7 +79,7 @@ fn is_same_at(a: &RawValue, b: &RawValue, depth: usize) -> bool {
 }
 
 /// The fields down to `depth`, with `null` in place of each value.
-pub(super) fn shape(document: &Document, depth: u64) -> Value {
+pub fn shape(document: &Document, depth: u64) -> Value {
     let depth = depth.min(MAX_DEPTH as u64);
     let fields = document.iter().map(|(field, value)| {
         let inner = serde_json::from_str::<Document>(value.get()).ok();

@@ -8,7 +8,7 @@ use base64::{
 
 use super::Entry;
 
-pub(super) fn parse(text: &str) -> Result<Vec<Entry>, String> {
+pub fn parse(text: &str) -> Result<Vec<Entry>, String> {
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let (mut rest, mut entries) = (text.as_str(), Vec::new());
     loop {

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use crate::MemDisk;
 use kedge_core::{
     crypto::{Sealed, SecretKey, SigningKey, UnsealKey},
     derive::MasterSecret,
@@ -19,7 +20,7 @@ use kedge_node::{
     AckGroup, Answer, Ask, Clock, Envelope, Event, Job, Message, Node, Output, Reply, Route, Setup,
     Spread, exchange_binding,
 };
-use kedge_store::{MemDisk, Tuning};
+use kedge_store::Tuning;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 

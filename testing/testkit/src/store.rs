@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use crate::MemDisk;
 use bytes::Bytes;
 use kedge_core::{
     crypto::SecretKey,
@@ -10,7 +11,7 @@ use kedge_core::{
     query::Values as Wanted,
     wire,
 };
-use kedge_store::{CopyReply, CopyRequest, Disk, MemDisk, Store, Tuning, Which};
+use kedge_store::{CopyReply, CopyRequest, Disk, Store, Tuning, Which};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 

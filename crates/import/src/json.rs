@@ -12,13 +12,13 @@ use super::Entry;
 
 const SHAPE: &str = r#"it must be one JSON object, such as {"NAME": "VALUE"}"#;
 
-pub(super) type Field<'a> = (String, &'a RawValue);
+pub type Field<'a> = (String, &'a RawValue);
 
-pub(super) fn parse(text: &str) -> Result<Vec<Entry>, String> {
+pub fn parse(text: &str) -> Result<Vec<Entry>, String> {
     entries(fields(text)?)
 }
 
-pub(super) fn fields(text: &str) -> Result<Vec<Field<'_>>, String> {
+pub fn fields(text: &str) -> Result<Vec<Field<'_>>, String> {
     let mut parser = serde_json::Deserializer::from_str(text);
     let pairs = (&mut parser).deserialize_map(Pairs);
     let pairs = pairs.and_then(|pairs| parser.end().map(|()| pairs));
@@ -30,7 +30,7 @@ pub(super) fn fields(text: &str) -> Result<Vec<Field<'_>>, String> {
     pairs.map_err(explain)
 }
 
-pub(super) fn entries(fields: Vec<Field>) -> Result<Vec<Entry>, String> {
+pub fn entries(fields: Vec<Field>) -> Result<Vec<Entry>, String> {
     let entry = |(name, value): Field| {
         let value = match value.get() {
             "null" => return Err(format!("{name:?} is null; give it a value, or remove it")),

@@ -115,7 +115,7 @@ const REFUSED_EACH: &[(&[&str], &str)] = &[
 ];
 
 /// The secrets inside a known wrapper, or else the object's own fields.
-pub(super) fn parse(text: &str) -> Result<Vec<Entry>, String> {
+pub fn parse(text: &str) -> Result<Vec<Entry>, String> {
     let fields = json::fields(text)?;
     let refusal = |what| format!("it is {what}; or pass --as-is to store its fields as they are");
     let is_secret = field(&fields, "kind") == Some("\"Secret\"") && has(&fields, &["apiVersion"]);

@@ -9,11 +9,10 @@ use std::{
     },
 };
 
+use kedge_store::{Disk, File};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-
-use super::{Disk, File};
 
 /// Share it through an `Arc`. `clone` makes an independent copy, as a host copying the folder would.
 #[derive(Default)]
