@@ -47,9 +47,23 @@ The servers' CPU for one request of the fleet's row, on an otherwise idle machin
 | 0.2.0's design | 159 (153 to 170, 3 runs) | 1.3, 3.1 ms |
 | Datagrams; a beat of 8 ms for what needs the registry; a glance each millisecond in place of wake-ups | 101 (97 to 102, 3 runs) | 1.9, 11.3 ms |
 | And one reading thread, until it falls behind | 91 (1 run) | 2.1, 11.4 ms |
+| And one beat on all nodes, with other work landed meanwhile (7b680bb) | 83 (1 run) | 2.0, 11.5 ms |
 
 Datagrams alone, with no batches, took 126 µs against 150, but on a busy machine, and while spares were still being dialled.
-In the last run an idle client cost no file and 707 bytes, for its two sessions, and 75 µs a second for its leases.
+In the last two runs an idle client cost no file, 707 and 2,124 bytes for its two sessions, and 75 and 58 µs a second for its leases. Resident memory is a coarse measure of so little.
+
+Half a Harborline, which is 20,000 clients and 66,500 requests a second, ran on 6 nodes and 5 replicas on the same machine. It had 50,000 secrets, three regions with no delay between them,
+and no fault. One run each; the cores are from 10 s in its middle.
+
+| | On time | Nodes' cores | Registry's | Confirms | Derives' p50, p99 | Reads' |
+|---|---|---|---|---|---|---|
+| 0.2.0 | All | 8.3 | 2.8 | 290,000 | 0.5, 12.0 ms | 2.0, 15.3 ms |
+| 7b680bb | All | 3.9 | 1.5 | 52,000 | 1.3, 4.8 ms | 8.7, 15.0 ms |
+
+**That is 48% of the CPU, and the target was a third.** The price is the median: about 1 ms on a derive and 7 on a read.
+
+A whole Harborline gave no figure on one machine. At 7b680bb on 6 nodes, 4% were on time, and the lab put 99.6% of the late ones down to its own lag. The servers used 4.6 cores, and the machine
+spent 12 in the kernel. I did not find out on what, so a cost in the library's use of 120,000 UDP sockets is not ruled out. 0.2.0, on 12 nodes, had 53% of derives on time with 15 cores.
 
 A socket that is registered with epoll wakes its thread even while the task sleeps, so a glancing reader takes its socket out. The beat and
 the glance use timers, so a node whose host freezes its clock may stop answering datagrams. Clients then go elsewhere, or to TLS.
@@ -58,4 +72,4 @@ the glance use timers, so a node whose host freezes its clock may stop answering
 ## Wrong guesses
 - The first figure for an idle client was 4,418 bytes, and the next 7. Both measured what the allocator had kept from the handshakes. The row now takes what a second
   half of the clients adds to the first, at a slow rate of arrival.
-- A whole Harborline on one machine hung: its 120,000 sessions need more UDP ports than one address has. Each node now gets its own source address in such runs.
+- A whole Harborline on one machine first hung before it began. Its 120,000 sessions need more UDP ports than one address has. That is the likely cause: with a source address for each node, by routes in a network namespace, it started.
