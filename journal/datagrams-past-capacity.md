@@ -50,9 +50,10 @@ dropped, and by my estimate fill so small a node by themselves. I did not drop r
 ## Renewals fed themselves
 Six nodes on one core, with 4,000 clients at 70% of their capacity, were stalled for 2 s. Their kernels then held seconds of datagrams. Each renewal was hedged and repeated before its
 answer came, and was due again when it did: 8,700 a second, where 2,000 are needed, and 14% on time at best for 8 s. Nodes now drop renewals and pings that have waited 500 ms.
-The three seconds after the stall were then 18, 84 and 100% on time. One later second, the ninth, was 90%, and I don't know why; the machine's load was over 70.
+The three seconds after the stall were then 18, 84 and 100% on time. One later second, the ninth, was 90%, and I don't know why; the machine's load was over 70. A second run, at a third of
+that rate on a quieter machine, was late for 4 s: 10, 10, 11 and 83%. Its nodes took over three times the requests made, and turned 4,000 dials away. So 2 s is not met.
 
-In that run, twice the capacity of 17,000 a second gave 192% of its goodput, since requests gather. 8,000 clients that started in one second were all on time after 15 s. A step from 2,000
+In the first, twice the capacity of 17,000 a second gave 192% of its goodput, since requests gather. 8,000 clients that started in one second were all on time after 15 s. A step from 2,000
 to 12,000 a second, while clients were still making their spares, cost 2 s at about 36%. Every run had such a dip, on streams too, and I have not traced it.
 
 ## Too many clients is still missed
