@@ -169,6 +169,8 @@ def build(
         if not (ROOT / stale.relative_to(scratch)).exists():
             stale.unlink()
     command = ["cargo", "nextest", "list", "--message-format=json", "--cargo-quiet"]
+    # The lab's tests run the command.
+    packages = packages | {"kedge"} if "kedge-lab" in packages else packages
     command += [f"--package={package}" for package in sorted(packages)]
     # Never the repository's own target folder: these executables have the switches.
     command.append(f"--target-dir={scratch / 'target'}")
