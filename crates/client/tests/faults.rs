@@ -515,3 +515,23 @@ async fn with_no_node_to_give_a_lease_the_registry_vouches_for_members_alone() {
     assert_eq!(derive(&client).await, member.entry.node);
     assert_eq!(revoked.seen.lock().requests, 0);
 }
+
+#[tokio::test]
+async fn the_beacons_height_does_not_spare_a_use_of_a_named_key_its_confirm() {
+    for (mood, needed) in [(Mood::Well, 10), (Mood::CutOff, u64::MAX)] {
+        let cluster = Cluster::start(&["a"]).await;
+        let node = &cluster.nodes[0];
+        node.set(mood);
+        let mut seeds = vec![node.entry.address.clone()];
+        if mood == Mood::CutOff {
+            seeds.push(cluster.beacon().await);
+        }
+        let client = Client::new(Config {
+            seeds: seeds.into(),
+            ..cluster.config()
+        });
+        let refused = client.encrypt("key", "plain", "").await.unwrap_err();
+        assert_eq!(refused.code, Code::NotFound);
+        assert_eq!(node.seen.lock().use_height, Some(needed));
+    }
+}

@@ -101,6 +101,11 @@ impl Leaseholder {
         self.held.as_ref().map_or(vouched, |held| held.terms.height)
     }
 
+    /// † The beacon's height will not do: its replicas may hold anchors that they have not applied.
+    pub fn confirmed_height(&self) -> Option<u64> {
+        self.held.as_ref().map(|held| held.terms.height)
+    }
+
     /// Returns whether its members now replace those vouched for before.
     pub fn accept_vouched(&mut self, challenge: Challenge, vouched: &Vouched) -> bool {
         let ends = challenge.made + LEASE_LIFETIME;

@@ -137,7 +137,7 @@ impl Operation {
             },
             Self::Query(query) => {
                 if let Query::Use(uses) = &mut **query {
-                    uses.seen.0 = lease.height();
+                    uses.seen.0 = lease.confirmed_height().unwrap_or(u64::MAX);
                 }
                 Request::Query(Query::clone(query))
             }

@@ -10,6 +10,7 @@ use kedge_core::{
     hello::{Hello, Need},
     ids::{ClusterId, Nonce},
     lease::{Lease, LeaseTerms, MerklePath, Roster, RosterEntry, nonce_leaf},
+    query::Query,
     write::Outcome,
 };
 use parking_lot::Mutex;
@@ -71,6 +72,8 @@ pub struct Seen {
     pub leases: usize,
     pub dials: usize,
     pub turned_away: usize,
+    /// The height that the last use of a named key needed, to go without a confirm.
+    pub use_height: Option<u64>,
     /// The client's certificate on each open connection.
     pub open: Vec<Vec<u8>>,
 }
@@ -225,6 +228,9 @@ impl Node {
             Request::Ping => {}
             Request::Lease { .. } => self.seen.lock().leases += 1,
             _ => self.seen.lock().requests += 1,
+        }
+        if let Request::Query(Query::Use(uses)) = &frame.request {
+            self.seen.lock().use_height = Some(uses.seen.0);
         }
         if matches!(frame.request, Request::Lease { roster: None, .. }) {
             let reply = Reply::Directions(state.directions.clone());
