@@ -19,7 +19,7 @@ use kedge_core::{
     derive::{DeriveRequest, Deriver},
     error::{Code, Error},
     format::Format,
-    generations::NEWEST,
+    generations::{NEWEST, PER_ERA},
     ids::{AppId, AppName, NodeId},
     lease::{Lease, Roster},
     log::DigestKey,
@@ -331,7 +331,9 @@ impl Keys<'_> {
         let (RightToDerive { deriver }, view) = self.standing.deriving()?;
         let generations = &view.policy.generations;
         let generation = generations.resolve(self.app, request.generation)?;
-        if !deriver.has(generation) && generations.knows(generation) {
+        // After a recovery, only the data may tell of a generation.
+        let may_be_stored = generation / PER_ERA < view.era && self.standing.refusal().is_some();
+        if !deriver.has(generation) && (generations.knows(generation) || may_be_stored) {
             let why = format!("this node does not have generation {generation}; try another node");
             return Err(Error::new(Code::Unavailable, why));
         }

@@ -5,13 +5,13 @@ use kedge_core::{
     error::Code,
     generations::{Generation, GenerationChange, NEWEST, OWNER, Rotation},
     ids::Hash,
-    log::{Block, Effect, Header, Record, ValueRef},
+    log::{Block, Digest, Effect, Header, Record, ValueRef},
     policy::PolicyChange,
     session::ToRegistry,
 };
 use kedge_node::{Message, Output};
 
-use kedge_testkit::script::{ME, SECOND, Script, caller, child_of, key, secret};
+use kedge_testkit::script::{ME, OTHER, SECOND, Script, block, caller, child_of, key, secret};
 
 const FIRST: Rotation = Rotation {
     number: 1,
@@ -122,4 +122,30 @@ fn a_sequencer_mints_once_and_only_for_an_order_of_this_era() {
             expected
         );
     }
+}
+
+#[test]
+fn only_a_node_with_its_data_denies_that_an_earlier_era_had_a_generation() {
+    let mut script = Script::serving();
+    script.view.era += 1;
+    script.stamp.era += 1;
+    script.replace(OTHER);
+    script.confirm();
+    script.commit();
+    script.confirm();
+    assert_eq!(script.refusal(), None);
+    assert_eq!(derive(&script, 1), Err(Code::Invalid));
+
+    let unmatched = block(Header {
+        digest: Digest([7; 16]),
+        ..child_of(&script.header).header().clone()
+    });
+    script.spread(&unmatched);
+    script.anchor(&unmatched);
+    script.confirm();
+    assert!(script.refusal().is_some());
+    assert_eq!(
+        [0, 1, 1001].map(|it| derive(&script, it)),
+        [Ok(0), Err(Code::Unavailable), Err(Code::Invalid)]
+    );
 }
