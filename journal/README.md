@@ -92,6 +92,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Using and running it
 - [Trying it as a new user](trying-it-as-a-new-user.md)
 - [Files that are not what they seem](files-that-are-not-what-they-seem.md)
+- [A name means one secret, and a test that finds where features meet](a-name-means-one-secret.md)
 - [Names that set variables](names-that-set-variables.md)
 - [Ports for a development cluster](ports-for-a-development-cluster.md)
 - [A verdict that follows what clients see](what-clients-see.md)

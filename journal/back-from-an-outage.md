@@ -2,7 +2,7 @@
 
 ## Problem
 After the registry returned, or every process had stalled, requests stayed late for seconds. We took the time apart in the
-servers' logs and in `sim/src/shocks.rs`. No one thing was slow: each stage waited on a timer of its own.
+servers' logs and in `testing/sim/src/shocks.rs`. No one thing was slow: each stage waited on a timer of its own.
 
 | Wait | Change | Effect |
 |---|---|---|

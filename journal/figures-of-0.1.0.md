@@ -32,7 +32,7 @@ Bytes and memory come from each server's metrics and `/proc`, read once a second
 
 ### Harborline
 
-`workloads/harborline.toml`, unchanged: 60 nodes, 5 million secrets, 40,000 clients, 120,000 derives, 12,000 reads and
+`testing/workloads/harborline.toml`, unchanged: 60 nodes, 5 million secrets, 40,000 clients, 120,000 derives, 12,000 reads and
 1,000 writes a second for 240 s, with all seven faults.
 
 | Figure | Measured | Bound |
@@ -62,7 +62,7 @@ Loading the secrets took 215 s.
 
 ### One fault at a time
 
-`workloads/one-at-a-time.toml`: Harborline's nodes, clients and rates, with 250,000 secrets. The two planned stops (SIGTERM)
+`testing/workloads/one-at-a-time.toml`: Harborline's nodes, clients and rates, with 250,000 secrets. The two planned stops (SIGTERM)
 were added by hand. Each row covers 12 s around its fault, or 27 s for a region. us-east held the leader and the sequencer both times.
 
 | Fault | Longest pause in writes | Derive p99.9 | Late derives, new clients | Late derives, others | Writes refused |

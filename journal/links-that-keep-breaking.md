@@ -6,7 +6,7 @@ or alters 1% of chunks each. TLS turns each into a broken link, so a busy link l
 round trips to come back. Unlike a dead or cut-off host, this one is always almost working.
 
 I blamed the registry's back-off, which had grown to 22 s. That explained how long the term was left, but not why it was stuck.
-The same seed did not bring it back. A workload of nothing but this fault (`workloads/tampering.toml`) did, at the first try.
+The same seed did not bring it back. A workload of nothing but this fault (`testing/workloads/tampering.toml`) did, at the first try.
 
 ## Three causes
 **Two nodes could feed each other for ever.** A node with a gap asks a peer for blocks. A peer that is further behind does not

@@ -51,7 +51,7 @@ A default low enough to protect anyone would hold back honest bursts, so the def
 an account of their own, or they could use up their former app's rate.
 
 ## On separate machines
-`workloads/abuse.toml`, 60 nodes, 17 abuses of 8 s, before [pacing](a-flood-of-writes.md): the other apps were 99.998% on time, and their p99
+`testing/workloads/abuse.toml`, 60 nodes, 17 abuses of 8 s, before [pacing](a-flood-of-writes.md): the other apps were 99.998% on time, and their p99
 stayed within twice its quiet value under 12. Four of the other five were floods of writes. In the fifth, of reads of missing
 names, everyone's reads and writes took 0.7 to 0.9 s for one second; I did not find the cause.
 

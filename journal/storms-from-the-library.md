@@ -39,7 +39,7 @@ The lab's plain client keeps the defaults, as a user's would.
 
 A caller that retries `Overloaded` at once made two more refusals each time, and a flood cut useful writes to 71% of their peak.
 A pause alone can't mend that: 61,000 callers that each wait 100 ms still make 600,000 requests a second. So after a refusal the client
-limits its writes in flight, and refuses the excess itself (`driver/throttle.rs`).
+limits its writes in flight, and refuses the excess itself. [One admission](one-admission-for-writes.md) later replaced that limit (8f2e4b9).
 
 Four cores could not show the gain, since the callers' own loops took the servers' time. With the first rule for the limit, two runs each:
 

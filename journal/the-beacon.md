@@ -32,7 +32,7 @@ members or the voters, and the client believes what a quorum with the same voter
 The price is that a replica with an order in flight takes no stand. Under a stream of orders the beacon is silent, and clients
 start as they did before. The consensus tests check at every commit that no quorum stands for a state without it.
 
-`workloads/shocks/leader-region-cut.toml` at 4% of its rates (28 new clients a second, 9 nodes), on a busy machine, one run each:
+`testing/workloads/shocks/leader-region-cut.toml` at 4% of its rates (28 new clients a second, 9 nodes), on a busy machine, one run each:
 
 | Build | Late derives of 215,768 | New clients' p99 |
 |---|---|---|

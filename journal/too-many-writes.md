@@ -39,7 +39,7 @@ together now hold what was applied in the last 750 ms, and never less than befor
 In one run each, the old build answered 31,000 to 38,000 in each second, and the new one 36,000 to 40,000. Of all requests, 2.4% and 0.25% were refused.
 
 ## A lost region
-`workloads/lost-region.toml`: 30 nodes and 1,000 writes a second on 12 cores, one run each. The recorded waits from separate machines stay
+`testing/workloads/lost-region.toml`: 30 nodes and 1,000 writes a second on 12 cores, one run each. The recorded waits from separate machines stay
 near 1.6 s for seconds while writes flow, which points at a queue behind a small window. Cold links make every wait long, so the window
 never grew from 1 MiB, and that is barely above this load when a block takes half a second. A term now starts with 4 MiB, in blocks as
 small as before, and keeps it for 2 s.

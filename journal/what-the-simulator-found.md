@@ -2,7 +2,7 @@
 
 The simulator was written apart from the protocol, to break it. Runs without faults passed at once: a real cluster had
 already served by then. Of the first 200 seeds with faults, three failed for one real bug. Seed numbers below belong to
-the code of their day, since any change to the protocol changes every run. `crates/sim/src/regressions.rs` has scripts.
+the code of their day, since any change to the protocol changes every run. `testing/sim/src/regressions.rs` has scripts.
 
 ## Bugs
 

@@ -21,7 +21,7 @@ It is used only where a quorum takes over 15 ms and there are several regions, a
 Past that, the sequencer just stops carrying, and the old path is still running underneath. No liveness depends on it.
 
 ## Numbers
-`kedge-lab run workloads/write-burst.toml`: 9 nodes in three regions, on a quiet 32-core AMD EPYC. Tag `first-working`
+`kedge-lab run testing/workloads/write-burst.toml`: 9 nodes in three regions, on a quiet 32-core AMD EPYC. Tag `first-working`
 (two round trips) against 33ae0b0, alternately, three runs each. Each cell is the range over the runs, in ms, of the
 phase's mean per-second percentile. No request was late in any run.
 
