@@ -33,7 +33,7 @@ pub enum Command {
         #[command(flatten)]
         limits: Limits,
     },
-    /// Make a client's certificate and profile. Needs no network
+    /// Make a client's certificate and profile
     Issue(Issue),
     /// Cut off some clients, or the whole app. One admin can, and nothing is deleted
     Revoke(Revoke),

@@ -49,8 +49,7 @@ pub(crate) struct Admission {
 /// A write's part of the room, given back when dropped.
 #[derive(Debug)]
 pub(crate) struct Room {
-    counts: [Arc<AtomicUsize>; 2],
-    bytes: usize,
+    charges: [(Arc<AtomicUsize>, usize); 2],
 }
 
 struct Turns<K, V> {
@@ -66,9 +65,9 @@ impl Admission {
         route: &Route,
         cx: &Context,
     ) -> Option<(NewWrite, Room)> {
-        let app = &new.caller.app;
-        if !self.held.queues.contains_key(app) && self.fits(app, room(route, cx)) {
-            return Some(self.send(new));
+        let (app, room) = (&new.caller.app, room(route, cx));
+        if !self.held.queues.contains_key(app) && self.fits(app, room) {
+            return Some(self.send(new, room));
         }
         let instances = self.held.queues.entry(app.clone()).or_default();
         let queue = instances.queues.entry(new.caller.instance.clone());
@@ -99,7 +98,7 @@ impl Admission {
         instances.end_turn(instance, is_done);
         let is_done = instances.queues.is_empty();
         self.held.end_turn(app, is_done);
-        Some(self.send(new))
+        Some(self.send(new, state.0))
     }
 
     /// Refuses what has waited too long. Returns whether to ask the sequencer for more.
@@ -136,15 +135,19 @@ impl Admission {
         self.out.load(Relaxed) + own < room
     }
 
-    fn send(&mut self, new: NewWrite) -> (NewWrite, Room) {
+    /// A write larger than the room stops its own app, and must not stop the others.
+    fn send(&mut self, new: NewWrite, room: usize) -> (NewWrite, Room) {
         let bytes = new.write.write().weight();
         let own = self.out_by_app.entry(new.caller.app.clone()).or_default();
-        let counts = [self.out.clone(), own.clone()];
-        counts
-            .iter()
-            .for_each(|it| _ = it.fetch_add(bytes, Relaxed));
+        let charges = [
+            (self.out.clone(), bytes.min(room / 4)),
+            (own.clone(), bytes),
+        ];
+        for (count, bytes) in &charges {
+            count.fetch_add(*bytes, Relaxed);
+        }
         self.stuck_at = (0, 0);
-        (new, Room { counts, bytes })
+        (new, Room { charges })
     }
 }
 
@@ -187,6 +190,8 @@ impl<K, V> Default for Turns<K, V> {
 
 impl Drop for Room {
     fn drop(&mut self) {
-        (self.counts.iter()).for_each(|it| _ = it.fetch_sub(self.bytes, Relaxed));
+        for (count, bytes) in &self.charges {
+            count.fetch_sub(*bytes, Relaxed);
+        }
     }
 }

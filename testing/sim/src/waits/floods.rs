@@ -16,7 +16,7 @@ const FLOODER: usize = 1;
 const SIBLING: usize = 3;
 const STRANGER: usize = 5;
 const STEP: Duration = Duration::from_millis(1);
-const FLOOD_VALUE_BYTES: usize = 16 << 10;
+const FLOOD_BYTES_A_STEP: usize = 64 << 10;
 
 impl World {
     fn write_through(&mut self, nodes: &[Pid], client: usize, bytes: usize) -> usize {
@@ -26,11 +26,18 @@ impl World {
     }
 
     /// The longest waits of the sibling and the stranger, while 64 MB a second are offered to `flooded`.
-    fn waits_beside_flood(&mut self, flooded: &[Pid], ms: u32) -> Checked<[Duration; 2]> {
+    fn waits_beside_flood(
+        &mut self,
+        flooded: &[Pid],
+        value_bytes: usize,
+        ms: u32,
+    ) -> Checked<[Duration; 2]> {
         let (mut open, mut longest) = (Vec::new(), [Duration::ZERO; 2]);
         for step in 0..ms + 500 {
             if step < ms && !flooded.is_empty() {
-                (0..4).for_each(|_| _ = self.write_through(flooded, FLOODER, FLOOD_VALUE_BYTES));
+                for _ in 0..FLOOD_BYTES_A_STEP / value_bytes {
+                    self.write_through(flooded, FLOODER, value_bytes);
+                }
             }
             if step < ms && step % 20 == 0 {
                 for (index, client) in [SIBLING, STRANGER].into_iter().enumerate() {
@@ -55,10 +62,10 @@ fn leaves_the_others_their_speed(flooded_nodes: usize) -> Checked {
     // It keeps the clients' leases fresh.
     world.set_load(Some(Load::Puts(10 * STEP)));
     world.run_for(1000 * STEP)?;
-    let quiet = world.waits_beside_flood(&[], 500)?;
+    let quiet = world.waits_beside_flood(&[], 0, 500)?;
     let flooded = Vec::from_iter(world.in_service().take(flooded_nodes));
     let version = world.oracle.history.floor;
-    let waits = world.waits_beside_flood(&flooded, 1500)?;
+    let waits = world.waits_beside_flood(&flooded, 16 << 10, 1500)?;
     let written = world.oracle.history.floor - version;
     println!("quiet {quiet:?}, beside the flood {waits:?}, with {written} written in 2 s");
     assert!(waits[1] < 2 * quiet[1], "the other app waits for the flood");
@@ -78,4 +85,16 @@ fn a_flood_through_every_node_leaves_the_others_their_speed() -> Checked {
 #[test]
 fn a_flood_through_one_node_leaves_the_others_their_speed() -> Checked {
     leaves_the_others_their_speed(1)
+}
+
+#[test]
+fn values_larger_than_a_nodes_credit_do_not_shut_the_other_app_out() -> Checked {
+    let mut world = settled(60, 0)?;
+    world.set_load(Some(Load::Puts(10 * STEP)));
+    world.run_for(1000 * STEP)?;
+    let flooded = Vec::from_iter(world.in_service());
+    let waits = world.waits_beside_flood(&flooded, 60 << 10, 1000)?;
+    println!("beside the flood {waits:?}");
+    assert!(waits[1] < 500 * STEP);
+    Ok(())
 }
