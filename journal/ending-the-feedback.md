@@ -70,3 +70,7 @@ The lab, with 9 nodes and 300 clients, before and after c4e936f and 71fcf05. One
 | `stalls` | 149, 433 | 0.05 and 0.24, 0.08 and 0.43 |
 
 The last four are worse by 0.1 to 0.3 s of traffic. In `restart` and `stalls` the load itself was up to 0.3 s late, and the write pause, which the servers decide, differed by as much.
+
+## A race is no failure
+One run in forty of the test with uniformly slow nodes made over 20 copies of 30 requests, where the budget allows about 14. A copy that happened to reach an idler node won, and was
+given back as if it had found a dead one. A derive's copy is now given back only if it was prompt itself.

@@ -46,6 +46,9 @@ any node, where its second worst wait is 209 ms when quiet. The last two use its
 - I gave the nodes more than the window so that the inbox would never run dry. Then the window is always full, and a modest write waits for a block to land like any other.
   A block stays in the window for two round trips and its writer waits for one, so half a window keeps it nearly full.
 - An idle window of 4 MiB, behind a 100 Mbit/s ocean, took 1.3 s to drain and ended the term. A window that is not in use now shrinks to 2 MiB.
+- I tested only on nine nodes. On sixty, a node's part is 35 KB, so one write of 60 KiB overdrew it and shut every app out: the independent check found the other app waiting
+  1.5 s, with 146 of 375 writes unanswered. A write now counts for at most a quarter of the room against other apps, and in full against its own. The other app's longest wait is then 238 ms, against 90
+  when quiet, since sixty such writes still fill the window. The flooding app's other instances are refused along with the flood.
 
 ## On real processes
 Commits 7f74865 and 197c113 in turn, three runs each, on a quiet 32-core machine. `one-app-floods.toml` with floods of 6 s, then `./compare`. The other apps' quiet write p99 was 112 to 115 ms, and 131 in one run.

@@ -251,7 +251,12 @@ impl Call {
         let is_first = first.is_some_and(|first| first.open && first.link == winner)
             && self.attempts.len() == usize::from(self.made);
         if let Some(index) = pool.index_of(winner) {
-            let spent = (!is_first).then_some(self.paid);
+            // A copy that was late itself won a race among slow nodes, and has found no failure.
+            let prompt = NEAR_PATIENCE.saturating_add(pool.links[index].quickest.saturating_mul(2));
+            let was_hedged = self.attempts.last().is_some_and(|it| it.link != winner);
+            let was_late =
+                self.operation.pace() == Pace::Instant && (was_hedged || now - self.sent > prompt);
+            let spent = (!is_first).then_some(if was_late { 0 } else { self.paid });
             pool.answered(index, self.operation.pace(), spent, now);
         }
         for link in self.open().take_while(|&link| link != winner) {

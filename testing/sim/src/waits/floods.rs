@@ -52,7 +52,9 @@ impl World {
                 longest[index] = longest[index].max(self.now - operations[number].started_at);
             }
         }
-        assert!(open.is_empty(), "{open:?} are unanswered");
+        for (index, _) in open {
+            longest[index] = Duration::MAX;
+        }
         Ok(longest)
     }
 }
