@@ -113,3 +113,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Measuring the shocks](measuring-the-shocks.md)
 - [The comparison, before and at the release](figures-before-the-release.md)
 - [The figures of 0.1.0](figures-of-0.1.0.md)
+- [The figures of 0.2.0](figures-of-0.2.0.md)

@@ -55,8 +55,8 @@ enum Order {
     ReadBack,
 }
 
-/// A client holds two or three connections, and a process may open 20,000 files.
-const CLIENTS_A_PROCESS: f64 = 4000.0;
+/// A client may hold a stream and a datagram socket for each of three nodes, and a process may open 20,000 files.
+const CLIENTS_A_PROCESS: f64 = 2000.0;
 /// Well below what one thread can send, so that the load's own queue adds little to a wait.
 const REQUESTS_A_PROCESS: f64 = 15_000.0;
 const SECRETS_A_PROCESS: f64 = 1e6;
