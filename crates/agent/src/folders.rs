@@ -214,7 +214,15 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         fs::write(folder.path().join("own"), "mine").unwrap();
         install(folder.path(), &files(&[("a", "1")])).unwrap();
-        for name in ["../out", "..data", "/b", "a/b", "own", &"n".repeat(300)] {
+        for name in [
+            "../out",
+            "..x",
+            "..data",
+            "/b",
+            "a/b",
+            "own",
+            &"n".repeat(300),
+        ] {
             assert!(
                 install(folder.path(), &files(&[("a", "2"), (name, "x")])).is_err(),
                 "{name}"

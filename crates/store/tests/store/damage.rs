@@ -187,16 +187,22 @@ fn pool(node: &mut Node, peers: &[Node]) -> bool {
     })
 }
 
-/// A node whose log has lost the frame of this block.
 fn without_block(id: u8, truth: &Truth, lost: usize) -> Node {
+    without_blocks(id, truth, &[lost])
+}
+
+/// A node whose log has lost the frames of these blocks.
+fn without_blocks(id: u8, truth: &Truth, lost: &[usize]) -> Node {
     let mut node = Node::tuned(id, Tuning::default());
     node.follow(truth);
     node.sync();
     let (name, log) = node.disk.contents().into_iter().next().unwrap();
     let field = |at: usize| u32::from_le_bytes(log[at..][..4].try_into().unwrap()) as usize;
     // Each block is followed by the frame that says that it is applied.
-    let place = (0..2 * lost).fold(0, |at, _| at + 16 + field(at + 8) + field(at + 12));
-    node.disk.corrupt(&name, place as u64 + 20);
+    for lost in lost {
+        let place = (0..2 * lost).fold(0, |at, _| at + 16 + field(at + 8) + field(at + 12));
+        node.disk.corrupt(&name, place as u64 + 20);
+    }
     node.reopen();
     node.follow(truth);
     assert!(!node.store.has_all_records());
@@ -234,13 +240,19 @@ fn two_nodes_tell_a_few_deletes_from_losses_and_change_nothing_if_both_lack_a_bl
     let mut truth = history(100, 1);
     let first = truth.blocks.len();
     truth.block(&[Write::Put(500, 9), Write::Delete(1), Write::Delete(2)]);
-    truth.block(&[Write::Put(501, 9), Write::Put(2, 9), Write::Delete(3)]);
+    truth.block(&[puts(501..511), vec![Write::Put(2, 9), Write::Delete(3)]].concat());
     truth.block(&puts([0]));
     truth.block(&[]);
     let mut a = without_block(1, &truth, first);
     let before = a.store.stats().secrets;
     let mut worse = without_block(2, &truth, first);
     assert!(!pool(&mut a, std::slice::from_ref(&worse)));
+    assert_eq!(a.store.stats().secrets, before);
+    // This one also lacks a key that is not lost, which must not be taken for deleted.
+    assert!(!pool(
+        &mut a,
+        &[without_blocks(4, &truth, &[first, first + 1])]
+    ));
     assert_eq!(a.store.stats().secrets, before);
 
     let b = [without_block(3, &truth, first + 1)];
