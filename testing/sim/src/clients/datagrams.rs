@@ -1,5 +1,7 @@
 //! A node's end of one of the library's sessions, behind a network that loses, repeats and reorders datagrams.
 
+use std::time::Duration;
+
 use kedge_client::surroundings::Post;
 use kedge_core::frames::datagram::{self, DATAGRAM_BYTES, Exported, Message, Session, Side};
 use rand::{RngExt, SeedableRng};
@@ -8,13 +10,17 @@ use tokio::sync::mpsc::{self, error::TryRecvError};
 
 const TOKEN: u64 = 7;
 
+/// Bytes, and when they were sent.
+pub(super) type Sent = (Vec<u8>, Duration);
+
 pub(super) struct Datagrams {
     session: Session,
     from_client: mpsc::UnboundedReceiver<Vec<u8>>,
     to_client: mpsc::UnboundedSender<Vec<u8>>,
     rng: ChaCha8Rng,
     /// Each way, what comes after the next datagram.
-    late: [Vec<Vec<u8>>; 2],
+    late: [Vec<Sent>; 2],
+    now: Duration,
     is_stormy: bool,
     /// Until the client has let go of its end.
     pub is_open: bool,
@@ -32,6 +38,7 @@ impl Datagrams {
             to_client,
             rng: ChaCha8Rng::from_rng(rng),
             late: Default::default(),
+            now: Duration::ZERO,
             is_stormy: false,
             is_open: true,
         };
@@ -39,8 +46,8 @@ impl Datagrams {
     }
 
     /// The frames that have arrived.
-    pub fn read(&mut self, is_stormy: bool) -> Vec<u8> {
-        self.is_stormy = is_stormy;
+    pub fn read(&mut self, now: Duration, is_stormy: bool) -> Vec<Sent> {
+        (self.now, self.is_stormy) = (now, is_stormy);
         let mut frames = Vec::new();
         loop {
             let sent = match self.from_client.try_recv() {
@@ -50,9 +57,9 @@ impl Datagrams {
                     return frames;
                 }
             };
-            for mut datagram in self.carry(0, sent) {
+            for (mut datagram, sent_at) in self.carry(0, sent) {
                 match self.session.open(&mut datagram) {
-                    Ok(Message::Frames(more)) => frames.extend_from_slice(&more),
+                    Ok(Message::Frames(more)) => frames.push((more.to_vec(), sent_at)),
                     Ok(Message::Token { token: 0, .. }) => self.send(&Message::Token {
                         token: TOKEN,
                         datagram_bytes: DATAGRAM_BYTES,
@@ -71,13 +78,14 @@ impl Datagrams {
         let mut sealed = Vec::new();
         self.session.seal(message, &mut sealed);
         for datagram in sealed.chunks(DATAGRAM_BYTES) {
-            for datagram in self.carry(1, datagram.into()) {
+            for (datagram, _) in self.carry(1, datagram.into()) {
                 let _ = self.to_client.send(datagram);
             }
         }
     }
 
-    fn carry(&mut self, way: usize, datagram: Vec<u8>) -> Vec<Vec<u8>> {
+    fn carry(&mut self, way: usize, datagram: Vec<u8>) -> Vec<Sent> {
+        let datagram = (datagram, self.now);
         let mut arrived = std::mem::take(&mut self.late[way]);
         match self
             .rng

@@ -66,18 +66,19 @@ impl World {
             let is_stormy = self.now < self.network.weather.until;
             let breaks = is_stormy && self.one_in(300);
             let is_up = self.processes[node].gate().is_some() && !breaks;
+            let now = self.now;
             let pipe = self.pipes().get_mut(&number).expect("it was listed");
-            let datagrams = pipe.datagrams.read(is_stormy);
+            let datagrams = pipe.datagrams.read(now, is_stormy);
             let is_open = (pipe.fill() || pipe.datagrams.is_open) && is_up;
-            for (bytes, is_datagram) in
-                [(std::mem::take(&mut pipe.inbox), false), (datagrams, true)]
-            {
+            let streamed = [((std::mem::take(&mut pipe.inbox), now), false)];
+            let posted = datagrams.into_iter().map(|it| (it, true));
+            for ((bytes, sent_at), is_datagram) in streamed.into_iter().chain(posted) {
                 let mut rest = &bytes[..];
                 while let Some((frame, length)) =
                     frames::decode(rest).expect("the library wrote it")
                 {
                     self.clients.datagram_requests += u64::from(is_datagram);
-                    self.take_frame((number, is_datagram), node, frame);
+                    self.take_frame((number, is_datagram), node, sent_at, frame);
                     rest = &rest[length..];
                 }
                 assert!(rest.is_empty(), "the library writes whole frames");
@@ -92,6 +93,7 @@ impl World {
         &mut self,
         (pipe, is_datagram): (usize, bool),
         node: Pid,
+        sent_at: Duration,
         RequestFrame { id, epoch, request }: RequestFrame,
     ) {
         let (frame, mut write_id) = (
@@ -132,9 +134,9 @@ impl World {
         let number = self.operation(LIBRARY_CLIENT, kind);
         let operation = &mut self.clients.operations[number];
         (operation.frame, operation.id) = (Some(frame), write_id);
-        // All that is known of the lease is that it must still be good.
+        // All that is known of the lease is that it must still have been good when the frame was sent.
         let vouched_after = match operation.kind {
-            Kind::Derive(_) | Kind::Write(_) => self.now.saturating_sub(LEASE_LIFETIME),
+            Kind::Derive(_) | Kind::Write(_) => sent_at.saturating_sub(LEASE_LIFETIME),
             _ => self.now,
         };
         self.send_attempt(number, node, Some(epoch), vouched_after);
@@ -149,6 +151,7 @@ impl World {
             self.take_frame(
                 (frame.pipe, false),
                 node,
+                self.now,
                 RequestFrame { id, epoch, request },
             );
         }
