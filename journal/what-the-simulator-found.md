@@ -145,11 +145,9 @@ only that commit's change to the node, the run is the same line for line until t
 
 With both narrowed, 2,500 seeds passed, and none overruled a doubt.
 
-## Two seeds still open
-Of 10,000 at commit 36cd285. Neither the product nor the oracle was changed for them.
-
-- **1310: a revoked node took a write, 8.6 s after its revocation.** The promise is 10 s, and the oracle allows only a lease's 8. The same write was begun at 12.43 s, under a lease that may
-  still have been good, and the node read it at 13.55 s together with the next datagram. The simulated network holds a reordered datagram until another follows, and the oracle dates a frame from when it is read.
-  So this looks like a late delivery, which the trust model allows. To be sure, the oracle must date a datagram from when it was sent.
-- **563: a secret was not marked expired within 2 s of its end.** Clocks had jumped, and the registry ended the sequencer's term for silence 19 ms before the check. Why it was silent
-  2 s after the faults had stopped is not traced.
+## Two seeds of 10,000, at commit 36cd285
+- **1310: a revoked node took a write, 8.6 s after its revocation.** The oracle was wrong. The write was sent under a good lease, the simulated network held that datagram for a second,
+  and the oracle dated it from when it was read. It now dates a datagram from when it was sent, and allows the lease's 8 s as before. With that alone, the seed passes on the same product.
+- **563: a secret was not marked expired within 2 s of its end.** The product was wrong, though no read gave the secret. I had guessed at a fail-over, since the registry ended the term
+  19 ms before the check. In fact the sequencer's clock had jumped back, so its timers stood still, while writes kept its term alive for 3 s. Lifetimes end in cluster time, yet the
+  sweep waited for the sequencer's own clock. It now also runs whenever cluster time moves. Any change to the product moves a seed's run, so the proof is a scripted test with a frozen clock.

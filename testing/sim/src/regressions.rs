@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     Promise,
-    clients::Load,
+    clients::{Kind, Load},
     disasters::{copy_disks, order_recovery, restart_from, revoke_a_client},
     oracle::Checked,
     progress::PATIENCE,
@@ -208,4 +208,24 @@ fn an_altered_byte_on_every_disk_heals_by_itself() -> Checked {
         world.demand_progress(PATIENCE)?;
     }
     Ok(())
+}
+
+/// Writes keep the term alive, and no timer of the sequencer's fires.
+#[test]
+fn a_secret_expires_though_the_sequencers_clock_stands_still() -> Checked {
+    let mut world = cluster(3, 0)?;
+    world.set_load(Some(Load::Puts(Duration::from_millis(20))));
+    let mut write = world.put("brief".into(), 10);
+    if let kedge_core::write::Action::Put { ttl_seconds, .. } = &mut write.action {
+        *ttl_seconds = Some(1);
+    }
+    let number = world.begin(0, Kind::Write(write), None);
+    world.run_for(7 * SECOND / 2)?;
+    assert!(world.clients.operations[number].answer.is_some());
+    let sequencer = world.sequencer().expect("a term has begun");
+    let machine = world.processes[sequencer].machine;
+    world.machines[machine].clock.set_rate(world.now, 0);
+    world.run_for(7 * SECOND / 2)?;
+    assert_eq!(world.sequencer(), Some(sequencer));
+    world.lifetimes_end()
 }

@@ -68,7 +68,8 @@ pub(crate) struct Sequencer {
     made_at: Option<Duration>,
     /// Of the last block.
     floor: u64,
-    next_expiry: Duration,
+    /// When lifetimes are next swept, unless cluster time moves from the second figure before then.
+    next_sweep: (Duration, u64),
     /// When a block last went out, or left the flight.
     stirred_at: Duration,
 }
@@ -103,7 +104,7 @@ impl Sequencer {
             awaited: VecDeque::new(),
             made_at: None,
             floor: 0,
-            next_expiry: Duration::ZERO,
+            next_sweep: (Duration::ZERO, 0),
             stirred_at: cx.now,
         }
     }
@@ -276,8 +277,9 @@ impl Sequencer {
         if !is_beat_due && !is_work_due {
             return;
         }
-        if cx.now >= self.next_expiry {
-            self.next_expiry = cx.now + IDLE_BLOCK_PERIOD / 2;
+        // A host that holds this clock still does not hold back expiries.
+        if cx.now >= self.next_sweep.0 || facts.time_ms != self.next_sweep.1 {
+            self.next_sweep = (cx.now + IDLE_BLOCK_PERIOD / 2, facts.time_ms);
             self.draft.sweep(facts);
             self.draft.mint(cx.view.era, facts, &mut cx.rng);
         }
