@@ -3,7 +3,7 @@
 use std::{fmt, ops::Deref};
 
 use bytes::Bytes;
-use kedge_core::derive::DeriveRequest;
+use kedge_core::{derive::DeriveRequest, frames::Change};
 use kedge_core::{error::Code, frames::Listed, ids::NodeId, revise::Added};
 use zeroize::Zeroizing;
 
@@ -145,3 +145,17 @@ macro_rules! redacted_debug {
 }
 
 redacted_debug!(Key, Keys, Secret, Listing);
+
+/// With those before it, every change up to version `through`. Empty as a heartbeat.
+#[derive(Clone)]
+pub struct Changes {
+    pub changes: Vec<Change>,
+    pub through: u64,
+    pub node: NodeId,
+}
+
+impl fmt::Debug for Changes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} changes through {}", self.changes.len(), self.through)
+    }
+}

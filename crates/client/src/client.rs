@@ -1,12 +1,8 @@
 //! The handle through which a program makes requests.
 
-use std::{
-    net::IpAddr,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use bytes::Bytes;
@@ -23,41 +19,11 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     Credential, Error, Key, Keys, Listing, Login, Notary, Profile, ProfileError, Secret, Status,
-    Trust, Watch, Written,
+    Written,
+    config::Config,
     driver::{self, Answer, Command, Derive, Operation},
     renewal::{self, Session},
 };
-
-#[derive(Clone)]
-pub struct Config {
-    /// `HOST:PORT` of some key nodes, or of a TCP load balancer in front of them. Tried in order.
-    pub seeds: Arc<[String]>,
-    /// Clients that share one also share their lists of nodes.
-    pub trust: Arc<Trust>,
-    pub credential: Credential,
-    /// The region to use first. Without it, the client measures which is nearest.
-    pub region: Option<String>,
-    /// The local address from which to connect.
-    pub source: Option<IpAddr>,
-    /// How long one request may take, retries included.
-    pub timeout: Duration,
-}
-
-impl Config {
-    /// Longer than the loss of a region takes to mend, and inside HTTP's 5 s for the agent.
-    pub const TIMEOUT: Duration = Duration::from_millis(4800);
-
-    pub fn new(seeds: impl Into<Arc<[String]>>, trust: Arc<Trust>, credential: Credential) -> Self {
-        Self {
-            seeds: seeds.into(),
-            trust,
-            credential,
-            region: None,
-            source: None,
-            timeout: Self::TIMEOUT,
-        }
-    }
-}
 
 /// Cheap to clone, and made to be shared. Its connections close when the last clone is dropped.
 ///
@@ -310,12 +276,6 @@ impl Client {
             Answer::Found(found) => Ok(*found),
             _ => unreachable!("the driver matches answers to operations"),
         }
-    }
-
-    /// Follows the changes after version `after`, or from now.
-    pub async fn watch(&self, prefix: &str, after: Option<u64>) -> Result<Watch, Error> {
-        limits::check_name_part(prefix)?;
-        Watch::start(self.clone(), prefix, after).await
     }
 
     /// The status of the node that serves this client.

@@ -19,6 +19,7 @@
 
 mod answers;
 mod client;
+mod config;
 mod driver;
 mod named;
 mod notary;
@@ -31,8 +32,9 @@ mod term;
 mod tls;
 mod watch;
 
-pub use answers::{Error, Key, Keys, Listing, Secret, Status, Written};
-pub use client::{Client, Config, patiently};
+pub use answers::{Changes, Error, Key, Keys, Listing, Secret, Status, Written};
+pub use client::{Client, patiently};
+pub use config::Config;
 pub use kedge_core::{
     derive::DeriveRequest,
     error::Code,
@@ -45,9 +47,8 @@ pub use kedge_core::{
     write::{Action, Condition, Write},
 };
 pub use kedge_files as files;
-pub use notary::{Issued, Notary};
+pub use notary::{Issued, Login, Notary};
 pub use profile::{Profile, ProfileError};
-pub use renewal::Login;
 pub use term::Term;
 pub use tls::{Credential, CredentialError, Trust};
-pub use watch::{Changes, Watch};
+pub use watch::Watch;

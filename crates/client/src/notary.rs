@@ -1,6 +1,6 @@
 //! Asks the registry for a certificate, [by way of any node](kedge_core::login).
 
-use std::{collections::VecDeque, io, net::IpAddr, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_ASN1_SIGNING, EcdsaKeyPair};
 use bytes::Bytes;
@@ -17,6 +17,7 @@ use kedge_core::{
 };
 use rand::seq::SliceRandom;
 use rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer};
+use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -26,7 +27,7 @@ use tokio::{
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use zeroize::Zeroizing;
 
-use crate::{Credential, Error, Trust, driver, surroundings::unix_ms};
+use crate::{Credential, Error, Trust, driver, files, surroundings::unix_ms};
 
 /// Before a second node is asked too. It doubles, so a crowd that is slow does not grow.
 const FIRST_HEDGE: Duration = Duration::from_millis(500);
@@ -238,4 +239,28 @@ fn unheard(error: kedge_core::error::Error) -> Error {
 
 fn failed(why: impl ToString) -> Error {
     Error::new(Code::Unavailable, why.to_string())
+}
+
+/// A profile's `[login]` table.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Login {
+    /// As `kedge ca add-issuer` named it.
+    pub issuer: CaName,
+    /// Read anew for each login.
+    pub token_file: PathBuf,
+    /// The hash of the only master secret from which the client takes keys.
+    pub secret: Option<Hash>,
+}
+
+impl Login {
+    pub async fn run(&self, notary: &Notary) -> Result<Issued, Error> {
+        let path = self.token_file.clone();
+        let token = tokio::task::spawn_blocking(move || files::read_text(&path)).await;
+        let token = token
+            .map_err(|it| it.to_string())
+            .and_then(|it| it.map_err(|it| it.to_string()));
+        let token = token.map_err(|why| Error::new(Code::Invalid, why))?;
+        notary.log_in(&self.issuer, token.trim(), self.secret).await
+    }
 }

@@ -1,7 +1,6 @@
 //! Keeps a client's certificate good: logs in or renews early, so that an outage finds it with time in hand.
 
 use std::{
-    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -9,19 +8,18 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{error::Code, ids::Hash, policy::CaName};
+use kedge_core::error::Code;
 use parking_lot::Mutex;
 use rand::RngExt;
-use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Notify, mpsc, oneshot},
     time::{sleep, timeout},
 };
 
 use crate::{
-    Config, Credential, Error, Issued, Notary, Profile,
+    Config, Credential, Error, Notary, Profile,
     driver::{self, Command, Operation},
-    files,
+    notary::Login,
     surroundings::{unix_ms, uptime},
 };
 
@@ -32,18 +30,6 @@ const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_URGENT_PAUSE: Duration = Duration::from_secs(4);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
-/// A profile's `[login]` table.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Login {
-    /// As `kedge ca add-issuer` named it.
-    pub issuer: CaName,
-    /// Read anew for each login.
-    pub token_file: PathBuf,
-    /// The hash of the only master secret from which the client takes keys.
-    pub secret: Option<Hash>,
-}
-
 /// What a client's handles share with the task that keeps its certificate.
 #[derive(Default)]
 pub(crate) struct Session {
@@ -53,18 +39,6 @@ pub(crate) struct Session {
     /// A request was forbidden, perhaps for its certificate's sake.
     doubted: Notify,
     expires_ms: AtomicU64,
-}
-
-impl Login {
-    pub async fn run(&self, notary: &Notary) -> Result<Issued, Error> {
-        let path = self.token_file.clone();
-        let token = tokio::task::spawn_blocking(move || files::read_text(&path)).await;
-        let token = token
-            .map_err(|it| it.to_string())
-            .and_then(|it| it.map_err(|it| it.to_string()));
-        let token = token.map_err(|why| Error::new(Code::Invalid, why))?;
-        notary.log_in(&self.issuer, token.trim(), self.secret).await
-    }
 }
 
 impl Session {

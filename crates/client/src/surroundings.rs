@@ -8,7 +8,7 @@ use std::{
 };
 
 use kedge_core::{frames::datagram::Exported, hello::Hello, ids::IncarnationId};
-use rand::CryptoRng;
+use rand::{CryptoRng, RngExt};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{io::DuplexStream, sync::mpsc};
 
@@ -62,4 +62,9 @@ pub(crate) fn uptime() -> Duration {
 pub(crate) fn unix_ms() -> Option<u64> {
     let time = replaced(|it| it.clock()).or_else(|| UNIX_EPOCH.elapsed().ok())?;
     Some(time.as_millis() as u64)
+}
+
+/// Between half and one and a half times as long, so that a fleet does not act in step.
+pub(crate) fn jittered(duration: Duration) -> Duration {
+    duration.mul_f32(random(|rng| rng.random_range(0.5..1.5)))
 }

@@ -1,15 +1,11 @@
 //! A watch, which goes on from its last version whenever it has to change node.
 
-use std::fmt;
-
-use kedge_core::{
-    frames::{Change, WATCH_HEARTBEAT},
-    ids::NodeId,
-};
+use kedge_core::{frames::WATCH_HEARTBEAT, limits};
 use tokio::{sync::mpsc, time::Instant};
 
 use crate::{
     Client, Code, Error,
+    answers::Changes,
     driver::{Answer, Operation},
 };
 
@@ -26,20 +22,16 @@ pub struct Watch {
     heard: Instant,
 }
 
-/// With those before it, every change up to version `through`. Empty as a heartbeat.
-#[derive(Clone)]
-pub struct Changes {
-    pub changes: Vec<Change>,
-    pub through: u64,
-    pub node: NodeId,
+impl Client {
+    /// Follows the changes after version `after`, or from now.
+    pub async fn watch(&self, prefix: &str, after: Option<u64>) -> Result<Watch, Error> {
+        limits::check_name_part(prefix)?;
+        Watch::start(self.clone(), prefix, after).await
+    }
 }
 
 impl Watch {
-    pub(crate) async fn start(
-        client: Client,
-        prefix: &str,
-        after: Option<u64>,
-    ) -> Result<Self, Error> {
+    async fn start(client: Client, prefix: &str, after: Option<u64>) -> Result<Self, Error> {
         let operation = Operation::Watch {
             prefix: prefix.into(),
             after,
@@ -98,11 +90,5 @@ impl Watch {
             }
             *self = Self::start(self.client.clone(), &self.prefix, Some(self.through)).await?;
         }
-    }
-}
-
-impl fmt::Debug for Changes {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} changes through {}", self.changes.len(), self.through)
     }
 }

@@ -23,6 +23,8 @@ use crate::{
     write::{Outcome, Write, WriteId},
 };
 
+pub use crate::query::{Listed, Page};
+
 pub const ALPN: &[u8] = b"kedge/1";
 /// A new client also offers this as a protocol, followed by the nonce of its first lease. It is never
 /// chosen. The node fetches that lease during the handshake, and opens with [`Reply::Directions`].
@@ -132,22 +134,6 @@ pub enum Reply<'a> {
     Queue {
         ms: u16,
     },
-}
-
-/// One page of a listing, in name order.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Page {
-    pub secrets: Vec<Listed>,
-    /// The next page's `after`.
-    pub next: Option<String>,
-    /// Where a watch can start.
-    pub version: u64,
-}
-
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Listed {
-    pub name: String,
-    pub version: u64,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -57,21 +57,3 @@ impl SecretState {
         self.hash().filter(|_| self.is_anchored())
     }
 }
-
-/// How a client's URI names the master secret whose keys that client has.
-const SECRET_QUERY: &str = "?secret=";
-
-pub fn bind_uri(uri: String, secret: Option<Hash>) -> String {
-    match secret {
-        Some(secret) => format!("{uri}{SECRET_QUERY}{secret}"),
-        None => uri,
-    }
-}
-
-/// The URI without its secret, and that secret. `None` if it is garbled.
-pub fn split_uri(uri: &str) -> Option<(&str, Option<Hash>)> {
-    match uri.split_once(SECRET_QUERY) {
-        Some((uri, secret)) => Some((uri, Some(secret.parse().ok()?))),
-        None => Some((uri, None)),
-    }
-}

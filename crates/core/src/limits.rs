@@ -16,6 +16,9 @@ pub const MAX_PAGE: usize = 1000;
 /// Each page costs a round trip between regions, so a long listing asks for more.
 pub const MAX_LONG_PAGE: usize = 20 * MAX_PAGE;
 
+/// An answer's values stop before they pass this size.
+pub const MAX_ANSWER_BYTES: usize = 1 << 20;
+
 pub fn check_page_limit(limit: usize) -> Result<(), Error> {
     match (1..=MAX_LONG_PAGE).contains(&limit) {
         true => Ok(()),

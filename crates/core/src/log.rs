@@ -1,6 +1,7 @@
 //! The data log: hash-chained blocks of effects, and the digest of the state that they make.
 
 mod block;
+mod key;
 mod record;
 mod record_wire;
 mod steps;
@@ -9,15 +10,12 @@ use std::fmt;
 
 pub use block::{Block, Contents, Packed};
 use bytes::Bytes;
+pub use key::{Key, Space};
 pub use record::{Details, Record, Revision, Revisions, Settings, ValueRef};
 use serde::{Deserialize, Serialize};
 pub use steps::Steps;
 
-use crate::{
-    crypto::SecretKey,
-    ids::{AppId, Hash},
-    wire,
-};
+use crate::{crypto::SecretKey, ids::Hash, wire};
 
 /// Versions resume at `era << ERA_SHIFT` after a recovery, above all that were given out.
 pub const ERA_SHIFT: u32 = 40;
@@ -54,55 +52,6 @@ impl Header {
             height: self.height,
             hash: Hash::of("kedge block", self),
         }
-    }
-}
-
-/// Ordered by app, then space, then the name's bytes.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Key {
-    pub app: AppId,
-    pub space: Space,
-    pub name: Box<str>,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Space {
-    Secret,
-    /// What a write with an `Idempotency-Key` answered, under that key.
-    Idempotency,
-    /// An app's own [`Settings`], under the empty name.
-    Settings,
-    /// [Named keys](crate::named).
-    Key,
-}
-
-impl Key {
-    pub fn secret(app: AppId, name: &str) -> Self {
-        Self {
-            app,
-            space: Space::Secret,
-            name: name.into(),
-        }
-    }
-
-    pub fn named(app: AppId, name: &str) -> Self {
-        Self {
-            space: Space::Key,
-            ..Self::secret(app, name)
-        }
-    }
-
-    pub fn settings(app: AppId) -> Self {
-        Self {
-            space: Space::Settings,
-            ..Self::secret(app, "")
-        }
-    }
-}
-
-impl fmt::Debug for Key {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Key({:?}, {:?}, ..)", self.app, self.space)
     }
 }
 

@@ -3,7 +3,9 @@
 mod apps;
 mod clients;
 mod identity;
+mod moment;
 mod named;
+mod pattern;
 mod roles;
 mod shared;
 mod sight;
@@ -18,12 +20,14 @@ use std::{
 pub use apps::Apps;
 pub use clients::{ClientId, Expiry, RevokedClients, Scope};
 pub use identity::{Chain, ClientUri};
+pub use moment::Moment;
 pub use named::{Anchors, CaName, Named, Tokens, check_anchors, uri_prefix};
+pub use pattern::{bind_uri, split_uri};
 pub use roles::{Access, Grant, Place, Right, Role, RoleName};
 use serde::{Deserialize, Serialize};
 pub use shared::{Shared, digest};
 pub use sight::Sight;
-pub use standing::{Moment, Standing, Subject};
+pub use standing::{Standing, Subject};
 
 use crate::{
     audit::Verb,

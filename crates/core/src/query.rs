@@ -6,14 +6,10 @@ use serde::{Deserialize, Serialize};
 use crate::{
     error::{Code, Error},
     format::since_3,
-    frames::Page,
     limits,
     log::Settings,
     named::{KeyInfo, KeyUses, Used},
 };
-
-/// An answer's values stop before they pass this size.
-pub const MAX_ANSWER_BYTES: usize = 1 << 20;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
@@ -71,7 +67,7 @@ pub enum Found {
     Used(Vec<Result<Used, Error>>),
 }
 
-/// One page of a [`Selection`]: at most [`limits::MAX_PAGE`] secrets and [`MAX_ANSWER_BYTES`] of values.
+/// One page of a [`Selection`]: at most [`limits::MAX_PAGE`] secrets and [`limits::MAX_ANSWER_BYTES`] of values.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Secrets {
     pub secrets: Vec<Named>,
@@ -201,4 +197,20 @@ impl Selection {
         let mut parts = self.prefixes.iter().chain(&self.after);
         parts.try_for_each(|it| limits::check_name_part(it))
     }
+}
+
+/// One page of a listing, in name order.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    pub secrets: Vec<Listed>,
+    /// The next page's `after`.
+    pub next: Option<String>,
+    /// Where a watch can start.
+    pub version: u64,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listed {
+    pub name: String,
+    pub version: u64,
 }

@@ -5,7 +5,7 @@ use std::{io, pin::pin, sync::Arc};
 use kedge_api::{Connection, http1::Headers};
 use kedge_service::{Client, Order, turns};
 
-use crate::{http::Exchange, tls::Stream};
+use crate::{http::Exchange, socket::Stream};
 
 pub const ALPN: &[u8] = b"http/1.1";
 

@@ -30,7 +30,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{http::Exchange, socket::STALL_TIMEOUT, tls::Stream};
+use crate::{
+    http::Exchange,
+    socket::{STALL_TIMEOUT, Stream},
+};
 
 pub const ALPN: &[u8] = b"h2";
 const MAX_STREAMS: u32 = 256;

@@ -9,7 +9,7 @@ use kedge_core::{
 use kedge_service::Service;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::tls::Stream;
+use crate::socket::Stream;
 
 /// It ends with its one sealed plea, so each costs its sender a handshake, and so a turn at the door.
 pub async fn serve(mut stream: Box<Stream>, from: IpAddr, service: &Service) -> io::Result<()> {

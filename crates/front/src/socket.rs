@@ -199,6 +199,8 @@ impl AsyncWrite for Socket {
     }
 }
 
+pub type Stream = tokio_rustls::server::TlsStream<Socket>;
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -32,9 +32,10 @@ use rustls::{
 use tokio::net::TcpStream;
 use tokio_rustls::LazyConfigAcceptor;
 
-use crate::{http1, http2, identity, login, socket::Socket};
-
-pub type Stream = tokio_rustls::server::TlsStream<Socket>;
+use crate::{
+    http1, http2, identity, login,
+    socket::{Socket, Stream},
+};
 
 pub struct Tls {
     /// One for each classical key exchange, the cheapest first.

@@ -2,9 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kedge_core::{format::Format, ids::Hash, view::View};
+use kedge_core::{format::Format, ids::Hash};
 
-use crate::{Registry, admin::Action, state::SignedOrder};
+use crate::{
+    Registry,
+    admin::Action,
+    state::{SignedOrder, check_nodes},
+};
 
 /// The newest format of each release, as attested processes that run it have said.
 #[derive(Default)]
@@ -56,22 +60,5 @@ impl Registry {
         }
         signed.readers.insert(self.me.release);
         check_nodes(&self.state().view, format, &signed.readers)
-    }
-}
-
-/// Whether the release of every slot is among `readers`.
-pub(crate) fn check_nodes(
-    view: &View,
-    format: Format,
-    readers: &BTreeSet<Hash>,
-) -> Result<(), String> {
-    let mut slots = view.incarnations();
-    match slots.find(|(_, _, current)| !readers.contains(&current.release)) {
-        Some((_, slot, current)) => Err(format!(
-            "node {} has release {:.16}, which is not known to read format {format}: \
-             upgrade, start or remove that node first",
-            slot.node, current.release
-        )),
-        None => Ok(()),
     }
 }

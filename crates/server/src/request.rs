@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kedge_core::{
-    genesis::split_uri,
     login::{BACKDATE, RENEWABLE},
-    policy::Access,
+    policy::{Access, split_uri},
 };
 use rcgen::PublicKeyData;
 use x509_parser::{

@@ -7,10 +7,9 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use kedge_core::{
     crypto::SecretKey,
-    genesis::bind_uri,
     ids::{AppName, Hash},
     login::{BACKDATE, RENEWABLE},
-    policy::{Access, RoleName},
+    policy::{Access, RoleName, bind_uri},
     trust::RegistryRoot,
 };
 use kedge_front::identity::Grounds;

@@ -3,18 +3,15 @@
 //!
 //! † A request joins only a round that has not been sent, so its confirm starts after it arrived.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use kedge_core::{ids::Hash, lease::MerkleTree};
 use kedge_node::Request;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
-use crate::rounds::{MAX_LANES, Need, Ticket};
+use crate::ticket::{MAX_LANES, Need, OVERLAP, Ticket};
 
-/// No round is held for longer. Nearby, rounds then follow one another and grow with the load; over
-/// a long round trip they overlap.
-pub const OVERLAP: Duration = Duration::from_millis(2);
 /// A part with fewer requests waits for no others, and none wait for its successor.
 const BUSY: usize = 8;
 /// A round with this many costs each of them too little to be worth more waiting.
@@ -191,6 +188,8 @@ impl Part {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     const QUICK: Duration = Duration::from_micros(300);

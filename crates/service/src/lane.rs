@@ -61,7 +61,7 @@ impl Lane {
             log: service.trail.log(index),
         });
         if index == 0 {
-            tokio::spawn(stalls::watch(service.clone()));
+            tokio::spawn(stalls::watch(service.stalls.clone()));
         }
         let turns = meters.turns.clone();
         let lane = Self {

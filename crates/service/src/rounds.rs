@@ -12,16 +12,16 @@ use kedge_core::{
     error::{Code, Error},
     frames::RosterUpdate,
     ids::{Hash, Nonce},
-    lease::{Lease, MerkleTree, Roster, nonce_leaf},
+    lease::{Lease, Roster, nonce_leaf},
     policy::Caller,
     status::Refusal,
     timing::ROUND_PATIENCE,
-    write::{Outcome, WriteId},
+    write::Outcome,
 };
-use kedge_node::{Permit, Reply, Request, TakenWrite};
+use kedge_node::{Permit, Reply, Request};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
-    sync::{SetOnce, mpsc, oneshot},
+    sync::{mpsc, oneshot},
     task,
     time::{Instant, sleep_until, timeout_at},
 };
@@ -29,31 +29,19 @@ use tokio::{
 use crate::{
     Call, Service,
     audit::Log,
-    gather::{OVERLAP, Open, Part},
-    shares::{Held, overloaded},
+    gather::{Open, Part},
+    mailbox::{Forward, Message},
+    shares::Held,
+    ticket::{Confirmed, MAX_LANES, Need, Ticket},
     turns::{self, Step},
 };
 
-/// A token's low byte names its lane.
-pub const MAX_LANES: usize = 256;
 /// Of the lane's slices. They take longer than [`OVERLAP`], so this only matters on a frozen clock.
 const MAX_GATHERING_PASSES: usize = 64;
-/// For a turn after the round. Longer than a line of small requests can get within the app's memory.
-const MAX_WAIT: Duration = Duration::from_secs(1);
 /// Cheaper than a way for the node to wake each lane, since it runs only while a round is out.
 const CUT_OFF_POLL: Duration = Duration::from_millis(10);
 /// Clients renew every 2 s, so few hold an older one.
 const ROSTERS_KEPT: usize = 16;
-
-/// What a round must wait for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Need {
-    View,
-    /// The confirmed head, applied.
-    Head,
-    /// A node that gives keys. One that is coming back makes these wait, where it refuses the others.
-    Lease,
-}
 
 pub struct Rounds {
     lane: usize,
@@ -61,35 +49,11 @@ pub struct Rounds {
     rosters: Mutex<VecDeque<(Hash, Arc<Roster>)>>,
 }
 
-/// A lane's courier reads it. Bounded by the memory that each request holds until it is answered.
-pub struct Mailbox {
-    sender: mpsc::UnboundedSender<Message>,
-    receiver: Mutex<Option<mpsc::UnboundedReceiver<Message>>>,
-}
-
-/// A request's place in a round.
-#[derive(Clone, Default)]
-pub struct Ticket(Arc<SetOnce<Result<Confirmed, Error>>>);
-
 /// A nonce's place in a round.
 pub struct Leasing {
     pub nonce: Nonce,
     ticket: Ticket,
     leaf: usize,
-}
-
-struct Confirmed {
-    permit: Permit,
-    at: Instant,
-    nonces: Option<MerkleTree>,
-}
-
-pub struct Forward {
-    pub caller: Arc<Caller>,
-    pub floor: u64,
-    pub id: Option<WriteId>,
-    pub write: TakenWrite,
-    pub held: Held,
 }
 
 /// Outlives its connection, so that a client cannot keep a write out of the audit trail by leaving.
@@ -100,31 +64,6 @@ struct Forwarded {
     at: Instant,
     done: oneshot::Sender<Result<Outcome, Error>>,
     _held: Held,
-}
-
-enum Message {
-    Opened,
-    Write(Box<Forward>, oneshot::Sender<Result<Outcome, Error>>),
-    Reply(Box<Reply>),
-}
-
-pub fn lane_of(reply: &Reply) -> usize {
-    let (Reply::Confirmed { token, .. } | Reply::Written { token, .. }) = reply;
-    *token as usize % MAX_LANES
-}
-
-impl Default for Mailbox {
-    fn default() -> Self {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        let receiver = Some(receiver).into();
-        Self { sender, receiver }
-    }
-}
-
-impl Mailbox {
-    pub fn deliver(&self, reply: Reply) {
-        let _ = self.sender.send(Message::Reply(Box::new(reply)));
-    }
 }
 
 impl Rounds {
@@ -228,39 +167,6 @@ impl Rounds {
 
     fn send(&self, message: Message) {
         let _ = self.service.mailboxes[self.lane].sender.send(message);
-    }
-}
-
-impl Ticket {
-    fn refused(self) -> Self {
-        let _ = self.0.set(Err(Refusal::NoRegistry.into()));
-        self
-    }
-
-    pub async fn permit(&self) -> Result<&Permit, Error> {
-        Ok(&self.confirmed().await?.permit)
-    }
-
-    /// Fails if the app's turn then comes so late that its caller has probably gone.
-    pub async fn permit_by(&self, deadline: Instant) -> Result<&Permit, Error> {
-        // Only a request that has used up some of its time needs a timer.
-        let confirmed = if Step::current().began + OVERLAP + ROUND_PATIENCE <= deadline {
-            self.confirmed().await?
-        } else if let Ok(confirmed) = Box::pin(timeout_at(deadline, self.confirmed())).await {
-            confirmed?
-        } else {
-            let why =
-                "the request ran out of time before the registry confirmed this node; try again";
-            return Err(Error::new(Code::Unavailable, why));
-        };
-        let is_timely = Step::current().began <= confirmed.at + MAX_WAIT;
-        is_timely
-            .then_some(&confirmed.permit)
-            .ok_or_else(overloaded)
-    }
-
-    async fn confirmed(&self) -> Result<&Confirmed, Error> {
-        self.0.wait().await.as_ref().map_err(Error::clone)
     }
 }
 

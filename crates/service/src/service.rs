@@ -32,10 +32,10 @@ use crate::{
     audit::Audited,
     gather::Gather,
     history::History,
+    mailbox::{Mailbox, lane_of},
     metrics::{self, Meters, Timings},
     petitions::Petitions,
     recent::{Recent, Review},
-    rounds::{self, Mailbox},
     shares::Pool,
     stalls::Stalls,
 };
@@ -67,7 +67,7 @@ pub struct Service {
     pub(crate) parser: Arc<Semaphore>,
     pub(crate) petitions: Petitions,
     pub(crate) timings: Timings,
-    pub(crate) stalls: Mutex<Stalls>,
+    pub(crate) stalls: Arc<Mutex<Stalls>>,
     /// One of each for each lane.
     pub(crate) meters: Box<[Arc<Meters>]>,
     pub(crate) mailboxes: Box<[Mailbox]>,
@@ -89,7 +89,7 @@ impl Service {
 
             petitions: Petitions::default(),
             timings: Timings::default(),
-            stalls: Mutex::default(),
+            stalls: Arc::default(),
             meters: (0..lanes).map(|_| Arc::default()).collect(),
             mailboxes: (0..lanes).map(|_| Mailbox::default()).collect(),
             accounts: Mutex::default(),
@@ -103,7 +103,7 @@ impl Service {
     }
 
     pub fn reply(&self, reply: Reply) {
-        self.mailboxes[rounds::lane_of(&reply)].deliver(reply);
+        self.mailboxes[lane_of(&reply)].deliver(reply);
     }
 
     pub fn skipped(&self, header: &Header) {

@@ -5,9 +5,8 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-
-use crate::Service;
 
 /// The lanes' tick is a second, within which whole stalls would go unseen.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -19,11 +18,11 @@ const WINDOW: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct Stalls(VecDeque<(Instant, Duration)>);
 
-pub(crate) async fn watch(service: Arc<Service>) {
+pub(crate) async fn watch(stalls: Arc<Mutex<Stalls>>) {
     loop {
         let before = Instant::now();
         sleep(LOOK_EVERY).await;
-        service.stalls.lock().note(before, Instant::now());
+        stalls.lock().note(before, Instant::now());
     }
 }
 

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use kedge_core::{
     frames::{self, Listed},
     ids::AppId,
-    limits,
+    limits::{self, MAX_ANSWER_BYTES},
     log::{Key, Record, Revision, Settings, Space, ValueRef},
     policy::Sight,
-    query::{History, Kept, MAX_ANSWER_BYTES, Named, Secrets, Values},
+    query::{History, Kept, Named, Secrets, Values},
 };
 
 use crate::{

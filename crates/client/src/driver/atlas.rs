@@ -11,8 +11,8 @@ use kedge_core::{
 };
 use tokio::time::Instant;
 
-use super::{jittered, link::Member};
-use crate::surroundings::random;
+use super::link::Member;
+use crate::surroundings::{jittered, random};
 
 /// A region that answers this quickly is near enough not to look for a nearer one.
 const NEARBY: Duration = Duration::from_millis(2);

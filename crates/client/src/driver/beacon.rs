@@ -19,8 +19,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::{jittered, lease::Challenge};
-use crate::Trust;
+use crate::{Trust, driver::challenge::Challenge, surroundings::jittered};
 
 /// Often at first, since a datagram may be lost, or a replica be about to apply an order. Then less
 /// and less, since a whole fleet may be asking.

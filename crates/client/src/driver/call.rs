@@ -9,12 +9,11 @@ use tokio::{sync::oneshot, time::Instant};
 use super::{
     Answer, Operation,
     budget::{Claim, PROBE},
-    jittered,
     lease::Leaseholder,
     link::{Health, LOST, Link, LinkId, Pace},
     pool::{NEAR_PATIENCE, Pool},
 };
-use crate::Error;
+use crate::{Error, surroundings::jittered};
 
 pub(super) type Caller = oneshot::Sender<Result<Answer, Error>>;
 

@@ -6,19 +6,18 @@ use kedge_core::{
     beacon::Vouched,
     error::Code,
     frames::{Request, RosterUpdate},
-    ids::Nonce,
     lease::{LEASE_LIFETIME, LEASE_RENEWAL, Lease, LeaseTerms, Roster},
 };
 use rand::RngExt;
 use tokio::time::Instant;
 
 use super::{
-    jittered,
+    challenge::Challenge,
     link::{Link, LinkId},
 };
 use crate::{
     Error, Trust,
-    surroundings::{random, uptime},
+    surroundings::{jittered, random, uptime},
 };
 
 /// From the start of a renewal that fails at every node to the next. One that timed out has waited enough.
@@ -37,22 +36,6 @@ pub(super) struct Leaseholder {
     asked: Vec<(LinkId, Challenge)>,
     /// Why the last attempt failed.
     pub trouble: Option<Error>,
-}
-
-/// A nonce, and when it was made. Its lease runs from then.
-#[derive(Clone, Copy)]
-pub(super) struct Challenge {
-    pub nonce: Nonce,
-    made: Duration,
-}
-
-impl Challenge {
-    pub fn new() -> Self {
-        Self {
-            made: uptime(),
-            nonce: random(|mut rng| Nonce::random(&mut rng)),
-        }
-    }
 }
 
 struct Held {

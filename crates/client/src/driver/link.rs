@@ -9,7 +9,7 @@ use kedge_core::{
 };
 use tokio::time::Instant;
 
-use super::{connection::Connection, lease::Challenge};
+use super::{challenge::Challenge, connection::Connection};
 use crate::Error;
 
 pub(super) type LinkId = u32;

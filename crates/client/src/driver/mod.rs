@@ -9,6 +9,7 @@ mod atlas;
 mod beacon;
 mod budget;
 mod call;
+mod challenge;
 mod connection;
 mod lease;
 mod link;
@@ -28,7 +29,6 @@ pub(crate) use connection::{connect, explain};
 use kedge_core::lease::LEASE_LIFETIME;
 pub(crate) use operation::{Answer, Derive, Operation};
 pub(crate) use pool::replicas_among;
-use rand::RngExt;
 use rustc_hash::FxHashMap;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -42,7 +42,7 @@ use self::{
     link::LinkId,
     pool::Pool,
 };
-use crate::{Changes, Config, Credential, Error, Trust, surroundings::random};
+use crate::{Changes, Config, Credential, Error, Trust};
 
 /// Fills a 140 ms path at 100,000 requests a second. Further callers wait their turn.
 const MAX_CALLS: usize = 16_384;
@@ -239,9 +239,4 @@ impl Driver {
         let next = self.calls.values().map(|call| call.due).min();
         self.next_call = next.map(|next| next.max(now + Duration::from_millis(1)));
     }
-}
-
-/// Between half and one and a half times as long, so that a fleet does not act in step.
-fn jittered(duration: Duration) -> Duration {
-    duration.mul_f32(random(|rng| rng.random_range(0.5..1.5)))
 }

@@ -35,10 +35,9 @@ use super::{
     beacon::Beacon,
     budget::Budget,
     connection::explain,
-    jittered,
     link::{Health, Link, LinkId, Pace},
 };
-use crate::{Config, Credential, Error, Trust};
+use crate::{Config, Credential, Error, Trust, surroundings::jittered};
 
 /// Bounds what a fleet costs the nodes in an outage, when every client looks for more.
 const MAX_LINKS: usize = 5;

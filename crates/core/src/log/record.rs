@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::Key;
+use super::key::Key;
 
 /// What a revision beyond the second costs in a quota, besides its value: it takes memory on every node.
 const REVISION_BYTES: u64 = 256;

@@ -2,23 +2,24 @@
 //!
 //! A key is a record in [`Space::Key`](crate::log::Space), and each of its revisions' values is the seed of one version.
 
+mod ciphertext;
 mod seed;
 
 use bytes::Bytes;
-pub use seed::{Seed, Unlocked, version_of};
+pub use ciphertext::version_of;
+pub use seed::{Seed, Unlocked};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     error::{Code, Error},
-    limits,
+    limits::{self, MAX_ANSWER_BYTES},
     log::{Details, Record, Settings},
     policy::Right,
-    query::MAX_ANSWER_BYTES,
 };
 
 pub const DEFAULT_WAIT_SECONDS: u32 = 7 * 24 * 60 * 60;
 /// A secret of the largest size, encrypted.
-pub const MAX_DATA_BYTES: usize = limits::MAX_VALUE_BYTES + seed::OVERHEAD;
+pub const MAX_DATA_BYTES: usize = limits::MAX_VALUE_BYTES + ciphertext::OVERHEAD;
 
 /// Every kind also makes and checks HMACs.
 #[derive(

@@ -14,17 +14,14 @@ use hkdf::Hkdf;
 use rand::CryptoRng;
 use sha2::Sha256;
 
-use super::{KeyOp, KeyUse, Kind, Used};
+use super::{
+    KeyOp, KeyUse, Kind, Used,
+    ciphertext::{HEADER_BYTES, LAYOUT, OVERHEAD, SALT_BYTES, invalid},
+};
 use crate::{
     crypto::{Cipher, SecretKey},
     error::{Code, Error},
 };
-
-const LAYOUT: u8 = 1;
-const SALT_BYTES: usize = 24;
-/// The layout's number, the key's version, and the salt.
-const HEADER_BYTES: usize = 5 + SALT_BYTES;
-pub(super) const OVERHEAD: usize = HEADER_BYTES + Cipher::TAG_BYTES;
 
 #[derive(Clone)]
 pub struct Seed {
@@ -37,18 +34,6 @@ pub struct Seed {
 pub struct Unlocked {
     pub kind: Kind,
     pub seeds: [Option<Seed>; 2],
-}
-
-/// The version of the key that a ciphertext names.
-pub fn version_of(ciphertext: &[u8]) -> Result<u32, Error> {
-    match ciphertext {
-        [LAYOUT, a, b, c, d, ..] if ciphertext.len() >= OVERHEAD && [*a, *b, *c, *d] != [0; 4] => {
-            Ok(u32::from_be_bytes([*a, *b, *c, *d]))
-        }
-        _ => Err(invalid(
-            "this is no ciphertext of Kedge's, or it has been cut short",
-        )),
-    }
 }
 
 impl Unlocked {
@@ -195,8 +180,4 @@ impl Seed {
         (hkdf.expand_multi_info(&[label.as_bytes(), context], &mut key)).expect("32 bytes are few");
         SecretKey::from_bytes(key)
     }
-}
-
-fn invalid(why: impl Into<String>) -> Error {
-    Error::new(Code::Invalid, why)
 }

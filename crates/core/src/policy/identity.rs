@@ -9,11 +9,13 @@ use std::{
 use rustls_pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
-use super::{Access, Caller, ClientCa, ClientId, Policy, Tokens, UriScheme};
+use super::{
+    Access, Caller, ClientCa, ClientId, Policy, Tokens, UriScheme,
+    pattern::{matches, segments, split_uri},
+};
 use crate::{
     error::{Code, Error},
     format::{Format, since_3},
-    genesis::split_uri,
     ids::{AppName, Hash},
 };
 
@@ -224,20 +226,4 @@ impl UriScheme {
     pub fn grant(&self, uri: &str) -> Option<(AppName, Access)> {
         self.name(uri).map(|(app, _, access)| (app, access))
     }
-}
-
-pub(super) fn matches(pattern: &str, uri: &str) -> bool {
-    const HOST: usize = 2;
-    let is_match = |(at, (pattern, segment)): (usize, (&str, &str))| match pattern {
-        // A host in capitals looks like the same client, and would be another.
-        "*" if at == HOST && segment.contains(char::is_uppercase) => false,
-        "*" | "{app}" => !segment.is_empty(),
-        _ => pattern == segment,
-    };
-    segments(pattern, uri).enumerate().all(is_match)
-        && pattern.split('/').count() == uri.split('/').count()
-}
-
-fn segments<'a>(pattern: &'a str, uri: &'a str) -> impl Iterator<Item = (&'a str, &'a str)> {
-    pattern.split('/').zip(uri.split('/'))
 }

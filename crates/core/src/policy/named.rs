@@ -104,7 +104,7 @@ impl ClientCa {
 
 impl Named {
     pub fn is_kept_by(&self, caller: &Caller) -> bool {
-        (self.keeper.as_ref()).is_some_and(|it| super::identity::matches(it, &caller.uri()))
+        (self.keeper.as_ref()).is_some_and(|it| super::pattern::matches(it, &caller.uri()))
     }
 }
 

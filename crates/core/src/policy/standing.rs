@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClientId, Expiry, Fate, Policy, PolicyChange, ReleaseState, Scope};
+use super::{ClientId, Expiry, Fate, Policy, PolicyChange, ReleaseState, Scope, moment::Moment};
 use crate::ids::{AppId, AppName, Hash, NodeId, PublicKey};
 
 /// What can be revoked, besides single clients.
@@ -20,26 +20,11 @@ pub enum Subject {
     ClientCa(Hash),
 }
 
-/// Seconds of cluster time, moved on where needed to follow the last word on the same subject.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Moment(pub(super) u32);
-
 /// The last word on a subject. Of two in one moment, the revocation is the greater.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Standing {
     pub at: Moment,
     pub revoked: bool,
-}
-
-impl Moment {
-    pub fn of(time_ms: u64) -> Self {
-        // Wild clocks must leave room for later words.
-        Self((time_ms / 1000).min(u64::from(u32::MAX - (1 << 28))) as u32)
-    }
-
-    pub(super) fn after(self, earlier: Self) -> Self {
-        self.max(Self(earlier.0.saturating_add(1)))
-    }
 }
 
 impl Policy {

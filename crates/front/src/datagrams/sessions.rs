@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::socket::Route;
-use crate::tls::Stream;
+use crate::socket::Stream;
 
 /// So many that threads seldom meet, and that going through one is a short step.
 pub const SHARDS: usize = 640;

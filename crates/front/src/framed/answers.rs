@@ -17,12 +17,14 @@ use kedge_core::{
 };
 use kedge_service::{Call, Client, Grant, Held, Leasing, Op, Watch, Writer, turns};
 
-use super::TURN_BYTES;
-
 /// About 30 µs of leased derives.
 const FRAMES_BETWEEN_PAUSES: usize = 128;
 /// A shorter queue changes nothing that a client does.
 const LEAST_STATED_MS: u16 = 2;
+
+/// The most that is read, or gathered for a write, in one turn. A longer frame needs memory from
+/// its app's share.
+pub(super) const TURN_BYTES: usize = 32 << 10;
 
 pub struct Answers<'a> {
     pub out: Vec<u8>,

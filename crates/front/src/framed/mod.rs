@@ -16,15 +16,12 @@ use tokio::{
 };
 
 pub use self::answers::Answers;
-use self::answers::Asked;
+use self::answers::{Asked, TURN_BYTES};
 pub use self::usage::Usage;
-use crate::{socket::STALL_TIMEOUT, tls::Stream};
+use crate::socket::{STALL_TIMEOUT, Stream};
 
 /// What a quiet connection keeps of each buffer.
 const IDLE_BUFFER_BYTES: usize = 2 << 10;
-/// The most that is read, or gathered for a write, in one turn. A longer frame needs memory from
-/// its app's share.
-const TURN_BYTES: usize = 32 << 10;
 const PREFIX_BYTES: usize = size_of::<u32>();
 
 pub async fn serve(

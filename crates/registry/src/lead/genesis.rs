@@ -7,8 +7,7 @@ use kedge_core::{
     view::SecretState,
 };
 
-use super::Context;
-use crate::state::Command;
+use crate::{lead::context::Context, state::Command};
 
 /// Whoever misses the anchor must come through the join window, which opens slowly from a small
 /// cluster. So the anchor waits for this much quiet, or twice as much if some node lacks the secret.

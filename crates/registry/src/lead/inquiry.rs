@@ -17,8 +17,8 @@ use kedge_core::{
 };
 
 use super::{
-    Context,
     chains::{Chain, Chains, Member},
+    context::Context,
 };
 use crate::{
     admin::{Action, Loss, Recover},

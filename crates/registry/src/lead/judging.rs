@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use super::Context;
-use crate::state::{Command, State};
+use crate::{
+    lead::context::Context,
+    state::{Command, State},
+};
 
 /// Many times what a healthy sequencer takes, across regions and on slow disks.
 const PATIENCE: Duration = Duration::from_secs(4);

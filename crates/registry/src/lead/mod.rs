@@ -1,6 +1,7 @@
 //! What the leader proposes, and when. It is forgotten when the leader changes.
 
 mod chains;
+mod context;
 mod genesis;
 mod inquiry;
 mod judging;
@@ -17,14 +18,12 @@ use std::{
 use genesis::Genesis;
 use inquiry::Inquiry;
 use judging::Judging;
-use kedge_consensus::{ProposalId, Replica};
+use kedge_consensus::ProposalId;
 use kedge_core::{
     format::Format,
     genesis::Genesis as Known,
     ids::{Hash, IncarnationId, Nonce},
-    trust::TrustRoot,
     view::SecretState,
-    wire,
 };
 use rotation::Rotation;
 use terms::Terms;
@@ -35,10 +34,10 @@ use crate::{
     Registry,
     admin::Loss,
     census::Census,
-    fellows::{Fellow, Fellows},
     message::Errand,
     state::{Command, SlotChanges, State},
 };
+use context::Context;
 
 /// Well within the moment that a stopping node waits for its last audit head.
 const AUDIT_EVERY: Duration = Duration::from_millis(250);
@@ -70,18 +69,6 @@ enum Lane {
     Recovery,
 }
 
-/// What the leader works with.
-pub(crate) struct Context<'a> {
-    group: &'a mut Replica<State>,
-    census: &'a Census,
-    fellows: &'a Fellows,
-    me: &'a Fellow,
-    trust: &'a TrustRoot,
-    genesis: Known,
-    now: Duration,
-    vote_ms: u64,
-}
-
 impl Registry {
     /// Does nothing unless this replica leads.
     pub(crate) fn lead(&mut self, act: impl FnOnce(&mut Leader, &mut Context)) {
@@ -110,20 +97,6 @@ impl Registry {
             now: self.timer.now(),
             vote_ms: self.pace.vote_ms(),
         }
-    }
-}
-
-impl Context<'_> {
-    fn state(&self) -> &State {
-        self.group.machine()
-    }
-
-    fn since(&self, then: Duration) -> Duration {
-        self.now.saturating_sub(then)
-    }
-
-    fn propose(&mut self, command: &Command) -> Option<ProposalId> {
-        self.group.propose(wire::encode(command)).ok()
     }
 }
 

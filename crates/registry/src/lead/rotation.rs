@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use kedge_core::view::SlotState;
 
-use super::Context;
-use crate::state::Command;
+use crate::{lead::context::Context, state::Command};
 
 /// A node that lacks the newest generation refuses those who ask for it, so the slow get this long.
 const LINGER: Duration = Duration::from_secs(3);

@@ -9,9 +9,9 @@ use kedge_core::{
     view::SlotState,
 };
 
-use super::Context;
 use crate::{
     census::{Census, Seated},
+    lead::context::Context,
     state::{Command, State},
 };
 

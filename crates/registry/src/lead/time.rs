@@ -5,8 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{session::MAX_LIFETIME_LAG_MS, view::SlotState};
 
-use super::Context;
-use crate::state::Command;
+use crate::{lead::context::Context, state::Command};
 
 const STEP_MS: u64 = 500;
 const VOTE_COUNTS_FOR: Duration = Duration::from_secs(2);

@@ -7,8 +7,7 @@ use kedge_core::{
     view::SlotState,
 };
 
-use super::Context;
-use crate::{candidate::Candidate, census::Seated};
+use crate::{candidate::Candidate, census::Seated, lead::context::Context};
 
 /// Anchors have stopped if this much time passes without one.
 const STALL: Duration = Duration::from_millis(600);

@@ -43,7 +43,7 @@ use kedge_core::{
     view::{Change, Storers, View},
     wire,
 };
-pub(crate) use orders::SignedOrder;
+pub(crate) use orders::{SignedOrder, check_nodes};
 use records::{RecordIndex, Volumes};
 pub(crate) use recovery::{Adoption, Recovery, Resumption};
 use serde::{Deserialize, Serialize};

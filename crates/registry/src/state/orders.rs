@@ -9,7 +9,7 @@ use kedge_core::{
     ids::{AppName, ClusterId, Hash, NodeId, PublicKey},
     policy::{Policy, PolicyChange, Quota, ReleaseState, Subject},
     trust::{Endorsed, Signatures, Succession, TrustRoot},
-    view::{Change, SlotState},
+    view::{Change, SlotState, View},
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,6 @@ use super::State;
 use crate::{
     admin::{Action, ActionRecord, Certify, Order, Revocation},
     candidate::Lineage,
-    readers::check_nodes,
 };
 
 const MAX_DESCRIPTION_BYTES_IN_FORMAT_1: usize = 1024;
@@ -384,4 +383,21 @@ fn check_succession(
             && (1..=keys.len()).contains(&next.threshold.into()),
         "an admin set needs 1 to 64 different keys, and a threshold that they can meet",
     )
+}
+
+/// Whether the release of every slot is among `readers`.
+pub(crate) fn check_nodes(
+    view: &View,
+    format: Format,
+    readers: &BTreeSet<Hash>,
+) -> Result<(), String> {
+    let mut slots = view.incarnations();
+    match slots.find(|(_, _, current)| !readers.contains(&current.release)) {
+        Some((_, slot, current)) => Err(format!(
+            "node {} has release {:.16}, which is not known to read format {format}: \
+             upgrade, start or remove that node first",
+            slot.node, current.release
+        )),
+        None => Ok(()),
+    }
 }

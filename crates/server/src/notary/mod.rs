@@ -11,10 +11,9 @@ use std::time::Duration;
 use kedge_core::{
     crypto::{Signed, UnsealKey},
     error::{Code, Error},
-    genesis::bind_uri,
     ids::Hash,
     login::{Envelope, Petition, PetitionKey, Plea, Publication, Ruling, Verdict, Wish},
-    policy::{CaName, Caller, ClientUri},
+    policy::{CaName, Caller, ClientUri, bind_uri},
     trust::{RegistryRoot, TrustRoot},
     view::View,
 };

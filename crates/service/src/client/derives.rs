@@ -13,9 +13,10 @@ use kedge_core::{
 use kedge_node::Keys;
 use tokio::time::sleep;
 
-use super::{Call, Client};
+use super::Client;
 use crate::{
-    rounds::Need,
+    call::Call,
+    ticket::Need,
     turns::{self, Step},
 };
 

@@ -23,7 +23,6 @@ use kedge_core::{
     frames::{self, RosterUpdate},
     ids::{Hash, Nonce},
     lease::Lease,
-    limits::DEADLINE,
     policy::Caller,
     status::Refusal,
     view::{SlotState, View},
@@ -31,7 +30,7 @@ use kedge_core::{
 use kedge_node::Gate;
 use rand::seq::SliceRandom as _;
 use serde_json::json;
-use tokio::{sync::Notify, time::Instant};
+use tokio::sync::Notify;
 
 pub use self::{
     derives::Grant,
@@ -40,6 +39,7 @@ pub use self::{
 };
 use crate::{
     Leasing, aside,
+    call::Call,
     lane::{App, Lane},
     metrics::Op,
     shares::{Held, overloaded},
@@ -64,14 +64,6 @@ pub struct Client {
     _place: Held,
 }
 
-/// What any request comes with.
-#[derive(Clone, Copy)]
-pub struct Call {
-    pub arrived: Instant,
-    /// The epoch of the client's lease, or 0.
-    pub lease: u64,
-}
-
 /// What the node wants of a connection. It only ever rises.
 #[derive(Debug, Clone, Copy)]
 pub enum Order {
@@ -79,27 +71,6 @@ pub enum Order {
     Leave = 1,
     /// Answer what has been asked, then close.
     Close = 2,
-}
-
-impl Call {
-    /// For a request that has just been read.
-    pub fn new(lease: u64) -> Self {
-        let arrived = Step::current().woken;
-        Self { arrived, lease }
-    }
-
-    pub fn deadline(&self) -> Instant {
-        self.arrived + DEADLINE
-    }
-
-    /// A confirm is newer than any lease that came before it, unless the registry has been rolled back.
-    fn check_lease(&self, confirmed_epoch: u64) -> Result<(), Error> {
-        if confirmed_epoch < self.lease {
-            let why = "the registry is behind this client's lease; try another node";
-            return Err(Error::new(Code::Unavailable, why));
-        }
-        Ok(())
-    }
 }
 
 impl Client {

@@ -8,8 +8,8 @@ use kedge_core::{
 };
 use kedge_node::Permit;
 
-use super::{Call, Client, derives::unix_ms};
-use crate::{account::Rate, rounds::Need, turns};
+use super::{Client, derives::unix_ms};
+use crate::{account::Rate, call::Call, ticket::Need, turns};
 
 /// A longer batch finds its seeds on another thread.
 const FOUND_AT_ONCE: usize = 64;

@@ -13,12 +13,13 @@ use kedge_core::{
 };
 use kedge_node::Permit;
 
-use super::{Call, Client};
+use super::Client;
 use crate::{
     account::Rate,
     aside,
-    rounds::{Need, Ticket},
+    call::Call,
     shares::overloaded,
+    ticket::{Need, Ticket},
     turns::{self, Step},
 };
 

@@ -16,8 +16,8 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::{Call, Client, Order};
-use crate::{rounds::Need, shares::Held, turns};
+use super::{Client, Order};
+use crate::{call::Call, shares::Held, ticket::Need, turns};
 
 /// Leaves time for a confirm within the promised interval.
 const HEARTBEAT: Duration = WATCH_HEARTBEAT.saturating_sub(Duration::from_millis(200));

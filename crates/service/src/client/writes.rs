@@ -9,13 +9,8 @@ use kedge_core::{
     write::{Outcome, Write, WriteId},
 };
 
-use super::{Call, Client};
-use crate::{
-    account::Rate,
-    rounds::{Forward, Need},
-    shares::Held,
-    turns::Step,
-};
+use super::Client;
+use crate::{account::Rate, call::Call, mailbox::Forward, shares::Held, ticket::Need, turns::Step};
 
 /// Leave to send one write on.
 pub struct Writing<'a> {

@@ -17,11 +17,13 @@ use kedge_core::{
 use tokio::time::Instant;
 
 use super::{Pool, SILENCE};
-use crate::driver::{
-    connection::{Connection, Miss, Undialled},
-    jittered,
-    lease::Challenge,
-    link::Link,
+use crate::{
+    driver::{
+        challenge::Challenge,
+        connection::{Connection, Miss, Undialled},
+        link::Link,
+    },
+    surroundings::jittered,
 };
 
 const RESERVE: f32 = 10.0;

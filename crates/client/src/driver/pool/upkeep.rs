@@ -9,11 +9,8 @@ use tokio::time::Instant;
 use super::{MAX_LINKS, PROBATION, Pool, REFUGE_INTERVAL, SILENCE, UPKEEP_BUSY};
 use crate::{
     Error,
-    driver::{
-        jittered,
-        link::{Health, LOST, Link, LinkId},
-    },
-    surroundings::random,
+    driver::link::{Health, LOST, Link, LinkId},
+    surroundings::{jittered, random},
 };
 
 /// How long a link that is no longer wanted stays open after its last request.

@@ -1,0 +1,56 @@
+//! What a record is stored under.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::AppId;
+
+/// Ordered by app, then space, then the name's bytes.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key {
+    pub app: AppId,
+    pub space: Space,
+    pub name: Box<str>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Space {
+    Secret,
+    /// What a write with an `Idempotency-Key` answered, under that key.
+    Idempotency,
+    /// An app's own [`Settings`], under the empty name.
+    Settings,
+    /// [Named keys](crate::named).
+    Key,
+}
+
+impl Key {
+    pub fn secret(app: AppId, name: &str) -> Self {
+        Self {
+            app,
+            space: Space::Secret,
+            name: name.into(),
+        }
+    }
+
+    pub fn named(app: AppId, name: &str) -> Self {
+        Self {
+            space: Space::Key,
+            ..Self::secret(app, name)
+        }
+    }
+
+    pub fn settings(app: AppId) -> Self {
+        Self {
+            space: Space::Settings,
+            ..Self::secret(app, "")
+        }
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Key({:?}, {:?}, ..)", self.app, self.space)
+    }
+}

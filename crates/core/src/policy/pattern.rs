@@ -1,0 +1,40 @@
+//! Clients' URIs as text: the master secret that one names, and patterns with `*` and `{app}`.
+
+use crate::ids::Hash;
+
+pub(super) fn matches(pattern: &str, uri: &str) -> bool {
+    const HOST: usize = 2;
+    let is_match = |(at, (pattern, segment)): (usize, (&str, &str))| match pattern {
+        // A host in capitals looks like the same client, and would be another.
+        "*" if at == HOST && segment.contains(char::is_uppercase) => false,
+        "*" | "{app}" => !segment.is_empty(),
+        _ => pattern == segment,
+    };
+    segments(pattern, uri).enumerate().all(is_match)
+        && pattern.split('/').count() == uri.split('/').count()
+}
+
+pub(super) fn segments<'a>(
+    pattern: &'a str,
+    uri: &'a str,
+) -> impl Iterator<Item = (&'a str, &'a str)> {
+    pattern.split('/').zip(uri.split('/'))
+}
+
+/// How a client's URI names the master secret whose keys that client has.
+const SECRET_QUERY: &str = "?secret=";
+
+pub fn bind_uri(uri: String, secret: Option<Hash>) -> String {
+    match secret {
+        Some(secret) => format!("{uri}{SECRET_QUERY}{secret}"),
+        None => uri,
+    }
+}
+
+/// The URI without its secret, and that secret. `None` if it is garbled.
+pub fn split_uri(uri: &str) -> Option<(&str, Option<Hash>)> {
+    match uri.split_once(SECRET_QUERY) {
+        Some((uri, secret)) => Some((uri, Some(secret.parse().ok()?))),
+        None => Some((uri, None)),
+    }
+}
