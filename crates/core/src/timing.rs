@@ -23,9 +23,9 @@ pub const OTHER_ON_TIME: Duration = Duration::from_secs(2);
 pub const CONFIRM_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a client thread waits for that. The protocol answers sooner, unless its thread is stuck.
 pub const ROUND_PATIENCE: Duration = Duration::from_millis(3300);
-/// How long a write waits at its node for credit.
+/// How long a write waits at its node for credit while others are answered. While none is, it waits as for a confirm.
 pub const MAX_WRITE_HOLD: Duration = Duration::from_millis(600);
-/// How long a write that was sent on waits for its receipt.
+/// How long after it came to its node a write waits for its receipt.
 pub const WRITE_PATIENCE: Duration = Duration::from_secs(4);
 pub const RESEND_WRITE_AFTER: Duration = Duration::from_millis(700);
 /// Several times as long as a client retries.
@@ -81,6 +81,8 @@ const _: () = {
     assert!(within(&[CONFIRM_PATIENCE], ROUND_PATIENCE));
     assert!(within(&[ROUND_PATIENCE], DEADLINE));
     assert!(within(&[WRITE_PATIENCE], DEADLINE));
+    // A write that is sent on at the last moment can still be answered.
+    assert!(within(&[CONFIRM_PATIENCE, MAX_BLOCK_WAIT], WRITE_PATIENCE));
     // A plain derive can be on time from any region, and so can a write that is held, lost and sent again.
     assert!(within(&[TRIP], DERIVE_ON_TIME));
     assert!(within(

@@ -98,7 +98,7 @@ pub enum Output {
     Stopped,
 }
 
-/// Each gets exactly one [`Reply`]: a confirm within 3 s of the node's time, a write within 4 s of its admission.
+/// Each gets exactly one [`Reply`]: a confirm within 3 s of the node's time, a write within 4 s.
 #[derive(Debug)]
 pub enum Request {
     /// Asks for a [`Permit`], good for every client request that arrived before this was sent.

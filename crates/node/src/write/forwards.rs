@@ -91,7 +91,7 @@ struct Waiting {
 struct Client {
     token: u64,
     job: ClientWrite,
-    _room: Room,
+    room: Room,
 }
 
 struct Decided {
@@ -153,7 +153,7 @@ impl Forwards {
         let client = Client {
             token: new.token,
             job,
-            _room: room,
+            room,
         };
         self.insert(Some(client), new.floor, new.id.is_none(), cx);
     }
@@ -191,11 +191,12 @@ impl Forwards {
     }
 
     fn insert(&mut self, client: Option<Client>, floor: u64, own_id: bool, cx: &Context) {
+        let came = client.as_ref().map_or(cx.now, |it| it.room.came);
         let waiting = Waiting {
             client,
             floor,
             own_id,
-            deadline: cx.now + WRITE_PATIENCE,
+            deadline: came + WRITE_PATIENCE,
             sent: None,
             ever_sent: false,
             is_decided: false,
@@ -445,26 +446,10 @@ impl Forwards {
     }
 
     fn time_out(&mut self, now: Duration, cx: &mut Context) {
-        while let Some((&ticket, waiting)) = self
-            .waiting
-            .first_key_value()
-            .filter(|(_, waiting)| now >= waiting.deadline)
-        {
-            let never_sent = || {
-                Error::new(
-                    Code::Unavailable,
-                    "this node can't reach a sequencer, and wrote nothing; try another node",
-                )
-            };
-            self.finish(
-                ticket,
-                Err(if waiting.ever_sent {
-                    unknown()
-                } else {
-                    never_sent()
-                }),
-                cx,
-            );
+        let late = self.waiting.iter().filter(|(_, it)| now >= it.deadline);
+        for (ticket, was_sent) in Vec::from_iter(late.map(|(&ticket, it)| (ticket, it.ever_sent))) {
+            let error = if was_sent { unknown() } else { never_sent() };
+            self.finish(ticket, Err(error), cx);
         }
     }
 
@@ -478,6 +463,11 @@ impl Forwards {
         };
         cx.reply(Reply::Written { token, result });
     }
+}
+
+pub(crate) fn never_sent() -> Error {
+    let why = "this node can't reach a sequencer, and wrote nothing; try another node";
+    Error::new(Code::Unavailable, why)
 }
 
 fn unknown() -> Error {

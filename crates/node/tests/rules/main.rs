@@ -4,6 +4,7 @@
 //! doing nothing.
 
 mod acks;
+mod admission;
 mod aside;
 mod backups;
 mod company;

@@ -84,7 +84,7 @@ pub(crate) struct Operation {
     frame: Option<Frame>,
     attempts: usize,
     /// Attempts that the nodes said had certainly not applied.
-    refused: usize,
+    pub refused: usize,
 }
 
 #[derive(Debug, Clone)]

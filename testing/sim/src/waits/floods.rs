@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use kedge_core::timing::OTHER_ON_TIME;
 use rand::seq::IndexedRandom;
 
 use crate::{
     clients::{Kind, Load},
     cuts::settled,
     oracle::Checked,
-    world::{Pid, World},
+    world::{Ending, Pid, World},
 };
 
 /// Library clients, each in the region that its number gives. The last is of another app.
@@ -98,5 +99,21 @@ fn values_larger_than_a_nodes_credit_do_not_shut_the_other_app_out() -> Checked 
     let waits = world.waits_beside_flood(&flooded, 60 << 10, 1000)?;
     println!("beside the flood {waits:?}");
     assert!(waits[1] < 500 * STEP);
+    Ok(())
+}
+
+#[test]
+fn writes_beyond_a_nodes_credit_wait_out_a_fail_over_and_are_on_time() -> Checked {
+    let mut world = settled(30, 0)?;
+    world.set_load(Some(Load::Puts(10 * STEP)));
+    world.run_for(1000 * STEP)?;
+    let sequencer = world.sequencer().expect("the cluster serves");
+    let node = Vec::from_iter(world.in_service().find(|it| *it != sequencer));
+    world.end_all(world.processes[sequencer].machine, Ending::Kill);
+    let writes = Vec::from_iter((0..100).map(|_| world.write_through(&node, STRANGER, 1024)));
+    world.run_for(OTHER_ON_TIME)?;
+    for write in writes.iter().map(|it| &world.clients.operations[*it]) {
+        assert!(write.answer.is_some() && write.refused == 0);
+    }
     Ok(())
 }
