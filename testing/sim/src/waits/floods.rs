@@ -98,7 +98,7 @@ fn values_larger_than_a_nodes_credit_do_not_shut_the_other_app_out() -> Checked 
     let flooded = Vec::from_iter(world.in_service());
     let waits = world.waits_beside_flood(&flooded, 60 << 10, 1000)?;
     println!("beside the flood {waits:?}");
-    assert!(waits[1] < 500 * STEP);
+    assert!(waits[1] < 180 * STEP);
     Ok(())
 }
 

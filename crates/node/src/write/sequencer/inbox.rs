@@ -56,8 +56,10 @@ impl Inbox {
         self.bytes
     }
 
-    pub fn take(&mut self, term: u64) -> Option<Forwarded> {
-        let app = self.turns.pop_front_if(|_| self.term == term)?;
+    pub fn take(&mut self, term: u64, except: Option<&AppName>) -> Option<Forwarded> {
+        let may_go = |app: &Option<AppName>| except.is_none() || app.as_ref() != except;
+        let turn = self.turns.iter().position(may_go);
+        let app = self.turns.remove(turn.filter(|_| self.term == term)?)?;
         let queue = self.queues.get_mut(&app)?;
         let write = queue.pop_front()?;
         if queue.is_empty() {

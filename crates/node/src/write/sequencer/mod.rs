@@ -252,7 +252,7 @@ impl Sequencer {
 
     fn decide(&mut self, inbox: &mut Inbox, facts: &Facts<'_>, cx: &mut Context) {
         let underway = self.flight.len() + self.packing.len();
-        if underway >= MAX_FLIGHT_BLOCKS || self.window.is_full() || self.packing.is_full() {
+        if underway >= MAX_FLIGHT_BLOCKS || self.window.is_shut() || self.packing.is_full() {
             return;
         }
         // Empty blocks show that a majority is there. They go on while earlier ones are on their
@@ -284,7 +284,7 @@ impl Sequencer {
             self.draft.mint(cx.view.era, facts, &mut cx.rng);
         }
         while self.draft.bytes < self.window.block_bytes()
-            && let Some(write) = inbox.take(self.term)
+            && let Some(write) = inbox.take(self.term, self.window.barred())
         {
             if let Some(job) = &write.job {
                 self.window.on_taken(&job.caller.app, write.weight());

@@ -44,6 +44,8 @@ pub(super) struct Window {
     /// How long a block takes to land with no queue before it.
     quiet_wait: Duration,
     round: Round,
+    /// Of the round before.
+    last_dominant: Option<AppName>,
     /// When each node that holds writes back last said so.
     wanting: BTreeMap<Seat, Duration>,
 }
@@ -70,12 +72,24 @@ impl Window {
             warm_at: now + WARM_UP,
             quiet_wait: MAX_BLOCK_WAIT,
             round: Round::new(now, 0),
+            last_dominant: None,
             wanting: BTreeMap::new(),
         }
     }
 
-    pub fn is_full(&self) -> bool {
+    fn is_full(&self) -> bool {
         self.used >= self.size
+    }
+
+    /// A window that one app has filled still takes the others' writes, up to half as much again.
+    pub fn is_shut(&self) -> bool {
+        self.is_full() && (self.barred().is_none() || self.used >= self.size * 3 / 2)
+    }
+
+    /// The app that has filled it.
+    pub fn barred(&self) -> Option<&AppName> {
+        let filler = self.last_dominant.as_ref().or(self.round.dominant());
+        filler.filter(|_| self.is_full())
     }
 
     pub fn block_bytes(&self) -> usize {
@@ -127,6 +141,7 @@ impl Window {
             return;
         }
         let round = std::mem::replace(&mut self.round, Round::new(now, self.used));
+        self.last_dominant = round.dominant().cloned();
         let wait = round.least_wait;
         if wait < self.quiet_wait {
             self.quiet_wait = wait;
@@ -154,10 +169,16 @@ impl Window {
 }
 
 impl Round {
+    /// The app that wrote at least three quarters of it.
+    fn dominant(&self) -> Option<&AppName> {
+        let (app, lead) = self.leader.as_ref()?;
+        (*lead >= self.taken / 2).then_some(app)
+    }
+
     /// Whether one app wrote most of it, and not all.
     fn is_flooded(&self) -> bool {
-        let lead = self.leader.as_ref().map_or(0, |(_, lead)| *lead);
-        (self.taken / 2..self.taken).contains(&lead)
+        let is_alone = (self.leader.as_ref()).is_some_and(|(_, lead)| *lead == self.taken);
+        self.dominant().is_some() && !is_alone
     }
 
     fn new(began: Duration, most_used: usize) -> Self {
