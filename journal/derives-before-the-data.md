@@ -26,11 +26,20 @@ the stores was the largest part. A quicker start would only move that with the s
 Joiners still don't.
 
 What stood in the way was the proof of a majority. A node counted for another only once it had checked its disk against the registry, since a disk
-can show that the whole registry has been rolled back. For keys that matters only if a revocation is lost, and the sealed view, which is read at
-the boot, shows that. So a report of links now says whether the disk is checked, and the registry finds two majorities: one for keys, one for all.
+can show that the whole registry has been rolled back. So a report of links now says whether the disk is checked, and the registry finds two majorities: one for keys, one for all.
 
-The view is saved up to half a second after it changes, or 4 s with a million revoked clients. If the whole registry goes back past a revocation that
-new, and every node restarts, that client gets keys until the stores are open. That takes more hostile hosts than the registry is meant to withstand.
+At first the sealed view alone vouched for keys, since for them a rollback matters only if it loses a revocation. That was a wrong answer. The view is saved up to half a second
+after it changes, 4 s with a million revoked clients, and not at all before a boot's first anchor. If the whole registry went back past a revocation that new, and every node
+restarted, that client got keys until the stores were open.
+
+| Way to close it | Why not |
+|---|---|
+| A second small file with the epoch, written at each change | It races with the log, unless every block waits for one more sync after each change |
+| Save the view at once | 16 MB for each order, with a million revoked clients |
+| **Read the last applied header from the end of the log** | Chosen. It is the very evidence that the open store has, and nothing more is written |
+
+Each checkpoint begins a segment with that header, and each applied block adds it, so it is nearly always in the last 16 KiB. It is read before the first confirm starts, so a restart
+takes no round more. Every test that reopens a store, damaged ones too, asserts that the two headers are equal.
 
 | Simulated, 15 nodes whose stores take 5 s to open | All derive after |
 |---|---|

@@ -6,7 +6,7 @@ use kedge_core::{
     crypto::SecretKey,
     genesis::Genesis,
     ids::{Hash, PublicKey},
-    log::{Head, Header},
+    log::{ERA_SHIFT, Head, Header},
     session::Stamp,
     timing::{MAX_REGISTRY_SILENCE, OUT_OF_TOUCH},
     view::{SignedView, View, ViewUpdate},
@@ -52,6 +52,15 @@ pub(crate) struct Knowledge {
     stored_at: Option<Duration>,
     /// When cluster time was last seen to move, and the time before.
     time_moved_at: [Option<Duration>; 2],
+}
+
+/// What a node knew when a round started. The answer cannot be behind any of it.
+pub(crate) struct Known {
+    pub memory: Stamp,
+    /// What the disk's log ended with at the boot.
+    pub log_end: Option<Stamp>,
+    /// Once the store is open.
+    pub store: Option<Stamp>,
 }
 
 fn file_key(sealing_key: &SecretKey) -> SecretKey {
@@ -146,8 +155,9 @@ impl Knowledge {
     }
 
     /// † Whether a confirmed stamp may be believed, given what was known when its round started.
-    pub fn check(&mut self, stamp: &Stamp, known: &[Option<Stamp>]) -> bool {
-        if let Some(seen) = known.iter().flatten().find(|seen| stamp.is_behind(seen)) {
+    pub fn check(&mut self, stamp: &Stamp, known: &Known) -> bool {
+        let all = [Some(known.memory), known.log_end, known.store];
+        if let Some(seen) = all.iter().flatten().find(|seen| stamp.is_behind(seen)) {
             if !self.is_rolled_back() {
                 tracing::error!(said = ?stamp, ?seen, "the registry has been rolled back");
             }
@@ -325,6 +335,15 @@ impl Knowledge {
             self.file.set(Some(signed));
         }
         self.file.advance(&self.file_key, cx);
+    }
+}
+
+/// The least that an honest registry can say to a node whose disk has applied this header.
+pub(crate) fn least_stamp_after(header: &Header) -> Stamp {
+    Stamp {
+        term: header.term,
+        head: header.head(),
+        ..blank((header.version >> ERA_SHIFT) as u32, header.floor)
     }
 }
 

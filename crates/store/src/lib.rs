@@ -43,6 +43,7 @@ pub use kedge_core::frames::Which;
 use kedge_core::log::{Record, Space};
 pub use log::{SyncDone, SyncJob};
 pub use maintenance::{Maintained, MaintenanceJob};
+pub use open::last_applied;
 pub use past::{PastBlocks, Run};
 pub use queries::Wanted;
 pub use reader::{Page, Reader};

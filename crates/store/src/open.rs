@@ -3,11 +3,13 @@
 //! Every frame that verifies is used and the rest are skipped. Whether the outcome is the applied
 //! block's state is for the digest alone to say.
 
+mod glance;
 mod replay;
 mod threads;
 
 use std::{io, sync::Arc};
 
+pub use glance::last_applied;
 use kedge_core::{crypto::SecretKey, log::DigestKey};
 use parking_lot::RwLock;
 use rand::{Rng, SeedableRng};

@@ -21,6 +21,7 @@ pub struct MemDisk {
     /// By label. Faults leave it alone, and a clone goes without.
     aside: Mutex<BTreeMap<String, Files>>,
     full: Arc<AtomicBool>,
+    is_unlistable: AtomicBool,
     cold: Cold,
     size: Mutex<Option<u64>>,
 }
@@ -128,6 +129,10 @@ impl MemDisk {
         self.full.store(full, Relaxed);
     }
 
+    pub fn set_unlistable(&self, is_unlistable: bool) {
+        self.is_unlistable.store(is_unlistable, Relaxed);
+    }
+
     /// The size that it claims to have. Writes past it still succeed.
     pub fn set_size(&self, bytes: u64) {
         *self.size.lock() = Some(bytes);
@@ -209,6 +214,9 @@ impl Clone for MemDisk {
 
 impl Disk for MemDisk {
     fn list(&self) -> io::Result<Vec<String>> {
+        if self.is_unlistable.load(Relaxed) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
         Ok(self.folder.lock().files.keys().cloned().collect())
     }
 

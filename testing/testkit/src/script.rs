@@ -40,6 +40,8 @@ pub struct Script {
     pub header: Header,
     /// While it is set, the node's syncs wait here.
     pub held_syncs: Option<Vec<Job>>,
+    /// While it is set, the node's store never opens.
+    pub is_slow_to_open: bool,
     pub outputs: Vec<Output>,
     pub now: Duration,
 }
@@ -149,6 +151,7 @@ impl Script {
             },
             header,
             held_syncs: None,
+            is_slow_to_open: false,
             outputs: Vec::new(),
             now: Duration::ZERO,
         };
@@ -464,6 +467,7 @@ impl Script {
         while let Some(output) = self.node.poll(self.clock()) {
             match (output, &mut self.held_syncs) {
                 (Output::Job(job), Some(held)) if job.is_urgent() => held.push(job),
+                (Output::Job(job), _) if self.is_slow_to_open && job.opens_store() => {}
                 (Output::Job(job), _) => self.node.handle(self.clock(), Event::Done(job.run())),
                 (output, _) => self.outputs.push(output),
             }

@@ -238,6 +238,8 @@ impl Node {
             (self.disk.clone(), SecretKey::random(&mut self.rng));
         self.store =
             Store::open_tuned(disk, &self.keys, digest_key(), &seed, self.tuning.clone()).unwrap();
+        let glanced = kedge_store::last_applied(&*self.disk, &self.keys).unwrap();
+        assert_eq!(glanced, *self.store.applied());
     }
 
     pub fn crash(&mut self) {

@@ -16,7 +16,12 @@ use kedge_core::{
 };
 
 use super::{Node, role::Role};
-use crate::{join::secret::Secret, write::ledger::Ledger, write::relay::Relay};
+use crate::{
+    join::secret::Secret,
+    knowledge::{Known, least_stamp_after},
+    write::ledger::Ledger,
+    write::relay::Relay,
+};
 
 /// Just over the longest round trip.
 const CARRIED_RETRY: Duration = Duration::from_millis(160);
@@ -46,10 +51,11 @@ impl Node {
             .rounds
             .is_report_due(self.cx.now)
             .then(|| self.report());
-        let known = [
-            Some(self.knowledge.least_stamp()),
-            self.ledger.as_ref().map(Ledger::least_stamp),
-        ];
+        let known = Known {
+            memory: self.knowledge.least_stamp(),
+            log_end: self.log_end,
+            store: (self.ledger.as_ref()).map(|it| least_stamp_after(it.store.applied())),
+        };
         self.rounds
             .start(epoch, nonces, report, known, &self.replicas, &mut self.cx);
     }
@@ -136,11 +142,10 @@ impl Node {
             return self.enrolment.on_denied(Refusal::Registering);
         }
         if let Some(ledger) = &mut self.ledger {
-            ledger.is_checked |= round.known[1].is_some();
+            ledger.is_checked |= round.known.store.is_some();
         }
-        if let Some(known) = &round.known[0] {
-            self.knowledge.correct_time(&stamp, known);
-        }
+        self.is_disk_heeded |= round.known.log_end.or(round.known.store).is_some();
+        self.knowledge.correct_time(&stamp, &round.known.memory);
         self.on_stamp(&stamp);
         self.knowledge.on_confirmed(round.started_at, self.cx.now);
         self.rounds.vouch(&round);

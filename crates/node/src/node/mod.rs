@@ -15,7 +15,7 @@ use kedge_core::{
     genesis::Genesis,
     log::Head,
     policy::{Caller, Chain},
-    session::ToRegistry,
+    session::{Stamp, ToRegistry},
     status::Refusal,
 };
 use kedge_store::{DiskError, Tuning};
@@ -65,6 +65,10 @@ pub struct Node {
 
     /// Once the registry has given the keys to the disk.
     secret: Option<Secret>,
+    /// What the disk says of the registry. It is read before the first round, since the store may take seconds to open.
+    log_end: Option<Stamp>,
+    /// Whether a confirm has found the registry not behind that, or the open store.
+    is_disk_heeded: bool,
     opening: Opening,
     ledger: Option<Ledger>,
     disks: Disks,
@@ -107,6 +111,8 @@ impl Node {
             rounds: Rounds::new(),
             knowledge: Knowledge::new(&setup),
             secret: None,
+            log_end: None,
+            is_disk_heeded: false,
             opening: Opening::NotYet,
             ledger: None,
             shown: None,
@@ -369,9 +375,12 @@ impl Node {
     fn open_disk(&mut self) {
         let keys = self.enrolment.disk_keys();
         let Some(newest) = keys.last() else { return };
-        let secret = self
-            .secret
-            .get_or_insert_with(|| Secret::open(&self.setup.disk, keys));
+        let secret = self.secret.get_or_insert_with(|| {
+            // † The saved view may be from before a revocation that the log is not.
+            let last = kedge_store::last_applied(&*self.setup.disk, keys);
+            self.log_end = last.ok().as_ref().map(knowledge::least_stamp_after);
+            Secret::open(&self.setup.disk, keys)
+        });
         secret.try_keys(keys);
         secret.advance(newest, &self.replicas, &mut self.cx);
         let is_due = match &self.opening {

@@ -127,13 +127,10 @@ impl Node {
     }
 
     /// † A node that would not acknowledge, or whose disk may yet show the registry to be behind,
-    /// makes no majority for another. From format 3 the latter does for keys, which the view alone decides.
+    /// makes no majority for another. From format 3 one whose store is still opening does for keys.
     fn is_company(&self) -> bool {
-        let has_checked_view =
-            self.cx.view.format >= Format::V3 && self.knowledge.confirmed_at.is_some();
-        self.cx.view.format >= Format::V2
-            && self.may_vote()
-            && (self.is_checked() || has_checked_view)
+        let is_for_keys = self.cx.view.format >= Format::V3 && self.is_disk_heeded;
+        self.cx.view.format >= Format::V2 && self.may_vote() && (self.is_checked() || is_for_keys)
     }
 
     fn is_checked(&self) -> bool {

@@ -194,12 +194,12 @@ impl Node {
         if self.is_caught_up() && has_disk && for_keys.is_none() {
             self.published.caught_up_from = start;
         }
-        if self.ledger.is_none() && for_keys.is_none() {
+        // † A large store takes seconds to open. Keys wait only until the registry is found not behind its log.
+        if self.ledger.is_none() && self.is_disk_heeded && for_keys.is_none() {
             self.published.began_early_from = start;
         }
-        // A large store takes seconds to open, and keys need not wait for that.
         let is_early = is_coming && self.published.began_early_from == start;
-        // † Keys need no data, so they outlast damage and trouble with the disk, but only on a node that had caught up.
+        // † Keys need no data, so they outlast damage and trouble with the disk, but only on a node that had caught up, or began early.
         let to_derive = match self.published.caught_up_from == start || is_early {
             true => for_keys,
             false => to_read.clone(),

@@ -7,12 +7,12 @@ use std::{collections::VecDeque, time::Duration};
 
 use kedge_core::{
     ids::Hash,
-    session::{Confirm, Stamp, ToRegistry},
+    session::{Confirm, ToRegistry},
     status::Report,
     timing::IDLE_CONFIRM_PERIOD,
 };
 
-use crate::{context::Context, replicas::Replicas};
+use crate::{context::Context, knowledge::Known, replicas::Replicas};
 
 const REPORT_PERIOD: Duration = Duration::from_millis(250);
 /// Overlapping rounds start at least this far apart, or a sixteenth of a round if that is more.
@@ -40,9 +40,7 @@ pub(crate) struct Round {
     pub started_at: Duration,
     /// The replica that was asked, until it has been given up on. Its answer still counts then.
     awaited: Option<u8>,
-    /// What this node knew, from memory and from its disk, when the round started. The answer
-    /// cannot be behind either.
-    pub known: [Option<Stamp>; 2],
+    pub known: Known,
 }
 
 impl Rounds {
@@ -130,7 +128,7 @@ impl Rounds {
         epoch: u64,
         nonces: Option<Hash>,
         report: Option<Report>,
-        known: [Option<Stamp>; 2],
+        known: Known,
         replicas: &Replicas,
         cx: &mut Context,
     ) {

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration
 use kedge_core::{
     crypto::SecretKey,
     ids::Hash,
-    log::{Block, ERA_SHIFT, Head, Header},
+    log::{Block, Head, Header},
     session::{Stamp, TermEnd},
 };
 use kedge_store::{DiskError, Maintained, Store, SyncDone};
@@ -160,22 +160,6 @@ impl Ledger {
 
     pub fn disk_error(&self) -> Option<&DiskError> {
         self.failure.as_ref().map(|(error, _)| error)
-    }
-
-    /// The least that an honest registry can say to a node with this disk.
-    pub fn least_stamp(&self) -> Stamp {
-        let header = self.store.applied();
-        let era = (header.version >> ERA_SHIFT) as u32;
-        Stamp {
-            era,
-            epoch: header.floor,
-            term: header.term,
-            sequencer: None,
-            head: self.applied,
-            stored: 0,
-            time_ms: 0,
-            leader: 0,
-        }
     }
 
     /// Whether blocks are known to exist that this node can't reach from what it has.

@@ -2,8 +2,9 @@
 
 use kedge_core::{
     crypto::SigningKey,
-    ids::Nonce,
+    ids::{NodeId, Nonce},
     lease::{Lease, LeaseTerms, Roster, nonce_leaf},
+    policy::{Moment, PolicyChange, Standing, Subject},
     session::{Confirmed, Links, Reach, ToNode, ToRegistry},
     status::Refusal,
 };
@@ -57,6 +58,55 @@ fn a_majority_for_keys_lets_no_node_read() {
             is_for_keys_only.then_some(Refusal::NoMajority)
         );
     }
+}
+
+#[test]
+fn a_node_whose_store_is_opening_gives_no_keys_under_a_registry_that_is_behind_its_log() {
+    for is_rolled_back in [false, true] {
+        let mut script = Script::serving();
+        let (view, stamp) = (script.view.clone(), script.stamp);
+        let saved_view = script.disk.contents()["view"].clone();
+        let (node, at) = (Subject::Node(NodeId([9; 16])), Moment::default());
+        script.change_policy(PolicyChange::Standing(node, Standing { at, revoked: true }));
+        for _ in 0..2 {
+            script.commit();
+            script.confirm();
+        }
+        // As if it had died before it saved the view with the revocation.
+        script.disk.plant("view", saved_view);
+        if is_rolled_back {
+            (script.view, script.stamp) = (view, stamp);
+        }
+        script.is_slow_to_open = true;
+        script.reboot();
+        script.answer(script.confirmed(1));
+        script.pass(SECOND);
+        script.tell(ToNode::Reach(Reach {
+            id: script.now.as_micros() as u64,
+            seats: Default::default(),
+            is_for_keys_only: true,
+        }));
+        let refusal = is_rolled_back.then_some(&Refusal::RegistryRolledBack);
+        assert_eq!(script.node.gate().standing().derive_refusal(), refusal);
+        assert_eq!(answers_a_ping(&mut script), !is_rolled_back);
+    }
+}
+
+#[test]
+fn a_node_that_could_not_read_its_log_gives_no_keys_before_its_store_opens() {
+    let mut script = Script::serving();
+    script.is_slow_to_open = true;
+    script.disk.set_unlistable(true);
+    script.reboot();
+    script.confirm();
+    script.tell(ToNode::Reach(Reach {
+        id: script.now.as_micros() as u64,
+        seats: Default::default(),
+        is_for_keys_only: true,
+    }));
+    let standing = script.node.gate().standing();
+    assert_eq!(standing.derive_refusal(), Some(&Refusal::Opening));
+    assert!(!answers_a_ping(&mut script));
 }
 
 #[test]

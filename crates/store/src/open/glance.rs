@@ -1,0 +1,50 @@
+//! The header that a store would open with, from the end of its log alone.
+
+use std::io;
+
+use kedge_core::{crypto::SecretKey, log::Header};
+
+use crate::{
+    Disk, DiskError,
+    file::{DataFile, Kind},
+    frame::Frame,
+};
+
+/// The last header is nearly always this near the end. Each further look goes back twice as far.
+const FIRST_LOOK_BYTES: u64 = 16 << 10;
+
+/// What [`Store::applied`](crate::Store::applied) will be, in a time that does not grow with the store.
+pub fn last_applied(disk: &dyn Disk, keys: &[SecretKey]) -> Result<Header, DiskError> {
+    let names = disk.list()?;
+    let mut files = Vec::from_iter(names.iter().filter_map(|it| DataFile::recognize(it, keys)));
+    files.sort_by_key(|file| (file.order, file.kind == Kind::Segment));
+    for file in files.iter().rev() {
+        match disk.open(&file.name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            handle => file.attach(handle?)?,
+        }
+        let found = match (file.kind, file.read_frame(0).map(|it| it.frame)) {
+            (_, Some(Frame::Start { applied, .. })) => Some(applied),
+            (Kind::Checkpoint, _) | (_, Some(Frame::Loose(_))) => None,
+            (Kind::Segment, _) => last_in(file),
+        };
+        if let Some(header) = found {
+            return Ok(header);
+        }
+    }
+    Ok(Header::genesis())
+}
+
+fn last_in(segment: &DataFile) -> Option<Header> {
+    let (mut end, mut look, mut last) = (segment.durable(), FIRST_LOOK_BYTES, None);
+    while end > 0 && last.is_none() {
+        let start = end.saturating_sub(look);
+        segment.read_stretch(start..end, |found| {
+            if let Frame::Applied(header) = found.frame {
+                last = Some(header);
+            }
+        });
+        (end, look) = (start, 2 * look);
+    }
+    last
+}
