@@ -14,6 +14,7 @@ pub mod compare;
 pub mod faults;
 pub mod host;
 pub mod impostor;
+pub mod issuer;
 pub mod layout;
 pub mod load;
 pub mod play;

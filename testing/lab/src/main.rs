@@ -193,7 +193,7 @@ impl Command {
             Self::Preload { load: args, kedge } => {
                 let workload = args.workload.read()?;
                 let mut load = args.load(&workload)?;
-                operator(kedge, &args.cluster)?.create_apps(&load::apps(&workload))?;
+                load::admit(&workload, &operator(kedge, &args.cluster)?)?;
                 step("Loaded the secrets", || load.preload())?;
             }
             Self::Load {

@@ -92,6 +92,15 @@ fn each_abuse_reaches_the_nodes_and_leaves_the_others_answers_right() {
 }
 
 #[test]
+fn a_cold_fleet_logs_in_and_reads_its_own_apps_secrets() {
+    let workloads = Path::new(env!("CARGO_MANIFEST_DIR")).join("../workloads");
+    let args =
+        "run cold-logins.toml --nodes 3 --scale 0.002 --secrets 200 --clients 24 --seconds 3";
+    let report = report(&mut lab(&workloads, args), &[0, 2]);
+    assert!(answered(&report) > 500, "{report:#}");
+}
+
+#[test]
 fn a_missed_expectation_exits_2_and_a_mistake_exits_3() {
     let folder = tempfile::tempdir().unwrap();
     fs::write(

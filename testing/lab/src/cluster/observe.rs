@@ -159,7 +159,7 @@ impl Cluster {
             workload.regions == self.spec.regions,
             "the workload's regions are not the cluster's"
         );
-        self.operator.create_apps(&load::apps(workload))?;
+        load::admit(workload, &self.operator)?;
         let records = &self.folder().join("records");
         let placement = Placement {
             cluster: self.folder(),

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::host::disk;
 use crate::host::process::{Group, Helper, find_program, raise_file_limit};
+use crate::issuer::Issuer;
+use crate::layout::Operator;
 use crate::record::Micros;
 use crate::traffic::{Population, Shard};
 use crate::value;
@@ -168,13 +170,15 @@ impl Load {
     }
 }
 
-/// The names of the apps that a workload uses.
-pub fn apps(workload: &Workload) -> Vec<String> {
-    Population::of(workload)
-        .apps
-        .iter()
-        .map(|&(app, _)| value::app_name(app))
-        .collect()
+/// Creates the apps that a workload uses, and lists the issuer of its tokens.
+pub fn admit(workload: &Workload, operator: &Operator) -> Result<()> {
+    let apps = Population::of(workload).apps;
+    let names = apps.iter().map(|&(app, _)| value::app_name(app));
+    operator.create_apps(&Vec::from_iter(names))?;
+    if workload.log_in {
+        Issuer::of(&operator.folder)?.introduce(operator)?;
+    }
+    Ok(())
 }
 
 /// The records in a folder and its subfolders. Fails if there are none.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kedge_client::{Client, Config};
+use kedge_client::{Client, Config, Login, Notary};
 use kedge_core::limits::MAX_PAGE;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -22,6 +22,7 @@ use crate::access::{Access, Instance};
 use crate::caller::{Caller, Protocol};
 use crate::check::DEADLINE;
 use crate::host::process::{hear_from_lab, tell_lab};
+use crate::issuer::Issuer;
 use crate::record::ClientKind;
 use crate::record::{self, Answer, Condition, Micros, Request, Stage};
 use crate::traffic::{self, Intent, Population, Traffic};
@@ -30,6 +31,7 @@ use crate::{value, wait};
 struct Worker {
     setup: Setup,
     access: Access,
+    issuer: Option<Issuer>,
     balancers: Balancers,
     population: Population,
     recorder: Recorder,
@@ -44,7 +46,7 @@ struct Member {
     app: u32,
     region: u8,
     /// `None` for a plain client.
-    config: Option<Config>,
+    config: Option<(Config, Option<Login>)>,
     /// `None` until a library client starts.
     caller: Option<Caller>,
     /// Its first requests that are still open: one for each time that it started afresh.
@@ -70,6 +72,7 @@ pub fn run() -> Result<()> {
     }
     let worker = Rc::new(Worker {
         access,
+        issuer: (setup.workload.log_in.then(|| Issuer::of(&setup.cluster))).transpose()?,
         balancers: Balancers::default(),
         population: Population::of(&setup.workload),
         recorder: Recorder::create(&setup.record)?,
@@ -388,10 +391,11 @@ impl Worker {
             timeout,
             ..self.access.library(&instance)?
         };
+        let login = (self.issuer.as_ref()).map(|it| it.login(&value::app_name(app), client));
         Ok(Member {
             app,
             region,
-            config: Some(config),
+            config: Some((config, login.transpose()?)),
             caller: None,
             starts: 0,
         })
@@ -428,7 +432,7 @@ impl Worker {
         let next = match (caller.take(), config) {
             (Some(caller), _) if !afresh => caller,
             (Some(Caller::Plain(plain)), _) => plain.afresh().into(),
-            (_, config) => Caller::Library(Client::new(
+            (_, config) => Caller::Library(start(
                 config
                     .clone()
                     .expect("a library client has a configuration"),
@@ -436,6 +440,18 @@ impl Worker {
         };
         (*app, caller.insert(next).clone())
     }
+}
+
+fn start((config, login): (Config, Option<Login>)) -> Client {
+    let Some(login) = login else {
+        return Client::new(config);
+    };
+    let notary = Notary {
+        seeds: config.seeds,
+        trust: config.trust,
+        source: config.source,
+    };
+    Client::logging_in(login, notary, config.region)
 }
 
 /// Runs the futures, `at_once` at a time, until one fails.

@@ -210,7 +210,7 @@ impl Player<'_> {
         cluster.start_servers(&cluster.servers())?;
         if self.checks() {
             cluster.create_probe_app()?;
-            cluster.operator.create_apps(&load::apps(self.workload))?;
+            load::admit(self.workload, &cluster.operator)?;
         }
         seat.meet()?;
         cluster.wait_serving(&cluster.here(&cluster.nodes()))?;

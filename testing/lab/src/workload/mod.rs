@@ -43,6 +43,9 @@ pub struct Workload {
     pub recipe_share: f64,
     #[serde(default)]
     pub proxied_share: f64,
+    /// Library clients start with a token, and log in for their certificates.
+    #[serde(default)]
+    pub log_in: bool,
     /// On each load machine. By default, just enough for the steady load.
     pub load_processes: Option<NonZeroU32>,
     /// Clients know only of this many key nodes, the first. By default they get seeds from among all.
