@@ -1,0 +1,1 @@
+"""Checks that no files of a crate import each other in a circle."""
