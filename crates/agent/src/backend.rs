@@ -14,7 +14,7 @@ use kedge_core::{
     revise::Revise,
 };
 
-use crate::{cache::Cache, vault::Copies};
+use crate::cache::Cache;
 
 /// At most 64 MiB of the longest keys.
 const CACHED_KEYS: usize = 65_536;
@@ -109,4 +109,11 @@ impl Backend {
         }
         written
     }
+}
+
+#[derive(Default)]
+pub(crate) struct Copies {
+    pub is_done: AtomicBool,
+    /// The cluster was at format 1 when last asked.
+    pub must_wait: AtomicBool,
 }

@@ -39,6 +39,7 @@ use tokio::{io::BufReader, sync::watch};
 
 use crate::{backend::Backend, listener::Stream, token::Token};
 pub use crate::{backend::Caching, duties::Duties, folders::Rendering, listener::Listener};
+use listener::Caller;
 
 /// Each can hold a request's body in memory. Beyond it the oldest that has not shown the token goes,
 /// and if all have, more wait in the kernel's backlog.
@@ -49,9 +50,6 @@ const OWN_FILES: u64 = 64;
 const DRAIN: Duration = Duration::from_secs(5);
 
 const READ_BYTES: usize = 4 << 10;
-
-/// A local program's connection, which is also the body of its request.
-type Caller = Connection<BufReader<Stream>>;
 
 /// Serves until `stop` ends, and then answers the requests in flight.
 pub async fn serve(listener: Listener, client: Client, caching: Caching, stop: impl Future) {

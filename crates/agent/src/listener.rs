@@ -10,9 +10,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use kedge_api::listen;
+use kedge_api::{Connection, listen};
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncRead, AsyncWrite, BufReader},
     net::{TcpListener, UnixListener, UnixStream},
 };
 
@@ -139,3 +139,6 @@ impl Drop for Listener {
         }
     }
 }
+
+/// A local program's connection, which is also the body of its request.
+pub(crate) type Caller = Connection<BufReader<Stream>>;

@@ -10,7 +10,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{Caller, backend::Backend};
+use crate::{backend::Backend, listener::Caller};
 
 pub(crate) async fn answer(
     backend: &Backend,

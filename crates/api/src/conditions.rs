@@ -7,6 +7,7 @@ use hyper::{
 };
 use kedge_core::{
     error::Error,
+    limits,
     write::{Condition, Outcome},
 };
 
@@ -121,6 +122,22 @@ impl Tags {
             Self::Any => true,
             Self::Versions(versions) => versions.contains(&version),
         }
+    }
+}
+
+pub(crate) fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Error> {
+    let key = single_header(headers, "Idempotency-Key")?;
+    key.as_deref()
+        .map_or(Ok(()), limits::check_idempotency_key)?;
+    Ok(key)
+}
+
+pub(crate) fn single_header(headers: &HeaderMap, name: &str) -> Result<Option<String>, Error> {
+    let mut values = headers.get_all(name).iter();
+    let text = values.next().map(|value| str::from_utf8(value.as_bytes()));
+    match (text.transpose(), values.next()) {
+        (Ok(text), None) => Ok(text.map(String::from)),
+        _ => Err(invalid(format!("give {name} once, in UTF-8"))),
     }
 }
 

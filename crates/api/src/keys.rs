@@ -19,12 +19,8 @@ use kedge_core::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{
-    Rejection, decode_query,
-    derives::parse,
-    invalid,
-    route::{idempotency_key, secret_name},
-};
+use super::{Rejection, decode_query, derives::parse, invalid};
+use crate::{conditions::idempotency_key, target::secret_name};
 
 #[derive(Clone, PartialEq, Eq)]
 pub enum KeyRoute {

@@ -29,8 +29,8 @@ use kedge_core::error::{Code, Error};
 pub use kedge_core::limits::DEADLINE;
 pub use keys::{KeyCall, KeyRoute, describe_key, describe_use, jwks};
 pub use reads::{parse_read, render_read};
-pub use route::{MAX_DERIVE_BODY_BYTES, PendingWrite, Rejection, Route};
-pub use target::{decode_path, decode_query};
+pub use route::{MAX_DERIVE_BODY_BYTES, PendingWrite, Route};
+pub use target::{Rejection, decode_path, decode_query};
 
 /// Windows tools and .NET put a byte order mark before JSON, and RFC 8259 lets a parser skip it.
 pub fn without_bom(json: &[u8]) -> &[u8] {

@@ -11,7 +11,11 @@ use kedge_core::{
 
 use super::{
     KeyRoute, Preconditions, check_coding, invalid,
-    target::{decode_path, decode_query, whole_number},
+    target::{decode_query, whole_number},
+};
+use crate::{
+    conditions::{idempotency_key, single_header},
+    target::{Rejection, secret_name},
 };
 
 /// Holds the longest path and context with every byte escaped as `\u00XX`.
@@ -55,19 +59,6 @@ pub struct PendingWrite {
     condition: Condition,
     idempotency_key: Option<String>,
     ttl_seconds: Option<u32>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Rejection {
-    Error(Error),
-    /// The path is known, and takes these methods.
-    Method(&'static str),
-}
-
-impl From<Error> for Rejection {
-    fn from(error: Error) -> Self {
-        Self::Error(error)
-    }
 }
 
 impl Route {
@@ -198,28 +189,6 @@ fn watch(query: Option<&str>, headers: &HeaderMap) -> Result<Route, Error> {
     };
     let after = after.map(version).transpose()?;
     Ok(Route::Watch { prefix, after })
-}
-
-pub(super) fn secret_name(encoded: &str) -> Result<String, Error> {
-    let name = decode_path(encoded)?;
-    limits::check_name(&name)?;
-    Ok(name.into_owned())
-}
-
-pub(super) fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Error> {
-    let key = single_header(headers, "Idempotency-Key")?;
-    key.as_deref()
-        .map_or(Ok(()), limits::check_idempotency_key)?;
-    Ok(key)
-}
-
-fn single_header(headers: &HeaderMap, name: &str) -> Result<Option<String>, Error> {
-    let mut values = headers.get_all(name).iter();
-    let text = values.next().map(|value| str::from_utf8(value.as_bytes()));
-    match (text.transpose(), values.next()) {
-        (Ok(text), None) => Ok(text.map(String::from)),
-        _ => Err(invalid(format!("give {name} once, in UTF-8"))),
-    }
 }
 
 fn count(name: &str, text: &str, most: u32) -> Result<u32, Error> {

@@ -2,7 +2,7 @@
 
 use std::{borrow::Cow, str::FromStr};
 
-use kedge_core::error::Error;
+use kedge_core::{error::Error, limits};
 
 use super::invalid;
 
@@ -55,6 +55,25 @@ pub fn decode_query<const N: usize>(
 pub(super) fn whole_number<T: FromStr>(text: &str) -> Option<T> {
     let digits = text.bytes().all(|byte| byte.is_ascii_digit());
     digits.then(|| text.parse().ok()).flatten()
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Rejection {
+    Error(Error),
+    /// The path is known, and takes these methods.
+    Method(&'static str),
+}
+
+impl From<Error> for Rejection {
+    fn from(error: Error) -> Self {
+        Self::Error(error)
+    }
+}
+
+pub(crate) fn secret_name(encoded: &str) -> Result<String, Error> {
+    let name = decode_path(encoded)?;
+    limits::check_name(&name)?;
+    Ok(name.into_owned())
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use kedge_core::{
 use crate::{
     Record,
     batch::{Header, PREFIX_BYTES},
-    kept, log,
+    log,
 };
 
 /// A chain's files sort in order.
@@ -95,7 +95,7 @@ impl Batches {
         Ok(Self {
             file: Some(BufReader::new(File::open(path)?)),
             keys: match name.is_kept {
-                true => keys.iter().map(kept::key).collect(),
+                true => keys.iter().map(kept_key).collect(),
                 false => keys.to_vec(),
             },
             name,
@@ -161,5 +161,13 @@ impl Batch {
         };
         let numbers = self.numbers().take(self.header.records as usize);
         numbers.map(next).collect()
+    }
+}
+
+/// So that neither kind of file opens under the other's name.
+pub fn kept_key(key: &AuditKey) -> AuditKey {
+    AuditKey {
+        generation: key.generation,
+        key: key.key.subkey("kept", &[]),
     }
 }

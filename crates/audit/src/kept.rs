@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Record,
     batch::Sealer,
-    files::{Batch, Name},
+    files::{Batch, Name, kept_key},
 };
 
 /// A remnant that has reached this takes in no more of its neighbours.
@@ -52,14 +52,6 @@ pub struct Draft {
     sealer: Sealer,
     open: Option<(Run, Vec<u8>)>,
     pub bytes: u64,
-}
-
-/// So that neither kind of file opens under the other's name.
-pub fn key(key: &AuditKey) -> AuditKey {
-    AuditKey {
-        generation: key.generation,
-        key: key.key.subkey("kept", &[]),
-    }
 }
 
 impl<'a> Remnant<'a> {
@@ -109,7 +101,7 @@ impl Draft {
                 first_batch: 0,
             },
             file: File::create(folder.join(DRAFT))?,
-            sealer: Sealer::new(node, &key(newest), chain),
+            sealer: Sealer::new(node, &kept_key(newest), chain),
             open: None,
             bytes: 0,
         })

@@ -5,8 +5,6 @@ use std::{fmt, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Message;
-
 /// A seat in the group, in `0..slots`. It outlives the processes that fill it.
 pub type Slot = u8;
 
@@ -68,38 +66,6 @@ pub struct ConfirmId(pub u64);
 /// Names a [`Write`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
-
-/// What the caller must do or know. The state machine may already be ahead of the event in hand.
-#[derive(Debug)]
-pub enum Event<Output> {
-    /// Send to that process or, without an incarnation, to every known process of the slot. It may be lost.
-    Send {
-        slot: Slot,
-        incarnation: Option<Incarnation>,
-        message: Message,
-    },
-    /// Store a record, then call `stored`. Only one write is outstanding at a time.
-    Store(Write),
-    /// A command was committed and applied. `proposal` is set on the replica that proposed it.
-    Applied {
-        position: Position,
-        proposal: Option<ProposalId>,
-        output: Output,
-    },
-    /// The state was replaced by a snapshot.
-    Restored { position: Position },
-    /// This replica stopped leading before the proposal committed. It may still be applied, without its id.
-    Abandoned(ProposalId),
-    /// Answers every confirm up to and including `id`.
-    Confirmed(Confirmed),
-    /// This replica has won an election, and its state may still be behind. What it proposes now commits with its
-    /// term's first entry, a round trip sooner.
-    Elected,
-    /// This replica leads, and has applied everything that was committed before.
-    StartedLeading { term: u64 },
-    /// Follows each `StartedLeading`, after the `Abandoned` events of that term.
-    StoppedLeading,
-}
 
 /// A record for the caller to encrypt, authenticate and sync. If that fails, the process must stop.
 #[derive(Clone, Debug)]

@@ -15,6 +15,7 @@ mod cold_start;
 mod confirm;
 mod context;
 mod disk;
+mod event;
 mod group;
 mod log;
 mod membership;
@@ -29,6 +30,7 @@ use std::time::Duration;
 pub use api::*;
 pub use clock::Steady;
 pub use disk::first_record;
+pub use event::Event;
 pub use message::Message;
 pub use replica::Replica;
 

@@ -8,6 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
+    Event,
     api::*,
     clock::Clock,
     cold_start::{Coordinator, Promise},

@@ -6,6 +6,8 @@ use std::{
     process::ExitCode,
 };
 
+use anyhow::{Context, Result};
+use kedge_client::Profile;
 use kedge_core::error::{Code, Error};
 use serde_json::json;
 
@@ -61,4 +63,14 @@ pub fn usage(error: &clap::Error) -> ExitCode {
 fn code_of(error: &anyhow::Error) -> Option<Code> {
     let of_client = error.downcast_ref::<kedge_client::Error>().map(|e| e.code);
     of_client.or(error.downcast_ref::<Error>().map(|error| error.code))
+}
+
+pub fn invalid(why: impl Into<String>) -> anyhow::Error {
+    Error::new(Code::Invalid, why).into()
+}
+
+pub fn required(profile: Option<Profile>) -> Result<Profile> {
+    profile.context(
+        "no profile is given; pass --profile FILE or set KEDGE_PROFILE (`kedge dev` prints some)",
+    )
 }

@@ -14,6 +14,8 @@ use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser, Subcommand};
 use kedge_client::Profile;
 
+use exit::required;
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -74,12 +76,6 @@ fn run(cli: Cli) -> Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
-}
-
-fn required(profile: Option<Profile>) -> Result<Profile> {
-    profile.context(
-        "no profile is given; pass --profile FILE or set KEDGE_PROFILE (`kedge dev` prints some)",
-    )
 }
 
 #[test]

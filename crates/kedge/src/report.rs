@@ -2,12 +2,14 @@
 
 use std::{
     ffi::OsStr,
+    fmt::Display,
     io::{self, Write},
     process::ExitCode,
     time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
+use indicatif::{ProgressBar, ProgressStyle};
 pub use kedge_server::overview::count;
 use serde_json::Value;
 use tabwriter::TabWriter;
@@ -103,4 +105,18 @@ pub fn quoted(word: impl AsRef<OsStr>) -> String {
 fn a_cell_cannot_add_rows_or_escape_sequences() {
     let text = table(["A", "B"], [["x\ny".into(), "\x1b[2J\tz".into()]]);
     assert_eq!(text, "A     B\nx\\ny  \\u{1b}[2J\\tz\n");
+}
+
+pub fn print_line(line: impl Display) -> Result<()> {
+    print(format!("{line}\n").as_bytes())
+}
+
+/// Shown only on a terminal.
+pub fn progress_bar(doing: &'static str, total: usize) -> ProgressBar {
+    let style =
+        ProgressStyle::with_template("{msg} {wide_bar} {human_pos}/{human_len}, {eta} left");
+    let style = style.expect("the template is valid");
+    let bar = ProgressBar::new(total as u64).with_style(style);
+    bar.with_message(doing)
+        .with_finish(indicatif::ProgressFinish::AndClear)
 }

@@ -29,7 +29,7 @@ use crate::{
     Charge, Inbox, Peer,
     endpoint::Stream,
     frame::{self, Frame, HEADER_BYTES, Parts, RECORD_BYTES},
-    network::Shared,
+    shared::Shared,
 };
 
 pub(crate) const TICK: Duration = Duration::from_millis(100);

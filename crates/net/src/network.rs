@@ -22,11 +22,13 @@ use tokio::{
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
-    Charge, Endpoint, Lane, LinkError, MAX_FRAME_BYTES, Peer,
+    Endpoint, Lane, LinkError, MAX_FRAME_BYTES, Peer,
     dial::{HANDSHAKE_TIMEOUT, dial},
     endpoint::Stream,
     frame::{self, Parts},
+    inbox::Inbox,
     link::{Link, TICK},
+    shared::Shared,
     strangers::Strangers,
     table::{Route, Table},
 };
@@ -40,33 +42,10 @@ const MAX_HANDSHAKES: usize = 1024;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 const FLUSH_CHECK: Duration = Duration::from_millis(5);
 
-/// Where a network's messages go.
-pub trait Inbox: Send + Sync + 'static {
-    /// The largest message taken from a process that is neither a replica nor in [`Network::set_known`].
-    const STRANGER_MESSAGE_BYTES: usize;
-
-    /// The link reads no more until this returns.
-    fn deliver(
-        &self,
-        from: Peer,
-        message: &Bytes,
-        charge: Charge,
-    ) -> impl Future<Output = ()> + Send;
-
-    /// A link is up, and has delivered nothing yet.
-    fn linked(&self, _peer: Peer) -> impl Future<Output = ()> + Send {
-        async {}
-    }
-
-    /// The last fast link to a process is gone.
-    fn unlinked(&self, _peer: Peer) -> impl Future<Output = ()> + Send {
-        async {}
-    }
-}
-
 /// A handle for sending, from any thread, without waiting. Dropping the last one closes every link.
 #[derive(Clone)]
 pub struct Network {
+    table: Arc<Mutex<Table>>,
     shared: Arc<Shared>,
     dials: mpsc::UnboundedSender<Dial>,
     _stop: Arc<DropGuard>,
@@ -80,16 +59,6 @@ pub struct Traffic {
     /// For a full queue, a size limit, or want of a link.
     pub dropped_messages: u64,
     pub links: usize,
-}
-
-pub(crate) struct Shared {
-    endpoint: Endpoint,
-    table: Mutex<Table>,
-    pub(crate) strangers: Strangers,
-    pub(crate) senders: OnceLock<Handle>,
-    sent: AtomicU64,
-    received: AtomicU64,
-    dropped: AtomicU64,
 }
 
 /// At most one waits for each route, which bounds their queue.
@@ -109,17 +78,19 @@ impl Network {
         background: Handle,
     ) -> Self {
         let shared = Arc::new(Shared {
-            endpoint,
-            table: Mutex::default(),
+            known: Mutex::default(),
             strangers: Strangers::new(),
             senders: OnceLock::new(),
             sent: AtomicU64::new(0),
             received: AtomicU64::new(0),
             dropped: AtomicU64::new(0),
         });
+        let table = Arc::new(Mutex::new(Table::new(shared.clone())));
         let (dials, requests) = mpsc::unbounded_channel();
         let stop = CancellationToken::new();
         let tasks = Arc::new(Tasks {
+            endpoint,
+            table: table.clone(),
             shared: shared.clone(),
             inbox: Arc::new(inbox),
             stop: stop.clone(),
@@ -130,6 +101,7 @@ impl Network {
         tasks.spawn(Lane::Fast, tasks.clone().dial_all(requests));
         tasks.spawn(Lane::Fast, tasks.clone().watch_all());
         Self {
+            table,
             shared,
             dials,
             _stop: Arc::new(stop.drop_guard()),
@@ -168,7 +140,7 @@ impl Network {
     /// Dials the registry slot, unless a link to it is healthy.
     pub fn reach_slot(&self, slot: u8, address: &str) {
         let route = Route::Slot(slot);
-        let mut table = self.shared.table.lock();
+        let mut table = self.table.lock();
         if table.healthy(route).is_none() {
             self.dialling(&mut table, route, address).ping();
         }
@@ -177,7 +149,7 @@ impl Network {
     /// Returns once healthy links have nothing left to send, so that a process's last words get out.
     pub async fn flush(&self) {
         let busy = |(_, link): &(Peer, Arc<Link>)| link.is_sending() && !link.is_suspect();
-        while self.shared.table.lock().links().any(busy) {
+        while self.table.lock().links().any(busy) {
             sleep(FLUSH_CHECK).await;
         }
     }
@@ -185,15 +157,15 @@ impl Network {
     /// Names the processes that may send large messages, and whose links no stranger can push out.
     /// Returns those that were known until now, and are not any more.
     pub fn set_known(&self, known: HashSet<IncarnationId>) -> Vec<IncarnationId> {
-        let mut table = self.shared.table.lock();
-        let gone = table.known.difference(&known).copied().collect();
-        table.known = known;
+        let mut held = self.shared.known.lock();
+        let gone = held.difference(&known).copied().collect();
+        *held = known;
         gone
     }
 
     /// Closes every link to a process, and discards what waits for it.
     pub fn close(&self, to: IncarnationId) {
-        let mut table = self.shared.table.lock();
+        let mut table = self.table.lock();
         for lane in [Lane::Fast, Lane::Bulk] {
             let route = Route::Process(to, lane);
             let dialling = table.dialling.remove(&Route::Node(to, lane));
@@ -209,18 +181,18 @@ impl Network {
             sent_bytes: self.shared.sent.load(Relaxed),
             received_bytes: self.shared.received.load(Relaxed),
             dropped_messages: self.shared.dropped.load(Relaxed),
-            links: self.shared.table.lock().links().count(),
+            links: self.table.lock().links().count(),
         }
     }
 
     fn send_on(&self, route: Route, address: Option<&str>, message: Parts) {
-        let mut table = self.shared.table.lock();
+        let mut table = self.table.lock();
         let open = match address {
             Some(_) => table.healthy(route),
             None => table.healthy(route).or_else(|| table.on(route).next()),
         };
         let (link, limit) = match (open, address) {
-            (Some((peer, link)), None) if !table.knows(peer) => {
+            (Some((peer, link)), None) if !self.shared.knows(peer) => {
                 (link.clone(), STRANGER_QUEUE_BYTES)
             }
             (Some((_, link)), _) => (link.clone(), QUEUE_BYTES),
@@ -252,25 +224,9 @@ impl Network {
     }
 }
 
-impl Shared {
-    pub(crate) fn knows(&self, peer: &Peer) -> bool {
-        self.table.lock().knows(peer)
-    }
-
-    pub(crate) fn count_sent(&self, bytes: usize) {
-        self.sent.fetch_add(bytes as u64, Relaxed);
-    }
-
-    pub(crate) fn count_received(&self, bytes: usize) {
-        self.received.fetch_add(bytes as u64, Relaxed);
-    }
-
-    pub(crate) fn count_dropped(&self) {
-        self.dropped.fetch_add(1, Relaxed);
-    }
-}
-
 struct Tasks<I> {
+    endpoint: Endpoint,
+    table: Arc<Mutex<Table>>,
     shared: Arc<Shared>,
     inbox: Arc<I>,
     stop: CancellationToken,
@@ -308,12 +264,12 @@ impl<I: Inbox> Tasks<I> {
 
     async fn accept_one(self: Arc<Self>, socket: TcpStream) {
         let started = Instant::now();
-        let accepted = timeout(HANDSHAKE_TIMEOUT, self.shared.endpoint.accept(socket)).await;
+        let accepted = timeout(HANDSHAKE_TIMEOUT, self.endpoint.accept(socket)).await;
         match accepted.unwrap_or(Err(LinkError::Silent)) {
             Ok((stream, peer, lane)) => {
                 let link = Arc::<Link>::default();
                 link.connected(started.elapsed());
-                self.shared.table.lock().insert(peer, lane, &link);
+                self.table.lock().insert(peer, lane, &link);
                 self.spawn(lane, self.clone().carry(stream, peer, lane, link));
             }
             Err(error) => tracing::debug!("refused a connection: {error}"),
@@ -339,8 +295,8 @@ impl<I: Inbox> Tasks<I> {
                 _ => tracing::debug!("cannot reach {address:?}: {error}"),
             }
         };
-        let dialled = dial(&self.shared.endpoint, route, &address, &link, report).await;
-        let mut table = self.shared.table.lock();
+        let dialled = dial(&self.endpoint, route, &address, &link, report).await;
+        let mut table = self.table.lock();
         // `close` has already removed a closed link, and another may be in its place.
         if link.closed.is_cancelled() {
             return;
@@ -360,7 +316,7 @@ impl<I: Inbox> Tasks<I> {
         if let Err(error) = link.run(stream, peer, &self.shared, &self.inbox).await {
             tracing::debug!("the link to {peer:?} ended: {error}");
         }
-        let was_last = self.shared.table.lock().remove(peer, lane, &link);
+        let was_last = self.table.lock().remove(peer, lane, &link);
         if was_last && lane == Lane::Fast {
             self.inbox.unlinked(peer).await;
         }
@@ -369,7 +325,7 @@ impl<I: Inbox> Tasks<I> {
     async fn watch_all(self: Arc<Self>) {
         loop {
             sleep(TICK).await;
-            let table = self.shared.table.lock();
+            let table = self.table.lock();
             table.links().for_each(|(_, link)| link.tick());
         }
     }

@@ -1,13 +1,10 @@
 //! Which link a message takes.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-};
+use std::{collections::HashMap, sync::Arc};
 
 use kedge_core::ids::IncarnationId;
 
-use crate::{Lane, Peer, Role, link::Link};
+use crate::{Lane, Peer, Role, link::Link, shared::Shared};
 
 /// Both ends may dial at once, and each may then replace a suspect link.
 const LINKS_PER_ROUTE: usize = 4;
@@ -23,12 +20,11 @@ pub(crate) enum Route {
     Slot(u8),
 }
 
-#[derive(Default)]
 pub(crate) struct Table {
     /// Oldest first. A replica's or a key node's link is under both its routes.
     open: HashMap<Route, Vec<(Peer, Arc<Link>)>>,
     pub(crate) dialling: HashMap<Route, Arc<Link>>,
-    pub(crate) known: HashSet<IncarnationId>,
+    shared: Arc<Shared>,
 }
 
 impl Route {
@@ -55,6 +51,14 @@ impl Route {
 }
 
 impl Table {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        Self {
+            open: HashMap::new(),
+            dialling: HashMap::new(),
+            shared,
+        }
+    }
+
     pub(crate) fn insert(&mut self, peer: Peer, lane: Lane, link: &Arc<Link>) {
         for route in Route::all_to(&peer, lane) {
             let links = self.open.entry(route).or_default();
@@ -98,14 +102,10 @@ impl Table {
         by_process.flat_map(|(_, links)| links)
     }
 
-    pub(crate) fn knows(&self, peer: &Peer) -> bool {
-        matches!(peer.role, Role::Replica { .. }) || self.known.contains(&peer.id)
-    }
-
     fn evict_idlest_stranger(&self) {
         let strangers = || {
             let links = self.links();
-            links.filter(|(peer, link)| !self.knows(peer) && !link.closed.is_cancelled())
+            links.filter(|(peer, link)| !self.shared.knows(peer) && !link.closed.is_cancelled())
         };
         if strangers().count() > MAX_STRANGERS
             && let Some((_, link)) = strangers().max_by_key(|(_, link)| link.idle_ticks())

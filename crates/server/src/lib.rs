@@ -8,6 +8,7 @@ pub mod admin;
 mod ask;
 pub mod authority;
 mod boot;
+mod client_key;
 pub mod config;
 mod data;
 pub mod errand;

@@ -21,7 +21,8 @@ use rcgen::{
 use time::OffsetDateTime;
 use zeroize::Zeroizing;
 
-pub use crate::request::{Certified, ClientKey};
+pub use crate::client_key::ClientKey;
+pub use crate::request::Certified;
 
 const MAX_INSTANCE_BYTES: usize = 128;
 

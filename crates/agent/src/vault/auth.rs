@@ -9,7 +9,7 @@ use kedge_core::{
 use serde_json::{Value, json};
 
 use super::answer::{Answer, invalid, unsupported};
-use crate::{Caller, native::read_body, token::Token};
+use crate::{listener::Caller, native::read_body, token::Token};
 
 /// Where the `kubernetes` and `jwt`, `approle` and `userpass` methods put what they know.
 const PROOFS: [&str; 3] = ["jwt", "secret_id", "password"];

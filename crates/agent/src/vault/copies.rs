@@ -1,10 +1,7 @@
 //! Release 0.1.0's agent keeps what it deletes as the secrets `.vault-deleted/NAME/VERSION`.
 //! This moves them into their secrets' histories, where they keep their numbers.
 
-use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
-};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use kedge_client::{Action, Code, Condition, Error, Write};
 use kedge_core::{
@@ -12,17 +9,10 @@ use kedge_core::{
     revise::{COPIES_FOLDER, Revise, copied_from, copy_name},
 };
 
-use crate::backend::Backend;
+use crate::backend::{Backend, Copies};
 
 /// While the cluster is at format 1, or out of reach.
 const RETRY: Duration = Duration::from_secs(30);
-
-#[derive(Default)]
-pub(crate) struct Copies {
-    is_done: AtomicBool,
-    /// The cluster was at format 1 when last asked.
-    must_wait: AtomicBool,
-}
 
 impl Copies {
     /// Runs until it has seen them all once.

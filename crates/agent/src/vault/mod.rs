@@ -13,14 +13,13 @@ mod transit;
 pub(crate) use answer::Failure;
 use answer::{Answer, invalid, unsupported};
 pub(crate) use auth::{is_login, log_in};
-pub(crate) use copies::Copies;
 use fields::Fields;
 use hyper::http::request::Parts;
 use kedge_api::{Response, check_coding, decode_path, decode_query};
 use kedge_core::{limits, revise::Revise};
 pub(crate) use system::is_public;
 
-use crate::{Caller, backend::Backend, native::read_body};
+use crate::{backend::Backend, listener::Caller, native::read_body};
 
 /// Holds the largest value with generous white space around it.
 const MAX_BODY_BYTES: usize = 4 * limits::MAX_VALUE_BYTES;

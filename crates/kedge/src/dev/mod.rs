@@ -17,14 +17,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::{Args, value_parser};
 use kedge_registry::admin::Status;
 use kedge_server::{files, overview::Overview};
 use serde_json::{Value, json};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use self::{
-    plan::Plan,
+    plan::{PAUSE, Plan},
     processes::Processes,
     setup::{APPS, Layout},
 };
@@ -33,26 +32,11 @@ use crate::{
     report::{self, Report, count, quoted},
 };
 
+pub use plan::Dev;
+
 const MANIFEST: &str = "cluster.json";
 /// Far more than a start needs, even on a busy machine.
 const PATIENCE: Duration = Duration::from_secs(120);
-const PAUSE: Duration = Duration::from_millis(50);
-
-#[derive(Args)]
-pub struct Dev {
-    /// Where the cluster keeps its keys, data and logs
-    #[arg(long, default_value = ".kedge", value_name = "D")]
-    dir: PathBuf,
-    /// How many key nodes [default: 5]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1000))]
-    nodes: Option<u16>,
-    /// How many registry replicas: 1, 3 or 5 [default: 3]
-    #[arg(long, value_name = "N")]
-    registries: Option<u16>,
-    /// The regions over which the servers are spread [default: a,b,c]
-    #[arg(long, value_delimiter = ',', value_parser = machine::parse_region)]
-    regions: Option<Vec<String>>,
-}
 
 impl Dev {
     pub fn run(self, as_json: bool) -> Result<()> {

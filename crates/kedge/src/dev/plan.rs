@@ -5,17 +5,17 @@ use std::{
     net::{Ipv4Addr, TcpListener},
     ops::Range,
     os::unix::fs::symlink,
-    path::Path,
+    path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
+use clap::{Args, value_parser};
 use kedge_server::files;
 use serde::{Deserialize, Serialize};
 
-use super::Dev;
-use crate::operator::machine::{Address, PORTS};
+use crate::operator::machine::{self, Address, PORTS};
 
 const FILE: &str = "dev.toml";
 const FORMAT: u32 = 1;
@@ -93,7 +93,7 @@ impl Plan {
                 "port {port}, which the cluster in {} uses, is taken; stop the program that listens there, such as a server that you restarted by hand",
                 folder.display()
             );
-            thread::sleep(super::PAUSE);
+            thread::sleep(PAUSE);
         }
         Ok(())
     }
@@ -177,4 +177,22 @@ fn clusters_that_are_not_running_get_different_ports() {
         .flat_map(|it| Plan::make(it.path(), &asked).unwrap().ports());
     let mut seen = std::collections::BTreeSet::new();
     assert!(ports.all(|port| seen.insert(port)));
+}
+
+pub(super) const PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Args)]
+pub struct Dev {
+    /// Where the cluster keeps its keys, data and logs
+    #[arg(long, default_value = ".kedge", value_name = "D")]
+    pub(super) dir: PathBuf,
+    /// How many key nodes [default: 5]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1000))]
+    pub(super) nodes: Option<u16>,
+    /// How many registry replicas: 1, 3 or 5 [default: 3]
+    #[arg(long, value_name = "N")]
+    pub(super) registries: Option<u16>,
+    /// The regions over which the servers are spread [default: a,b,c]
+    #[arg(long, value_delimiter = ',', value_parser = machine::parse_region)]
+    pub(super) regions: Option<Vec<String>>,
 }

@@ -14,13 +14,12 @@ use kedge_server::files::{self, Stored};
 
 use super::plan::Plan;
 use crate::operator::{
-    Operator,
+    Operator, RELEASES,
     backup::open::Opened,
     init::{self, Init, Shape},
     issue,
-    machine::{self, Address},
-    platform::{self, NodeOptions},
-    release, restore,
+    machine::{self, Address, NodeOptions},
+    platform, release, restore,
 };
 use crate::report::Report;
 
@@ -118,7 +117,7 @@ impl Layout {
             release::allow(operator, measurement, true)?;
         }
         for server in self.servers.iter().filter(|it| it.role != "authority") {
-            let releases = server.folder.join(machine::RELEASES);
+            let releases = server.folder.join(RELEASES);
             if !file_in(&releases).exists() {
                 machine::copy_releases(&operator.releases(), &releases)?;
             }

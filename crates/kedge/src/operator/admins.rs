@@ -10,9 +10,9 @@ use clap::{Subcommand, value_parser};
 use kedge_core::{
     format::Format,
     ids::PublicKey,
-    trust::{AdminSet, Endorsed, Succession},
+    trust::{AdminSet, Endorsed},
 };
-use kedge_registry::admin::{Action, ActionRecord};
+use kedge_registry::admin::ActionRecord;
 use kedge_server::files::{self, Stored};
 use serde_json::json;
 
@@ -90,20 +90,6 @@ impl Command {
             }
         }
     }
-}
-
-pub(super) fn finish(operator: &mut Operator, admins: &Endorsed<AdminSet>) -> Result<Report> {
-    let succession = Succession {
-        admins: admins.statement.clone(),
-        signatures: admins.signatures.clone(),
-    };
-    let status = Registry::connect(operator)?.status(operator)?;
-    let order = proposal::draft(Action::ReplaceAdmins(succession.clone()), &status)
-        .signed_by(&operator.key()?.signer(), &operator.trust().cluster());
-    let mut report = proposal::submit(operator, &order)?;
-    report.text += "\nThe nodes in the cluster stay. Issuers, and folders of nodes that have not yet joined, must be made again.";
-    operator.learn(&[&admins.successions[..], &[succession]].concat())?;
-    Ok(report)
 }
 
 fn copy_with_new_key(operator: &Operator, out: &Path) -> Result<Report> {

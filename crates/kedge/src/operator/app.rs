@@ -5,11 +5,9 @@ use std::num::NonZeroU32;
 use anyhow::Result;
 use clap::{Args, Subcommand, value_parser};
 use kedge_core::{
-    error::{Code, Error},
     ids::AppName,
-    policy::{App, Fate, Quota, Rates, RevokedClients, Scope},
+    policy::{Fate, Quota, Rates, RevokedClients, Scope},
     revise::{KEPT_BY_PUT, MAX_KEPT},
-    view::View,
 };
 use kedge_registry::admin::{Action, Status};
 use serde_json::json;
@@ -18,7 +16,7 @@ use super::{
     Operator, Registry,
     can::Can,
     issue::Issue,
-    proposal,
+    proposal::{self, change},
     revocation::{self, Destroy, Revoke, Target},
     roles::{SetRole, Share},
 };
@@ -123,23 +121,6 @@ pub fn create(operator: &mut Operator, apps: Vec<AppName>, limits: Limits) -> Re
     let quota = limits.over(Quota::of_new_app(status.view.format));
     let apps = apps.into_iter().map(|app| (app, quota)).collect();
     proposal::order(operator, Action::CreateApps(apps))
-}
-
-pub(super) fn change(
-    operator: &mut Operator,
-    name: &AppName,
-    action: impl FnOnce(&View, &App) -> Result<Action>,
-) -> Result<Report> {
-    let status = Registry::connect(operator)?.status(operator)?;
-    let action = action(&status.view, find(&status.view, name)?)?;
-    proposal::order_at(operator, action, &status)
-}
-
-pub(super) fn find<'a>(view: &'a View, name: &AppName) -> Result<&'a App, Error> {
-    view.policy.apps.get(name).ok_or_else(|| {
-        let why = format!("there is no app {name}; `kedge app list` shows them");
-        Error::new(Code::NotFound, why)
-    })
 }
 
 fn list(status: &Status) -> Report {

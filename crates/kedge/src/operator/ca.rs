@@ -12,14 +12,18 @@ use kedge_client::files::read_text;
 use kedge_core::{
     format::Format,
     ids::Hash,
-    policy::{CaName, ClientCa, ClientId, ClientUri, Policy, UriMapping, UriScheme},
+    policy::{CaName, ClientCa, ClientId, Policy, UriMapping, UriScheme},
     view::View,
 };
 use kedge_registry::admin::{Action, Revocation, Status};
 use kedge_server::{files, genesis::Memory, notary::anchors};
 use serde_json::json;
 
-use super::{Operator, Registry, issuers, proposal};
+use super::{
+    Operator, Registry, issuers,
+    naming::{parse_mapping, parse_pattern},
+    proposal,
+};
 use crate::report::{Report, count, table};
 
 #[derive(Subcommand)]
@@ -239,57 +243,6 @@ fn read_ca(path: &Path) -> Result<Vec<u8>> {
         "it is not a CA's certificate; give its issuer's"
     );
     Ok(der.clone())
-}
-
-pub fn parse_pattern(pattern: &str) -> Result<String> {
-    let is_wild = |segment: &str| segment == "*" || segment == "{app}";
-    ensure!(
-        pattern
-            .split('/')
-            .all(|it| is_wild(it) || !it.contains(['*', '{', '}'])),
-        "* and {{app}} must each be a whole segment"
-    );
-    let example = Vec::from_iter(
-        pattern
-            .split('/')
-            .map(|it| if is_wild(it) { "a" } else { it }),
-    );
-    match ClientUri::parse(&example.join("/")) {
-        Ok(uri) if uri.secret.is_none() => Ok(pattern.into()),
-        Ok(_) => bail!("leave ?secret= out of the pattern"),
-        Err(why) => bail!("the pattern is not a URI that a client could have: {why}"),
-    }
-}
-
-pub fn parse_mapping(text: &str) -> Result<UriMapping> {
-    let mut parts = text.split(',').map(str::trim);
-    let mut mapping = UriMapping {
-        pattern: parse_pattern(parts.next().unwrap_or_default())?,
-        app: None,
-        may_write: false,
-        role: None,
-    };
-    for part in parts {
-        match part.strip_prefix("app=") {
-            Some(app) => mapping.app = Some(app.parse()?),
-            None if part == "write" => mapping.may_write = true,
-            None => match part.strip_prefix("role=") {
-                Some(role) => mapping.role = Some(role.parse()?),
-                None => bail!("{part:?} is none of `app=NAME`, `role=NAME` and `write`"),
-            },
-        }
-    }
-    ensure!(
-        !mapping.may_write || mapping.role.is_none(),
-        "give `write` or a role, not both"
-    );
-    let segments = || mapping.pattern.split('/');
-    let named = segments().filter(|&it| it == "{app}").count();
-    ensure!(
-        named + usize::from(mapping.app.is_some()) == 1,
-        "name the app exactly once: with {{app}} in the pattern, or with `,app=NAME`"
-    );
-    Ok(mapping)
 }
 
 fn list(status: &Status) -> Report {

@@ -17,8 +17,7 @@ use serde_json::json;
 
 use super::{
     Operator, Registry,
-    app::find,
-    naming::{self, Presented},
+    naming::{self, Presented, find},
 };
 use crate::{
     exit,

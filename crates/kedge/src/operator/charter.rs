@@ -15,7 +15,7 @@ use kedge_server::files::{self, Stored};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::{Operator, machine};
+use super::{Operator, RELEASES, machine};
 use crate::report::Report;
 
 pub const FILE: &str = "first.proposal";
@@ -65,7 +65,7 @@ impl First {
         for entry in fs::read_dir(operator.resolve(Path::new(".")))? {
             let folder = entry?.path();
             if folder.join(machine::CONFIG).exists() {
-                folders.push(folder.join(machine::RELEASES));
+                folders.push(folder.join(RELEASES));
             }
         }
         for folder in &folders {

@@ -25,7 +25,7 @@ use kedge_server::{
 use serde_json::json;
 
 use super::{
-    Operator, charter,
+    Operator, RELEASES, charter,
     key::{self, OwnKey},
     machine::{self, Address, Custodian, Papers},
     profile::{Settings, seal_root},
@@ -282,7 +282,7 @@ impl Shape {
             settings: Settings {
                 authorities: self.authorities.iter().map(Address::to_string).collect(),
                 registry: self.replicas.iter().map(|it| it.1.to_string()).collect(),
-                releases: machine::RELEASES.into(),
+                releases: RELEASES.into(),
                 client_ca: key.map(|_| CLIENT_CA_KEY.into()),
                 key: key.map(OwnKey::to_text),
                 key_file: key.is_none().then(|| ADMIN_KEY_FILE.into()),

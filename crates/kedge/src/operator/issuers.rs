@@ -16,7 +16,7 @@ use kedge_server::{
 };
 use serde_json::json;
 
-use super::{Operator, Registry, ca, issue, proposal};
+use super::{Operator, Registry, issue, naming, proposal};
 use crate::report::{Report, quoted};
 
 const MAX_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
@@ -48,13 +48,13 @@ pub struct AddIssuer {
         required = true,
         value_name = "PATTERN[,app=NAME][,write|,role=NAME]"
     )]
-    #[arg(value_parser = ca::parse_mapping)]
+    #[arg(value_parser = naming::parse_mapping)]
     mappings: Vec<UriMapping>,
     /// Of the certificates that logins get, from 5s to 24h
     #[arg(long, default_value = "1h", value_name = "TIME", value_parser = humantime::parse_duration)]
     lifetime: Duration,
     /// Clients with a URI like this may replace its keys, with `kedge publish`
-    #[arg(long, value_name = "PATTERN", value_parser = ca::parse_pattern)]
+    #[arg(long, value_name = "PATTERN", value_parser = naming::parse_pattern)]
     keeper: Option<String>,
 }
 

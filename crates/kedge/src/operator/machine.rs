@@ -3,12 +3,14 @@
 use std::{
     fmt, fs, io,
     net::{IpAddr, Ipv4Addr, SocketAddr},
+    num::NonZeroUsize,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     str::FromStr,
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
 use kedge_core::{
     attest::{Platform, PlatformCertificate, PlatformCredential, Role},
     crypto::SecretKey,
@@ -21,11 +23,10 @@ use kedge_server::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Operator, platform::NodeOptions};
+use super::{Operator, profile::RELEASES};
 
 pub const CONFIG: &str = "server.toml";
 pub const DATA: &str = "data";
-pub const RELEASES: &str = "releases";
 pub const CREDENTIAL: &str = "platform.key";
 const TRUST_ROOT: &str = "trust-root.pem";
 const AUTHORITY_KEY: &str = "authority.key";
@@ -319,6 +320,33 @@ impl TryFrom<String> for Address {
 impl From<Address> for String {
     fn from(address: Address) -> Self {
         address.to_string()
+    }
+}
+
+#[derive(Args, Clone, Serialize, Deserialize)]
+pub struct NodeOptions {
+    /// Where clients reach the node. Metrics use the next port, and other nodes the one after
+    #[arg(long, value_name = "HOST:PORT")]
+    pub address: Address,
+    /// One more name for its certificate, such as a load balancer's; repeat for several
+    #[arg(long = "name", value_name = "HOST")]
+    pub names: Vec<String>,
+    /// Make the node remove itself from the cluster on SIGTERM
+    #[arg(long)]
+    pub leave_on_stop: bool,
+    /// How many threads serve clients [default: as the machine's cores allow]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+}
+
+impl NodeOptions {
+    pub fn at(address: Address) -> Self {
+        Self {
+            address,
+            names: Vec::new(),
+            leave_on_stop: false,
+            threads: None,
+        }
     }
 }
 

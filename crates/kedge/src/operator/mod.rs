@@ -36,7 +36,7 @@ mod time;
 use anyhow::Result;
 use clap::Subcommand;
 use kedge_client::Profile;
-pub use profile::Operator;
+pub use profile::{Operator, RELEASES};
 pub use registry::{Registry, is_unavailable};
 
 use crate::report::Report;
@@ -101,7 +101,7 @@ pub enum Command {
 
 impl Command {
     pub fn run(self, profile: impl Fn() -> Result<Option<Profile>>) -> Result<Report> {
-        let operator = || Operator::new(crate::required(profile()?)?);
+        let operator = || Operator::new(crate::exit::required(profile()?)?);
         match self {
             Self::Init(init) => init.run(),
             Self::Status(status) => status.run(&mut operator()?),

@@ -12,9 +12,10 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use kedge_client::files::{read_text, read_text_within};
 use kedge_core::{
+    error::{Code, Error},
     format::Format,
     ids::AppName,
-    policy::{Access, Caller, ClientUri, Policy},
+    policy::{Access, App, Caller, ClientUri, Policy, UriMapping},
     view::View,
 };
 use kedge_server::{notary::anchors, x509};
@@ -144,4 +145,62 @@ pub fn last_issued(operator: &Operator, app: &AppName, instance: &str) -> Option
 fn issued_path(operator: &Operator) -> PathBuf {
     let name = format!("issued-{:.8}.txt", operator.trust().cluster());
     operator.resolve(name.as_ref())
+}
+
+pub(super) fn find<'a>(view: &'a View, name: &AppName) -> Result<&'a App, Error> {
+    view.policy.apps.get(name).ok_or_else(|| {
+        let why = format!("there is no app {name}; `kedge app list` shows them");
+        Error::new(Code::NotFound, why)
+    })
+}
+
+pub fn parse_pattern(pattern: &str) -> Result<String> {
+    let is_wild = |segment: &str| segment == "*" || segment == "{app}";
+    ensure!(
+        pattern
+            .split('/')
+            .all(|it| is_wild(it) || !it.contains(['*', '{', '}'])),
+        "* and {{app}} must each be a whole segment"
+    );
+    let example = Vec::from_iter(
+        pattern
+            .split('/')
+            .map(|it| if is_wild(it) { "a" } else { it }),
+    );
+    match ClientUri::parse(&example.join("/")) {
+        Ok(uri) if uri.secret.is_none() => Ok(pattern.into()),
+        Ok(_) => bail!("leave ?secret= out of the pattern"),
+        Err(why) => bail!("the pattern is not a URI that a client could have: {why}"),
+    }
+}
+
+pub fn parse_mapping(text: &str) -> Result<UriMapping> {
+    let mut parts = text.split(',').map(str::trim);
+    let mut mapping = UriMapping {
+        pattern: parse_pattern(parts.next().unwrap_or_default())?,
+        app: None,
+        may_write: false,
+        role: None,
+    };
+    for part in parts {
+        match part.strip_prefix("app=") {
+            Some(app) => mapping.app = Some(app.parse()?),
+            None if part == "write" => mapping.may_write = true,
+            None => match part.strip_prefix("role=") {
+                Some(role) => mapping.role = Some(role.parse()?),
+                None => bail!("{part:?} is none of `app=NAME`, `role=NAME` and `write`"),
+            },
+        }
+    }
+    ensure!(
+        !mapping.may_write || mapping.role.is_none(),
+        "give `write` or a role, not both"
+    );
+    let segments = || mapping.pattern.split('/');
+    let named = segments().filter(|&it| it == "{app}").count();
+    ensure!(
+        named + usize::from(mapping.app.is_some()) == 1,
+        "name the app exactly once: with {{app}} in the pattern, or with `,app=NAME`"
+    );
+    Ok(mapping)
 }

@@ -1,10 +1,5 @@
 //! `kedge node`: the key nodes, and how they leave.
 
-use std::{
-    thread,
-    time::{Duration, Instant},
-};
-
 use anyhow::{Result, bail};
 use clap::{Subcommand, value_parser};
 use kedge_core::{
@@ -12,10 +7,7 @@ use kedge_core::{
     ids::NodeId,
 };
 use kedge_registry::admin::{Action, Revocation, Status};
-use kedge_server::overview::{
-    findings,
-    nodes::{self, Node},
-};
+use kedge_server::overview::nodes::{self, Node};
 use serde_json::json;
 
 use super::{
@@ -24,7 +16,6 @@ use super::{
 };
 use crate::report::{Report, table};
 
-const REMOVAL_PATIENCE: Duration = Duration::from_secs(20);
 const SHORTEST_PREFIX: usize = 6;
 
 #[derive(Subcommand)]
@@ -125,30 +116,5 @@ fn find(status: &Status, given: &str) -> Result<NodeId> {
             bail!(Error::new(Code::NotFound, why))
         }
         _ => bail!("several nodes' ids start with {given:?}; give more digits"),
-    }
-}
-
-pub(super) fn await_removal(
-    registry: &Registry,
-    operator: &mut Operator,
-    nodes: &[NodeId],
-) -> Result<()> {
-    let deadline = Instant::now() + REMOVAL_PATIENCE;
-    loop {
-        let status = registry.status(operator)?;
-        let ours = |node: &NodeId| nodes.contains(node);
-        let Some(removal) = status
-            .removal
-            .as_ref()
-            .filter(|it| it.leaving.iter().any(ours))
-        else {
-            return Ok(());
-        };
-        if Instant::now() > deadline {
-            let finding = findings::removal(removal, &status);
-            let why = format!("{}; {}", finding.problem, finding.remedy);
-            bail!(Error::new(Code::OutcomeUnknown, why));
-        }
-        thread::sleep(Duration::from_millis(100));
     }
 }

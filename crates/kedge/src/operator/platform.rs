@@ -2,34 +2,27 @@
 
 use std::{
     collections::BTreeSet,
-    num::NonZeroUsize,
     path::{Path, PathBuf},
 };
 
 use anyhow::Result;
-use clap::{Args, Subcommand, value_parser};
+use clap::{Subcommand, value_parser};
 use kedge_core::{
     attest::{Issuer, PlatformCertificate, Role},
-    crypto::{SecretKey, SigningKey},
+    crypto::SigningKey,
     error::{Code, Error},
     ids::PublicKey,
     trust::Endorsed,
     view::View,
 };
 use kedge_registry::admin::{Action, Revocation};
-use kedge_server::files::{IssuerCredential, Stored};
-use serde::{Deserialize, Serialize};
-use serde_json::json;
 
 use super::{
     Operator, Registry, key,
-    machine::{self, Address, Custodian, Papers},
-    profile::Settings,
-    proposal::{self, Change},
+    machine::{self, Custodian, NodeOptions, Papers},
+    proposal::{self, Change, carry_out::finish_node},
 };
-use crate::report::{Report, count, quoted};
-
-const ISSUER_PROFILE: &str = "issuer.toml";
+use crate::report::Report;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -68,33 +61,6 @@ pub enum Command {
     },
     /// Undo an issuer's revocation. Its nodes then need a restart
     RestoreIssuer { key: PublicKey },
-}
-
-#[derive(Args, Clone, Serialize, Deserialize)]
-pub struct NodeOptions {
-    /// Where clients reach the node. Metrics use the next port, and other nodes the one after
-    #[arg(long, value_name = "HOST:PORT")]
-    pub address: Address,
-    /// One more name for its certificate, such as a load balancer's; repeat for several
-    #[arg(long = "name", value_name = "HOST")]
-    pub names: Vec<String>,
-    /// Make the node remove itself from the cluster on SIGTERM
-    #[arg(long)]
-    pub leave_on_stop: bool,
-    /// How many threads serve clients [default: as the machine's cores allow]
-    #[arg(long, value_name = "N")]
-    pub threads: Option<NonZeroUsize>,
-}
-
-impl NodeOptions {
-    pub fn at(address: Address) -> Self {
-        Self {
-            address,
-            names: Vec::new(),
-            leave_on_stop: false,
-            threads: None,
-        }
-    }
 }
 
 impl Command {
@@ -166,60 +132,4 @@ pub fn issue(
     };
     let key = Custodian::of(seed.as_ref());
     finish_node(operator, &Papers { key, certificate }, &options, out)
-}
-
-pub(super) fn finish_node(
-    operator: &Operator,
-    papers: &Papers,
-    options: &NodeOptions,
-    out: &Path,
-) -> Result<Report> {
-    let fill = |folder: &Path| machine::write_node(folder, operator, papers, options);
-    let config = machine::create_folder(out, fill)?.join(machine::CONFIG);
-    let id = papers.node();
-    let text = format!(
-        "Made node {id}. Move its folder to {}, and start it there:\n  kedge serve node {}",
-        options.address,
-        quoted(out.join(machine::CONFIG)),
-    );
-    let json = json!({"id": id, "config": config.to_string_lossy()});
-    Ok(Report::new(text, json))
-}
-
-pub(super) fn finish_issuer(
-    operator: &Operator,
-    seed: Option<&SecretKey>,
-    endorsed: &Endorsed<Issuer>,
-    out: &Path,
-) -> Result<Report> {
-    let issuer = Operator {
-        profile: operator.profile.clone(),
-        settings: Settings {
-            issuer: Some(match seed.cloned() {
-                Some(seed) => IssuerCredential {
-                    seed,
-                    issuer: endorsed.clone(),
-                }
-                .to_text(),
-                None => endorsed.to_text(),
-            }),
-            key_file: seed.is_none().then(|| machine::key_path("issuer")),
-            ..operator.settings.public()
-        },
-    };
-    let folder = machine::create_folder(out, |folder| {
-        machine::copy_releases(&operator.releases(), &folder.join(machine::RELEASES))?;
-        operator.memory()?.copy_to(folder)?;
-        issuer.save(&folder.join(ISSUER_PROFILE))
-    })?;
-    let Issuer { key, cap } = endorsed.statement;
-    let text = format!(
-        "Made issuer {key}, for up to {} at once. For each new machine, the autoscaler runs:\n  \
-         kedge --profile {} platform issue --region REGION --address HOST:PORT --leave-on-stop --out FOLDER",
-        count(cap.into(), "node"),
-        quoted(out.join(ISSUER_PROFILE)),
-    );
-    let profile = folder.join(ISSUER_PROFILE);
-    let json = json!({"issuer": key, "cap": cap, "profile": profile.to_string_lossy()});
-    Ok(Report::new(text, json))
 }

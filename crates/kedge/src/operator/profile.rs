@@ -20,6 +20,10 @@ use serde::{Deserialize, Serialize};
 
 use super::key::OwnKey;
 
+pub const RELEASES: &str = "releases";
+
+pub(super) const ISSUER_PROFILE: &str = "issuer.toml";
+
 pub struct Operator {
     pub profile: Profile,
     pub settings: Settings,
@@ -74,7 +78,7 @@ impl Settings {
         Self {
             authorities: self.authorities.clone(),
             registry: self.registry.clone(),
-            releases: super::machine::RELEASES.into(),
+            releases: RELEASES.into(),
             client_ca: None,
             key: None,
             key_file: None,

@@ -3,6 +3,9 @@
 //! Whoever adds the last signature carries it out. Until then it is a private file, so one admin
 //! with a threshold of one, and many admins, take the same path.
 
+pub(super) mod carry_out;
+pub(super) mod submit;
+
 use std::{
     fs,
     path::{Path, PathBuf},
@@ -13,10 +16,11 @@ use clap::Subcommand;
 use kedge_core::{
     attest::{Issuer, Platform, Release, Role},
     crypto::{SecretKey, SigningKey, Statement},
-    custody::Escrow,
-    format::Format,
-    ids::{ClusterId, Hash, NodeId, Nonce, PublicKey},
+    custody::{CustodyChange, Escrow},
+    ids::{AppName, ClusterId, Hash, NodeId, Nonce, PublicKey},
+    policy::App,
     trust::{AdminSet, Endorsed, Succession},
+    view::View,
 };
 use kedge_registry::admin::{Action, Order, Revocation, Status};
 use kedge_server::files::{self, Stored};
@@ -25,11 +29,10 @@ use serde_json::json;
 use zeroize::Zeroizing;
 
 use super::{
-    Operator, Registry, admins, charter,
-    machine::{self, Custodian, Papers},
+    Operator, Registry, charter,
+    machine::{self, NodeOptions},
+    naming::find,
     origin::{self, Origin},
-    platform::{self, NodeOptions},
-    release, replica, revocation,
 };
 use crate::{
     exit,
@@ -326,67 +329,6 @@ impl Change {
             _ => None,
         }
     }
-
-    fn carry_out(&self, operator: &mut Operator, out: Option<&Path>) -> Result<Report> {
-        let out = || {
-            out.context("your signature completes it, so say where to put the folder: --out FOLDER")
-        };
-        let seed = self.seed();
-        match self {
-            Self::Order(order) => submit(operator, order),
-            Self::Release(release, order) => release::finish(operator, release, order.as_ref()),
-            Self::Node(_, platform, options) | Self::OwnNode(platform, options) => {
-                let papers = Papers::endorsed(Custodian::of(seed), platform.clone());
-                platform::finish_node(operator, &papers, options, out()?)
-            }
-            Self::Replica(_, platform, address, order)
-            | Self::OwnReplica(platform, address, order) => {
-                replica::finish(operator, (seed, platform), address, order, out()?)
-            }
-            Self::Issuer(_, issuer) | Self::OwnIssuer(issuer) => {
-                platform::finish_issuer(operator, seed, issuer, out()?)
-            }
-            Self::First(first) => first.finish(operator),
-            Self::Escrow(escrow) => super::backup::escrow::finish(operator, escrow),
-            Self::Admins(admins) => admins::finish(operator, admins),
-        }
-    }
-}
-
-pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report> {
-    let action = &order.statement.action;
-    if let Action::Recover(recover) = action {
-        return super::recover::submit(operator, order, recover);
-    }
-    let registry = Registry::connect(operator)?;
-    let status = registry.status(operator)?;
-    let before = registry.foresee(action, &status)?;
-    // Even an order that changes nothing waits here until what it asks for holds.
-    let epoch = registry.carry_out(order)?;
-    if let Action::Rotate = action {
-        return super::secret::await_rotation(&registry, operator, order.statement.hash());
-    }
-    if let Action::Remove(nodes) = action {
-        super::node::await_removal(&registry, operator, nodes)?;
-    }
-    ensure!(
-        epoch >= status.view.epoch || !before.changes,
-        "nothing changed: this proposal was carried out earlier, and is not carried out twice"
-    );
-    let is_repeat = || {
-        let after = registry.any_status().map(|it| action.outlook(&it.view));
-        after.is_ok_and(|after| after.basis == before.basis)
-    };
-    let is_blind = status.view.format < Format::V3 && action.revokes_clients();
-    if !before.changes || (is_blind && is_repeat()) {
-        let json = json!({"changed": false, "unchanged": action.to_string(), "epoch": epoch});
-        let text = format!("Nothing changed, since this was so already: {action}");
-        return Ok(Report::new(text, json));
-    }
-    let json = json!({"changed": true, "done": action.to_string(), "epoch": epoch});
-    let next = revocation::next_step(action).map(|step| format!("\n{step}"));
-    let text = format!("Done: {action}{}", next.unwrap_or_default());
-    Ok(Report::new(text, json))
 }
 
 /// One statement that the admins sign.
@@ -491,4 +433,18 @@ impl Effect for AdminSet {
             keys.join(" ")
         )
     }
+}
+
+pub(super) fn change(
+    operator: &mut Operator,
+    name: &AppName,
+    action: impl FnOnce(&View, &App) -> Result<Action>,
+) -> Result<Report> {
+    let status = Registry::connect(operator)?.status(operator)?;
+    let action = action(&status.view, find(&status.view, name)?)?;
+    order_at(operator, action, &status)
+}
+
+pub(super) fn escrow_action(escrow: &Endorsed<Escrow>) -> Action {
+    Action::Custody(CustodyChange::Escrow(escrow.clone()))
 }

@@ -10,11 +10,8 @@ use kedge_core::{
     ids::Hash,
     trust::Endorsed,
 };
-use kedge_registry::admin::{Action, Order, Revocation};
-use kedge_server::{
-    files::{self, Stored},
-    overview::Overview,
-};
+use kedge_registry::admin::{Action, Revocation};
+use kedge_server::{files, overview::Overview};
 use serde_json::json;
 
 use super::{
@@ -103,25 +100,6 @@ pub fn allow(operator: &mut Operator, measurement: Hash, offline: bool) -> Resul
     }
     let release = Endorsed::unsigned(Release { measurement }, operator.successions()?);
     proposal::propose(operator, Change::Release(release, order), None)
-}
-
-pub(super) fn finish(
-    operator: &mut Operator,
-    release: &Endorsed<Release>,
-    order: Option<&Endorsed<Order>>,
-) -> Result<Report> {
-    if let Some(order) = order {
-        proposal::submit(operator, order)?;
-    }
-    let measurement = release.statement.measurement;
-    let file = files::release_path(&operator.releases(), &measurement);
-    release.write(&file)?;
-    let text = format!(
-        "Allowed release {measurement}. Copy this file into each machine's releases folder:\n  {}",
-        file.display()
-    );
-    let json = json!({"measurement": measurement, "file": file.to_string_lossy()});
-    Ok(Report::new(text, json))
 }
 
 fn measured(release: &Path) -> Result<Hash> {

@@ -1,27 +1,22 @@
 //! `kedge registry`: gives a registry slot to a new machine.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use kedge_core::{
-    attest::{Platform, Role},
-    crypto::SecretKey,
+    attest::Role,
     format::Format,
     ids::{NodeId, PublicKey},
     trust::Endorsed,
 };
-use kedge_registry::admin::{Action, Order};
-use kedge_server::files::SealedRoot;
-use serde_json::json;
+use kedge_registry::admin::Action;
 
 use super::{
-    Operator, Registry, key,
-    machine::{self, Custodian, Papers},
-    profile::seal_root,
+    Operator, Registry, key, machine,
     proposal::{self, Change},
 };
-use crate::report::{Report, quoted};
+use crate::report::Report;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -65,32 +60,4 @@ impl Command {
         };
         proposal::propose(operator, change, Some(&out))
     }
-}
-
-pub(super) fn finish(
-    operator: &mut Operator,
-    (seed, platform): (Option<&SecretKey>, &Endorsed<Platform>),
-    address: &str,
-    order: &Endorsed<Order>,
-    out: &Path,
-) -> Result<Report> {
-    let root = match operator.registry_root()?.zip(seed) {
-        Some((root, seed)) => seal_root(&root, seed)?,
-        None => SealedRoot(Registry::connect(operator)?.root_for(platform)?),
-    };
-    // The folder comes first, so that no slot is pinned to a key that was never saved.
-    let (papers, parsed) = (
-        Papers::endorsed(Custodian::of(seed), platform.clone()),
-        address.parse()?,
-    );
-    let fill = |folder: &Path| machine::write_replica(folder, operator, &papers, &root, &parsed);
-    let config = machine::create_folder(out, fill)?.join(machine::CONFIG);
-    proposal::submit(operator, order)?;
-    let text = format!(
-        "The slot's old machine is shut out. Move the folder to {address}, and start it there:\n  \
-         kedge serve registry {}",
-        quoted(out.join(machine::CONFIG))
-    );
-    let json = json!({"id": papers.node(), "config": config.to_string_lossy()});
-    Ok(Report::new(text, json))
 }

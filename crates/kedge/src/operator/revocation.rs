@@ -18,9 +18,8 @@ use kedge_registry::admin::{Action, Destruction, Instances, Revocation};
 
 use super::{
     Operator,
-    app::change,
     naming::{self, Presented},
-    proposal,
+    proposal::{self, change},
 };
 use crate::report::{Report, timestamp};
 
@@ -165,20 +164,6 @@ impl Destroy {
             };
             Ok(Action::Destroy(name.clone(), step))
         })
-    }
-}
-
-/// What an admin must know once an action is done.
-pub(super) fn next_step(action: &Action) -> Option<String> {
-    match action {
-        Action::Destroy(app, Destruction::Announce { .. }) => Some(format!(
-            "Nothing is gone yet. After the wait, which `kedge status` shows, run \
-             `kedge app destroy {app} --confirm`.\nAny admin can call it off with --cancel."
-        )),
-        Action::Restore(Revocation::Node(_) | Revocation::Issuer(_) | Revocation::Release(_)) => {
-            Some("Restart the nodes that were cut off.".into())
-        }
-        _ => None,
     }
 }
 

@@ -11,10 +11,7 @@ use kedge_core::{
 use kedge_registry::admin::Action;
 use serde_json::json;
 
-use super::{
-    Operator, Registry,
-    app::{change, find},
-};
+use super::{Operator, Registry, naming::find, proposal::change};
 use crate::report::Report;
 
 #[derive(Args)]

@@ -1,26 +1,13 @@
 //! `kedge secret`: the master secret's generations.
 
-use std::{
-    thread,
-    time::{Duration, Instant},
-};
-
-use anyhow::{Result, bail};
+use anyhow::Result;
 use clap::{Args, Subcommand};
-use kedge_core::{
-    error::{Code, Error},
-    ids::{AppName, Hash},
-    view::View,
-};
+use kedge_core::{ids::AppName, view::View};
 use kedge_registry::admin::Action;
 use serde_json::json;
 
 use super::{Operator, Registry, proposal};
 use crate::report::{Report, table, timestamp};
-
-/// A change of sequencer, and the wait for slow nodes.
-const PATIENCE: Duration = Duration::from_secs(30);
-const PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -50,36 +37,6 @@ impl Command {
             Self::Restore(it) => Action::Retire(it.app, it.generation, false),
         };
         proposal::order(operator, action)
-    }
-}
-
-/// Waits until the generation of this order is anchored.
-pub fn await_rotation(registry: &Registry, operator: &mut Operator, order: Hash) -> Result<Report> {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        let view = registry.status(operator)?.view;
-        let generations = &view.policy.generations;
-        let own = generations.ordered.filter(|it| it.order == order);
-        match own.map(|it| it.number) {
-            Some(number) if generations.anchored.contains_key(&number) => {
-                let text = format!(
-                    "Done: generation {number} is the newest. No earlier backup has it, so take one now."
-                );
-                let done = Action::Rotate.to_string();
-                return Ok(Report::new(
-                    text,
-                    json!({"changed": true, "done": done, "generation": number, "epoch": view.epoch}),
-                ));
-            }
-            _ if own.is_none() || generations.pending(view.era).is_none() => {
-                bail!("a later rotation or a recovery has ended this one; see `kedge secret list`")
-            }
-            _ if Instant::now() > deadline => {
-                let why = "this takes effect once a majority of key nodes store blocks; see `kedge status`";
-                bail!(Error::new(Code::OutcomeUnknown, why))
-            }
-            _ => thread::sleep(PAUSE),
-        }
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use clap::Args;
 use kedge_core::{format::Format, ids::Hash, policy::ReleaseState};
-use kedge_server::overview::{Overview, Region, Release, clients::KINDS, findings::Health};
+use kedge_server::overview::{Health, Overview, Region, Release, clients::KINDS};
 
 use super::{Operator, Registry};
 use crate::{

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use kedge_registry::admin::{Action, SetTime, Status};
-use kedge_server::overview::findings::{Finding, Health};
+use kedge_server::overview::{Finding, Health};
 use serde_json::json;
 
 use super::{

@@ -12,7 +12,7 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 
-use super::print_line;
+use crate::report::print_line;
 
 #[derive(Args)]
 pub struct Agent {

@@ -16,8 +16,7 @@ use kedge_client::{Client, Code, Error, Selection};
 use kedge_core::{limits, revise::COPIES_FOLDER};
 use serde_json::value::RawValue;
 
-use super::invalid;
-use crate::exit;
+use crate::exit::{self, invalid};
 
 /// By name.
 type Values = BTreeMap<String, Vec<u8>>;

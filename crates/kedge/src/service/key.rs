@@ -12,8 +12,10 @@ use kedge_client::{Client, Code, Error, KeyChange, KeyOp, KeyUse, Kind};
 use kedge_core::named::{DEFAULT_WAIT_SECONDS, MAX_DATA_BYTES};
 use serde_json::{Value, json};
 
-use super::{invalid, print_line};
-use crate::report::{self, Report, table, timestamp};
+use crate::{
+    exit::invalid,
+    report::{self, Report, print_line, table, timestamp},
+};
 
 #[derive(Subcommand)]
 pub enum Command {

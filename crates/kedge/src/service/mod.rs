@@ -9,13 +9,13 @@ pub mod patience;
 mod rollback;
 mod secrets;
 
-use std::{fmt::Display, process::ExitCode};
+use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Subcommand;
-use kedge_client::{Client, Code, Error, Profile};
+use kedge_client::{Client, Profile};
 
-use crate::report;
+use crate::report::print_line;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -96,12 +96,4 @@ fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     // A name lookup that is still under way must not hold up the exit.
     runtime.shutdown_background();
     result
-}
-
-fn print_line(line: impl Display) -> Result<()> {
-    report::print(format!("{line}\n").as_bytes())
-}
-
-fn invalid(why: impl Into<String>) -> anyhow::Error {
-    Error::new(Code::Invalid, why).into()
 }

@@ -11,8 +11,10 @@ use kedge_client::{
 use kedge_core::limits;
 use serde_json::{Value, json};
 
-use super::{invalid, print_line};
-use crate::report::{self, Report};
+use crate::{
+    exit::invalid,
+    report::{self, Report, print_line},
+};
 
 #[derive(Args)]
 pub struct Derive {

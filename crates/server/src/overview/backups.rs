@@ -3,7 +3,7 @@
 use kedge_core::format::Format;
 use kedge_registry::admin::Status;
 
-use super::findings::{Finding, Health, finding};
+use super::finding::{Finding, Health, finding};
 
 const HOUR_MS: u64 = 3_600_000;
 /// A daily job, and time for it to run.

@@ -9,7 +9,7 @@ use kedge_core::{
 use kedge_registry::admin::Status;
 use serde::Serialize;
 
-use super::findings::{Finding, Health, finding, some_of};
+use super::finding::{Finding, Health, finding, some_of};
 
 pub const KINDS: [&str; 3] = ["derive", "read", "write"];
 const DERIVE: usize = 0;

@@ -3,7 +3,7 @@
 use kedge_core::status::{DiskSpace, of_most};
 use kedge_registry::admin::Status;
 
-use super::findings::{Finding, Health, finding, some_of};
+use super::finding::{Finding, Health, finding, some_of};
 
 pub fn findings(status: &Status) -> Vec<Finding> {
     let live = status.nodes.iter().filter(|node| node.live);

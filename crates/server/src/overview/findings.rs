@@ -3,15 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_core::{
-    ids::NodeId,
     policy::{Fate, ReleaseState},
     status::Refusal,
 };
 use kedge_registry::admin::{Removal, ReplicaStatus, Status};
-use serde::Serialize;
 
 use super::{
-    count,
+    finding::{Finding, Health, count, finding, some_of},
     nodes::{Node, REJECTED},
 };
 
@@ -19,26 +17,6 @@ use super::{
 const STALLED_MS: u64 = 3_000;
 /// Reports are up to half a second old, so a busy cluster's heights differ by less than this.
 const LAGGING_BLOCKS: u64 = 2_000;
-const NAMED_NODES: usize = 6;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Health {
-    /// Requests are refused.
-    Down,
-    /// It serves, and one more failure could stop it.
-    AtRisk,
-    /// It serves, with margin, and something needs attention.
-    Degraded,
-    Safe,
-}
-
-#[derive(Debug, Serialize)]
-pub struct Finding {
-    pub health: Health,
-    pub problem: String,
-    pub remedy: String,
-}
 
 /// The worst first. Those of [`Health::Safe`] are only notes.
 pub fn all(status: &Status, nodes: &[Node]) -> Vec<Finding> {
@@ -335,29 +313,4 @@ pub fn of_destructions(status: &Status) -> impl Iterator<Item = Finding> {
             format!("`kedge app destroy {name}` with --confirm after that, or with --cancel"),
         ))
     })
-}
-
-pub(super) fn some_of(ids: &[NodeId]) -> String {
-    let named: Vec<_> = ids
-        .iter()
-        .take(NAMED_NODES)
-        .map(|id| format!("{id:.8}"))
-        .collect();
-    let more = if ids.len() > NAMED_NODES { " ..." } else { "" };
-    match ids.len() {
-        1 => format!("node {}", named[0]),
-        several => format!("each of {several} nodes ({}{more})", named.join(" ")),
-    }
-}
-
-pub(super) fn finding(
-    health: Health,
-    problem: impl Into<String>,
-    remedy: impl Into<String>,
-) -> Finding {
-    Finding {
-        health,
-        problem: problem.into(),
-        remedy: remedy.into(),
-    }
 }

@@ -5,6 +5,7 @@
 mod backups;
 pub mod clients;
 mod disks;
+mod finding;
 pub mod findings;
 pub mod nodes;
 pub(crate) mod page;
@@ -19,11 +20,9 @@ use kedge_core::{
 use kedge_registry::admin::{AuthorityStatus, Margin, Removal, ReplicaStatus, Status};
 use serde::Serialize;
 
-use self::{
-    clients::Clients,
-    findings::{Finding, Health},
-    nodes::Node,
-};
+use self::{clients::Clients, nodes::Node};
+
+pub use finding::{Finding, Health, count};
 
 #[derive(Serialize)]
 pub struct Overview {
@@ -118,11 +117,6 @@ impl Overview {
             nodes,
         }
     }
-}
-
-/// Such as "1 node" or "3 nodes".
-pub fn count(number: usize, noun: &str) -> String {
-    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
 
 fn tally(status: &Status, nodes: &[Node]) -> (BTreeMap<String, Region>, BTreeMap<Hash, Release>) {

@@ -20,8 +20,7 @@ use tokio::{
     sync::{mpsc, oneshot},
 };
 
-use super::driver::Input;
-use crate::process::outwait_predecessor;
+use crate::{process::outwait_predecessor, replica::input::Input};
 
 const SPACING: Duration = Duration::from_millis(1);
 

@@ -3,23 +3,26 @@
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use bytes::Bytes;
 use kedge_core::{
     format::Format,
-    ids::{Hash, IncarnationId},
-    login::Publication,
-    session::{Admission, ToNode, ToRegistry},
+    ids::IncarnationId,
+    session::{Admission, ToNode},
     status::Refusal,
     wire,
 };
-use kedge_net::{Charge, Inbox, Network, Peer, Role};
-use kedge_registry::{Admit, Bearing, Clock, Output, PeerMessage, Registry, Ticket, admin};
+use kedge_net::Network;
+use kedge_registry::{Admit, Clock, Output, Registry, admin};
 use serde::Serialize;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
-use super::{Health, QUEUE, STRANGER_MESSAGE_BYTES, log, shelf::Shelf};
+use super::{
+    health::Health,
+    input::{Input, QUEUE},
+    log,
+    shelf::Shelf,
+};
 use crate::{
-    ask::PATIENCE, boot::Question, config::host_of, genesis::Memory, metrics, notary::Workers,
+    ask::PATIENCE, boot::Question, config::host_of, genesis::Memory, notary::Workers,
     overview::page, process::Timer, x509::Ca,
 };
 
@@ -27,20 +30,6 @@ use crate::{
 const CERTIFICATE_LIFETIME_MS: u64 = 30 * 24 * 3_600_000;
 const LINK_CHECK: Duration = Duration::from_millis(100);
 const AUTHORITY_CHECK: Duration = Duration::from_secs(1);
-
-pub(super) enum Input {
-    Node(IncarnationId, ToRegistry, Charge),
-    Replica(IncarnationId, PeerMessage),
-    Admin(IncarnationId, admin::Request, Charge),
-    ReplicaLinked(IncarnationId),
-    Unlinked(IncarnationId),
-    Stored(Result<Ticket>),
-    Shelved(Hash, Option<Vec<u8>>),
-    Authority { address: String, attests: bool },
-    Bearing(oneshot::Sender<Bearing>),
-    Publish(Box<Publication>),
-    HandOver,
-}
 
 pub(super) struct Driver {
     registry: Registry,
@@ -243,36 +232,5 @@ pub(super) async fn watch_authority(
         let (address, attests) = (address.clone(), attested);
         let _ = inputs.send(Input::Authority { address, attests }).await;
         tokio::time::sleep(AUTHORITY_CHECK).await;
-    }
-}
-
-pub(super) struct Inputs(pub mpsc::Sender<Input>);
-
-impl Inbox for Inputs {
-    const STRANGER_MESSAGE_BYTES: usize = STRANGER_MESSAGE_BYTES;
-
-    async fn deliver(&self, Peer { id, role }: Peer, message: &Bytes, charge: Charge) {
-        let input = match role {
-            Role::Node => wire::decode(message).map(|message| Input::Node(id, message, charge)),
-            Role::Replica { .. } => {
-                wire::decode(message).map(|message| Input::Replica(id, message))
-            }
-            Role::Admin => wire::decode(message).map(|request| Input::Admin(id, request, charge)),
-            Role::Authority => return,
-        };
-        match input {
-            Ok(input) => _ = self.0.send(input).await,
-            Err(error) => metrics::note_unreadable(Peer { id, role }, &error),
-        }
-    }
-
-    async fn linked(&self, peer: Peer) {
-        if let Role::Replica { .. } = peer.role {
-            let _ = self.0.send(Input::ReplicaLinked(peer.id)).await;
-        }
-    }
-
-    async fn unlinked(&self, peer: Peer) {
-        let _ = self.0.send(Input::Unlinked(peer.id)).await;
     }
 }

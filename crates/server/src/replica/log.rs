@@ -14,7 +14,7 @@ use kedge_registry::Store;
 use kedge_store::make_folder;
 use tokio::sync::mpsc;
 
-use super::driver::Input;
+use super::input::Input;
 
 pub fn log_path(data: &Path) -> PathBuf {
     data.join("registry.log")

@@ -2,17 +2,14 @@
 
 mod beacon;
 mod driver;
+mod health;
+mod input;
 mod log;
 mod shelf;
 
-use std::{
-    path::Path,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use kedge_api::monitor::Monitor;
 use kedge_core::{
     attest::{Enclave, Role},
     format::Format,
@@ -21,11 +18,14 @@ use kedge_core::{
 };
 use kedge_net::{Badge, Network};
 use kedge_registry::{Config, Registry, StartError};
-use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::{sync::mpsc, time::sleep};
 
-use self::driver::{Driver, Input, Inputs};
 pub use self::log::log_path;
+use self::{
+    driver::Driver,
+    health::Health,
+    input::{Input, Inputs, QUEUE},
+};
 use crate::{
     boot::{Boot, fresh_seed},
     config::{ConfigFile, ReplicaConfig, check_slots},
@@ -33,16 +33,13 @@ use crate::{
     files::{SealedRoot, Stored},
     genesis::Memory,
     metrics,
-    notary::{Counts, Notary, Workers},
-    overview::page::Newest,
+    notary::{Notary, Workers},
     process::{self, StopSignals},
     x509::Ca,
 };
 
-/// The largest message from an admin, or from a node that the registry has not yet answered.
-pub(crate) const STRANGER_MESSAGE_BYTES: usize = 1 << 20;
-/// One confirm from each node of a large cluster. Beyond this, links wait.
-const QUEUE: usize = 256;
+pub(crate) use input::STRANGER_MESSAGE_BYTES;
+
 /// A hand-over takes a few round trips, unless the other replicas are stopping too.
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(2);
 const HAND_OVER_CHECK: Duration = Duration::from_millis(10);
@@ -52,20 +49,6 @@ const AFTER_HAND_OVER: Duration = Duration::from_millis(300);
 /// Serves until SIGTERM or SIGINT.
 pub fn run(config: &Path) -> Result<()> {
     process::run(serve(ReplicaConfig::load(config)?))
-}
-
-/// What the metrics port shows.
-#[derive(Default)]
-struct Health {
-    network: OnceLock<Network>,
-    ready: Gauge,
-    voting: Gauge,
-    leading: Gauge,
-    /// Not shown: see [`Registry::is_needed`].
-    needed: Gauge,
-    log_writes: Counter,
-    petitions: Counts,
-    status: Newest,
 }
 
 async fn serve(config: ReplicaConfig) -> Result<()> {
@@ -183,48 +166,4 @@ fn unseal_root(path: &Path, boot: &Boot) -> Result<RegistryRoot> {
         StartError::WrongRoot
     );
     Ok(root)
-}
-
-impl Health {
-    fn monitor(self: &Arc<Self>) -> Monitor {
-        let health = self.clone();
-        let mut metrics = metrics::registry(move || {
-            health
-                .network
-                .get()
-                .map(Network::traffic)
-                .unwrap_or_default()
-        });
-        metrics.register(
-            "registry_ready",
-            "1 while this replica reaches a quorum",
-            self.ready.clone(),
-        );
-        metrics.register(
-            "registry_voting",
-            "1 while this replica holds its slot's vote",
-            self.voting.clone(),
-        );
-        metrics.register(
-            "registry_leading",
-            "1 while this replica leads",
-            self.leading.clone(),
-        );
-        metrics.register(
-            "registry_log_writes",
-            "Synced writes to the log",
-            self.log_writes.clone(),
-        );
-        self.petitions.register(&mut metrics);
-        metrics.register_collector(Box::new(self.status.clone()));
-        let health = self.clone();
-        let monitor = Monitor::new(metrics, move || match health.network.get() {
-            None => Err("no authority has attested it".into()),
-            Some(_) if health.ready.get() == 0 => Err("it reaches no quorum of replicas".into()),
-            // Whoever restarts replicas in turn stops the next one on this answer.
-            Some(_) if health.voting.get() == 0 => Err("it does not vote yet".into()),
-            Some(_) => Ok(()),
-        });
-        self.status.add_pages(monitor)
-    }
 }

@@ -5,8 +5,7 @@ use std::{fs, io, path::Path, thread};
 use kedge_core::ids::Hash;
 use tokio::sync::mpsc;
 
-use super::driver::Input;
-use crate::files;
+use crate::{files, replica::input::Input};
 
 type Job = (Hash, Option<Vec<u8>>);
 

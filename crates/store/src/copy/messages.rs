@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::index::{PackedKey, Summary};
 
+/// A record's bytes on the wire for each two revisions, roughly, but for its key.
+pub(super) const RECORD_BYTES: usize = 80;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CopyRequest {
     pub(super) id: u64,

@@ -6,7 +6,7 @@ use parking_lot::RwLockReadGuard;
 
 use super::{
     FAN_OUT, SPLIT_COST,
-    messages::{Answer, CopyReply, CopyRequest, Given, Question, Wanted},
+    messages::{Answer, CopyReply, CopyRequest, Given, Question, RECORD_BYTES, Wanted},
     span,
 };
 use crate::{
@@ -15,9 +15,6 @@ use crate::{
     state::{Shared, State},
     tuning::Room,
 };
-
-/// A record's bytes on the wire for each two revisions, roughly, but for its key.
-pub(super) const RECORD_BYTES: usize = 80;
 
 /// The state, for as long as it is good enough for the request.
 type Readable<'a, 's> = &'a dyn Fn() -> Option<RwLockReadGuard<'s, State>>;

@@ -3,10 +3,7 @@
 use kedge_core::{log::Record, wire};
 use parking_lot::RwLockReadGuard;
 
-use super::{
-    messages::{Question, Span},
-    serve::RECORD_BYTES,
-};
+use super::messages::{Question, RECORD_BYTES, Span};
 use crate::{
     index::{Slot, pack},
     state::{Shared, State},

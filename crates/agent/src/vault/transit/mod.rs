@@ -12,7 +12,7 @@ use super::{
     answer::{Answer, unsupported},
     fields::Fields,
 };
-use crate::{Caller, backend::Backend, native::read_body};
+use crate::{backend::Backend, listener::Caller, native::read_body};
 
 /// Holds the largest batch, in base64.
 const MAX_BODY_BYTES: usize = 2 << 20;

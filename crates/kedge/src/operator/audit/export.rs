@@ -13,6 +13,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use kedge_audit::{Chain, Entry, Event, Folder, Problem, Seen, Writes};
 use kedge_core::{
+    audit::Verb,
+    error::Code,
     format::Format,
     ids::{ClusterId, NodeId, Nonce},
 };
@@ -21,7 +23,6 @@ use kedge_server::{errand::Errand, files};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::describe;
 use crate::{
     exit,
     operator::{Operator, Registry, admins},
@@ -252,4 +253,67 @@ fn parse_since(text: &str) -> Result<u64> {
     };
     let since = time.duration_since(UNIX_EPOCH).unwrap_or_default();
     Ok(since.as_millis().try_into()?)
+}
+
+pub(super) fn describe(
+    Entry {
+        node,
+        chain,
+        number,
+        record,
+    }: &Entry<'_>,
+) -> Value {
+    let versioned = |event, name, version: Result<u64, Code>| {
+        (event, Some(name), version.err(), json!(version.ok()))
+    };
+    let (event, name, failure, detail) = match record.event {
+        Event::Put { name, version } => versioned("put", name, version),
+        Event::Delete { name, version } => versioned("delete", name, version),
+        Event::Get { name, version } => versioned("get", name, version),
+        Event::Applied { write, .. } => match write {
+            Some((Verb::Put, name, version)) => versioned("put", name, Ok(version)),
+            Some((Verb::Delete, name, version)) => versioned("delete", name, Ok(version)),
+            Some((Verb::Key(change), name, version)) => versioned(change.into(), name, Ok(version)),
+            None => ("upkeep", None, None, Value::Null),
+        },
+        Event::KeyChanged {
+            change,
+            name,
+            version,
+        } => versioned(change.into(), name, version),
+        Event::KeyUsed {
+            op,
+            name,
+            version,
+            count,
+        } => (
+            op.into(),
+            Some(name),
+            version.err(),
+            json!({"version": version.ok(), "count": count}),
+        ),
+        Event::List { prefix } => ("list", Some(prefix), None, Value::Null),
+        Event::Watch { prefix } => ("watch", Some(prefix), None, Value::Null),
+        Event::Derives { keys } => ("derive", None, None, json!(keys)),
+        Event::Denied { request, why } => (request, None, Some(Code::Forbidden), json!(why)),
+        Event::CertificateRefused { from, why } => (
+            "connect",
+            None,
+            Some(Code::Forbidden),
+            json!(format!("from {from}: {why}")),
+        ),
+    };
+    json!({
+        "time": timestamp(record.time_ms),
+        "node": node,
+        "chain": chain,
+        "number": number,
+        "from_block": record.is_copy(),
+        "app": record.app,
+        "instance": record.instance,
+        "event": event,
+        "name": name,
+        "result": failure.map_or(json!("ok"), |code| json!(code)),
+        "detail": detail,
+    })
 }

@@ -4,18 +4,13 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use clap::{Args, value_parser};
-use kedge_core::{
-    custody::{CustodyChange, Escrow},
-    ids::PublicKey,
-    trust::Endorsed,
-};
-use kedge_registry::admin::Action;
+use kedge_core::{custody::Escrow, ids::PublicKey, trust::Endorsed};
 use serde_json::json;
 
 use crate::{
     operator::{
         Operator, Registry,
-        proposal::{self, Change},
+        proposal::{self, Change, escrow_action},
     },
     report::Report,
 };
@@ -45,19 +40,9 @@ impl SetEscrow {
         };
         escrow.check().map_err(anyhow::Error::msg)?;
         let escrow = Endorsed::unsigned(escrow, policy.successions.clone());
-        (action(&escrow).check_format(status.view.format)).map_err(anyhow::Error::msg)?;
+        (escrow_action(&escrow).check_format(status.view.format)).map_err(anyhow::Error::msg)?;
         proposal::propose(operator, Change::Escrow(escrow), None)
     }
-}
-
-pub fn finish(operator: &mut Operator, escrow: &Endorsed<Escrow>) -> Result<Report> {
-    let mut report = proposal::order(operator, action(escrow))?;
-    report.text += "\nEarlier backups still open with the earlier holders.";
-    Ok(report)
-}
-
-fn action(escrow: &Endorsed<Escrow>) -> Action {
-    Action::Custody(CustodyChange::Escrow(escrow.clone()))
 }
 
 fn show(escrow: &Escrow) -> Report {

@@ -8,12 +8,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use kedge_backup::Label;
 use kedge_client::Profile;
-use serde_json::{Value, json};
 
 use super::Operator;
-use crate::report::timestamp;
 
 #[derive(Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -40,7 +37,7 @@ enum Command {
 
 impl Backup {
     pub fn run(self, profile: impl Fn() -> Result<Option<Profile>>) -> Result<super::Report> {
-        let operator = || Operator::new(crate::required(profile()?)?);
+        let operator = || Operator::new(crate::exit::required(profile()?)?);
         match self.command {
             Some(Command::Verify(files)) => files.verify(profile()?),
             Some(Command::Share(share)) => share.run(operator),
@@ -51,32 +48,4 @@ impl Backup {
             }
         }
     }
-}
-
-pub fn describe(label: &Label) -> (String, Value) {
-    let Label {
-        id,
-        cluster,
-        secret,
-        height,
-        version,
-        base,
-        escrow,
-        ..
-    } = label;
-    let time = timestamp(label.time_ms);
-    let kind = base.map_or("Full backup".into(), |base| {
-        format!("Increment after {base:.8}, backup")
-    });
-    let text = format!(
-        "{kind} {id:.8} of cluster {cluster:.16} at {time}: block {height}, version {version}, \
-         master secret {secret:.16}. It opens with {} of {} escrow holders.",
-        escrow.threshold,
-        escrow.holders.len()
-    );
-    let json = json!({
-        "id": id, "after": base, "cluster": cluster, "secret_hash": secret, "time": time,
-        "height": height, "version": version, "threshold": escrow.threshold, "holders": escrow.holders,
-    });
-    (text, json)
 }

@@ -12,15 +12,14 @@ use kedge_client::Profile;
 use kedge_core::log::Space;
 use kedge_server::files::Stored;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 
-use super::describe;
 use crate::{
     operator::{
         Operator,
         key::{self, OwnKey},
     },
-    report::{Report, count},
+    report::{Report, count, timestamp},
 };
 
 #[derive(Args)]
@@ -172,4 +171,32 @@ impl MakeShare {
         let json = json!({"share": self.out.to_string_lossy()});
         Ok(Report::new(text, json))
     }
+}
+
+pub fn describe(label: &Label) -> (String, Value) {
+    let Label {
+        id,
+        cluster,
+        secret,
+        height,
+        version,
+        base,
+        escrow,
+        ..
+    } = label;
+    let time = timestamp(label.time_ms);
+    let kind = base.map_or("Full backup".into(), |base| {
+        format!("Increment after {base:.8}, backup")
+    });
+    let text = format!(
+        "{kind} {id:.8} of cluster {cluster:.16} at {time}: block {height}, version {version}, \
+         master secret {secret:.16}. It opens with {} of {} escrow holders.",
+        escrow.threshold,
+        escrow.holders.len()
+    );
+    let json = json!({
+        "id": id, "after": base, "cluster": cluster, "secret_hash": secret, "time": time,
+        "height": height, "version": version, "threshold": escrow.threshold, "holders": escrow.holders,
+    });
+    (text, json)
 }

@@ -17,7 +17,7 @@ use kedge_registry::admin::{Action, Member, Members};
 use kedge_server::{errand::Errand, files};
 use tempfile::NamedTempFile;
 
-use super::{describe, open};
+use super::open::{self, describe};
 use crate::{
     operator::{Operator, Registry},
     report::{Report, one_line},

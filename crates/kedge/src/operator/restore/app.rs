@@ -20,10 +20,7 @@ use serde_json::json;
 use crate::{
     operator::{
         Operator,
-        backup::{
-            describe,
-            open::{Opened, is_secret},
-        },
+        backup::open::{Opened, describe, is_secret},
         issue::Issue,
     },
     report::Report,

@@ -19,14 +19,10 @@ use kedge_store::{FsDisk, Store};
 
 use crate::{
     operator::{
-        backup::{
-            describe,
-            open::{Opened, is_secret},
-        },
+        backup::open::{Opened, describe, is_secret},
         init::{Founding, Init},
         key::OwnKey,
-        machine::{self, Custodian, Papers},
-        platform::NodeOptions,
+        machine::{self, Custodian, NodeOptions, Papers},
     },
     report::{Report, count, quoted},
 };

@@ -13,8 +13,7 @@ use kedge_core::ids::AppName;
 use super::{
     backup::open::Files,
     init::{self, Init, Shape},
-    machine::Address,
-    platform::NodeOptions,
+    machine::{Address, NodeOptions},
 };
 use crate::{dev, report::Report};
 
@@ -66,7 +65,7 @@ impl Restore {
         if let Some(app) = &self.app {
             return self
                 .selection
-                .restore(app, opened, crate::required(profile)?);
+                .restore(app, opened, crate::exit::required(profile)?);
         }
         if let Some(folder) = &self.dev {
             return dev::restore(folder, opened);

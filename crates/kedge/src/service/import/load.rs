@@ -10,8 +10,11 @@ use kedge_core::limits::MAX_PAGE;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
-use super::{Entry, progress_bar};
-use crate::service::patience::{MAX_RACES, Patience};
+use super::Entry;
+use crate::{
+    report::progress_bar,
+    service::patience::{MAX_RACES, Patience},
+};
 
 /// Each entry counts as at least 1 KiB. It keeps 20,000 a second going over a 150 ms path.
 const WINDOW_KIB: usize = 3 << 10;

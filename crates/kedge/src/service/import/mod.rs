@@ -12,13 +12,12 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use indicatif::{ProgressBar, ProgressStyle};
 use kedge_client::{Client, Code, Error, files::decode_text};
 use kedge_core::limits;
 use kedge_import::{Entry, dotenv, json, placeholders, wrappers};
 
 use self::load::{Policy, Report};
-use super::{invalid, print_line};
+use crate::{exit::invalid, report::print_line};
 
 /// A million secrets of 1 KB. The file is held in memory.
 const MAX_FILE_BYTES: u64 = 1 << 30;
@@ -169,14 +168,4 @@ fn examples(lines: &[String]) -> String {
     let more = (more > 0).then(|| format!("and {more} more"));
     let shown = lines.iter().take(EXAMPLES).chain(&more);
     shown.flat_map(|line| ["\n  ", line]).collect()
-}
-
-/// Shown only on a terminal.
-fn progress_bar(doing: &'static str, total: usize) -> ProgressBar {
-    let style =
-        ProgressStyle::with_template("{msg} {wide_bar} {human_pos}/{human_len}, {eta} left");
-    let style = style.expect("the template is valid");
-    let bar = ProgressBar::new(total as u64).with_style(style);
-    bar.with_message(doing)
-        .with_finish(indicatif::ProgressFinish::AndClear)
 }

@@ -18,7 +18,8 @@ use reqwest::{
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
 
-use super::{Entry, invalid, progress_bar};
+use super::{Entry, invalid};
+use crate::report::progress_bar;
 
 /// Gentle on a Vault that is still in service.
 const REQUESTS_AT_ONCE: usize = 32;

@@ -1,0 +1,174 @@
+//! What the last signature sets off: an order, a new folder, or both.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use kedge_core::{
+    attest::{Issuer, Platform, Release},
+    crypto::SecretKey,
+    custody::Escrow,
+    trust::{AdminSet, Endorsed, Succession},
+};
+use kedge_registry::admin::{Action, Order};
+use kedge_server::files::{self, IssuerCredential, SealedRoot, Stored};
+use serde_json::json;
+
+use super::{Change, draft, escrow_action, order, submit::submit};
+use crate::{
+    operator::{
+        Operator, RELEASES, Registry,
+        machine::{self, Custodian, NodeOptions, Papers},
+        profile::{ISSUER_PROFILE, Settings, seal_root},
+    },
+    report::{Report, count, quoted},
+};
+
+impl Change {
+    pub(super) fn carry_out(&self, operator: &mut Operator, out: Option<&Path>) -> Result<Report> {
+        let out = || {
+            out.context("your signature completes it, so say where to put the folder: --out FOLDER")
+        };
+        let seed = self.seed();
+        match self {
+            Self::Order(order) => submit(operator, order),
+            Self::Release(release, order) => finish_release(operator, release, order.as_ref()),
+            Self::Node(_, platform, options) | Self::OwnNode(platform, options) => {
+                let papers = Papers::endorsed(Custodian::of(seed), platform.clone());
+                finish_node(operator, &papers, options, out()?)
+            }
+            Self::Replica(_, platform, address, order)
+            | Self::OwnReplica(platform, address, order) => {
+                finish_replica(operator, (seed, platform), address, order, out()?)
+            }
+            Self::Issuer(_, issuer) | Self::OwnIssuer(issuer) => {
+                finish_issuer(operator, seed, issuer, out()?)
+            }
+            Self::First(first) => first.finish(operator),
+            Self::Escrow(escrow) => finish_escrow(operator, escrow),
+            Self::Admins(admins) => finish_admins(operator, admins),
+        }
+    }
+}
+
+pub fn finish_node(
+    operator: &Operator,
+    papers: &Papers,
+    options: &NodeOptions,
+    out: &Path,
+) -> Result<Report> {
+    let fill = |folder: &Path| machine::write_node(folder, operator, papers, options);
+    let config = machine::create_folder(out, fill)?.join(machine::CONFIG);
+    let id = papers.node();
+    let text = format!(
+        "Made node {id}. Move its folder to {}, and start it there:\n  kedge serve node {}",
+        options.address,
+        quoted(out.join(machine::CONFIG)),
+    );
+    let json = json!({"id": id, "config": config.to_string_lossy()});
+    Ok(Report::new(text, json))
+}
+
+fn finish_issuer(
+    operator: &Operator,
+    seed: Option<&SecretKey>,
+    endorsed: &Endorsed<Issuer>,
+    out: &Path,
+) -> Result<Report> {
+    let issuer = Operator {
+        profile: operator.profile.clone(),
+        settings: Settings {
+            issuer: Some(match seed.cloned() {
+                Some(seed) => IssuerCredential {
+                    seed,
+                    issuer: endorsed.clone(),
+                }
+                .to_text(),
+                None => endorsed.to_text(),
+            }),
+            key_file: seed.is_none().then(|| machine::key_path("issuer")),
+            ..operator.settings.public()
+        },
+    };
+    let folder = machine::create_folder(out, |folder| {
+        machine::copy_releases(&operator.releases(), &folder.join(RELEASES))?;
+        operator.memory()?.copy_to(folder)?;
+        issuer.save(&folder.join(ISSUER_PROFILE))
+    })?;
+    let Issuer { key, cap } = endorsed.statement;
+    let text = format!(
+        "Made issuer {key}, for up to {} at once. For each new machine, the autoscaler runs:\n  \
+         kedge --profile {} platform issue --region REGION --address HOST:PORT --leave-on-stop --out FOLDER",
+        count(cap.into(), "node"),
+        quoted(out.join(ISSUER_PROFILE)),
+    );
+    let profile = folder.join(ISSUER_PROFILE);
+    let json = json!({"issuer": key, "cap": cap, "profile": profile.to_string_lossy()});
+    Ok(Report::new(text, json))
+}
+
+fn finish_admins(operator: &mut Operator, admins: &Endorsed<AdminSet>) -> Result<Report> {
+    let succession = Succession {
+        admins: admins.statement.clone(),
+        signatures: admins.signatures.clone(),
+    };
+    let status = Registry::connect(operator)?.status(operator)?;
+    let order = draft(Action::ReplaceAdmins(succession.clone()), &status)
+        .signed_by(&operator.key()?.signer(), &operator.trust().cluster());
+    let mut report = submit(operator, &order)?;
+    report.text += "\nThe nodes in the cluster stay. Issuers, and folders of nodes that have not yet joined, must be made again.";
+    operator.learn(&[&admins.successions[..], &[succession]].concat())?;
+    Ok(report)
+}
+
+fn finish_escrow(operator: &mut Operator, escrow: &Endorsed<Escrow>) -> Result<Report> {
+    let mut report = order(operator, escrow_action(escrow))?;
+    report.text += "\nEarlier backups still open with the earlier holders.";
+    Ok(report)
+}
+
+fn finish_release(
+    operator: &mut Operator,
+    release: &Endorsed<Release>,
+    order: Option<&Endorsed<Order>>,
+) -> Result<Report> {
+    if let Some(order) = order {
+        submit(operator, order)?;
+    }
+    let measurement = release.statement.measurement;
+    let file = files::release_path(&operator.releases(), &measurement);
+    release.write(&file)?;
+    let text = format!(
+        "Allowed release {measurement}. Copy this file into each machine's releases folder:\n  {}",
+        file.display()
+    );
+    let json = json!({"measurement": measurement, "file": file.to_string_lossy()});
+    Ok(Report::new(text, json))
+}
+
+fn finish_replica(
+    operator: &mut Operator,
+    (seed, platform): (Option<&SecretKey>, &Endorsed<Platform>),
+    address: &str,
+    order: &Endorsed<Order>,
+    out: &Path,
+) -> Result<Report> {
+    let root = match operator.registry_root()?.zip(seed) {
+        Some((root, seed)) => seal_root(&root, seed)?,
+        None => SealedRoot(Registry::connect(operator)?.root_for(platform)?),
+    };
+    // The folder comes first, so that no slot is pinned to a key that was never saved.
+    let (papers, parsed) = (
+        Papers::endorsed(Custodian::of(seed), platform.clone()),
+        address.parse()?,
+    );
+    let fill = |folder: &Path| machine::write_replica(folder, operator, &papers, &root, &parsed);
+    let config = machine::create_folder(out, fill)?.join(machine::CONFIG);
+    submit(operator, order)?;
+    let text = format!(
+        "The slot's old machine is shut out. Move the folder to {address}, and start it there:\n  \
+         kedge serve registry {}",
+        quoted(out.join(machine::CONFIG))
+    );
+    let json = json!({"id": papers.node(), "config": config.to_string_lossy()});
+    Ok(Report::new(text, json))
+}

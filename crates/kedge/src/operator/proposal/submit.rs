@@ -1,0 +1,224 @@
+//! Giving a signed order to the registry, and waiting until it holds.
+
+use std::{
+    io::{IsTerminal, stderr, stdin},
+    thread,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Result, bail, ensure};
+use kedge_core::{
+    error::{Code, Error},
+    format::Format,
+    ids::{Hash, NodeId},
+    trust::Endorsed,
+    wire,
+};
+use kedge_registry::admin::{self, Action, Destruction, Loss, Order, Revocation};
+use kedge_server::overview::findings;
+use serde_json::json;
+
+use super::{draft, propose};
+use crate::{
+    operator::{Operator, Registry, proposal::Change},
+    report::Report,
+};
+
+pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report> {
+    let action = &order.statement.action;
+    if let Action::Recover(recover) = action {
+        return submit_recovery(operator, order, recover);
+    }
+    let registry = Registry::connect(operator)?;
+    let status = registry.status(operator)?;
+    let before = registry.foresee(action, &status)?;
+    // Even an order that changes nothing waits here until what it asks for holds.
+    let epoch = registry.carry_out(order)?;
+    if let Action::Rotate = action {
+        return await_rotation(&registry, operator, order.statement.hash());
+    }
+    if let Action::Remove(nodes) = action {
+        await_removal(&registry, operator, nodes)?;
+    }
+    ensure!(
+        epoch >= status.view.epoch || !before.changes,
+        "nothing changed: this proposal was carried out earlier, and is not carried out twice"
+    );
+    let is_repeat = || {
+        let after = registry.any_status().map(|it| action.outlook(&it.view));
+        after.is_ok_and(|after| after.basis == before.basis)
+    };
+    let is_blind = status.view.format < Format::V3 && action.revokes_clients();
+    if !before.changes || (is_blind && is_repeat()) {
+        let json = json!({"changed": false, "unchanged": action.to_string(), "epoch": epoch});
+        let text = format!("Nothing changed, since this was so already: {action}");
+        return Ok(Report::new(text, json));
+    }
+    let json = json!({"changed": true, "done": action.to_string(), "epoch": epoch});
+    let next = next_step(action).map(|step| format!("\n{step}"));
+    let text = format!("Done: {action}{}", next.unwrap_or_default());
+    Ok(Report::new(text, json))
+}
+
+/// Carries out a signed recovery. One that finds a loss stops short of it, and a second names it.
+fn submit_recovery(
+    operator: &mut Operator,
+    order: &Endorsed<Order>,
+    recover: &admin::Recover,
+) -> Result<Report> {
+    let registry = Registry::connect(operator)?;
+    let epoch = match registry
+        .carry_out(order)
+        .map_err(anyhow::Error::downcast::<Loss>)
+    {
+        Ok(epoch) => epoch,
+        Err(Ok(loss)) => return agree(operator, &registry, recover, loss),
+        Err(Err(error)) => return Err(error),
+    };
+    let status = registry.status(operator)?;
+    operator.check_genesis(&status.view)?;
+    ensure!(
+        status.view.secret.is_anchored(),
+        "the registry runs again, but no key node has shown it a master secret; if the cluster ever \
+         served, start the key nodes that have their disks, and run `kedge recover` again"
+    );
+    let action = &order.statement.action;
+    let height = status.stamp.head.height;
+    let text = format!(
+        "Done: {action}\nThe log is at block {height}. `kedge status` says whether the cluster serves; \
+         if most key nodes are gone for good, it needs `kedge node remove` first."
+    );
+    let json = json!({"done": action.to_string(), "epoch": epoch, "lost": recover.told});
+    Ok(Report::new(text, json))
+}
+
+fn agree(
+    operator: &mut Operator,
+    registry: &Registry,
+    earlier: &admin::Recover,
+    loss: Loss,
+) -> Result<Report> {
+    eprintln!(
+        "kedge: going on loses {loss}. A key node that has any of that keeps it in its set-aside folder."
+    );
+    let mut typed = String::new();
+    if stdin().is_terminal() && stderr().is_terminal() {
+        eprint!(
+            "To agree, type `lose it`. Otherwise the recovery waits for a node with a current disk: "
+        );
+        stdin().read_line(&mut typed)?;
+    }
+    // † Only an admin who has seen this loss can agree to it.
+    ensure!(
+        typed.trim() == "lose it",
+        "nothing is lost yet, and the recovery waits for a node with a current disk; to agree to this loss, run `{}`",
+        agreeing_command(earlier, &loss)
+    );
+    let status = registry.any_status()?;
+    let recover = admin::Recover {
+        challenge: status.challenge,
+        clock_ms: clock_ms()?,
+        told: Some(loss),
+        ..earlier.clone()
+    };
+    propose_recovery(operator, recover, &status)
+}
+
+const REMOVAL_PATIENCE: Duration = Duration::from_secs(20);
+
+fn await_removal(registry: &Registry, operator: &mut Operator, nodes: &[NodeId]) -> Result<()> {
+    let deadline = Instant::now() + REMOVAL_PATIENCE;
+    loop {
+        let status = registry.status(operator)?;
+        let ours = |node: &NodeId| nodes.contains(node);
+        let Some(removal) = status
+            .removal
+            .as_ref()
+            .filter(|it| it.leaving.iter().any(ours))
+        else {
+            return Ok(());
+        };
+        if Instant::now() > deadline {
+            let finding = findings::removal(removal, &status);
+            let why = format!("{}; {}", finding.problem, finding.remedy);
+            bail!(Error::new(Code::OutcomeUnknown, why));
+        }
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// A change of sequencer, and the wait for slow nodes.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// Waits until the generation of this order is anchored.
+fn await_rotation(registry: &Registry, operator: &mut Operator, order: Hash) -> Result<Report> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let view = registry.status(operator)?.view;
+        let generations = &view.policy.generations;
+        let own = generations.ordered.filter(|it| it.order == order);
+        match own.map(|it| it.number) {
+            Some(number) if generations.anchored.contains_key(&number) => {
+                let text = format!(
+                    "Done: generation {number} is the newest. No earlier backup has it, so take one now."
+                );
+                let done = Action::Rotate.to_string();
+                return Ok(Report::new(
+                    text,
+                    json!({"changed": true, "done": done, "generation": number, "epoch": view.epoch}),
+                ));
+            }
+            _ if own.is_none() || generations.pending(view.era).is_none() => {
+                bail!("a later rotation or a recovery has ended this one; see `kedge secret list`")
+            }
+            _ if Instant::now() > deadline => {
+                let why = "this takes effect once a majority of key nodes store blocks; see `kedge status`";
+                bail!(Error::new(Code::OutcomeUnknown, why))
+            }
+            _ => thread::sleep(PAUSE),
+        }
+    }
+}
+
+/// What an admin must know once an action is done.
+fn next_step(action: &Action) -> Option<String> {
+    match action {
+        Action::Destroy(app, Destruction::Announce { .. }) => Some(format!(
+            "Nothing is gone yet. After the wait, which `kedge status` shows, run \
+             `kedge app destroy {app} --confirm`.\nAny admin can call it off with --cancel."
+        )),
+        Action::Restore(Revocation::Node(_) | Revocation::Issuer(_) | Revocation::Release(_)) => {
+            Some("Restart the nodes that were cut off.".into())
+        }
+        _ => None,
+    }
+}
+
+fn agreeing_command(earlier: &admin::Recover, loss: &Loss) -> String {
+    let dead = String::from_iter(earlier.dead.iter().map(|slot| format!(" --dead {slot}")));
+    let empty = if earlier.accept_empty {
+        " --accept-empty"
+    } else {
+        ""
+    };
+    let name = hex::encode(wire::encode(loss));
+    format!("kedge recover{dead}{empty} --accept-loss --lose {name}")
+}
+
+pub fn clock_ms() -> Result<u64> {
+    let since = SystemTime::now().duration_since(UNIX_EPOCH)?;
+    Ok(since.as_millis().try_into()?)
+}
+
+pub fn propose_recovery(
+    operator: &mut Operator,
+    recover: admin::Recover,
+    status: &admin::Status,
+) -> Result<Report> {
+    let mut order = draft(Action::Recover(recover), status);
+    // A registry that was rolled back may know older admins than the profile does.
+    order.successions = operator.successions()?;
+    propose(operator, Change::Order(order), None)
+}
