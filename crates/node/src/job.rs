@@ -16,7 +16,7 @@ use zeroize::Zeroizing;
 use crate::{
     aside::Tidying,
     catch_up::{Outcome, Task},
-    kept_file,
+    sealed_files,
     write::sequencer::{Batch, PackedBatch, RecallJob, Recalled},
 };
 
@@ -98,7 +98,7 @@ impl Job {
                 let result = match stored.as_ref() == Some(&bytes) {
                     true if was_durable => Ok(()),
                     true => disk.sync().map_err(DiskError::from),
-                    false => kept_file::replace(
+                    false => sealed_files::replace(
                         &*disk,
                         name,
                         &keys,
@@ -189,7 +189,7 @@ mod tests {
         write_sealed(&*disk, "secret", &foreign, b"theirs", rng).unwrap();
         let theirs = disk.contents().into_iter().next().unwrap().1;
         for keys in [vec![old.clone()], vec![old, new]] {
-            kept_file::replace(&*disk, "secret", &keys, b"ours", rng).unwrap();
+            sealed_files::replace(&*disk, "secret", &keys, b"ours", rng).unwrap();
             assert_eq!(disk.contents().len(), 2);
             assert!(disk.contents().into_iter().any(|it| it.1 == theirs));
         }

@@ -2,13 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kedge_core::{crypto::SecretKey, ids::Nonce, wire};
-use kedge_store::{Disk, DiskError, read_sealed, write_sealed};
-use rand::CryptoRng;
+use kedge_core::{crypto::SecretKey, wire};
+use kedge_store::{Disk, DiskError};
 use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
-use crate::{context::Context, job::Work};
+use crate::{context::Context, job::Work, sealed_files::read};
 
 const CHECK_PERIOD: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(500);
@@ -102,36 +101,4 @@ impl<T: Serialize + DeserializeOwned> KeptFile<T> {
             seed,
         });
     }
-}
-
-pub(crate) fn read<T: DeserializeOwned>(
-    disk: &dyn Disk,
-    name: &str,
-    keys: &[SecretKey],
-) -> Option<T> {
-    let bytes = read_sealed(disk, name, keys).map(Zeroizing::new)?;
-    wire::decode(&bytes).ok()?
-}
-
-/// Writes the file under the last of `keys`. One that none of them opens gets another name first.
-pub(crate) fn replace(
-    disk: &dyn Disk,
-    name: &str,
-    keys: &[SecretKey],
-    bytes: &[u8],
-    rng: &mut impl CryptoRng,
-) -> Result<(), DiskError> {
-    let has_bytes = || {
-        disk.open(name)
-            .and_then(|file| file.size())
-            .is_ok_and(|size| size > 0)
-    };
-    // † It may be damaged, or it may be another cluster's last copy of its secret.
-    if read_sealed(disk, name, keys).map(Zeroizing::new).is_none() && has_bytes() {
-        let aside = format!("{name}.unreadable-{:.8}", Nonce::random(rng));
-        disk.rename(name, &aside)?;
-        tracing::warn!("cannot open the file `{name}`, and keeps it as `{aside}`");
-    }
-    let key = keys.last().expect("a kept file needs a key");
-    write_sealed(disk, name, key, bytes, rng)
 }

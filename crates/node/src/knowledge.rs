@@ -14,9 +14,8 @@ use kedge_core::{
 use kedge_store::DiskError;
 use kedge_store::{Disk, read_sealed};
 
-use crate::{Setup, context::Context, kept_file::KeptFile};
+use crate::{Setup, context::Context, kept_file::KeptFile, sealed_files::VIEW_FILE};
 
-pub(crate) const FILE: &str = "view";
 /// Cluster time moves about twice a second while it is kept up.
 const MAX_TIME_LAG: Duration = Duration::from_secs(4);
 const MIN_KEEP_PAUSE: Duration = Duration::from_millis(500);
@@ -69,13 +68,14 @@ fn file_key(sealing_key: &SecretKey) -> SecretKey {
 
 /// Whether the disk has a view that this platform, in this cluster, did not seal.
 pub fn has_foreign_view(disk: &dyn Disk, sealing_key: &SecretKey) -> bool {
-    disk.open(FILE).is_ok() && read_sealed(disk, FILE, &[file_key(sealing_key)]).is_none()
+    disk.open(VIEW_FILE).is_ok() && read_sealed(disk, VIEW_FILE, &[file_key(sealing_key)]).is_none()
 }
 
 impl Knowledge {
     pub fn new(setup: &Setup) -> Self {
         let file_key = file_key(&setup.sealing_key);
-        let file = KeptFile::<SignedView>::open(FILE, &setup.disk, std::slice::from_ref(&file_key));
+        let file =
+            KeptFile::<SignedView>::open(VIEW_FILE, &setup.disk, std::slice::from_ref(&file_key));
         let mut genesis = Genesis::Unknown;
         genesis.learn(file.get().and_then(|it| it.view.secret.anchored_hash()));
         Self {

@@ -22,6 +22,7 @@ mod message;
 mod node;
 mod parked;
 mod replicas;
+mod sealed_files;
 mod serve;
 mod write;
 

@@ -7,8 +7,8 @@ use std::{collections::VecDeque, time::Duration};
 use kedge_core::{format::Format, ids::Nonce, session::ToRegistry};
 use rand::Rng;
 
-use self::lookout::Lookout;
-use crate::{context::Context, serve::rounds::Rounds};
+pub(crate) use self::lookout::Lookout;
+use crate::context::Context;
 
 const PING_PERIOD: Duration = Duration::from_secs(2);
 /// While no replica is known to be ready, as at a cluster's start.
@@ -24,7 +24,6 @@ pub(crate) struct Replicas {
     offset: usize,
     /// When the last few went out.
     pings: VecDeque<Duration>,
-    lookout: Lookout,
 }
 
 #[derive(Clone, Default)]
@@ -45,7 +44,6 @@ impl Replicas {
             slots: vec![Replica::default(); count.max(1)],
             offset: cx.rng.next_u32() as usize,
             pings: VecDeque::new(),
-            lookout: Lookout::default(),
         }
     }
 
@@ -122,14 +120,6 @@ impl Replicas {
             PING_PERIOD
         };
         self.ping_every(period, cx);
-    }
-
-    /// Returns whether a round should start now, to settle a doubt.
-    pub fn look_out(&mut self, rounds: &Rounds, cx: &mut Context) -> bool {
-        let mut lookout = self.lookout;
-        let is_doubted = lookout.advance(self, rounds, cx);
-        self.lookout = lookout;
-        is_doubted
     }
 
     /// Whether so many pongs are over `slack` late that the other replicas are no majority.

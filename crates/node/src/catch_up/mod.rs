@@ -18,13 +18,12 @@ mod pieces;
 mod pooling;
 mod replay;
 mod source;
+mod task;
 
 use std::time::Duration;
 
-use blocks::Reading;
 use fetcher::Fetcher;
 use kedge_core::{crypto::UnsealKey, ids::IncarnationId, seats::Seats, view::SlotState};
-use kedge_store::{CopyRequest, Reader, UnpackJob, Unpacked};
 use peers::{Asked, Peers};
 use pieces::Pieces;
 use pooling::Pooling;
@@ -38,6 +37,8 @@ use crate::{
     serve::rounds::Rounds,
     write::ledger::Ledger,
 };
+
+pub(crate) use task::{Outcome, Task};
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -53,45 +54,6 @@ pub(crate) struct CatchUp {
 pub(crate) struct Holdings<'a> {
     pub secret: &'a mut Secret,
     pub ledger: Option<&'a mut Ledger>,
-}
-
-pub(crate) enum Task {
-    Answer(Question, Lookup),
-    Unpack(Box<UnpackJob>),
-}
-
-pub(crate) enum Outcome {
-    Answer(Question, Answer),
-    Unpacked(Box<Unpacked>),
-}
-
-pub(crate) struct Question {
-    asker: IncarnationId,
-    id: u64,
-    is_bulk: bool,
-}
-
-pub(crate) enum Lookup {
-    Blocks(Box<Reading>),
-    Run(kedge_store::Run),
-    Piece(Reader, CopyRequest),
-}
-
-impl Task {
-    pub fn run(self) -> Outcome {
-        let (question, lookup) = match self {
-            Self::Unpack(job) => return Outcome::Unpacked(Box::new(job.run())),
-            Self::Answer(question, lookup) => (question, lookup),
-        };
-        let answer = match lookup {
-            Lookup::Blocks(reading) => reading.answer(),
-            Lookup::Run(run) => Some(Vec::from_iter(run.read()))
-                .filter(|blocks| !blocks.is_empty())
-                .map(Answer::Run),
-            Lookup::Piece(reader, request) => reader.serve_copy(&request).ok().map(Answer::Piece),
-        };
-        Outcome::Answer(question, answer.unwrap_or(Answer::Lacking))
-    }
 }
 
 impl CatchUp {

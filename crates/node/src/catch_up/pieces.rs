@@ -6,8 +6,8 @@ use kedge_core::format::Format;
 use kedge_store::{CopyReply, CopyRequest, Unpacked};
 
 use super::{
-    Task,
     peers::{MAX_PAUSE, Peers},
+    task::Task,
 };
 use crate::{
     context::Context,

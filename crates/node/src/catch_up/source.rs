@@ -5,14 +5,18 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kedge_core::ids::IncarnationId;
+use kedge_core::{format::Format, ids::IncarnationId, log::Head};
 
-use super::{Lookup, Question, Task, blocks::Reading, fetcher::SHORT_GAP};
+use super::{
+    blocks::Reading,
+    fetcher::SHORT_GAP,
+    task::{Lookup, Question, Task},
+};
 use crate::{
     context::Context,
     job::Work,
     join::secret::Secret,
-    message::{Answer, Ask, Message, RUN_BYTES},
+    message::{ANSWER_BYTES, Answer, Ask, Message, RUN_BYTES},
     serve::rounds::Rounds,
     write::ledger::Ledger,
 };
@@ -24,6 +28,12 @@ const MAX_BULK: usize = 256;
 const MAX_READING: usize = 2;
 const BUSY: Answer = Answer::Busy { retry_ms: 50 };
 const PATIENCE: Duration = Duration::from_secs(3);
+
+/// An asker that is far behind needs only enough to size its runs by.
+const SAMPLE_BYTES: usize = 128 << 10;
+
+/// A new node copies, so that it stores new blocks from the start and holds up no anchor.
+const MAX_BLOCKS_FOR_NEW: u64 = 64;
 
 #[derive(Default)]
 pub(super) struct Source {
@@ -142,6 +152,33 @@ impl Source {
         };
         let small = self.small.pop_front_if(|it| is_due(it, true));
         small.or_else(|| self.bulk.pop_front_if(|it| is_due(it, may_read)))
+    }
+}
+
+impl Reading {
+    /// `confirmed` is the height of the newest confirmed head.
+    fn new(ledger: &Ledger, confirmed: u64, [applied, tip]: [Head; 2], format: Format) -> Self {
+        let own = ledger.applied().height;
+        let is_far =
+            own > tip.height.saturating_add(ledger.store.run_blocks() / 2) && format >= Format::V2;
+        let bytes = if is_far { SAMPLE_BYTES } else { ANSWER_BYTES };
+        let run = |start: Head| {
+            let first = start.height.saturating_add(1);
+            (start, ledger.store.run(first, u64::MAX, bytes))
+        };
+        let mut starts = vec![tip, applied];
+        starts.dedup();
+        starts.retain(|start| applied.height > 0 || own <= start.height + MAX_BLOCKS_FOR_NEW);
+        Self {
+            starts: starts.into_iter().map(run).collect(),
+            own: ledger.store.applied().clone(),
+            own_tip: ledger.tip(),
+            unapplied: ledger.chain_to(ledger.tip()),
+            asker_height: applied.height,
+            bytes,
+            // A state ahead of a confirmed head is one that a recovery gave up.
+            may_copy: own >= confirmed || own > applied.height,
+        }
     }
 }
 

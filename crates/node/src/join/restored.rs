@@ -7,7 +7,8 @@ use kedge_store::{Disk, DiskError, Store, write_sealed};
 use rand::CryptoRng;
 use zeroize::Zeroizing;
 
-use super::secret::{FILE, Held};
+use super::secret::Held;
+use crate::sealed_files::SECRET_FILE;
 
 /// Puts the secret on an empty disk, and returns the store to load. `key` is the node's disk key.
 pub fn restored_store(
@@ -17,6 +18,6 @@ pub fn restored_store(
     rng: &mut impl CryptoRng,
 ) -> Result<Store, DiskError> {
     let held = Zeroizing::new(wire::encode(&Some(Held::anchored(secret))));
-    write_sealed(&*disk, FILE, &key, &held, rng)?;
+    write_sealed(&*disk, SECRET_FILE, &key, &held, rng)?;
     Store::open(disk, &[key], secret.digest_key(), &SecretKey::random(rng))
 }

@@ -19,11 +19,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     context::Context,
-    kept_file::{self, KeptFile},
+    kept_file::KeptFile,
     replicas::Replicas,
+    sealed_files::{self, SECRET_FILE},
 };
 
-pub(crate) const FILE: &str = "secret";
 const RETRY: Duration = Duration::from_millis(300);
 
 pub(crate) struct Secret {
@@ -58,7 +58,7 @@ impl Held {
 impl Secret {
     pub fn open(disk: &Arc<dyn Disk>, keys: &[SecretKey]) -> Self {
         Self {
-            file: KeptFile::open(FILE, disk, keys),
+            file: KeptFile::open(SECRET_FILE, disk, keys),
             candidate: None,
             settled: None,
             deriver: None,
@@ -215,7 +215,9 @@ impl Secret {
 
 /// The secret on a node's disk, for whoever has that disk's keys.
 pub fn stored_secret(disk: &dyn Disk, keys: &[SecretKey]) -> Option<MasterSecret> {
-    kept_file::read(disk, FILE, keys).as_ref().map(Held::secret)
+    sealed_files::read(disk, SECRET_FILE, keys)
+        .as_ref()
+        .map(Held::secret)
 }
 
 /// Ties a sealed secret to one exchange, so that it can't be replayed or passed to someone else.

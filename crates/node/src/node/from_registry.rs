@@ -8,14 +8,15 @@ use std::{
 use kedge_core::{
     carry::CarriedBlock,
     format::Format,
-    ids::Nonce,
-    log::Head,
-    session::{Confirmed, DiskReport, Fenced, Stamp, TermEnd, ToNode, ToRegistry},
+    session::{Confirmed, DiskReport, Fenced, Stamp, ToNode, ToRegistry},
     status::Refusal,
     view::View,
 };
 
-use super::{Node, role::Role};
+use super::{
+    Node,
+    role::{Fence, Role},
+};
 use crate::{
     join::secret::Secret,
     knowledge::{Known, least_stamp_after},
@@ -27,21 +28,15 @@ use crate::{
 const CARRIED_RETRY: Duration = Duration::from_millis(160);
 const FENCE_RETRY: Duration = Duration::from_millis(300);
 
-pub(super) struct Fence {
-    attempt: Nonce,
-    slot: u8,
-    next_report: Duration,
-    /// With the tip that they were read for.
-    term_ends: Option<(Head, Vec<TermEnd>)>,
-}
-
 impl Node {
     pub(super) fn confirm(&mut self) {
         if self.enrolment.refusal().is_some() {
             return;
         }
         let is_due = self.rounds.is_due(&mut self.replicas, &mut self.cx);
-        let is_doubted = self.replicas.look_out(&self.rounds, &mut self.cx);
+        let is_doubted = self
+            .lookout
+            .advance(&mut self.replicas, &self.rounds, &mut self.cx);
         if !is_due && !is_doubted {
             return;
         }

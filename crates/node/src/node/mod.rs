@@ -32,19 +32,21 @@ use crate::{
     catch_up::{CatchUp, Holdings},
     context::Context,
     job::{Finished, Work},
-    join::enrolment::Enrolment,
-    join::secret::Secret,
+    join::{enrolment::Enrolment, secret::Secret},
     knowledge::{self, Knowledge},
     parked::Parked,
-    replicas::Replicas,
-    serve::permits::Permits,
-    serve::rounds::Rounds,
-    write::admission::{Admission, Room},
-    write::forwards::{Forwards, NewWrite},
-    write::ledger::Ledger,
-    write::receipts::Receipts,
-    write::relay::Relay,
-    write::sequencer::Inbox,
+    replicas::{Lookout, Replicas},
+    sealed_files::VIEW_FILE,
+    serve::{permits::Permits, rounds::Rounds},
+    write::{
+        admission::{Admission, Room},
+        forwards::Forwards,
+        intake::NewWrite,
+        ledger::Ledger,
+        receipts::Receipts,
+        relay::Relay,
+        sequencer::Inbox,
+    },
 };
 
 /// No timer is further off than this.
@@ -59,6 +61,7 @@ pub struct Node {
     stirred: bool,
 
     replicas: Replicas,
+    lookout: Lookout,
     enrolment: Enrolment,
     rounds: Rounds,
     knowledge: Knowledge,
@@ -107,6 +110,7 @@ impl Node {
         Self {
             stirred: true,
             replicas: Replicas::new(setup.root.replicas.len(), &mut cx),
+            lookout: Lookout::default(),
             enrolment: Enrolment::new(),
             rounds: Rounds::new(),
             knowledge: Knowledge::new(&setup),
@@ -324,7 +328,7 @@ impl Node {
         match (finished, &mut self.ledger) {
             (
                 Finished::Kept {
-                    name: knowledge::FILE,
+                    name: VIEW_FILE,
                     result,
                 },
                 _,

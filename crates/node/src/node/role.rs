@@ -1,6 +1,9 @@
 //! This node's part in making the log.
 
-use super::from_registry::Fence;
+use std::time::Duration;
+
+use kedge_core::{ids::Nonce, log::Head, session::TermEnd};
+
 use crate::write::sequencer::Sequencer;
 
 #[derive(Default)]
@@ -42,4 +45,12 @@ impl Role {
             *self = Self::Follower;
         }
     }
+}
+
+pub(super) struct Fence {
+    pub attempt: Nonce,
+    pub slot: u8,
+    pub next_report: Duration,
+    /// With the tip that they were read for.
+    pub term_ends: Option<(Head, Vec<TermEnd>)>,
 }

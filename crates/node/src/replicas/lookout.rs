@@ -17,8 +17,8 @@ const WANTED_FOR: Duration = Duration::from_secs(30);
 const MOST_SLACK: Duration = Duration::from_millis(200);
 const LEAST_SLACK: Duration = Duration::from_millis(50);
 
-#[derive(Default, Clone, Copy)]
-pub(super) struct Lookout {
+#[derive(Default)]
+pub(crate) struct Lookout {
     wanted_until: Duration,
     looked_at: Duration,
     /// When this process last woke from a stall, during which pongs may have come unseen.
@@ -27,6 +27,7 @@ pub(super) struct Lookout {
 }
 
 impl Lookout {
+    /// Returns whether a round should start now, to settle a doubt.
     pub fn advance(&mut self, replicas: &mut Replicas, rounds: &Rounds, cx: &mut Context) -> bool {
         if cx.gate.is_verdict_wanted.load(Relaxed) && cx.now + WANTED_FOR / 2 >= self.wanted_until {
             cx.gate.is_verdict_wanted.store(false, Relaxed);

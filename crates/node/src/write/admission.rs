@@ -29,7 +29,7 @@ use crate::{
     Reply,
     context::Context,
     message::{Message, Route},
-    write::forwards::{NewWrite, never_sent},
+    write::{forwards::never_sent, intake::NewWrite},
 };
 
 /// How often a node that holds writes says so, and looks for those that have waited too long.

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
     time::Duration,
 };
 
@@ -11,7 +10,6 @@ use kedge_core::{
     format::Format,
     ids::IncarnationId,
     log::Block,
-    policy::Caller,
     session::Stamp,
     timing::{RESEND_WRITE_AFTER, WRITE_PATIENCE},
     write::{Outcome, WriteId},
@@ -23,10 +21,12 @@ use crate::{
     context::Context,
     message::{ClientWrite, Forwarded, Message},
     serve::rounds::Rounds,
-    write::admission::Room,
-    write::intake::TakenWrite,
-    write::relay::{Relay, Uplink},
-    write::sequencer::{Inbox, write_key},
+    write::{
+        admission::Room,
+        intake::NewWrite,
+        relay::{Relay, Uplink},
+        sequencer::{Inbox, write_key},
+    },
 };
 
 /// How long after a term's start the link to a far sequencer may still be shaking hands.
@@ -99,14 +99,6 @@ struct Decided {
     height: u64,
     ticket: u64,
     result: Result<Outcome, Error>,
-}
-
-pub(crate) struct NewWrite {
-    pub token: u64,
-    pub caller: Arc<Caller>,
-    pub floor: u64,
-    pub id: Option<WriteId>,
-    pub write: TakenWrite,
 }
 
 impl Forwards {

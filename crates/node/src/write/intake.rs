@@ -5,7 +5,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kedge_core::{error::Error, format::Format, log::DigestKey, wire, write::Write};
+use kedge_core::{
+    error::Error,
+    format::Format,
+    log::DigestKey,
+    policy::Caller,
+    wire,
+    write::{Write, WriteId},
+};
 use serde::{Deserialize, Serialize};
 
 /// A write within the limits. Only [`crate::Gate::take_write`] makes one.
@@ -72,4 +79,12 @@ impl HashedWrite {
         // No encoding starts with a zero.
         key.value_hash(&[&[0], &self.value_hash[..], &before, &after].concat())
     }
+}
+
+pub(crate) struct NewWrite {
+    pub token: u64,
+    pub caller: Arc<Caller>,
+    pub floor: u64,
+    pub id: Option<WriteId>,
+    pub write: TakenWrite,
 }
