@@ -80,6 +80,21 @@ def test_a_client_and_its_watch_outlive_their_first_certificate(profile, folder)
         kedge.Client.login(profile, executable=KEDGE)
 
 
+def test_a_client_renews_its_certificate(cluster, tmp_path):
+    profile = tmp_path / "web.toml"
+    for line in (
+        "ca renewals on",
+        f"app issue demo --renewable --lifetime 8s --out {profile}",
+    ):
+        command = [KEDGE, "--profile", cluster["admin"], *line.split()]
+        subprocess.run(command, check=True)
+    with kedge.Client.login(profile, executable=KEDGE) as client:
+        key, end = client.derive("k"), time.monotonic() + 11
+        while time.monotonic() < end:
+            assert client.derive("k") == key
+            time.sleep(0.05)
+
+
 @pytest.mark.parametrize("method", ["kubernetes", "jwt", "approle"])
 def test_vaults_agent_logs_in(
     cluster, vault_program, profile, folder, tmp_path, method

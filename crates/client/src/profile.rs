@@ -188,6 +188,12 @@ impl Profile {
     }
 
     fn read_credential(&self) -> Result<Credential, ProfileError> {
+        let (path, pem) = self.credential_pem()?;
+        Credential::from_pem(&pem).map_err(|error| ProfileError::Credential(path, error))
+    }
+
+    /// The certificate's file, and the text of the certificate and its key.
+    pub fn credential_pem(&self) -> Result<(PathBuf, Zeroizing<String>), ProfileError> {
         let beside = |file: &str| self.beside(file);
         let (path, mut pem) = match (&self.credential, &self.key) {
             (None, _) => return Err(ProfileError::NoCredential(self.source())),
@@ -198,7 +204,7 @@ impl Profile {
         if let Some(file) = &self.key {
             pem = Zeroizing::new([&pem, "\n", &files::read_private(&beside(file))?].concat());
         }
-        Credential::from_pem(&pem).map_err(|error| ProfileError::Credential(path, error))
+        Ok((path, pem))
     }
 
     fn beside(&self, file: impl AsRef<Path>) -> PathBuf {

@@ -146,7 +146,10 @@ class Client:
     def login(
         cls, profile: FilePath, *, executable: FilePath = "kedge", timeout: float = 10
     ) -> Self:
-        """Like `direct`, for a profile with a `[login]` table. It logs in now, and again in good time."""
+        """Like `direct`, for a profile with a `[login]` table or a renewable certificate.
+
+        It logs in or renews by itself, in good time.
+        """
         login = Login(profile, executable)
         return cls(Transport(login.urls, login.dial, {}, timeout))
 

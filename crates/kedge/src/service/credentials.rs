@@ -1,10 +1,13 @@
 //! `login`, `renew` and `publish`: what a client asks of the registry itself.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::PathBuf,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use kedge_client::{Credential, Notary, Profile, files::read_text};
+use kedge_client::{Credential, Issued, Notary, Profile, files::read_text};
 use kedge_core::{beacon::SEED_PREFIX, policy::CaName};
 use kedge_server::{files, x509::certificate_pem};
 use serde_json::json;
@@ -18,7 +21,7 @@ const SEED_PATIENCE: Duration = Duration::from_millis(400);
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Trade the profile's token for a certificate and key, for programs that use neither a library nor the agent
+    /// Give a certificate and key, from the profile's token or by renewing when that is due, for programs that use neither a library nor the agent
     Login {
         /// The PEM file to replace [default: print it]
         #[arg(long, value_name = "FILE")]
@@ -74,11 +77,15 @@ async fn log_in(
     out: Option<PathBuf>,
     as_json: bool,
 ) -> Result<Report> {
-    let why = "this profile has no [login] table; an admin makes one with `kedge ca profile`";
-    let issued = profile.resolved_login().context(why)?.run(notary).await?;
-    let key = Zeroizing::new(files::pem_text("PRIVATE KEY", &issued.key));
-    let pem = Zeroizing::new(certificate_pem(issued.credential.certificate()) + &key);
-    let (expires, term) = (end_of(&issued.credential), issued.credential.term());
+    let Good {
+        credential,
+        pem,
+        renew_in,
+    } = match profile.resolved_login() {
+        Some(login) => Good::of(login.run(notary).await?),
+        None => Good::by_renewal(profile, notary).await?,
+    };
+    let expires = end_of(&credential);
     let mut profile = profile.clone();
     if as_json {
         profile.refresh_seeds(SEED_PATIENCE).await;
@@ -86,7 +93,7 @@ async fn log_in(
     profile.seeds.retain(|it| !it.starts_with(SEED_PREFIX));
     let mut json = json!({
         "expires": expires,
-        "renew_in_seconds": term.map(|it| it.renewal_after().as_secs_f64()),
+        "renew_in_seconds": renew_in.as_secs_f64(),
         "ca": certificate_pem(&profile.trust_root.node_ca),
         "nodes": profile.seeds,
     });
@@ -99,6 +106,59 @@ async fn log_in(
         format!("Wrote {}, which is good until {expires}.", out.display()),
         json,
     ))
+}
+
+/// A certificate and key for another program, and when that should ask again.
+struct Good {
+    credential: Credential,
+    pem: Zeroizing<String>,
+    renew_in: Duration,
+}
+
+impl Good {
+    fn of(Issued { credential, key }: Issued) -> Self {
+        let key = Zeroizing::new(files::pem_text("PRIVATE KEY", &key));
+        Self {
+            pem: Zeroizing::new(certificate_pem(credential.certificate()) + &key),
+            renew_in: (credential.term()).map_or(RETRY_PAUSE, |it| it.renewal_after()),
+            credential,
+        }
+    }
+
+    /// Renews the profile's certificate if that is due. One that is still good outlasts an outage.
+    async fn by_renewal(profile: &Profile, notary: &Notary) -> Result<Self> {
+        let why = "this profile has no [login] table and no renewable certificate; an admin makes one with `kedge ca profile` or `kedge app issue --renewable`";
+        let mut credential = profile.config()?.credential;
+        let term = credential
+            .term()
+            .filter(|it| it.is_renewable)
+            .context(why)?;
+        let now = SystemTime::UNIX_EPOCH.elapsed()?;
+        let since = |ms| now.saturating_sub(Duration::from_millis(ms));
+        let mut renew_in = term.renewal_after().saturating_sub(since(term.issued_ms));
+        if renew_in.is_zero() {
+            renew_in = term.renewal_after();
+            match notary.renew(&credential).await {
+                Ok(renewed) => {
+                    profile.save_renewed(&renewed)?;
+                    credential = renewed;
+                }
+                Err(error) if since(term.ends_ms).is_zero() => {
+                    eprintln!(
+                        "kedge: cannot renew: {}",
+                        report::one_line(&error.to_string())
+                    );
+                    renew_in = RETRY_PAUSE.min(renew_in / 8);
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(Self {
+            credential,
+            pem: profile.credential_pem()?.1,
+            renew_in,
+        })
+    }
 }
 
 impl Publish {
