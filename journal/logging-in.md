@@ -40,8 +40,13 @@ number, against X.509's rule, since a thief would otherwise renew away from a re
 Fetching a bundle from a URL would have had replicas trust the web's CAs, and their hosts' clocks. A keeper is a client that the
 admins name, and it signs like a renewal. The registry checks its standing again when the command applies, since a host can hold it back.
 
+## On record
+The registry issues, but only nodes keep trails. A trail of its own on each replica would have doubled the audit's machinery. So each ruling has a short minute for the node that
+carries it, which learns no more than it would from the client's first connection. A broken node could leave it out, as it could any read.
+
 ## Python
 Its standard library can't make a key. A dependency would still have left HPKE and postcard to write twice, so it runs `kedge login`.
+The same command renews a renewable certificate when that is due, so Python has one schedule for both.
 
 ## What it costs
 `examples/logins`, for 10 s on 12 cores of a machine whose load was 100 to 140, with every process on it:
@@ -54,6 +59,7 @@ Its standard library can't make a key. A dependency would still have left HPKE a
 
 The machine could not carry the aim of 4,000, and I did not find whether the clients or the notaries' low priority gave out first. The
 other client was never late. In my first try it shared the logins' threads, and two thirds of its requests failed, which said nothing of the servers.
+It was the machine. With a load of about 30 and all 32 cores, the same code passed all 40,000 in 10 s: p50 7 ms, p99 27 ms, and 28 ms for the other client's longest wait.
 Nearly half of a notary's time is X25519 in the `hpke` crate.
 
 ## Found afterwards

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub struct Record<'a> {
     /// In cluster time, which moves in steps of up to a second.
     pub time_ms: u64,
-    /// Both empty if the client's certificate was refused.
+    /// Both empty if the client's certificate or login was refused.
     pub app: &'a str,
     pub instance: &'a str,
     #[serde(borrow)]
@@ -75,6 +75,16 @@ pub enum Event<'a> {
         name: &'a str,
         version: Result<u32, Code>,
         count: u32,
+    },
+    /// The registry gave the instance a certificate.
+    Certified {
+        from: IpAddr,
+        is_renewal: bool,
+    },
+    /// It refused a login, a renewal or a keeper's file.
+    PetitionRefused {
+        from: IpAddr,
+        why: &'a str,
     },
 }
 

@@ -181,7 +181,7 @@ impl Notary {
             .await
             .map_err(explain)?
         {
-            Ruling::Sealed { salt, verdict } => {
+            Ruling::Sealed { salt, verdict, .. } => {
                 let verdict = envelope.open_verdict(&salt, &verdict).ok_or_else(forged)?;
                 Ok(verdict.map_err(Into::into))
             }

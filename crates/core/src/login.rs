@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 use crate::{
     crypto::{BadSeal, Cipher, Sealed, SecretKey, Signed, Statement, UnsealKey},
     error::Error,
-    ids::{Hash, Nonce, SealKey},
+    ids::{AppName, Hash, Nonce, SealKey},
     policy::{Anchors, CaName},
     wire,
 };
@@ -47,9 +47,22 @@ pub enum Ruling {
     Sealed {
         salt: Nonce,
         verdict: Bytes,
+        /// For the node that carries it, which takes it out.
+        minute: Option<Minute>,
     },
     /// Anyone's word, so the client tries another node.
     Unheard(Error),
+}
+
+/// What the audit trail is to say of a ruling.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Minute {
+    Certified {
+        app: AppName,
+        instance: String,
+        is_renewal: bool,
+    },
+    Refused(String),
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -151,11 +164,16 @@ impl Envelope {
     pub fn seal_verdict(
         &self,
         verdict: &Result<Verdict, Error>,
+        minute: Option<Minute>,
         rng: &mut impl CryptoRng,
     ) -> Ruling {
         let salt = Nonce::random(rng);
         let verdict = seal(&self.ruling_key(&salt), verdict);
-        Ruling::Sealed { salt, verdict }
+        Ruling::Sealed {
+            salt,
+            verdict,
+            minute,
+        }
     }
 
     pub fn open_verdict(&self, salt: &Nonce, verdict: &[u8]) -> Option<Result<Verdict, Error>> {

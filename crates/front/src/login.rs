@@ -6,13 +6,13 @@ use kedge_core::{
     login::{MAX_MESSAGE_BYTES, Petition, framed},
     wire,
 };
-use kedge_service::Service;
+use kedge_service::Lane;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::socket::Stream;
 
 /// It ends with its one sealed plea, so each costs its sender a handshake, and so a turn at the door.
-pub async fn serve(mut stream: Box<Stream>, from: IpAddr, service: &Service) -> io::Result<()> {
+pub async fn serve(mut stream: Box<Stream>, from: IpAddr, lane: &Lane) -> io::Result<()> {
     for _ in 0..2 {
         let length = stream.read_u32().await?;
         if length as usize > MAX_MESSAGE_BYTES {
@@ -25,7 +25,7 @@ pub async fn serve(mut stream: Box<Stream>, from: IpAddr, service: &Service) -> 
             .await?;
         let petition: Petition = wire::decode(&bytes).map_err(io::Error::other)?;
         let is_last = !matches!(petition, Petition::Key);
-        let ruling = service.petition(from, petition).await;
+        let ruling = lane.petition(from, petition).await;
         stream.write_all(&framed(&ruling)).await?;
         stream.flush().await?;
         if is_last {

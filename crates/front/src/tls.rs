@@ -140,7 +140,7 @@ impl Tls {
         config.send_tls13_tickets = 0;
         let stream = Box::new(start.into_stream(Arc::new(config)).await?);
         if is_login {
-            Box::pin(login::serve(stream, from, &lane.service)).await?;
+            Box::pin(login::serve(stream, from, lane)).await?;
             return Ok(None);
         }
         let caller = verifier

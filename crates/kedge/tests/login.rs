@@ -151,6 +151,43 @@ fn only_a_good_token_of_a_mapped_and_unrevoked_client_logs_in() {
 }
 
 #[test]
+fn the_audit_trail_has_each_login_renewal_and_refusal() {
+    let (cluster, key) = with_issuer(MAP);
+    run(&cluster, "ci.toml", "derive k").ok();
+    write_token(&cluster, &key, |it| it["aud"] = "vault".into());
+    run(&cluster, "ci.toml", "login").fails(7, "audience is not");
+    admin(&cluster, "ca renewals on").ok();
+    admin(
+        &cluster,
+        "app issue demo --instance web --renewable --out web.toml",
+    )
+    .ok();
+    run(&cluster, "web.toml", "renew").ok();
+
+    let folders = (cluster.manifest.nodes.iter()).map(|it| it.data.to_str().unwrap());
+    let find = Vec::from_iter(["audit", "find", "--json"].into_iter().chain(folders));
+    let has = |event: &str, result: &str, instance: &Value, detail: &str| {
+        let found = cluster.admin(&find).json();
+        found["found"].as_array().unwrap().iter().any(|it| {
+            it["event"] == event
+                && it["result"] == result
+                && it["instance"] == *instance
+                && it["detail"].to_string().contains(detail)
+        })
+    };
+    wait_until("the derive's record", || {
+        has("derive", "ok", &"oidc://ci/team%2Fapi/7".into(), "1")
+    });
+    for (event, result, instance, detail) in [
+        ("login", "ok", "oidc://ci/team%2Fapi/7", "from 127."),
+        ("login", "forbidden", "", "audience is not"),
+        ("renew", "ok", "web", "from 127."),
+    ] {
+        wait_until(event, || has(event, result, &instance.into(), detail));
+    }
+}
+
+#[test]
 fn no_token_is_sealed_to_a_key_that_the_registry_did_not_sign() {
     let (cluster, _) = with_issuer(MAP);
     // To this client, the nodes have good certificates and offer a key that is not the registry's.

@@ -1,6 +1,6 @@
 //! The node as its audit trail sees it.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, net::IpAddr, sync::Arc};
 
 use kedge_audit::{Event, Owner, Record};
 use kedge_core::{
@@ -8,6 +8,7 @@ use kedge_core::{
     format::Format,
     ids::{AppId, AppName, NodeId},
     log::Block,
+    login::Minute,
     policy::Caller,
 };
 use kedge_node::Gate;
@@ -24,6 +25,27 @@ impl Log {
     pub fn record(&self, caller: Option<&Caller>, event: Event<'_>) {
         let (app, instance) =
             caller.map_or(("", ""), |caller| (caller.app.as_str(), &caller.instance));
+        self.record_of(app, instance, event);
+    }
+
+    pub fn minute(&self, from: IpAddr, minute: &Minute) {
+        match *minute {
+            Minute::Certified {
+                ref app,
+                ref instance,
+                is_renewal,
+            } => {
+                self.record_of(
+                    app.as_str(),
+                    instance,
+                    Event::Certified { from, is_renewal },
+                );
+            }
+            Minute::Refused(ref why) => self.record(None, Event::PetitionRefused { from, why }),
+        }
+    }
+
+    fn record_of(&self, app: &str, instance: &str, event: Event<'_>) {
         self.log.record(&Record {
             time_ms: self.gate.time_ms(),
             app,

@@ -12,7 +12,10 @@ use std::{
 };
 
 use kedge_audit::Event;
-use kedge_core::ids::{AppId, AppName, Nonce};
+use kedge_core::{
+    ids::{AppId, AppName, Nonce},
+    login::{Petition, Ruling},
+};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
@@ -86,6 +89,17 @@ impl Lane {
     pub fn certificate_refused(&self, from: IpAddr, why: &str) {
         self.audit
             .record(None, Event::CertificateRefused { from, why });
+    }
+
+    /// The registry's ruling, which is on record before the client has it.
+    pub async fn petition(&self, from: IpAddr, petition: Petition) -> Ruling {
+        let mut ruling = self.service.petition(from, petition).await;
+        if let Ruling::Sealed { minute, .. } = &mut ruling
+            && let Some(minute) = minute.take()
+        {
+            self.audit.minute(from, &minute);
+        }
+        ruling
     }
 
     /// A crowded node keeps its last connections for clients that will use them.

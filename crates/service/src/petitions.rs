@@ -81,7 +81,7 @@ impl Drop for Waiting<'_> {
 }
 
 impl Service {
-    pub async fn petition(&self, from: IpAddr, petition: Petition) -> Ruling {
+    pub(crate) async fn petition(&self, from: IpAddr, petition: Petition) -> Ruling {
         let ruling = timeout(PATIENCE, self.carry(from, petition)).await;
         let ruling = ruling.unwrap_or_else(|_| Err(Refusal::NoRegistry.into()));
         ruling.unwrap_or_else(Ruling::Unheard)

@@ -12,7 +12,7 @@ use kedge_core::{
     crypto::{Signed, UnsealKey},
     error::{Code, Error},
     ids::Hash,
-    login::{Envelope, Petition, PetitionKey, Plea, Publication, Ruling, Verdict, Wish},
+    login::{Envelope, Minute, Petition, PetitionKey, Plea, Publication, Ruling, Verdict, Wish},
     policy::{CaName, Caller, ClientUri, bind_uri},
     trust::{RegistryRoot, TrustRoot},
     view::View,
@@ -28,6 +28,7 @@ pub(crate) use workers::{Counts, Workers};
 use crate::x509::{Ca, Certified, ClientKey, Online};
 
 const MAX_CHAIN: usize = 8;
+const MAX_REASON_CHARS: usize = 400;
 /// A keeper's clock that is further ahead would bar its later files.
 const MAX_LEAD_MS: u64 = 300_000;
 
@@ -73,11 +74,16 @@ impl Notary {
             let damaged = Error::new(Code::Invalid, "the registry can't open this petition");
             return (Ruling::Unheard(damaged), Outcome::Refused);
         };
-        let (verdict, outcome) = match self.judge(plea, &envelope, facts) {
-            Ok((verdict, outcome)) => (Ok(verdict), outcome),
-            Err(error) => (Err(error), Outcome::Refused),
+        let (verdict, outcome, minute) = match self.judge(plea, &envelope, facts) {
+            Ok((verdict, outcome, minute)) => (Ok(verdict), outcome, minute),
+            Err(error) => {
+                let why = (error.code == Code::Forbidden).then(|| error.message.chars());
+                let minute = why.map(|it| Minute::Refused(it.take(MAX_REASON_CHARS).collect()));
+                (Err(error), Outcome::Refused, minute)
+            }
         };
-        (envelope.seal_verdict(&verdict, &mut rand::rng()), outcome)
+        let ruling = envelope.seal_verdict(&verdict, minute, &mut rand::rng());
+        (ruling, outcome)
     }
 
     fn judge(
@@ -85,14 +91,15 @@ impl Notary {
         plea: Plea,
         envelope: &Envelope,
         facts: Facts<'_>,
-    ) -> Result<(Verdict, Outcome), Error> {
+    ) -> Result<(Verdict, Outcome, Option<Minute>), Error> {
         if facts.time_ms == 0 || !facts.view.secret.is_anchored() {
             return Err(Error::new(
                 Code::Unavailable,
                 "the cluster does not serve yet",
             ));
         }
-        let online = match plea {
+        let is_renewal = matches!(plea, Plea::Signed { .. });
+        let (online, Caller { app, instance, .. }) = match plea {
             Plea::LogIn {
                 issuer,
                 token,
@@ -115,9 +122,10 @@ impl Notary {
                 let signed = wish.to_sign(envelope);
                 let caller = self.holder(&chain, scheme.into(), &signed, &signature, facts)?;
                 match wish {
-                    Wish::Renew => renewal(&caller, &chain[0], facts.view)?,
+                    Wish::Renew => (renewal(&caller, &chain[0], facts.view)?, caller),
                     Wish::Publish { ca, file, as_of_ms } => {
-                        return publish(caller, &ca, &file, as_of_ms, facts);
+                        let (verdict, outcome) = publish(caller, &ca, &file, as_of_ms, facts)?;
+                        return Ok((verdict, outcome, None));
                     }
                 }
             }
@@ -126,7 +134,16 @@ impl Notary {
             .ca
             .issue_online(&online, facts.time_ms)
             .map_err(invalid)?;
-        Ok((Verdict::Certificate(certificate.into()), Outcome::Certified))
+        let minute = Minute::Certified {
+            app,
+            instance,
+            is_renewal,
+        };
+        Ok((
+            Verdict::Certificate(certificate.into()),
+            Outcome::Certified,
+            Some(minute),
+        ))
     }
 
     fn holder(
@@ -157,7 +174,7 @@ fn log_in(
     key: &[u8],
     secret: Option<Hash>,
     Facts { view, time_ms }: Facts<'_>,
-) -> Result<Online, Error> {
+) -> Result<(Online, Caller), Error> {
     let unknown = || {
         forbid(format!(
             "no token issuer named {name} is trusted; an admin can run `kedge ca list`"
@@ -176,14 +193,15 @@ fn log_in(
     (caller.chain.anchor, caller.secret) = (Some(anchor), secret);
     // † Whoever is revoked, or has keys from another master secret, gets no certificate.
     view.authorize(&caller, time_ms)?;
-    Ok(Online {
-        app: caller.app,
+    let online = Online {
+        app: caller.app.clone(),
         uri: bind_uri(uri, view.secret.anchored_hash()),
         key: ClientKey::from_der(key).map_err(invalid)?,
         grounds: Grounds::Token(hash, anchor),
         serial: None,
         lifetime: Duration::from_secs(terms.lifetime_seconds.into()),
-    })
+    };
+    Ok((online, caller))
 }
 
 fn renewal(caller: &Caller, certificate: &[u8], view: &View) -> Result<Online, Error> {

@@ -266,6 +266,10 @@ pub(super) fn describe(
     let versioned = |event, name, version: Result<u64, Code>| {
         (event, Some(name), version.err(), json!(version.ok()))
     };
+    let refused = |event, from, why| {
+        let detail = json!(format!("from {from}: {why}"));
+        (event, None, Some(Code::Forbidden), detail)
+    };
     let (event, name, failure, detail) = match record.event {
         Event::Put { name, version } => versioned("put", name, version),
         Event::Delete { name, version } => versioned("delete", name, version),
@@ -296,12 +300,12 @@ pub(super) fn describe(
         Event::Watch { prefix } => ("watch", Some(prefix), None, Value::Null),
         Event::Derives { keys } => ("derive", None, None, json!(keys)),
         Event::Denied { request, why } => (request, None, Some(Code::Forbidden), json!(why)),
-        Event::CertificateRefused { from, why } => (
-            "connect",
-            None,
-            Some(Code::Forbidden),
-            json!(format!("from {from}: {why}")),
-        ),
+        Event::Certified { from, is_renewal } => {
+            let event = if is_renewal { "renew" } else { "login" };
+            (event, None, None, json!(format!("from {from}")))
+        }
+        Event::PetitionRefused { from, why } => refused("login", from, why),
+        Event::CertificateRefused { from, why } => refused("connect", from, why),
     };
     json!({
         "time": timestamp(record.time_ms),
