@@ -51,7 +51,7 @@ impl Gist {
         Self {
             hash: block.head().hash,
             header: block.header().clone(),
-            writes: (!block.effects().is_empty()).then_some(writes),
+            writes: (block.entries().len() > 0).then_some(writes),
         }
     }
 }

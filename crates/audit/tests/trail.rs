@@ -13,7 +13,7 @@ use kedge_core::{
     audit::{AuditHead, AuditKey, Verb, WriteRecord},
     crypto::SecretKey,
     ids::{AppId, AppName, NodeId},
-    log::{Block, Contents, ERA_SHIFT, Effect, Header, Key},
+    log::{Block, ERA_SHIFT, Effect, Header, Key, Notes},
     write::{Outcome, Receipt},
 };
 use tempfile::TempDir;
@@ -127,11 +127,11 @@ fn blocks(count: u64, has_records: bool) -> Vec<Block> {
         let effects = vec![delete("expired", version - 1), delete("old", version)];
         let block = Block::of(
             header,
-            Contents {
-                effects: Vec::into(effects),
+            &effects,
+            Notes {
                 receipts: vec![receipt],
                 audit: section.into(),
-                ..Contents::default()
+                ..Notes::default()
             },
         );
         *parent = block.header().clone();

@@ -158,7 +158,14 @@ pub(crate) fn write_oldest<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8
     write_around(value, &[], buffer);
 }
 
-/// The same, but leaves out `lent`, which is within the value, and returns where it belongs.
+/// Appends a value that is the same in every format, with no format's number.
+pub(crate) fn write_bare<T: Serialize>(value: &T, buffer: &mut Vec<u8>) {
+    let (lent, gap) = (&[], None);
+    postcard::serialize_with_flavor(value, Appended { buffer, lent, gap })
+        .expect("Kedge's types always encode");
+}
+
+/// Like [`write_oldest`], but leaves out `lent`, which is within the value, and returns where it belongs.
 ///
 /// The format rises as fields ask for it, so nearly every value takes one pass.
 pub(crate) fn write_around<T: Serialize + ?Sized>(

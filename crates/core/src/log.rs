@@ -1,21 +1,25 @@
 //! The data log: hash-chained blocks of effects, and the digest of the state that they make.
 
 mod block;
+mod entries;
 mod key;
+mod puts;
 mod record;
 mod record_wire;
 mod steps;
 
 use std::fmt;
 
-pub use block::{Block, Contents, Packed};
+pub use block::{Block, Notes, Packed};
 use bytes::Bytes;
+pub use entries::{Entries, Entry};
 pub use key::{Key, Space};
+pub use puts::{NOTHING_MORE, Puts, PutsAt, PutsRecord};
 pub use record::{Details, Record, Revision, Revisions, Settings, ValueRef};
 use serde::{Deserialize, Serialize};
-pub use steps::Steps;
+pub use steps::{Steps, push_number};
 
-use crate::{crypto::SecretKey, ids::Hash, wire};
+use crate::{crypto::SecretKey, format::Format, ids::Hash, wire};
 
 /// Versions resume at `era << ERA_SHIFT` after a recovery, above all that were given out.
 pub const ERA_SHIFT: u32 = 40;
@@ -163,6 +167,14 @@ impl DigestKey {
     pub fn record(&self, record: &Record) -> Digest {
         let room = Vec::with_capacity(128 + record.key.name.len() + 64 * record.revisions.len());
         Digest(keyed(&self.records, &wire::encode_onto(record, room)))
+    }
+
+    /// The same as [`Self::record`] gives once it is decoded.
+    pub fn puts_record(&self, record: PutsRecord<'_>, room: &mut Vec<u8>) -> Digest {
+        room.clear();
+        room.push(Format::V1.0);
+        record.write(room);
+        Digest(keyed(&self.records, room))
     }
 
     pub fn value_hash(&self, value: &[u8]) -> [u8; 16] {

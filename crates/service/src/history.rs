@@ -9,7 +9,7 @@ use kedge_core::{
     error::{Code, Error},
     frames::Change,
     ids::{AppId, Hash},
-    log::{Block, ERA_SHIFT, Effect, Header},
+    log::{Block, ERA_SHIFT, Header},
     status::Refusal,
 };
 use parking_lot::RwLock;
@@ -37,10 +37,22 @@ struct Recent {
 
 #[derive(Default)]
 struct AppChanges {
-    changes: VecDeque<Change>,
+    changes: VecDeque<Noted>,
+    /// The changes' names, one after the other. A string for each would cost every write an allocation on every node.
+    names: VecDeque<u8>,
+    /// How many bytes have left `names`, modulo 2^32.
+    names_start: u32,
     floor: u64,
     bytes: usize,
     changed: watch::Sender<()>,
+}
+
+struct Noted {
+    version: u64,
+    /// Counts as `names_start` does.
+    name_start: u32,
+    name_len: u16,
+    deleted: bool,
 }
 
 pub struct Changes {
@@ -58,21 +70,16 @@ impl History {
         if recent.head != Some(header.parent)
             || recent.through >> ERA_SHIFT != header.version >> ERA_SHIFT
         {
-            let first = block.effects().iter().map(Effect::version).min();
+            let first = block.entries().map(|it| it.version()).min();
             recent.floor = first.map_or(header.version, |first| first.saturating_sub(1));
         }
         (recent.head, recent.through) = (Some(block.head().hash), header.version);
         recent.height = header.height;
-        for effect in block.effects() {
-            let Some(exists) = effect.leaves_secret() else {
-                continue;
-            };
-            let change = Change {
-                name: effect.key().name.to_string(),
-                version: effect.version(),
-                deleted: !exists,
-            };
-            recent.push(effect.key().app, change);
+        for entry in block.entries() {
+            if let Some(exists) = entry.leaves_secret() {
+                let (app, _, name) = entry.key();
+                recent.push(app, name, entry.version(), !exists);
+            }
         }
         recent.trim();
     }
@@ -110,15 +117,20 @@ impl History {
             let why = "this node no longer has the changes after that version; list the secrets again, and watch from the list's version";
             return Err(Error::new(Code::TooOld, why));
         }
-        let Some(AppChanges { changes, .. }) = app else {
+        let Some(app @ AppChanges { changes, .. }) = app else {
             return Ok(found);
         };
         let start = changes.partition_point(|change| change.version <= after);
         let mut bytes = 0;
         for (scanned, change) in changes.range(start..).enumerate() {
-            if change.name.starts_with(prefix) {
+            if app.name(change).take(prefix.len()).eq(prefix.as_bytes()) {
                 bytes += weight(change);
-                found.changes.push(change.clone());
+                let name = Vec::from_iter(app.name(change).copied());
+                found.changes.push(Change {
+                    name: String::from_utf8_lossy(&name).into(),
+                    version: change.version,
+                    deleted: change.deleted,
+                });
             }
             if scanned == MAX_SCAN || bytes >= MAX_REPLY_BYTES {
                 (found.through, found.more) = (change.version, true);
@@ -139,9 +151,24 @@ impl History {
     }
 }
 
+impl AppChanges {
+    fn name(&self, change: &Noted) -> impl Iterator<Item = &u8> {
+        let start = change.name_start.wrapping_sub(self.names_start) as usize;
+        self.names
+            .range(start..start + usize::from(change.name_len))
+    }
+}
+
 impl Recent {
-    fn push(&mut self, app: AppId, change: Change) {
+    fn push(&mut self, app: AppId, name: &[u8], version: u64, deleted: bool) {
         let app = self.apps.entry(app).or_default();
+        let change = Noted {
+            version,
+            name_start: app.names_start.wrapping_add(app.names.len() as u32),
+            name_len: name.len() as u16,
+            deleted,
+        };
+        app.names.extend(name);
         self.bytes += weight(&change);
         app.bytes += weight(&change);
         app.changes.push_back(change);
@@ -154,18 +181,24 @@ impl Recent {
         while self.bytes > MAX_BYTES
             && let Some(largest) = self.apps.values_mut().max_by_key(|app| app.bytes)
         {
+            let mut name_bytes = 0;
             for change in largest.changes.drain(..largest.changes.len().div_ceil(16)) {
                 self.bytes -= weight(&change);
                 largest.bytes -= weight(&change);
                 largest.floor = change.version;
+                name_bytes += u32::from(change.name_len);
             }
+            largest.names.drain(..name_bytes as usize);
+            largest.names_start = largest.names_start.wrapping_add(name_bytes);
+            largest.names.shrink_to(2 * largest.names.len());
             largest.changes.shrink_to(2 * largest.changes.len());
         }
     }
 }
 
-fn weight(change: &Change) -> usize {
-    size_of::<Change>() + change.name.len()
+/// What it takes in a reply.
+fn weight(change: &Noted) -> usize {
+    size_of::<Change>() + usize::from(change.name_len)
 }
 
 #[cfg(test)]

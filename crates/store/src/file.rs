@@ -169,15 +169,14 @@ impl DataFile {
     }
 
     /// Adds a frame and its values in memory. Returns the values' places.
-    pub fn append(&self, Unsealed { frame, values, .. }: Unsealed) -> Vec<Place> {
-        let (offset, frame_len) = (self.size(), frame.len() + TAG_BYTES);
-        let mut len = HEADER_BYTES + frame_len;
-        let place = |(_, plain): &(_, Bytes)| {
-            let start = len;
+    pub fn append(&self, unsealed: Unsealed) -> Vec<Place> {
+        let frame_len = unsealed.frame().map(<[u8]>::len).iter().sum::<usize>() + TAG_BYTES;
+        let (offset, mut len) = (self.size(), HEADER_BYTES + frame_len);
+        let mut places = Vec::with_capacity(unsealed.weight() as usize - 1);
+        unsealed.for_each_value(|_, plain| {
+            places.push(self.place(offset + len as u64));
             len += plain.len() + TAG_BYTES;
-            self.place(offset + start as u64)
-        };
-        let places = values.iter().map(place).collect();
+        });
         let lengths =
             [frame_len, len - HEADER_BYTES - frame_len].map(|it| (it as u32).to_le_bytes());
         let header = [&self.marker, lengths.as_flattened()].concat();
@@ -185,13 +184,14 @@ impl DataFile {
         let seal = move || {
             let mut bytes = Vec::with_capacity(len);
             bytes.extend_from_slice(&header);
-            let mut add = |plain: &[u8], bound: &[u8]| {
+            (unsealed.frame().iter()).for_each(|piece| bytes.extend_from_slice(piece));
+            let start = offset + HEADER_BYTES as u64;
+            cipher.seal(start, &header, &mut bytes, HEADER_BYTES);
+            unsealed.for_each_value(|value, plain| {
                 let start = bytes.len();
                 bytes.extend_from_slice(plain);
-                cipher.seal(offset + start as u64, bound, &mut bytes, start);
-            };
-            add(&frame, &header);
-            (values.iter()).for_each(|(value, plain)| add(plain, &binding(value)));
+                cipher.seal(offset + start as u64, &binding(&value), &mut bytes, start);
+            });
             bytes
         };
         let sealed = Arc::new(Sealed::new(Box::new(seal)));

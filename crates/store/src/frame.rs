@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use kedge_core::{
     format::{since_2, since_3},
-    log::{Block, Contents, Effect, Header, Key, Record, ValueRef},
+    log::{Block, Effect, Entry, Header, Key, Notes, Record, ValueRef},
     wire,
     write::Receipt,
 };
@@ -56,37 +56,49 @@ pub enum Change {
 }
 
 /// A frame and its values, as they will lie in a file but for the sealing.
-pub struct Unsealed {
-    pub frame: Vec<u8>,
-    pub values: Vec<(ValueRef, Bytes)>,
-    /// See [`Frame::weight`].
-    pub weight: u64,
+pub enum Unsealed {
+    /// A [`Frame::Block`], made of the bytes that the block came in.
+    Block(Block),
+    Other {
+        frame: Vec<u8>,
+        values: Vec<(ValueRef, Bytes)>,
+        weight: u64,
+    },
 }
 
 impl Unsealed {
-    /// A [`Frame::Block`], made of the bytes that the block came in.
-    pub fn of_block(block: &Block) -> Self {
-        const VARIANT: u8 = 0;
-        let [header, body] = block.listing();
-        let mut rest = block.bytes().slice(block.values_start()..);
-        let brought = block
-            .effects()
-            .iter()
-            .filter_map(|it| it.record()?.brought());
-        let mut values = Vec::with_capacity(block.effects().len());
-        values.extend(brought.map(|value| (value, rest.split_to(value.len as usize))));
-        Self {
+    /// The encoded frame, in pieces.
+    pub fn frame(&self) -> [&[u8]; 4] {
+        const VARIANT: &[u8] = &[0];
+        match self {
+            Self::Other { frame, .. } => [frame, &[], &[], &[]],
             // Each of the two starts with its format, and a header is the same in all.
-            frame: [&[body[0], VARIANT], &header[1..], &body[1..]].concat(),
-            values,
-            weight: 1 + block.effects().len() as u64,
+            Self::Block(block) => {
+                let [header, body] = block.listing();
+                [&body[..1], VARIANT, &header[1..], &body[1..]]
+            }
+        }
+    }
+
+    pub fn for_each_value(&self, mut visit: impl FnMut(ValueRef, &[u8])) {
+        match self {
+            Self::Block(block) => block.values().for_each(|(it, bytes)| visit(it, bytes)),
+            Self::Other { values, .. } => values.iter().for_each(|(it, bytes)| visit(*it, bytes)),
+        }
+    }
+
+    /// See [`Frame::weight`].
+    pub fn weight(&self) -> u64 {
+        match self {
+            Self::Block(block) => 1 + block.entries().len() as u64,
+            Self::Other { weight, .. } => *weight,
         }
     }
 }
 
 impl Frame {
     pub fn with_values<'a>(&self, values: impl Iterator<Item = &'a Bytes>) -> Unsealed {
-        Unsealed {
+        Unsealed::Other {
             frame: wire::encode(self),
             values: self.values().into_iter().zip(values.cloned()).collect(),
             weight: self.weight(),
@@ -122,16 +134,14 @@ impl Frame {
         let effects = changes
             .into_iter()
             .map(effect)
-            .collect::<Option<Vec<_>>>()?
-            .into();
+            .collect::<Option<Vec<_>>>()?;
         let head = header.head();
-        let contents = Contents {
-            effects,
+        let notes = Notes {
             receipts,
             audit,
             shifts,
         };
-        Some(Block::of(header, contents)).filter(|block| block.head() == head)
+        Some(Block::of(header, &effects, notes)).filter(|block| block.head() == head)
     }
 
     /// The values that follow this frame, in order.
@@ -199,12 +209,16 @@ pub fn apply_block(index: &mut Index, block: &Block, places: &[Place], is_exact:
     let mut places = places.iter().copied();
     // † A shift is from the record that the sequencer had. Over any other it would hide the difference.
     let mut shifts = block.shifts().filter(|_| is_exact);
-    for effect in block.effects() {
-        let new = effect.record().map(|record| {
-            let place = record.brought().and_then(|_| places.next());
-            (record, place.unwrap_or(Place::MISSING))
-        });
-        index.set(effect.key(), new, shifts.next());
+    let mut room = Vec::new();
+    for entry in block.entries() {
+        let place = entry.brought().and_then(|_| places.next());
+        let (place, shift) = (place.unwrap_or(Place::MISSING), shifts.next());
+        match entry {
+            Entry::Puts(record) => index.append(record, place, shift, &mut room),
+            Entry::Whole(effect) => {
+                index.set(effect.key(), effect.record().map(|it| (it, place)), shift)
+            }
+        }
     }
 }
 

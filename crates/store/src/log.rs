@@ -140,7 +140,7 @@ impl Log {
     pub fn append_lazily(&mut self, frame: Unsealed) -> (Extent, Vec<Place>) {
         let segment = self.active();
         let offset = segment.size();
-        self.replay.weight += frame.weight;
+        self.replay.weight += frame.weight();
         let places = segment.append(frame);
         let len = segment.size() - offset;
         let extent = Extent {

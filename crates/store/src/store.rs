@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kedge_core::{
     crypto::SecretKey,
     ids::{AppId, Hash},
-    log::{Block, DigestKey, Header, Key, Record, ValueRef},
+    log::{Block, DigestKey, Header, Key, Puts, Record, ValueRef},
 };
 
 use crate::{
@@ -86,7 +86,7 @@ impl Store {
         if head.height <= self.applied.height || self.chain.get(&head.hash).is_some() {
             return;
         }
-        let (extent, places) = self.log.append(Unsealed::of_block(block));
+        let (extent, places) = self.log.append(Unsealed::Block(block.clone()));
         self.chain.insert(Stored {
             header: block.header().clone(),
             changes: Vec::new(),
@@ -166,6 +166,12 @@ impl Store {
     pub fn record(&self, key: &Key) -> Option<Record> {
         let entry = self.shared.state.read().index.get(&pack(key))?;
         Some(entry.held.into_key(key.clone()))
+    }
+
+    /// Lends a secret's revisions, unless [`Puts`] can't hold its record. One that does not exist has none.
+    pub fn with_puts<T>(&self, app: AppId, name: &str, visit: impl FnOnce(Puts) -> T) -> Option<T> {
+        let state = self.shared.state.read();
+        state.index.puts(app, name.as_bytes()).map(visit)
     }
 
     /// Up to `limit` of an app's records, of every kind.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kedge_core::{
     crypto::SecretKey,
     ids::AppId,
-    log::{Block, Contents, DigestKey, Effect, Header, Key, Record, Revision, ValueRef},
+    log::{Block, DigestKey, Effect, Header, Key, Notes, Record, Revision, ValueRef},
     query::Values as Wanted,
     wire,
 };
@@ -75,12 +75,11 @@ impl Truth {
                     .filter(|_| !self.is_old && parent.height % 2 == 1),
             );
         }
-        let contents = Contents {
-            effects: effects.into(),
+        let notes = Notes {
             shifts: shifts.into(),
-            ..Contents::default()
+            ..Notes::default()
         };
-        let block = Block::of(self.header.clone(), contents);
+        let block = Block::of(self.header.clone(), &effects, notes);
         self.header = block.header().clone();
         self.blocks.push(block.clone());
         block

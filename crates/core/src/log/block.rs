@@ -1,14 +1,18 @@
 //! A block's bytes: the header, then the body. That has the entries, receipts, audit records and
 //! shifts, and then the values in order.
 
-use std::{fmt, ops::Range, sync::Arc};
+use std::{
+    fmt,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Digest, Effect, Head, Header, Record};
+use super::{Digest, Effect, Entries, Entry, Head, Header, ValueRef};
 use crate::{
-    format::{since_2, since_3},
+    format::{Format, since_2, since_3},
     ids::Hash,
     wire::{self, DecodeError},
     write::Receipt,
@@ -21,115 +25,121 @@ pub struct Block(Arc<Parsed>);
 struct Parsed {
     header: Header,
     head: Head,
-    contents: Contents,
+    body: Body,
     bytes: Bytes,
-    /// Where the body is, up to its values.
+    effects: OnceLock<Vec<Effect>>,
+}
+
+struct Body {
+    entries: Entries,
+    notes: Notes,
+    /// Where it is in the block, up to its values.
     listing: Range<usize>,
 }
 
-#[derive(Default)]
-pub struct Contents {
-    pub effects: Arc<Vec<Effect>>,
+/// What comes between a block's entries and its values. It decides the body's format.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Notes {
     pub receipts: Vec<Receipt>,
-    /// From format 2. See [`Block::audit`].
+    /// See [`Block::audit`].
+    #[serde(with = "since_2")]
     pub audit: Bytes,
-    /// From format 3: 16 bytes for each effect. See [`Block::shifts`].
+    /// 16 bytes for each effect. See [`Block::shifts`].
+    #[serde(with = "since_3")]
     pub shifts: Bytes,
 }
 
 /// A block that is encoded and hashed, but does not know its parent yet. So several can be made at once.
 pub struct Packed {
     header: Header,
-    contents: Contents,
+    body: Body,
     bytes: Vec<u8>,
-    listing: Range<usize>,
-}
-
-/// A body up to its values.
-#[derive(Serialize, Deserialize)]
-struct Body<E> {
-    entries: Vec<E>,
-    receipts: Vec<Receipt>,
-    #[serde(with = "since_2")]
-    audit: Bytes,
-    #[serde(with = "since_3")]
-    shifts: Bytes,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Entry<R, K> {
-    Put(R),
-    Delete(K, u64),
-    Erase(K, u64),
 }
 
 /// A guess at what an effect and its receipt take, so that the buffer seldom grows.
 const ENTRY_BYTES: usize = 320;
 
 impl Packed {
-    /// Fills in `header.body`.
-    pub fn new(mut header: Header, mut contents: Contents) -> Self {
-        let entries = contents.effects.iter().map(|effect| match effect {
-            Effect::Put { record, .. } => Entry::Put(record),
-            Effect::Delete { key, version } => Entry::Delete(key, *version),
-            Effect::Erase { key, version } => Entry::Erase(key, *version),
-        });
-        debug_assert!(contents.effects.iter().all(|effect| {
-            match effect {
-                Effect::Put { record, value } => record
-                    .brought()
-                    .is_none_or(|it| it.len as usize == value.len()),
-                Effect::Delete { .. } | Effect::Erase { .. } => true,
-            }
-        }));
-        let value_bytes: usize = values(&contents.effects).map(Bytes::len).sum();
-        let room = ENTRY_BYTES * (1 + entries.len()) + contents.audit.len() + value_bytes;
-        let bytes = wire::encode_onto(&header, Vec::with_capacity(room));
+    /// Fills in `header.body`. The `values` are those that the entries bring, in order and in any pieces.
+    pub fn new<'a>(
+        mut header: Header,
+        entries: impl ExactSizeIterator<Item = Entry<'a>>,
+        notes: Notes,
+        values: &[&[u8]],
+    ) -> Self {
+        let value_bytes: usize = values.iter().map(|it| it.len()).sum();
+        let room = ENTRY_BYTES * (1 + entries.len()) + notes.audit.len() + value_bytes;
+        let mut bytes = wire::encode_onto(&header, Vec::with_capacity(room));
         let body_start = bytes.len();
-        let body = Body {
-            entries: entries.collect(),
-            receipts: contents.receipts,
-            audit: contents.audit,
-            shifts: contents.shifts,
-        };
-        let mut bytes = wire::encode_onto(&body, bytes);
-        (contents.receipts, contents.audit) = (body.receipts, body.audit);
-        contents.shifts = body.shifts;
+        bytes.push(0);
+        let entries = Entries::encode(entries, &mut bytes);
+        let notes_start = bytes.len();
+        let mut bytes = wire::encode_onto(&notes, bytes);
+        bytes[body_start] = bytes.remove(notes_start);
+        let brought = |it: Entry<'_>| it.brought().map_or(0, |it| it.len as usize);
+        debug_assert_eq!(
+            value_bytes,
+            entries.iter(&bytes).map(brought).sum::<usize>()
+        );
         let listing = body_start..bytes.len();
         bytes.reserve_exact(value_bytes);
-        values(&contents.effects).for_each(|value| bytes.extend_from_slice(value));
+        values.iter().for_each(|it| bytes.extend_from_slice(it));
         header.body = Hash::of_bytes(&bytes[body_start..]);
+        let body = Body {
+            entries,
+            notes,
+            listing,
+        };
         Self {
             header,
-            contents,
+            body,
             bytes,
-            listing,
         }
     }
 
     pub fn link(mut self, parent: Hash, digest: Digest) -> Block {
         (self.header.parent, self.header.digest) = (parent, digest);
         // Hashes have a fixed width, so the header can be written again in place.
-        self.bytes[..self.listing.start].copy_from_slice(&wire::encode(&self.header));
-        Block::assemble(self.header, self.contents, self.bytes.into(), self.listing)
+        self.bytes[..self.body.listing.start].copy_from_slice(&wire::encode(&self.header));
+        Block::assemble(self.header, self.body, self.bytes.into())
+    }
+}
+
+impl Body {
+    fn decode(bytes: &Bytes, start: usize) -> Result<Self, DecodeError> {
+        let ((), _) = wire::decode_prefix(&bytes[start..])?;
+        let (mut entries, rest) =
+            Entries::decode(bytes, start + 1).ok_or(DecodeError::Malformed)?;
+        let notes = Format(bytes[start]).during(|| postcard::take_from_bytes::<Notes>(rest));
+        let (notes, values) = notes.map_err(|_| DecodeError::Malformed)?;
+        let listing = start..bytes.len() - values.len();
+        let shifts = [0, size_of::<Digest>() * entries.len()];
+        (entries.take_values(bytes, listing.end))
+            .filter(|()| shifts.contains(&notes.shifts.len()))
+            .ok_or(DecodeError::Malformed)?;
+        Ok(Self {
+            entries,
+            notes,
+            listing,
+        })
     }
 }
 
 impl Block {
     /// Fills in `header.body`.
     pub fn new(header: Header, effects: Vec<Effect>, receipts: Vec<Receipt>) -> Self {
-        let contents = Contents {
-            effects: effects.into(),
+        let notes = Notes {
             receipts,
-            ..Contents::default()
+            ..Notes::default()
         };
-        Self::of(header, contents)
+        Self::of(header, &effects, notes)
     }
 
     /// Fills in `header.body`.
-    pub fn of(header: Header, contents: Contents) -> Self {
+    pub fn of(header: Header, effects: &[Effect], notes: Notes) -> Self {
         let (parent, digest) = (header.parent, header.digest);
-        Packed::new(header, contents).link(parent, digest)
+        let values = Vec::from_iter(effects.iter().filter_map(|it| Some(&it.value()?[..])));
+        Packed::new(header, effects.iter().map(Entry::Whole), notes, &values).link(parent, digest)
     }
 
     pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
@@ -137,47 +147,17 @@ impl Block {
         if Hash::of_bytes(body) != header.body {
             return Err(DecodeError::Malformed);
         }
-        let body_start = bytes.len() - body.len();
-        let (body, values): (Body<_>, _) = wire::decode_prefix(body)?;
-        let listing = body_start..bytes.len() - values.len();
-        let (mut rest, mut effects) = (
-            bytes.slice(listing.end..),
-            Vec::with_capacity(body.entries.len()),
-        );
-        for entry in body.entries {
-            effects.push(match entry {
-                Entry::Put(record) => {
-                    let len = Record::brought(&record).map_or(0, |value| value.len as usize);
-                    if len > rest.len() {
-                        return Err(DecodeError::Malformed);
-                    }
-                    let value = rest.split_to(len);
-                    Effect::Put { record, value }
-                }
-                Entry::Delete(key, version) => Effect::Delete { key, version },
-                Entry::Erase(key, version) => Effect::Erase { key, version },
-            });
-        }
-        let shifts = [0, size_of::<Digest>() * effects.len()];
-        if !rest.is_empty() || !shifts.contains(&body.shifts.len()) {
-            return Err(DecodeError::Malformed);
-        }
-        let contents = Contents {
-            effects: effects.into(),
-            receipts: body.receipts,
-            audit: body.audit,
-            shifts: body.shifts,
-        };
-        Ok(Self::assemble(header, contents, bytes, listing))
+        let body = Body::decode(&bytes, bytes.len() - body.len())?;
+        Ok(Self::assemble(header, body, bytes))
     }
 
-    fn assemble(header: Header, contents: Contents, bytes: Bytes, listing: Range<usize>) -> Self {
+    fn assemble(header: Header, body: Body, bytes: Bytes) -> Self {
         Self(Arc::new(Parsed {
             head: header.head(),
             header,
-            contents,
+            body,
             bytes,
-            listing,
+            effects: OnceLock::new(),
         }))
     }
 
@@ -189,28 +169,52 @@ impl Block {
         self.0.head
     }
 
+    pub fn entries(&self) -> impl ExactSizeIterator<Item = Entry<'_>> + Clone {
+        self.0.body.entries.iter(self.bytes())
+    }
+
+    /// The first call decodes every record. What runs for each block uses [`Self::entries`].
     pub fn effects(&self) -> &[Effect] {
-        &self.0.contents.effects
+        let mut values = self.values();
+        let effect = |entry: Entry<'_>| {
+            let value = entry.brought().and_then(|_| values.next());
+            match entry {
+                Entry::Whole(effect) => effect.clone(),
+                Entry::Puts(record) => Effect::Put {
+                    record: record.decode(),
+                    value: value.map_or_else(Bytes::new, |(_, it)| self.bytes().slice_ref(it)),
+                },
+            }
+        };
+        let decode = || self.entries().map(effect).collect();
+        (self.0.body.entries.as_effects()).unwrap_or_else(|| self.0.effects.get_or_init(decode))
+    }
+
+    /// Each value that an effect brings, with its bytes.
+    pub fn values(&self) -> impl Iterator<Item = (ValueRef, &[u8])> {
+        let mut rest = &self.bytes()[self.values_start()..];
+        let brought = self.entries().filter_map(|it| it.brought());
+        brought.map_while(move |value| Some((value, rest.split_off(..value.len as usize)?)))
     }
 
     pub fn receipts(&self) -> &[Receipt] {
-        &self.0.contents.receipts
+        &self.0.body.notes.receipts
     }
 
     /// Who asked for its writes, in the audit trail's encoding.
     pub fn audit(&self) -> &Bytes {
-        &self.0.contents.audit
+        &self.0.body.notes.audit
     }
 
     /// What each effect does to the digest, if the block says. So only the sequencer hashes records.
     pub fn shifts(&self) -> impl Iterator<Item = Digest> {
-        let (shifts, _) = self.0.contents.shifts.as_chunks();
+        let (shifts, _) = self.0.body.notes.shifts.as_chunks();
         shifts.iter().copied().map(Digest)
     }
 
     /// Whether it only shows that a majority is there.
     pub fn is_empty(&self) -> bool {
-        self.effects().is_empty() && self.receipts().is_empty()
+        self.0.body.entries.is_empty() && self.receipts().is_empty()
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -219,23 +223,19 @@ impl Block {
 
     /// The encoded header, and the encoded body up to its values.
     pub fn listing(&self) -> [&[u8]; 2] {
-        let Parsed { bytes, listing, .. } = &*self.0;
+        let (bytes, listing) = (self.bytes(), &self.0.body.listing);
         [&bytes[..listing.start], &bytes[listing.clone()]]
     }
 
     /// Where the first value starts in [`Self::bytes`]. The others follow it without gaps.
     pub fn values_start(&self) -> usize {
-        self.0.listing.end
+        self.0.body.listing.end
     }
-}
-
-fn values(effects: &[Effect]) -> impl Iterator<Item = &Bytes> {
-    effects.iter().filter_map(Effect::value)
 }
 
 impl fmt::Debug for Block {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let effects = self.effects().len();
+        let effects = self.entries().len();
         write!(f, "Block({:?}, {effects} effects)", self.head())
     }
 }

@@ -41,6 +41,10 @@ impl Key {
         }
     }
 
+    pub fn parts(&self) -> (AppId, Space, &[u8]) {
+        (self.app, self.space, self.name.as_bytes())
+    }
+
     pub fn settings(app: AppId) -> Self {
         Self {
             space: Space::Settings,

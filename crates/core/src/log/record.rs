@@ -173,9 +173,13 @@ impl<K> Record<K> {
     pub fn charged_bytes(&self) -> u64 {
         let len = |value: ValueRef| value.secret_len() as u64;
         let free = self.revisions.iter().nth_back(1).and_then(|it| it.value);
-        self.values().map(len).sum::<u64>() - free.map_or(0, len)
-            + REVISION_BYTES * self.revisions.len().saturating_sub(2) as u64
+        let all = self.values().map(len).sum();
+        charged_bytes(all, free.map_or(0, len), self.revisions.len())
     }
+}
+
+pub(super) fn charged_bytes(all: u64, free: u64, revisions: usize) -> u64 {
+    all - free + REVISION_BYTES * revisions.saturating_sub(2) as u64
 }
 
 impl ValueRef {
@@ -205,14 +209,21 @@ impl ValueRef {
         self.hash[Self::SHORT_HASH_BYTES + 1..] == [0; 11]
     }
 
-    /// Format 3's form of it, with the bytes to store. The writer's name stays on disk with the value,
-    /// so it takes no memory, is sent once, and goes when the value does.
-    pub fn written_by(self, secret: &[u8], writer: &str) -> (Self, Bytes) {
-        let writer = &writer[..writer.floor_char_boundary(u8::MAX.into())];
+    /// Format 3's form of it, which is stored with as much of the name as [`Self::writer_len`] says. The name
+    /// stays on disk with the value, so it takes no memory, is sent once, and goes when the value does.
+    pub fn naming(self, writer: &str) -> Self {
+        let len = writer.floor_char_boundary(u8::MAX.into());
         let mut value = self.shortened();
-        value.hash[Self::SHORT_HASH_BYTES] = writer.len() as u8;
-        value.len += writer.len() as u32;
-        (value, [secret, writer.as_bytes()].concat().into())
+        value.hash[Self::SHORT_HASH_BYTES] = len as u8;
+        value.len += len as u32;
+        value
+    }
+
+    /// The same, with the bytes to store.
+    pub fn written_by(self, secret: &[u8], writer: &str) -> (Self, Bytes) {
+        let value = self.naming(writer);
+        let writer = &writer.as_bytes()[..value.writer_len()];
+        (value, [secret, writer].concat().into())
     }
 
     #[inline]

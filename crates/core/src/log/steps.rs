@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::{Revision, Revisions, ValueRef};
 
-const PUT: u8 = 0;
+pub(super) const PUT: u8 = 0;
 const OTHER: u8 = 1;
 const HASH_BYTES: usize = ValueRef::SHORT_HASH_BYTES + 1;
 const MIN_STEP_BYTES: usize = 6;
@@ -26,7 +26,7 @@ pub enum Steps<'a> {
 
 /// The number, version and time of the revision before.
 #[derive(Default, Clone, Copy)]
-struct Base(u64, u64, u32);
+pub(super) struct Base(pub u64, pub u64, pub u32);
 
 impl Steps<'_> {
     pub fn into_revisions(self) -> Revisions {
@@ -38,8 +38,15 @@ impl Steps<'_> {
 }
 
 impl Base {
-    fn of(revision: &Revision) -> Self {
+    #[inline]
+    pub fn of(revision: &Revision) -> Self {
         Self(revision.number, revision.version, revision.created_s)
+    }
+
+    pub fn push(self, revision: &Revision, out: &mut Vec<u8>) {
+        let mut step = [0; MAX_STEP_BYTES];
+        let len = self.write(revision, &mut step, 0);
+        out.extend_from_slice(&step[..len]);
     }
 
     /// Returns where the step ends.
@@ -58,8 +65,8 @@ impl Base {
         at + HASH_BYTES
     }
 
-    #[inline]
-    fn read_put(self, bytes: &mut &[u8]) -> Option<Revision> {
+    #[inline(always)]
+    pub fn read_put(self, bytes: &mut &[u8]) -> Option<Revision> {
         let number = self.0.wrapping_add(read_number(bytes)?);
         let version = self.1.wrapping_add(read_number(bytes)?);
         let created_s = self.2.wrapping_add(read_number(bytes)?.try_into().ok()?);
@@ -88,13 +95,32 @@ fn write_number(mut number: u64, out: &mut [u8], mut at: usize) -> usize {
 }
 
 #[inline]
-fn read_number(bytes: &mut &[u8]) -> Option<u64> {
+pub fn push_number(mut number: u64, out: &mut Vec<u8>) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+#[inline(always)]
+pub(super) fn read_number(bytes: &mut &[u8]) -> Option<u64> {
+    let (number, rest) = match **bytes {
+        [only @ ..0x80, ref rest @ ..] => (only.into(), rest),
+        [low, high @ ..0x80, ref rest @ ..] => (u64::from(low & 0x7f) | u64::from(high) << 7, rest),
+        _ => read_long_number(bytes)?,
+    };
+    *bytes = rest;
+    Some(number)
+}
+
+fn read_long_number(mut bytes: &[u8]) -> Option<(u64, &[u8])> {
     let (mut number, mut shift) = (0, 0);
     loop {
         let byte = *bytes.split_off_first()?;
         number |= u64::from(byte & 0x7f).checked_shl(shift)?;
         if byte < 0x80 {
-            return Some(number);
+            return Some((number, bytes));
         }
         shift += 7;
     }

@@ -1,6 +1,6 @@
 //! One entry's bytes in a leaf: the lengths of its middle and its body, the middle of its key, and the body.
 
-use kedge_core::log::{Details, Record, Revision, Steps, ValueRef};
+use kedge_core::log::{self, Details, NOTHING_MORE, Puts, Record, Revision, Steps, ValueRef};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -40,6 +40,8 @@ enum Body<'a> {
 }
 
 const PLAIN: u8 = 0;
+/// The variant, and a version that is its newest revision's.
+const STEPPED: [u8; 2] = [5, 0];
 
 /// A revision of format 2 to which nothing has happened.
 #[derive(Serialize, Deserialize)]
@@ -86,6 +88,15 @@ impl<'a> Cell<'a> {
         body.expect("a leaf holds only what `write` wrote").into()
     }
 
+    /// Its revisions and their places as they lie, if it is [`Body::Stepped`] and only puts have happened to it.
+    #[inline]
+    pub fn puts(&self) -> Option<(Puts<'a>, &'a [[u8; 8]])> {
+        let mut rest = self.body.strip_prefix(&STEPPED)?;
+        let puts = Puts::read(&mut rest)?;
+        let (_, places) = rest.strip_prefix(&NOTHING_MORE)?.as_rchunks();
+        Some((puts, places))
+    }
+
     /// Appends the cell as format 1 has it, with no tail cut off. False if it can't.
     pub fn to_format_1(&self, tail: &[u8], out: &mut Vec<u8>) -> bool {
         let [PLAIN, body @ ..] = self.body else {
@@ -111,6 +122,27 @@ pub fn write(middle: &[u8], entry: &Entry, out: &mut Vec<u8>) {
     }
 }
 
+/// What [`write`] gives for a record of two or more such puts, of which the newest is at `place`.
+pub fn write_puts(
+    middle: &[u8],
+    puts: Puts<'_>,
+    (older, place): (&[[u8; 8]], Place),
+    out: &mut Vec<u8>,
+) {
+    let start = out.len();
+    out.extend_from_slice(&STEPPED);
+    puts.write(out);
+    out.extend_from_slice(&NOTHING_MORE);
+    push_number(size_of::<Place>() * puts.count(), out);
+    out.extend_from_slice(older.as_flattened());
+    out.extend_from_slice(&place.to_bytes());
+    let body_len = out.len() - start;
+    push_number(middle.len(), out);
+    push_number(body_len, out);
+    out.extend_from_slice(middle);
+    out[start..].rotate_left(body_len);
+}
+
 /// Format 1 gives the two lengths in two bytes and one.
 pub fn from_format_1(mut cells: &[u8], out: &mut Vec<u8>) {
     while let Some((&[low, high, body_len], rest)) = cells.split_first_chunk() {
@@ -122,11 +154,15 @@ pub fn from_format_1(mut cells: &[u8], out: &mut Vec<u8>) {
 }
 
 fn write_parts(middle: &[u8], body: [&[u8]; 2], out: &mut Vec<u8>) {
-    let (lengths, mut header) = ((middle.len(), body[0].len() + body[1].len()), [0; 20]);
-    let header = postcard::to_slice(&lengths, &mut header).expect("two numbers fit");
-    for part in [header, middle, body[0], body[1]] {
+    push_number(middle.len(), out);
+    push_number(body[0].len() + body[1].len(), out);
+    for part in [middle, body[0], body[1]] {
         out.extend_from_slice(part);
     }
+}
+
+fn push_number(number: usize, out: &mut Vec<u8>) {
+    log::push_number(number as u64, out);
 }
 
 impl<'a> From<&'a Entry> for Body<'a> {

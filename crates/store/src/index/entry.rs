@@ -54,6 +54,18 @@ impl Place {
         segment: 0,
         offset: 0,
     };
+
+    pub(super) fn to_bytes(self) -> [u8; 8] {
+        (u64::from(self.offset) << 32 | u64::from(self.segment)).to_le_bytes()
+    }
+
+    pub(super) fn from_bytes(bytes: [u8; 8]) -> Self {
+        let both = u64::from_le_bytes(bytes);
+        Self {
+            segment: both as u32,
+            offset: (both >> 32) as u32,
+        }
+    }
 }
 
 /// For `#[serde(with)]`: places as one string of bytes, which is many times quicker than a list.
@@ -64,8 +76,7 @@ pub mod places {
     use super::Place;
 
     pub fn serialize<S: Serializer>(places: &[Place], serializer: S) -> Result<S::Ok, S::Error> {
-        let bytes = |it: &Place| (u64::from(it.offset) << 32 | u64::from(it.segment)).to_le_bytes();
-        let bytes: SmallVec<[_; 16]> = places.iter().map(bytes).collect();
+        let bytes: SmallVec<[_; 16]> = places.iter().map(|it| it.to_bytes()).collect();
         serializer.serialize_bytes(bytes.as_flattened())
     }
 
@@ -73,16 +84,7 @@ pub mod places {
         deserializer: D,
     ) -> Result<SmallVec<[Place; 2]>, D::Error> {
         let (places, _) = <&[u8]>::deserialize(deserializer)?.as_chunks();
-        let place = |both: u64| Place {
-            segment: both as u32,
-            offset: (both >> 32) as u32,
-        };
-        Ok(places
-            .iter()
-            .copied()
-            .map(u64::from_le_bytes)
-            .map(place)
-            .collect())
+        Ok(places.iter().copied().map(Place::from_bytes).collect())
     }
 }
 
@@ -107,7 +109,7 @@ pub struct Entry {
 
 impl Entry {
     /// The value that the record brought is at `place`. Those that `old` has too keep their places.
-    pub fn new(record: &Record, place: Place, old: Option<&Entry>) -> Self {
+    pub fn new<K>(record: &Record<K>, place: Place, old: Option<&Entry>) -> Self {
         let places = old.and_then(|old| old.places_after_put(record, place));
         Self {
             held: record.with_key(()),
@@ -116,7 +118,11 @@ impl Entry {
     }
 
     /// The usual case: the record has one more revision, which is at `place`, and may have lost its oldest.
-    fn places_after_put(&self, record: &Record, place: Place) -> Option<SmallVec<[Place; 2]>> {
+    fn places_after_put<K>(
+        &self,
+        record: &Record<K>,
+        place: Place,
+    ) -> Option<SmallVec<[Place; 2]>> {
         let (old, (newest, kept)) = (&self.held.revisions, record.revisions.split_last()?);
         let dropped = old.len().checked_sub(kept.len())?;
         let is_put = newest.value?.version == record.version && place != Place::MISSING;
@@ -132,7 +138,7 @@ impl Entry {
         })
     }
 
-    fn places_of(record: &Record, place: Place, old: Option<&Entry>) -> SmallVec<[Place; 2]> {
+    fn places_of<K>(record: &Record<K>, place: Place, old: Option<&Entry>) -> SmallVec<[Place; 2]> {
         let known = || old.into_iter().flat_map(Entry::slots);
         let mut places = SmallVec::with_capacity(record.revisions.len());
         // Values keep their order, so each search starts where the last one ended.

@@ -87,14 +87,22 @@ impl Leaf {
         self.bytes.len()
     }
 
+    pub fn is_too_large(&self) -> bool {
+        self.size() > MAX_BYTES && self.count > 1
+    }
+
     pub fn find(&self, key: &[u8]) -> Position {
+        let (span, cell) = self.find_cell(key);
+        let entry = cell.map(|cell| cell.entry());
+        Position { span, entry }
+    }
+
+    /// Where the key's cell is, or would go.
+    pub fn find_cell(&self, key: &[u8]) -> (Range<usize>, Option<Cell<'_>>) {
         let (end, tail) = (self.bytes.len(), self.tail());
         let mut cells = &self.bytes[usize::from(self.prefix_len + self.tail_len)..];
         let Some(rest) = key.strip_prefix(self.prefix()) else {
-            return Position {
-                span: end..end,
-                entry: None,
-            };
+            return (end..end, None);
         };
         let mut found = None;
         while let Some((cell, later)) = Cell::read(cells) {
@@ -112,10 +120,8 @@ impl Leaf {
             cells = later;
         }
         let after = found.as_ref().map_or(cells, |(_, later)| later);
-        Position {
-            span: end - cells.len()..end - after.len(),
-            entry: found.map(|(cell, _)| cell.entry()),
-        }
+        let span = end - cells.len()..end - after.len();
+        (span, found.map(|(cell, _)| cell))
     }
 
     /// Puts `new` where [`Self::find`] found `key`. The caller keeps the digest.
@@ -132,22 +138,7 @@ impl Leaf {
         if let Some(entry) = new {
             cell::write(middle, entry, &mut cell);
         }
-        // Doubling, as a vector would, wastes a third of the index.
-        let size = self.bytes.len() - at.span.len() + cell.len();
-        if size > self.bytes.capacity() {
-            self.bytes
-                .reserve_exact(size.next_multiple_of(256) - self.bytes.len());
-        }
-        let (after, cell_end) = (at.span.end..self.bytes.len(), at.span.start + cell.len());
-        if cell_end != after.start {
-            self.bytes.resize(size.max(after.end), 0);
-            self.bytes.copy_within(after, cell_end);
-            self.bytes.truncate(size);
-        }
-        self.bytes[at.span.start..cell_end].copy_from_slice(&cell);
-        if size < self.bytes.capacity() / 2 {
-            self.bytes.shrink_to_fit();
-        }
+        self.replace_cell(at.span, &cell);
         if let Some(old) = &at.entry {
             self.count -= 1;
             self.missing -= old.missing();
@@ -157,6 +148,26 @@ impl Leaf {
         }
         if at.entry.is_some_and(|old| self.firsts.rests_on(key, &old)) {
             self.firsts = self.counts(|_, _| {}).firsts;
+        }
+    }
+
+    /// The caller keeps the counts.
+    pub fn replace_cell(&mut self, span: Range<usize>, cell: &[u8]) {
+        // Doubling, as a vector would, wastes a third of the index.
+        let size = self.bytes.len() - span.len() + cell.len();
+        if size > self.bytes.capacity() {
+            self.bytes
+                .reserve_exact(size.next_multiple_of(256) - self.bytes.len());
+        }
+        let (after, cell_end) = (span.end..self.bytes.len(), span.start + cell.len());
+        if cell_end != after.start {
+            self.bytes.resize(size.max(after.end), 0);
+            self.bytes.copy_within(after, cell_end);
+            self.bytes.truncate(size);
+        }
+        self.bytes[span.start..cell_end].copy_from_slice(cell);
+        if size < self.bytes.capacity() / 2 {
+            self.bytes.shrink_to_fit();
         }
     }
 

@@ -8,6 +8,7 @@ mod ends;
 mod entry;
 mod leaf;
 mod parts;
+mod puts;
 mod splice;
 mod totals;
 
@@ -214,13 +215,7 @@ impl Index {
         for (entry, sign) in [(&at.entry, -1), (&new, 1)] {
             (entry.iter()).for_each(|entry| self.totals.count(key, entry, sign));
         }
-        let hashed = || {
-            let mut shift = Digest::default();
-            for entry in [&at.entry, &new].into_iter().flatten() {
-                shift ^= self.digest_key.record(&entry.record(key));
-            }
-            shift
-        };
+        let hashed = || self::shift(&self.digest_key, key, [&at.entry, &new]);
         debug_assert!(shift.is_none_or(|shift| shift == hashed()));
         let shift = shift.unwrap_or_else(hashed);
         leaf.digest ^= shift;
@@ -232,9 +227,7 @@ impl Index {
             self.ends.remove(bound, &old_firsts);
             self.ends.insert(bound, &leaf.firsts);
         }
-        if (leaf.size() > leaf::MAX_BYTES && leaf.count > 1)
-            || (leaf.count == 0 && !bound.is_empty())
-        {
+        if leaf.is_too_large() || (leaf.count == 0 && !bound.is_empty()) {
             let bound = bound.clone();
             self.reshape(bound);
         }
@@ -282,4 +275,13 @@ impl Index {
         let later = self.leaves.range::<[u8], _>((Excluded(key), Unbounded));
         std::iter::once(self.leaf_of(key)).chain(later.map(|(bound, leaf)| (&**bound, leaf)))
     }
+}
+
+/// What replacing one entry by the other does to the digest.
+fn shift(digest_key: &DigestKey, key: &[u8], entries: [&Option<Entry>; 2]) -> Digest {
+    let mut shift = Digest::default();
+    for entry in entries.into_iter().flatten() {
+        shift ^= digest_key.record(&entry.record(key));
+    }
+    shift
 }

@@ -2,11 +2,11 @@
 
 use kedge_core::{
     ids::AppId,
-    log::{Digest, Space},
+    log::{Digest, Puts, Space, ValueRef},
 };
 use rustc_hash::FxHashMap;
 
-use super::entry::{self, Entry, Place};
+use super::entry::{self, Entry, Place, Slot};
 use crate::{Usage, file::TAG_BYTES};
 
 /// The most that a moved value takes besides its key and its bytes. Counting less would make small
@@ -39,15 +39,6 @@ impl Totals {
         add(&mut self.secrets, (space == Space::Secret).into());
         // Values that follow each other often lie in one segment.
         let mut run = (Place::MISSING.segment, 0);
-        let mut end_run = |(segment, bytes)| {
-            if bytes > 0 {
-                let used = self.by_segment.entry(segment).or_default();
-                add(used, bytes);
-                if *used == 0 {
-                    self.by_segment.remove(&segment);
-                }
-            }
-        };
         for slot in entry.slots() {
             add(&mut self.value_bytes, slot.value.len.into());
             if slot.is_missing() {
@@ -55,11 +46,38 @@ impl Totals {
                 continue;
             }
             if run.0 != slot.place.segment {
-                end_run(std::mem::replace(&mut run, (slot.place.segment, 0)));
+                self.use_segment(std::mem::replace(&mut run, (slot.place.segment, 0)), sign);
             }
-            run.1 += u64::from(slot.value.len) + (key.len() + VALUE_OVERHEAD) as u64;
+            run.1 += disk_bytes(key, slot.value);
         }
-        end_run(run);
+        self.use_segment(run, sign);
+    }
+
+    /// A put has made `new` of `old`. Every value has a place.
+    pub(super) fn count_put(
+        &mut self,
+        key: &[u8],
+        [old, new]: [Puts<'_>; 2],
+        added: Slot,
+        dropped: impl Iterator<Item = Slot>,
+    ) {
+        let usage = self.by_app.entry(entry::owner(key).0).or_default();
+        usage.count_put(old, new);
+        self.value_bytes = self.value_bytes + new.stored_bytes() - old.stored_bytes();
+        self.use_segment((added.place.segment, disk_bytes(key, added.value)), 1);
+        for Slot { value, place } in dropped {
+            self.use_segment((place.segment, disk_bytes(key, value)), -1);
+        }
+    }
+
+    fn use_segment(&mut self, (segment, bytes): (u32, u64), sign: i64) {
+        if bytes > 0 {
+            let used = self.by_segment.entry(segment).or_default();
+            *used = used.wrapping_add_signed(sign * bytes as i64);
+            if *used == 0 {
+                self.by_segment.remove(&segment);
+            }
+        }
     }
 
     pub(super) fn add(&mut self, other: Self) {
@@ -88,7 +106,17 @@ impl Totals {
     }
 }
 
+fn disk_bytes(key: &[u8], value: ValueRef) -> u64 {
+    u64::from(value.len) + (key.len() + VALUE_OVERHEAD) as u64
+}
+
 impl Usage {
+    /// The same as taking away the record of `old`, if it has one, and adding that of `new`.
+    pub fn count_put(&mut self, old: Puts<'_>, new: Puts<'_>) {
+        self.secrets += u64::from(old.count() == 0);
+        self.bytes = self.bytes + new.charged_bytes() - old.charged_bytes();
+    }
+
     fn add(&mut self, other: Self) {
         *self = Self {
             secrets: self.secrets + other.secrets,

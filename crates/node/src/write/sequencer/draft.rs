@@ -1,5 +1,6 @@
 //! Deciding writes against the state that the blocks in flight will make, and drafting blocks.
 
+mod append;
 mod decided;
 mod lifetimes;
 mod named;
@@ -62,6 +63,8 @@ pub(super) struct Draft {
     decisions: Decisions,
     pub bytes: usize,
     overlay: Overlay,
+    /// Only saves an allocation for each put.
+    room: Vec<u8>,
     /// The unapplied values of idempotency records, by version.
     answers: VecDeque<(u64, Bytes)>,
     pub recall: Recall,
@@ -92,6 +95,7 @@ impl Draft {
             decisions: Decisions::default(),
             bytes: 0,
             overlay: Overlay::default(),
+            room: Vec::new(),
             answers: VecDeque::new(),
             recall: Recall::default(),
             usage: HashMap::new(),
@@ -282,8 +286,8 @@ impl Draft {
     }
 
     fn record(&self, key: &Key, facts: &Facts<'_>) -> Option<Record> {
-        match self.overlay.get(key) {
-            Some(effect) => effect.record().cloned(),
+        match self.overlay.get(key.parts()) {
+            Some(entry) => entry.record(),
             None => facts.store.record(key),
         }
     }

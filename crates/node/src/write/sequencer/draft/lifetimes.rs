@@ -146,7 +146,7 @@ impl Draft {
                 self.lifetimes.leave.remove(&app);
             }
             for key in keys {
-                if self.overlay.get(&key).is_none()
+                if self.overlay.get(key.parts()).is_none()
                     && let Some(record) = facts.store.record(&key)
                 {
                     self.erase(record, facts);

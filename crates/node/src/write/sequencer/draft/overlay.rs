@@ -1,11 +1,18 @@
 //! The effects that are decided and not yet applied, and the newest of them for each key.
 //!
-//! It shares them with their blocks, so no record is copied unless its key is written again meanwhile.
+//! It shares them with the jobs that pack them, so no record is copied unless its key is written again meanwhile.
 
 use std::{collections::VecDeque, hash::BuildHasher, sync::Arc};
 
 use hashbrown::{DefaultHashBuilder, HashTable};
-use kedge_core::log::{Effect, Key};
+use kedge_core::{
+    ids::AppId,
+    log::{Effect, Entry, PutsRecord, Space},
+};
+
+use crate::write::sequencer::packing::Drafted;
+
+type KeyParts<'a> = (AppId, Space, &'a [u8]);
 
 #[derive(Default)]
 pub(super) struct Overlay {
@@ -20,53 +27,59 @@ pub(super) struct Overlay {
 /// Their versions have no gaps.
 #[derive(Default)]
 struct Effects {
-    /// None is empty.
-    finished: VecDeque<Arc<Vec<Effect>>>,
-    open: Vec<Effect>,
+    /// Each with its last version. None is empty.
+    finished: VecDeque<(u64, Arc<Drafted>)>,
+    open: Drafted,
+    last_version: u64,
 }
 
 impl Effects {
-    fn get(&self, version: u64) -> &Effect {
-        let later = self
-            .finished
-            .partition_point(|it| it[it.len() - 1].version() < version);
-        let batch = self.finished.get(later).map_or(&self.open, Arc::as_ref);
-        &batch[(version - batch[0].version()) as usize]
+    fn get(&self, version: u64) -> Entry<'_> {
+        let later = self.finished.partition_point(|it| it.0 < version);
+        let (last, batch) = match self.finished.get(later) {
+            Some((last, batch)) => (*last, &**batch),
+            None => (self.last_version, &self.open),
+        };
+        let at = batch.entries.len() - 1 - (last - version) as usize;
+        batch.entries.get(at, &batch.buffer)
     }
 
-    fn is_for(&self, key: &Key, hash: u64) -> impl Fn(&(u64, u64)) -> bool {
+    fn is_for(&self, key: KeyParts<'_>, hash: u64) -> impl Fn(&(u64, u64)) -> bool {
         move |it| it.0 == hash && self.get(it.1).key() == key
     }
 }
 
 impl Overlay {
-    pub fn get(&self, key: &Key) -> Option<&Effect> {
+    pub fn get(&self, key: KeyParts<'_>) -> Option<Entry<'_>> {
         let hash = self.hasher.hash_one(key);
         let (_, version) = self.newest.find(hash, self.effects.is_for(key, hash))?;
         Some(self.effects.get(*version))
     }
 
     pub fn push(&mut self, effect: Effect) {
-        let (key, version) = (effect.key(), effect.version());
-        assert!(self.all.back().is_none_or(|last| last.1 + 1 == version));
-        let hash = self.hasher.hash_one(key);
-        (self
-            .newest
-            .entry(hash, self.effects.is_for(key, hash), |it| it.0))
-        .insert((hash, version));
-        self.all.push_back((hash, version));
-        self.effects.open.push(effect);
+        self.note(Entry::Whole(&effect));
+        self.effects.last_version = effect.version();
+        self.effects.open.entries.push(effect);
+    }
+
+    pub fn push_puts(&mut self, record: PutsRecord<'_>) {
+        self.note(Entry::Puts(record));
+        self.effects.last_version = record.version();
+        let Drafted { entries, buffer } = &mut self.effects.open;
+        entries.push_puts(record, buffer);
     }
 
     /// How many the next batch has.
     pub fn open_len(&self) -> usize {
-        self.effects.open.len()
+        self.effects.open.entries.len()
     }
 
-    pub fn finish_batch(&mut self) -> Arc<Vec<Effect>> {
-        let next = Vec::with_capacity(self.open_len());
-        let batch = Arc::new(std::mem::replace(&mut self.effects.open, next));
-        (self.effects.finished).extend((!batch.is_empty()).then(|| batch.clone()));
+    pub fn finish_batch(&mut self) -> Arc<Drafted> {
+        let effects = &mut self.effects;
+        let batch = Arc::new(effects.open.take());
+        if !batch.entries.is_empty() {
+            (effects.finished).push_back((effects.last_version, batch.clone()));
+        }
         batch
     }
 
@@ -78,9 +91,17 @@ impl Overlay {
             }
         }
         let finished = &mut self.effects.finished;
-        while finished
-            .pop_front_if(|it| it[0].version() <= version)
-            .is_some()
-        {}
+        while finished.pop_front_if(|it| it.0 <= version).is_some() {}
+    }
+
+    fn note(&mut self, entry: Entry<'_>) {
+        let (key, version) = (entry.key(), entry.version());
+        assert!(self.all.back().is_none_or(|last| last.1 + 1 == version));
+        let hash = self.hasher.hash_one(key);
+        (self
+            .newest
+            .entry(hash, self.effects.is_for(key, hash), |it| it.0))
+        .insert((hash, version));
+        self.all.push_back((hash, version));
     }
 }

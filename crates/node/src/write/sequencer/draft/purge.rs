@@ -17,7 +17,7 @@ impl Draft {
         let destroyed = (apps().take(MAX_APPS)).filter(|(_, app)| app.fate == Fate::Destroyed);
         let records = destroyed.flat_map(|(_, app)| facts.store.records_of(app.id, MAX_ERASED));
         for record in records.take(MAX_ERASED) {
-            if self.overlay.get(&record.key).is_none() {
+            if self.overlay.get(record.key.parts()).is_none() {
                 self.erase(record, facts);
             }
         }

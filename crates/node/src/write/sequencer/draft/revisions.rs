@@ -91,12 +91,7 @@ impl Edit {
     }
 
     fn count(&mut self, value: ValueRef, kept: u32) {
-        let last_s = self.record.revisions.last().map_or(0, |it| it.created_s);
-        let revision = Revision {
-            number: self.newest_number() + 1,
-            created_s: self.now_s.max(last_s),
-            ..Revision::plain(value)
-        };
+        let revision = next_revision(self.record.revisions.last(), value, self.now_s);
         if let Some(details) = &mut self.record.details {
             details.updated_s = revision.created_s;
         }
@@ -112,12 +107,7 @@ impl Edit {
 
     fn kept(&self, app: Settings) -> u32 {
         let own = self.record.details.as_ref().map(|it| it.settings.keep);
-        match (own.unwrap_or(0).max(app.keep), own) {
-            (0, _) if self.usual > 0 => self.usual,
-            (0, None) => KEPT_BY_PUT,
-            (0, Some(_)) => KEPT_BY_REVISE,
-            (chosen, _) => chosen,
-        }
+        kept(own, app, self.usual)
     }
 
     fn details(&mut self) -> &mut Details {
@@ -130,5 +120,23 @@ impl Edit {
                 ..Details::default()
             })
         })
+    }
+}
+
+pub(super) fn next_revision(newest: Option<&Revision>, value: ValueRef, now_s: u32) -> Revision {
+    Revision {
+        number: newest.map_or(0, |it| it.number) + 1,
+        created_s: now_s.max(newest.map_or(0, |it| it.created_s)),
+        ..Revision::plain(value)
+    }
+}
+
+/// How many revisions a secret keeps. `own` is its setting, if it has settings.
+pub(super) fn kept(own: Option<u32>, app: Settings, usual: u32) -> u32 {
+    match (own.unwrap_or(0).max(app.keep), own) {
+        (0, _) if usual > 0 => usual,
+        (0, None) => KEPT_BY_PUT,
+        (0, Some(_)) => KEPT_BY_REVISE,
+        (chosen, _) => chosen,
     }
 }

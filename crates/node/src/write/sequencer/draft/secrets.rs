@@ -11,6 +11,8 @@ use kedge_core::{
     write::{Action, Outcome},
 };
 
+use kedge_store::Usage;
+
 use super::{Draft, Facts, revisions::Edit};
 use crate::{HashedWrite, message::ClientWrite};
 
@@ -36,6 +38,9 @@ impl Draft {
         job: &ClientWrite,
         facts: &Facts<'_>,
     ) -> Option<Outcome> {
+        if let Some(version) = self.append(app, quota, job, facts) {
+            return Some(Outcome::Done { version });
+        }
         let HashedWrite {
             write, value_hash, ..
         } = &*job.hashed;
@@ -226,18 +231,13 @@ impl Draft {
         new: &mut Record,
         facts: &Facts<'_>,
     ) {
-        let spare = Quota {
-            bytes: quota.bytes / 4 * 3,
-            ..quota
-        };
         while new.revisions.len() > KEPT_BY_PUT as usize
-            && !(self.fits(spare, old, new, facts) && self.has_disk_for(old, new, facts))
+            && !(self.fits(spare(quota), old, new, facts) && self.has_disk_for(old, new, facts))
         {
             new.revisions.remove(0);
         }
     }
 
-    /// An app over its quota may still shrink or replace what it has.
     pub(super) fn fits(
         &mut self,
         quota: Quota,
@@ -249,8 +249,7 @@ impl Draft {
         let mut after = before;
         after.count(new.key.space, new, 1);
         old.inspect(|old| after.count(old.key.space, old, -1));
-        after.secrets <= before.secrets.max(quota.secrets)
-            && after.bytes <= before.bytes.max(quota.bytes)
+        allows(quota, before, after)
     }
 
     /// Only a write that brings a value or a new name can be refused, so deletes always go on.
@@ -260,15 +259,27 @@ impl Draft {
         new: &Record,
         facts: &Facts<'_>,
     ) -> bool {
-        if facts.disk_room == u64::MAX || (old.is_some() && new.brought().is_none()) {
+        let stored = |record: &Record| record.values().map(|it| u64::from(it.len)).sum::<u64>();
+        let is_no_larger = old.is_some_and(|old| stored(new) <= stored(old));
+        (old.is_some() && new.brought().is_none())
+            || self.is_within_share(new.key.app, is_no_larger, facts)
+    }
+
+    /// Whether the app may store another value, which `is_no_larger` than those that it replaces or not.
+    pub(super) fn is_within_share(
+        &mut self,
+        app: AppId,
+        is_no_larger: bool,
+        facts: &Facts<'_>,
+    ) -> bool {
+        if facts.disk_room == u64::MAX {
             return true;
         }
-        let usage = *self.usage(new.key.app, facts);
+        let usage = *self.usage(app, facts);
         let records = usage.secrets + usage.expired + usage.idempotency_keys + 1;
         let taken = usage.bytes + usage.expired_bytes + RECORD_BYTES * records;
-        let stored = |record: &Record| record.values().map(|it| u64::from(it.len)).sum::<u64>();
         // An app that may not grow can still rotate its secrets, until garbage takes the last room.
-        let share = match old.is_some_and(|old| stored(new) <= stored(old)) {
+        let share = match is_no_larger {
             true => 4 * DiskSpace::SHARE,
             false => DiskSpace::SHARE,
         };
@@ -276,7 +287,7 @@ impl Draft {
         taken <= room.saturating_mul(share)
     }
 
-    fn settings(&mut self, app: AppId, facts: &Facts<'_>) -> Settings {
+    pub(super) fn settings(&mut self, app: AppId, facts: &Facts<'_>) -> Settings {
         if let Some(settings) = self.settings.get(&app) {
             return *settings;
         }
@@ -286,6 +297,20 @@ impl Draft {
         self.settings.insert(app, settings);
         settings
     }
+}
+
+/// What versions that nobody has asked for may fill.
+pub(super) fn spare(quota: Quota) -> Quota {
+    Quota {
+        bytes: quota.bytes / 4 * 3,
+        ..quota
+    }
+}
+
+/// An app over its quota may still shrink or replace what it has.
+pub(super) fn allows(quota: Quota, before: Usage, after: Usage) -> bool {
+    after.secrets <= before.secrets.max(quota.secrets)
+        && after.bytes <= before.bytes.max(quota.bytes)
 }
 
 impl Facts<'_> {

@@ -1,0 +1,94 @@
+//! The usual put, on a cell's bytes. It does what [`Index::set`] would, without decoding either record.
+
+use std::ops::Bound::{Included, Unbounded};
+
+use kedge_core::{
+    ids::AppId,
+    log::{Digest, Puts, PutsRecord, Space},
+};
+use smallvec::SmallVec;
+
+use super::{Entry, Index, Place, Slot, cell};
+
+impl Index {
+    /// `None` if the secret has a record that [`Puts`] can't hold.
+    pub fn puts(&self, app: AppId, name: &[u8]) -> Option<Puts<'_>> {
+        let key = pack(app, name);
+        match self.leaf_of(&key).1.find_cell(&key) {
+            (_, Some(cell)) => Some(cell.puts()?.0),
+            (_, None) => Some(Puts::default()),
+        }
+    }
+
+    /// Its newest value is at `place`. `room` only saves an allocation.
+    pub fn append(
+        &mut self,
+        record: PutsRecord<'_>,
+        place: Place,
+        shift: Option<Digest>,
+        room: &mut Vec<u8>,
+    ) {
+        let key = pack(record.app, record.name);
+        let whole = |old: Option<&Entry>| Some(Entry::new(&record.puts.decode(()), place, old));
+        let expected = cfg!(debug_assertions).then(|| {
+            let old = self.get(&key);
+            let new = whole(old.as_ref());
+            let hashed = super::shift(&self.digest_key, &key, [&old, &new]);
+            assert!(shift.is_none_or(|shift| shift == hashed));
+            new
+        });
+        let can = shift.filter(|_| place != Place::MISSING && record.puts.count() > 1);
+        (can.and_then(|shift| self.append_in_place(&key, record, place, shift, room)))
+            .unwrap_or_else(|| self.update(&key, shift, whole));
+        assert!(expected.is_none_or(|it| it == self.get(&key)));
+    }
+
+    /// Changes nothing unless the record follows from the cell by one put.
+    fn append_in_place(
+        &mut self,
+        key: &[u8],
+        record: PutsRecord<'_>,
+        place: Place,
+        shift: Digest,
+        room: &mut Vec<u8>,
+    ) -> Option<()> {
+        let mut below = self.leaves.range_mut::<[u8], _>((Unbounded, Included(key)));
+        let (bound, leaf) = below.next_back().filter(|(_, leaf)| leaf.missing == 0)?;
+        let (span, Some(cell)) = leaf.find_cell(key) else {
+            return None;
+        };
+        let (new, (old, places)) = (record.puts, cell.puts()?);
+        let dropped = new.dropped_from(&old)?;
+        let (gone, kept) = places.split_at(old.count() + 1 - new.count());
+        let slot = |(value, place): (_, &_)| Slot {
+            value,
+            place: Place::from_bytes(*place),
+        };
+        let value = record.brought();
+        (self.totals).count_put(
+            key,
+            [old, new],
+            Slot { value, place },
+            dropped.zip(gone).map(slot),
+        );
+        room.clear();
+        cell::write_puts(cell.middle, new, (kept, place), room);
+        self.totals.leaf_bytes = self.totals.leaf_bytes + room.len() as u64 - span.len() as u64;
+        leaf.replace_cell(span, room);
+        leaf.digest ^= shift;
+        self.totals.digest ^= shift;
+        if leaf.is_too_large() {
+            let bound = bound.clone();
+            self.reshape(bound);
+        }
+        Some(())
+    }
+}
+
+/// As [`super::pack`], but seldom on the heap.
+fn pack(app: AppId, name: &[u8]) -> SmallVec<[u8; 128]> {
+    let mut key = SmallVec::from_slice(&app.0);
+    key.push(Space::Secret as u8);
+    key.extend_from_slice(name);
+    key
+}
