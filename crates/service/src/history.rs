@@ -203,7 +203,7 @@ fn weight(change: &Noted) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use kedge_core::log::{Header, Key};
+    use kedge_core::log::{Effect, Header, Key};
 
     use super::*;
 

@@ -16,6 +16,7 @@ use kedge_core::{
 };
 use kedge_node::{Envelope, Message, Route, Spread};
 use kedge_registry::{PeerMessage, admin};
+use kedge_testkit::store::Write::Signed;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -86,8 +87,15 @@ pub fn blocks(body: &[u8]) {
 }
 
 pub fn block_seeds() -> Vec<Vec<u8>> {
-    let (_, body) = wire::decode_prefix::<Header>(TRUTH.last().bytes()).unwrap();
-    vec![body.into()]
+    let mut truth = TRUTH.clone();
+    let puts = truth.block(&[1, 1, 2, 1, 1].map(|n| Signed(n, 9, 3)));
+    let body = |block: &Block| {
+        wire::decode_prefix::<Header>(block.bytes())
+            .unwrap()
+            .1
+            .into()
+    };
+    vec![body(TRUTH.last()), body(&puts)]
 }
 
 pub fn frames(input: &[u8]) {

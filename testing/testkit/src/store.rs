@@ -41,6 +41,8 @@ pub enum Write {
     Delete(u32),
     /// Format 2's put, which keeps this many revisions.
     Count(u32, usize, usize),
+    /// Format 3's, which also names its writer.
+    Signed(u32, usize, usize),
     /// These two change the revision that is this far from the oldest, and bring no value.
     Hide(u32, usize),
     Destroy(u32, usize),
@@ -80,6 +82,8 @@ impl Truth {
             ..Notes::default()
         };
         let block = Block::of(self.header.clone(), &effects, notes);
+        // As a peer would have it, with the usual puts left encoded.
+        let block = Block::decode(block.bytes().clone()).unwrap();
         self.header = block.header().clone();
         self.blocks.push(block.clone());
         block
@@ -112,6 +116,7 @@ impl Truth {
         | Write::Expiring(n, _)
         | Write::Delete(n)
         | Write::Count(n, ..)
+        | Write::Signed(n, ..)
         | Write::Hide(n, _)
         | Write::Destroy(n, _)) = *write;
         let (key, digests) = (key(n), digest_key());
@@ -132,11 +137,16 @@ impl Truth {
             Write::Put(_, len) => record = plain(len, None),
             Write::Expiring(_, at) => record = plain(8, Some(at)),
             Write::Delete(_) => {}
-            Write::Count(_, len, kept) => {
+            Write::Count(_, len, kept) | Write::Signed(_, len, kept) => {
+                let writer = if matches!(write, Write::Signed(..)) {
+                    "pod-7"
+                } else {
+                    ""
+                };
                 revisions.push(Revision {
                     number: revisions.last().map_or(1, |last| last.number + 1),
                     created_s: 1_800_000_000 + version as u32,
-                    ..Revision::plain(value(len).shortened())
+                    ..Revision::plain(value(len).naming(writer))
                 });
                 revisions.drain(..revisions.len().saturating_sub(kept));
             }
@@ -175,7 +185,7 @@ fn bytes_of(value: ValueRef) -> Bytes {
 /// What a read should give, worked out without the product's own rule.
 fn visible(revision: &Revision) -> Option<(u64, Bytes)> {
     let value = revision.value.filter(|_| revision.deleted_s.is_none())?;
-    Some((revision.version, bytes_of(value)))
+    Some((revision.version, bytes(value.version, value.secret_len())))
 }
 
 fn enact(state: &mut Values, effect: &Effect) {

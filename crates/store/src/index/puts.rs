@@ -92,3 +92,33 @@ fn pack(app: AppId, name: &[u8]) -> SmallVec<[u8; 128]> {
     key.extend_from_slice(name);
     key
 }
+
+#[cfg(test)]
+mod tests {
+    use kedge_core::log::Entry;
+    use kedge_testkit::store::{Truth, Write, digest_key};
+
+    use super::*;
+
+    #[test]
+    fn a_put_on_the_bytes_leaves_the_leaves_and_totals_that_a_decoded_one_would() {
+        let mut truth = Truth::default();
+        truth.block(&[]);
+        let put = |n: usize| Write::Signed(n as u32 % 41, n * 7 % 300, [10, 10, 3, 30][n / 500]);
+        let block = truth.block(&Vec::from_iter((0..2000).map(put)));
+        let [mut quick, mut slow] = [(); 2].map(|()| Index::new(digest_key()));
+        for ((entry, shift), offset) in block.entries().zip(block.shifts()).zip(0..) {
+            let Entry::Puts(record) = entry else {
+                panic!("a usual put was decoded");
+            };
+            let segment = 1 + offset / 100;
+            let place = Place { segment, offset };
+            quick.append(record, place, Some(shift), &mut Vec::new());
+            slow.put(&record.decode(), place);
+            assert!(quick.totals == slow.totals);
+        }
+        assert_eq!(quick.totals.digest, truth.header.digest);
+        let saved = |index: &Index| kedge_core::wire::encode(&index.save(&[], usize::MAX));
+        assert!(quick.leaves.len() > 1 && saved(&quick) == saved(&slow));
+    }
+}

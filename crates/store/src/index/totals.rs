@@ -13,7 +13,7 @@ use crate::{Usage, file::TAG_BYTES};
 /// values look like garbage, and compaction would move them for ever.
 const VALUE_OVERHEAD: usize = TAG_BYTES + 31;
 
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub struct Totals {
     pub digest: Digest,
     pub records: u64,

@@ -52,6 +52,7 @@ fn writes() -> impl Strategy<Value = Vec<Write>> {
         1 => (0..250u32, 0..50u64).prop_map(|(n, at)| Write::Expiring(n, at)),
         2 => (0..250u32).prop_map(Write::Delete),
         3 => (0..250u32, 0..400usize).prop_map(|(n, len)| Write::Count(n, len, 2)),
+        6 => (256..268u32, 0..400usize, 1..12usize).prop_map(|(n, len, kept)| Write::Signed(n, len, kept)),
         3 => (250..260u32, 0..400usize, 1..40usize).prop_map(|(n, len, kept)| Write::Count(n, len, kept)),
         1 => (240..260u32, 0..4usize).prop_map(|(n, at)| Write::Hide(n, at)),
         1 => (240..260u32, 0..4usize).prop_map(|(n, at)| Write::Destroy(n, at)),
