@@ -5,7 +5,7 @@ use std::fmt::Write;
 use serde::Serialize;
 
 use super::waits::{Class, Waits};
-use crate::record::{Micros, SECOND, seconds};
+use crate::record::{ClientKind, Micros, SECOND, seconds};
 use crate::timeline::{Span, Struck, Timeline};
 
 /// A request that was refused, or answered after its deadline.
@@ -16,6 +16,7 @@ pub struct Late {
     pub lag: u32,
     pub class: Class,
     pub region: u8,
+    pub client: ClientKind,
     pub answered: bool,
     /// Made before its client's first answer, so without a lease.
     pub starting: bool,
@@ -148,12 +149,12 @@ fn lateness(class: Class, late: &[&Late], fault: &Struck, timeline: &Timeline) -
 pub fn csv(timeline: &Timeline, waits: &Waits) -> String {
     let start = timeline.start.or(waits.first_second()).unwrap_or(0);
     let mut csv =
-        String::from("due_s,class,region,wait_ms,send_lag_ms,answered,starting,avoidable\n");
+        String::from("due_s,class,region,wait_ms,send_lag_ms,answered,starting,avoidable,client\n");
     let step = waits.late.len().div_ceil(CSV_ROWS).max(1);
     for late in waits.late.iter().step_by(step) {
         _ = writeln!(
             csv,
-            "{:.3},{},{},{},{},{},{},{}",
+            "{:.3},{},{},{},{},{},{},{},{:?}",
             seconds(late.due.saturating_sub(start)),
             late.class.name(),
             late.region,
@@ -161,7 +162,8 @@ pub fn csv(timeline: &Timeline, waits: &Waits) -> String {
             late.lag / 1000,
             late.answered,
             late.starting,
-            late.is_avoidable(timeline)
+            late.is_avoidable(timeline),
+            late.client
         );
     }
     csv

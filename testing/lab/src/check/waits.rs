@@ -116,6 +116,7 @@ impl Waits {
                 lag: record.lag,
                 class,
                 region: record.region,
+                client: record.client,
                 answered: wait.is_some(),
                 starting,
             });
