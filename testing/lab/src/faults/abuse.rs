@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use hyper::Request;
-use kedge_client::Client;
+use hyper::{Request, StatusCode};
+use kedge_client::{Client, DeriveRequest};
+use kedge_core::query::Values;
 use parking_lot::Mutex;
 use rustls::ClientConfig;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -48,6 +49,9 @@ const INSTANCES: usize = 32;
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 const LARGE_BODY_BYTES: usize = 8_000_000;
 const ORDERS_PER_S: u32 = 20;
+const CREATE_KEY: &str = r#"{"action":"create","kind":"p256"}"#;
+/// As much as a library client asks without leaving its datagrams for a stream.
+const DATAGRAM_PACE: (usize, Duration) = (200, Duration::from_millis(25));
 
 impl Abuser {
     /// `amount` is connections, or for revocations the instances in each second or in the one order.
@@ -64,11 +68,16 @@ impl Abuser {
         match abuse {
             Abuse::Revocations => _ = tokio::spawn(keep_revoking(operator, amount, outcomes)),
             Abuse::BulkRevocation => _ = tokio::spawn(revoke(operator, amount, outcomes)),
-            Abuse::Derives => {
+            Abuse::Derives | Abuse::Datagrams | Abuse::Rollbacks => {
                 for instance in instances.iter().cycle().take(amount) {
                     let client = Client::new(cluster.access.library(instance)?);
-                    for _ in 0..STREAMS {
-                        tokio::spawn(keep_deriving(client.clone(), outcomes.clone()));
+                    let streams = if abuse == Abuse::Datagrams {
+                        1
+                    } else {
+                        STREAMS
+                    };
+                    for _ in 0..streams {
+                        tokio::spawn(keep_calling(client.clone(), abuse, outcomes.clone()));
                     }
                 }
             }
@@ -174,6 +183,7 @@ impl Lane {
             Bytes::from(batch()),
             Bytes::from(vec![b'v'; value::MAX_BYTES as usize]),
         );
+        let uses = Bytes::from(uses(self.abuse));
         let mut has_written = stream > 0;
         loop {
             let (name, small) = (rand::random::<u64>(), large.slice(..100));
@@ -191,20 +201,57 @@ impl Lane {
                 // A watch never ends, so the first stream makes the changes that the others follow.
                 Abuse::Watches if stream > 0 => get("/v1/watch"),
                 Abuse::Expiries => put("?ttl=1").body(small),
+                Abuse::Signatures if !has_written => change_key("signer", CREATE_KEY),
+                Abuse::Signatures | Abuse::AuditRecords => {
+                    Request::post("/v1/use/batch").body(uses.clone())
+                }
+                Abuse::KeyChanges => {
+                    let change = if name % 8 == 0 {
+                        CREATE_KEY
+                    } else {
+                        r#"{"action":"rotate"}"#
+                    };
+                    change_key(&format!("k{}", name % 1001), change)
+                }
+                Abuse::Repeats => Request::put(format!("/v1/secrets/r{}", name % 1000))
+                    .header("idempotency-key", name % 1000)
+                    .body(small),
                 Abuse::LargeWrites => put("").body(large.clone()),
                 _ => put("").header("idempotency-key", name).body(small),
             };
             let status = connection.send(&self.address, request?).await?.status();
-            has_written |= status.is_success();
+            has_written |= status.is_success() || status == StatusCode::PRECONDITION_FAILED;
             count(&self.outcomes, status.as_str());
         }
     }
 }
 
-async fn keep_deriving(client: Client, outcomes: Outcomes) {
+async fn keep_calling(client: Client, abuse: Abuse, outcomes: Outcomes) {
     loop {
-        match client.derive("any", "", caller::KEY_BYTES).await {
-            Ok(_) => count(&outcomes, "key"),
+        let result = match abuse {
+            Abuse::Datagrams => {
+                sleep(DATAGRAM_PACE.1).await;
+                let request = DeriveRequest {
+                    path: "any",
+                    context: "",
+                    length: caller::KEY_BYTES,
+                    generation: 0,
+                };
+                let batch = vec![request; DATAGRAM_PACE.0];
+                client.derive_batch(&batch).await.map(drop)
+            }
+            // What `kedge rollback` does for each secret.
+            Abuse::Rollbacks => {
+                let name = format!("h{}", rand::random::<u8>());
+                match client.history(&name, Values::All).await {
+                    Ok(_) => client.put(&name, vec![b'v'; 4096]).await.map(drop),
+                    Err(error) => Err(error),
+                }
+            }
+            _ => client.derive("any", "", caller::KEY_BYTES).await.map(drop),
+        };
+        match result {
+            Ok(()) => count(&outcomes, "answered"),
             Err(error) => count(&outcomes, &format!("{:?}", error.code)),
         }
         tokio::task::coop::consume_budget().await;
@@ -256,6 +303,19 @@ fn batch_head(bytes: usize) -> String {
 fn batch() -> String {
     let requests = vec![r#"{"path":"a","length":1024}"#; 1000];
     format!(r#"{{"requests":[{}]}}"#, requests.join(","))
+}
+
+/// The most signatures in one request, or else the most records for the audit trail.
+fn uses(abuse: Abuse) -> String {
+    let uses = (0..1000).map(|number| match abuse {
+        Abuse::Signatures => r#"{"op":"sign","key":"signer","data":"AA=="}"#.into(),
+        _ => format!(r#"{{"op":"sign","key":"{number:0200}","data":"AA=="}}"#),
+    });
+    format!(r#"{{"requests":[{}]}}"#, Vec::from_iter(uses).join(","))
+}
+
+fn change_key(name: &str, change: &'static str) -> hyper::http::Result<Request<Bytes>> {
+    Request::post(format!("/v1/keys/{name}")).body(change.into())
 }
 
 fn count(outcomes: &Outcomes, what: &str) {

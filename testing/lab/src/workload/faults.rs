@@ -43,6 +43,12 @@ pub enum Abuse {
     MissingNames,
     Revocations,
     BulkRevocation,
+    Datagrams,
+    Signatures,
+    KeyChanges,
+    Rollbacks,
+    Repeats,
+    AuditRecords,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
