@@ -15,6 +15,8 @@ use rustls::{
 use webpki::{EndEntityCert, KeyUsage, anchor_from_trusted_cert};
 use x509_parser::{parse_x509_certificate, time::ASN1Time, x509::X509Name};
 
+use crate::checked::Remembering;
+
 /// Cluster time trails by a second or so, and a certificate may be used as soon as it is issued.
 const EARLY_USE_MS: u64 = 60_000;
 
@@ -99,6 +101,8 @@ pub fn identify(
     time_ms: u64,
     algorithms: &[&dyn SignatureVerificationAlgorithm],
 ) -> Result<Caller, CertificateError> {
+    let remembering = Vec::from_iter(algorithms.iter().copied().map(Remembering));
+    let algorithms = &Vec::from_iter(remembering.iter().map(|it| it as _))[..];
     let terms = Terms::of(leaf)?;
     let time_ms = terms
         .starts_ms
