@@ -8,6 +8,7 @@ use kedge_core::{format::Format, ids::Nonce, session::ToRegistry};
 use rand::Rng;
 
 pub(crate) use self::lookout::Lookout;
+use self::lookout::UNSTEADY_SLACK;
 use crate::context::Context;
 
 const PING_PERIOD: Duration = Duration::from_secs(2);
@@ -24,6 +25,8 @@ pub(crate) struct Replicas {
     offset: usize,
     /// When the last few went out.
     pings: VecDeque<Duration>,
+    /// The most that a pong has been late, fading over a few seconds of quick pings.
+    lateness: Duration,
 }
 
 #[derive(Clone, Default)]
@@ -44,6 +47,7 @@ impl Replicas {
             slots: vec![Replica::default(); count.max(1)],
             offset: cx.rng.next_u32() as usize,
             pings: VecDeque::new(),
+            lateness: Duration::ZERO,
         }
     }
 
@@ -94,6 +98,8 @@ impl Replicas {
         if let Some(replica) = self.slots.get_mut(usize::from(slot)) {
             replica.answered = Duration::from_micros(Format::of_ping(id).1);
             let took = now.saturating_sub(replica.answered);
+            let late = took.saturating_sub(replica.round_trip.unwrap_or(took));
+            self.lateness = late.clamp(self.lateness - self.lateness / 128, UNSTEADY_SLACK);
             // Rises slowly, since one slow answer says more about load than about distance.
             replica.round_trip = Some(replica.round_trip.map_or(took, |old| {
                 took.min(old + old / 4 + Duration::from_millis(1))

@@ -13,16 +13,18 @@ use crate::{context::Context, serve::rounds::Rounds};
 const LOOK_PERIOD: Duration = Duration::from_millis(40);
 /// Longer than most probes' period.
 const WANTED_FOR: Duration = Duration::from_secs(30);
-/// How late a pong may be: what is left of a derive's time after asking elsewhere, within these bounds.
+/// How late a pong may be: what is left of a derive's time after asking elsewhere, which is at most this.
 const MOST_SLACK: Duration = Duration::from_millis(200);
-const LEAST_SLACK: Duration = Duration::from_millis(50);
+/// Where nothing is left: twice as late as any has lately been, within these bounds.
+const STEADY_SLACK: Duration = Duration::from_millis(15);
+pub(super) const UNSTEADY_SLACK: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(crate) struct Lookout {
     wanted_until: Duration,
     looked_at: Duration,
-    /// When this process last woke from a stall, during which pongs may have come unseen.
-    woke_at: Duration,
+    /// After a pause of this process, pongs may have come unseen until then.
+    unsure_until: Duration,
     is_cut_off: bool,
 }
 
@@ -35,9 +37,10 @@ impl Lookout {
         }
         let slack = MOST_SLACK
             .saturating_sub(3 * rounds.usual())
-            .max(LEAST_SLACK);
-        if std::mem::replace(&mut self.looked_at, cx.now) + LOOK_PERIOD + slack < cx.now {
-            self.woke_at = cx.now;
+            .max((2 * replicas.lateness).clamp(STEADY_SLACK, UNSTEADY_SLACK));
+        let pause = cx.now - std::mem::replace(&mut self.looked_at, cx.now);
+        if pause > STEADY_SLACK {
+            self.unsure_until = (self.unsure_until).max(cx.now + UNSTEADY_SLACK.min(pause / 3));
         }
         let is_wanted = cx.now < self.wanted_until;
         // Once it has begun, a cut lasts until confirms keep up again, whatever the pongs say.
@@ -45,7 +48,7 @@ impl Lookout {
         if is_wanted && !is_cut_off {
             replicas.ping_every(LOOK_PERIOD, cx);
             is_cut_off = replicas.are_most_silent(slack, cx)
-                && cx.due(self.woke_at + LEAST_SLACK)
+                && cx.due(self.unsure_until)
                 && rounds.is_overdue();
         }
         if std::mem::replace(&mut self.is_cut_off, is_cut_off) != is_cut_off {

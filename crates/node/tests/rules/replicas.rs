@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use kedge_core::{
+    format::Format,
     ids::Nonce,
     session::{ToNode, ToRegistry},
 };
-use kedge_node::{Event, Output};
+use kedge_node::{Event, Output, Request};
 
 use kedge_testkit::script::*;
 
@@ -158,4 +159,37 @@ fn a_node_that_was_stalled_does_not_blame_the_network() {
     assert_eq!(unconfirmed(&mut script, &[], 4 * MOMENT), None);
     script.now += SECOND;
     assert_eq!(unconfirmed(&mut script, &[0, 1, 2], SECOND), None);
+}
+
+/// How long a node that is 80 ms from a quorum takes to notice a cut, after pongs that were `late` now and then.
+fn time_to_notice(late: Duration) -> Duration {
+    let (mut script, round) = (watched(), Duration::from_millis(80));
+    for _ in 0..40 {
+        assert_eq!(unconfirmed(&mut script, &[0, 1, 2], MOMENT), None);
+        let (token, read, nonces) = (0, false, None);
+        script.handle(Event::Request(Request::Confirm {
+            token,
+            read,
+            nonces,
+        }));
+        let asked = last_round(&script);
+        assert_eq!(unconfirmed(&mut script, &[0, 1, 2], round), None);
+        answer(&mut script, asked);
+    }
+    assert_eq!(unconfirmed(&mut script, &[0, 1, 2], SECOND), None);
+    let id = Format::NEWEST.in_ping((script.now - late).as_micros() as u64);
+    let (nonce, ready) = (Nonce::default(), true);
+    let message = ToNode::Pong { id, nonce, ready };
+    script.handle(Event::Registry {
+        slot: NEAR,
+        message,
+    });
+    unconfirmed(&mut script, &[NEAR], SECOND).unwrap()
+}
+
+#[test]
+fn far_from_a_quorum_a_cut_is_noticed_sooner_the_steadier_the_pongs_were() {
+    let [steady, unsteady] = [Duration::ZERO, SECOND / 20].map(time_to_notice);
+    assert!(steady <= Duration::from_millis(70), "{steady:?}");
+    assert!(steady < unsteady, "{steady:?}, {unsteady:?}");
 }
