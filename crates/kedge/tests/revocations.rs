@@ -45,7 +45,7 @@ fn a_revoked_app_loses_nothing_until_its_destruction_is_confirmed() {
 }
 
 #[test]
-fn a_file_of_100_000_instances_is_one_order() {
+fn a_file_of_100_000_instances_is_revoked_whole_in_small_orders() {
     let cluster = Cluster::start();
     admin(
         &cluster,
@@ -57,8 +57,10 @@ fn a_file_of_100_000_instances_is_one_order() {
     fs::write(cluster.path("list.txt"), format!("\u{feff}{list}")).unwrap();
     stolen.derive("path").ok();
 
-    admin(&cluster, "app revoke demo --from-file list.txt").ok();
+    let revoke = || admin(&cluster, "--json app revoke demo --from-file list.txt").json();
+    assert_eq!(revoke()["changed"], true);
     assert_eq!(stolen.derive("path").status, 403);
+    assert_eq!(revoke()["changed"], false);
     cluster.curl("demo", 1).put("name", "value").ok();
     let apps = admin(&cluster, "--json app list").json();
     assert_eq!(apps["apps"]["demo"]["revoked_clients"], 100_000);
@@ -66,7 +68,11 @@ fn a_file_of_100_000_instances_is_one_order() {
     admin(&cluster, "app restore demo --instance i-77777").ok();
     stolen.derive("path").ok();
     let log = admin(&cluster, "admin log --all").ok();
-    assert!(log.contains("the list of 100000 with the hash"), "{log}");
+    let lists = log.split("the list of ").skip(1);
+    let sizes = lists.map(|it| it.split(' ').next().unwrap().parse().unwrap());
+    let sizes: Vec<usize> = sizes.collect();
+    assert_eq!(sizes.iter().sum::<usize>(), 2 * 100_000, "{log}");
+    assert!(sizes.iter().all(|it| *it <= 2048));
 }
 
 #[test]

@@ -28,7 +28,7 @@ use crate::{
 const AT_HOME_FOR: Duration = Duration::from_secs(1);
 /// Some 30 ms of a busy cluster's writes. The tree is seldom further behind the registry.
 const MAX_OFFERED_BYTES: usize = 128 << 10;
-const LARGE_UPDATE_BYTES: usize = 64 << 10;
+const LARGE_UPDATE_BYTES: usize = 8 << 10;
 const SLOW_LINK_BYTES_A_SECOND: u64 = 4 << 20;
 
 pub(crate) struct Nodes {

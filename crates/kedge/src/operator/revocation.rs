@@ -1,5 +1,7 @@
 //! `kedge app revoke`, `restore` and `destroy`.
 
+mod pieces;
+
 use std::{
     io::{BufRead, IsTerminal, stderr, stdin},
     path::{Path, PathBuf},
@@ -17,13 +19,13 @@ use kedge_core::{
 use kedge_registry::admin::{Action, Destruction, Instances, Revocation};
 
 use super::{
-    Operator,
+    Operator, Registry,
     naming::{self, Presented},
     proposal::{self, change},
 };
 use crate::report::{Report, timestamp};
 
-/// As hashes, they fit in one order.
+/// As hashes, they fit in the one order that restores them.
 const MAX_LISTED: usize = 125_000;
 const MAX_LIST_MEBIBYTES: u64 = 32;
 
@@ -76,23 +78,22 @@ impl Revoke {
         let (app, given) = (&target.app, target.names()?);
         (target.instances.iter()).try_for_each(|it| naming::check_not_a_credential(it))?;
         let expiry = (self.expires_within).map_or(Expiry::NEVER, |it| Expiry::after(unix_ms(it)));
-        let mut may_miss = false;
-        let mut report = change(operator, app, |view, _| {
-            let is_whole = given.is_empty() && target.serials.is_empty();
-            if is_whole && stdin().is_terminal() && stderr().is_terminal() {
-                confirm_revocation(app, view.format, stdin().lock())?;
-            }
-            let mut names = Vec::new();
-            for name in &given {
-                let named = naming::to_revoke(view, app, name);
-                names.extend(named.with_context(|| format!("cannot use {name:.200}"))?);
-            }
-            let is_mapped =
-                (view.policy.client_cas.values()).any(|it| it.uris != UriScheme::Native);
-            may_miss = is_mapped && given.iter().any(|it| !it.contains("://"));
-            Ok(Action::Revoke(target.revocation(view, names, expiry)?))
-        })?;
-        if may_miss {
+        let status = Registry::connect(operator)?.status(operator)?;
+        let view = &status.view;
+        naming::find(view, app)?;
+        let is_whole = given.is_empty() && target.serials.is_empty();
+        if is_whole && stdin().is_terminal() && stderr().is_terminal() {
+            confirm_revocation(app, view.format, stdin().lock())?;
+        }
+        let mut names = Vec::new();
+        for name in &given {
+            let named = naming::to_revoke(view, app, name);
+            names.extend(named.with_context(|| format!("cannot use {name:.200}"))?);
+        }
+        let mut report =
+            pieces::revoke(operator, target.revocation(view, names, expiry)?, &status)?;
+        let is_mapped = (view.policy.client_cas.values()).any(|it| it.uris != UriScheme::Native);
+        if is_mapped && given.iter().any(|it| !it.contains("://")) {
             report.text += "\nA bare name is that of a client of `app issue`. Any other goes by its whole URI.";
         }
         Ok(report)
@@ -205,7 +206,7 @@ fn parse_list(text: &str) -> Result<Vec<String>> {
     ensure!(!names.is_empty(), "no instance is listed");
     ensure!(
         names.len() <= MAX_LISTED,
-        "one order takes at most 125,000 instances; split the file"
+        "one command takes at most 125,000 instances; split the file"
     );
     Ok(names)
 }

@@ -49,15 +49,20 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
         after.is_ok_and(|after| after.basis == before.basis)
     };
     let is_blind = status.view.format < Format::V3 && action.revokes_clients();
-    if !before.changes || (is_blind && is_repeat()) {
+    let changed = before.changes && !(is_blind && is_repeat());
+    Ok(outcome(action, changed, epoch))
+}
+
+pub fn outcome(action: &Action, changed: bool, epoch: u64) -> Report {
+    if !changed {
         let json = json!({"changed": false, "unchanged": action.to_string(), "epoch": epoch});
         let text = format!("Nothing changed, since this was so already: {action}");
-        return Ok(Report::new(text, json));
+        return Report::new(text, json);
     }
     let json = json!({"changed": true, "done": action.to_string(), "epoch": epoch});
     let next = next_step(action).map(|step| format!("\n{step}"));
     let text = format!("Done: {action}{}", next.unwrap_or_default());
-    Ok(Report::new(text, json))
+    Report::new(text, json)
 }
 
 /// Carries out a signed recovery. One that finds a loss stops short of it, and a second names it.
