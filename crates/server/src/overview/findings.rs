@@ -26,6 +26,7 @@ pub fn all(status: &Status, nodes: &[Node]) -> Vec<Finding> {
         findings.extend(of_lost_state(status, nodes).or_else(|| of_majority(status, nodes)));
         findings.extend(status.removal.iter().map(|it| removal(it, status)));
         findings.extend(of_registry_regions(status));
+        findings.extend(lost_regions(status, nodes).into_iter().map(of_lost_region));
         findings.extend(of_nodes(status, nodes));
         findings.extend(super::disks::findings(status));
         findings.extend(of_releases(status, nodes));
@@ -145,6 +146,35 @@ fn of_registry_regions(status: &Status) -> Option<Finding> {
             "spread its replicas over three regions, with `kedge registry replace`",
         )
     })
+}
+
+/// Those with key nodes in the view, from which no server is heard.
+pub(super) fn lost_regions<'a>(status: &'a Status, nodes: &[Node]) -> BTreeSet<&'a String> {
+    let slots = status
+        .view
+        .slots
+        .values()
+        .filter(|it| !status.view.is_banned(it));
+    let mut lost = BTreeSet::from_iter(slots.map(|it| &it.region));
+    let replicas = status.replicas.iter().flat_map(|it| &it.processes);
+    let heard = nodes.iter().filter(|it| it.live && it.state != REJECTED);
+    for region in heard
+        .map(|it| &it.region)
+        .chain(replicas.map(|it| &it.region))
+    {
+        lost.remove(region);
+    }
+    // Without a quorum, it may be this replica that is cut off.
+    lost.retain(|_| status.confirmed);
+    lost
+}
+
+fn of_lost_region(region: &String) -> Finding {
+    finding(
+        Health::Degraded,
+        format!("region {region} is lost: none of its servers is heard"),
+        "check its network and power; don't remove nodes that will come back",
+    )
 }
 
 /// With fewer than three regions, no placement could do better.

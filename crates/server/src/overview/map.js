@@ -24,9 +24,9 @@ function announce(text, health) {
   document.title = `Kedge: ${text}`;
 }
 
-function tile(classes, name, state, details, ...more) {
+function tile(classes, host, name, state, details, ...more) {
   const properties = { className: `tile ${classes}`, title: details.filter(Boolean).join("\n") };
-  return element("div", properties, element("b", {}, name), state, ...more);
+  return element("div", properties, element("b", {}, host), element("small", {}, name), element("span", {}, state), ...more);
 }
 
 function nodeTile(node) {
@@ -34,37 +34,41 @@ function nodeTile(node) {
   let state = node.live && node.state !== "member" ? node.state : tone;
   if (node.serving && node.sequencer) state = "sequencer";
   const copy = node.copied_percent === null ? [] : [element("progress", { max: 100, value: node.copied_percent })];
-  const details = [node.id, node.address, node.reason, node.remedy];
-  return tile(`node ${tone} ${node.sequencer ? "leading" : ""}`, node.id.slice(0, 8), state, details, ...copy);
+  const classes = `node ${tone} ${node.sequencer ? "leading" : ""}`;
+  return tile(classes, node.address || "no address", node.id.slice(0, 8), state, [node.id, node.reason, node.remedy], ...copy);
 }
 
-function replicaTile({ slot, role }) {
+function replicaTile({ slot, role, address }) {
   const tone = role === "leader" || role === "voter" ? "serving" : role === "silent" ? role : "refusing";
-  return tile(`replica ${tone} ${role === "leader" ? "leading" : ""}`, `registry ${slot}`, role, []);
+  return tile(`replica ${tone} ${role === "leader" ? "leading" : ""}`, address, `registry ${slot}`, role, []);
 }
 
-function regionCard(name, region, status) {
-  const replicas = status.registry.flatMap(({ slot, processes }) => processes.map((it) => ({ slot, ...it })));
-  const here = (it) => it.region === name;
-  return element(
-    "section",
-    {},
-    element("h2", {}, `Region ${name}`),
-    element("small", {}, `${region.serving} of ${region.nodes} key nodes serve`),
-    element("div", { className: "tiles" }, ...replicas.filter(here).map(replicaTile)),
-    element("div", { className: "tiles" }, ...status.nodes.filter(here).map(nodeTile)),
+// One for each process, and one for each slot that has none.
+function replicasOf(status) {
+  return status.registry.flatMap(({ slot, processes }) =>
+    (processes.length ? processes : [{ role: "silent" }]).map((it) => ({ slot, ...status.replica_places[slot], ...it })),
   );
 }
 
-// Only a running replica says which region it is in.
-function silentCards(status) {
-  const tiles = status.registry.filter((it) => !it.processes.length).map(({ slot }) => replicaTile({ slot, role: "silent" }));
-  const card = element("section", {}, element("h2", {}, "Silent replicas"), element("div", { className: "tiles" }, ...tiles));
-  return tiles.length ? [card] : [];
+function card(className, title, note, ...rows) {
+  const row = (tiles) => element("div", { className: "tiles" }, ...tiles);
+  return element("section", { className }, element("h2", {}, title), element("small", {}, note), ...rows.map(row));
+}
+
+function cards(status) {
+  const replicas = replicasOf(status);
+  const regions = Object.entries(status.regions).map(([name, { lost, serving, nodes }]) => {
+    const here = (it) => it.region === name;
+    const rows = [replicas.filter(here).map(replicaTile), status.nodes.filter(here).map(nodeTile)];
+    return card(lost ? "lost" : "", `Region ${name}${lost ? " is lost" : ""}`, `${serving} of ${nodes} key nodes serve`, ...rows);
+  });
+  const others = replicas.filter((it) => !Object.hasOwn(status.regions, it.region ?? "")).map(replicaTile);
+  return others.length ? [...regions, card("", "Silent replicas", "", others)] : regions;
 }
 
 function draw(status) {
-  announce(status.verdict, status.health);
+  const lost = Object.keys(status.regions).filter((name) => status.regions[name].lost);
+  announce([status.verdict, ...lost.map((name) => `Region ${name} is lost.`)].join(" "), status.health);
   const note = (className, text, detail) => element("li", { className }, text, element("small", {}, detail));
   fill("findings", status.findings.map((it) => note(it.health, it.problem, it.remedy)));
   const figures = {
@@ -76,8 +80,7 @@ function draw(status) {
   };
   const figure = ([name, value]) => element("div", {}, element("dt", {}, name), element("dd", {}, value));
   fill("figures", Object.entries(figures).map(figure));
-  const cards = Object.entries(status.regions).map(([name, region]) => regionCard(name, region, status));
-  fill("regions", [...cards, ...silentCards(status)]);
+  fill("regions", cards(status));
   const release = ([hash, { state, nodes, replicas }]) =>
     note("", `Release ${hash.slice(0, 16)}, ${state ?? "allowed"}`, `key nodes: ${nodes}, replicas: ${replicas}`);
   fill("releases", Object.entries(status.releases).map(release));

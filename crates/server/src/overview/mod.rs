@@ -55,6 +55,7 @@ pub struct Region {
     pub nodes: usize,
     pub serving: usize,
     pub replicas: usize,
+    pub lost: bool,
 }
 
 #[derive(Default, Serialize)]
@@ -136,6 +137,9 @@ fn tally(status: &Status, nodes: &[Node]) -> (BTreeMap<String, Region>, BTreeMap
     for process in status.replicas.iter().flat_map(|it| &it.processes) {
         regions.entry(process.region.clone()).or_default().replicas += 1;
         releases.entry(process.release).or_default().replicas += 1;
+    }
+    for name in findings::lost_regions(status, nodes) {
+        regions.entry(name.clone()).or_default().lost = true;
     }
     (regions, releases)
 }

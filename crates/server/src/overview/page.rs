@@ -5,11 +5,13 @@ use std::{fmt, sync::Arc, time::Duration};
 use arc_swap::ArcSwapOption;
 use kedge_api::monitor::Monitor;
 use kedge_registry::admin::Status;
+use parking_lot::Mutex;
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, EncodeMetric},
     metrics::{MetricType, gauge::ConstGauge},
 };
+use serde::Serialize;
 
 use super::{
     Overview,
@@ -22,17 +24,48 @@ pub const REFRESH: Duration = Duration::from_secs(1);
 
 /// The replica's newest status. Readers do all the work on it, so the protocol's thread does none.
 #[derive(Clone, Default)]
-pub struct Newest(Arc<ArcSwapOption<Status>>);
+pub struct Newest {
+    status: Arc<ArcSwapOption<Status>>,
+    places: Arc<Mutex<Vec<Place>>>,
+}
+
+/// Where a registry slot's replica is.
+#[derive(Clone, Serialize)]
+struct Place {
+    address: String,
+    /// As it last said, so that a silent one stays in its region.
+    region: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Map {
+    #[serde(flatten)]
+    overview: Overview,
+    replica_places: Vec<Place>,
+}
 
 impl Newest {
+    /// The replicas' addresses, by slot.
+    pub fn set_addresses(&self, addresses: &[String]) {
+        let place = |address: &String| Place {
+            address: address.clone(),
+            region: None,
+        };
+        *self.places.lock() = addresses.iter().map(place).collect();
+    }
+
     pub fn set(&self, status: Status) {
-        self.0.store(Some(Arc::new(status)));
+        for (place, replica) in self.places.lock().iter_mut().zip(&status.replicas) {
+            if let Some(process) = replica.processes.first() {
+                place.region = Some(process.region.clone());
+            }
+        }
+        self.status.store(Some(Arc::new(status)));
     }
 
     pub fn add_pages(&self, monitor: Monitor) -> Monitor {
         let newest = self.clone();
-        let json =
-            move || serde_json::to_string(&newest.overview()).expect("its keys are all text");
+        let json = move || serde_json::to_string(&newest.map()).expect("its keys are all text");
         monitor
             .page("/", "text/html; charset=utf-8", || {
                 include_str!("map.html").into()
@@ -43,8 +76,17 @@ impl Newest {
             .page("/status.json", "application/json", json)
     }
 
+    fn map(&self) -> Option<Map> {
+        let overview = self.overview()?;
+        let replica_places = self.places.lock().clone();
+        Some(Map {
+            overview,
+            replica_places,
+        })
+    }
+
     fn overview(&self) -> Option<Overview> {
-        self.0.load_full().as_deref().map(Overview::of)
+        self.status.load_full().as_deref().map(Overview::of)
     }
 }
 
@@ -94,7 +136,7 @@ impl Collector for Newest {
             (
                 "cluster_doomed_apps",
                 "Apps whose destruction is announced",
-                self.0
+                self.status
                     .load()
                     .as_deref()
                     .map_or(0, |it| findings::of_destructions(it).count()) as i64,
@@ -102,7 +144,7 @@ impl Collector for Newest {
             (
                 "cluster_backup_age_seconds",
                 "Since the last backup, or since 1970 if there is none",
-                (self.0.load().as_deref()).map_or(0, super::backups::age_ms) as i64 / 1000,
+                (self.status.load().as_deref()).map_or(0, super::backups::age_ms) as i64 / 1000,
             ),
             (
                 "cluster_height",

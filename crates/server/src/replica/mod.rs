@@ -69,6 +69,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
     let beacon = beacon::bind(config.listen).await?;
     let background = process::threads("background", config.threads.map_or(1, usize::from), 1)?;
     let health = Arc::<Health>::default();
+    health.status.set_addresses(&config.registry);
     if let Some(listener) = metrics::listen(config.metrics).await? {
         background.spawn(health.monitor().serve(listener));
     }
