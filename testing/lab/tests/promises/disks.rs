@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use kedge_core::status::Refusal;
 use kedge_lab::cluster::{Blocking, Cluster, Id, Spec};
 use kedge_lab::host::network::Harm;
@@ -141,29 +141,27 @@ fn a_write_is_on_a_majority_of_disks_when_it_is_acknowledged() -> Result<()> {
 #[test]
 fn a_block_that_only_the_registry_carries_outlasts_a_power_loss() -> Result<()> {
     let mut scene = Scene::start(with_power_loss(6))?;
-    let (nodes, mut attempt) = (scene.cluster.nodes(), 0);
-    // A write that finds the sequencer's flight full is not carried. Then another tries.
-    wait::for_ok("an unacknowledged write comes back", || {
-        attempt += 1;
-        let name = format!("carried{attempt}");
-        scene.cluster.wait_serving(&nodes)?;
-        let sequencer = scene.cluster.sequencer()?;
-        let client = scene.plain(sequencer)?;
-        expect(&client, &name, None)?;
-        for follower in without(&nodes, &[sequencer]) {
-            scene.cluster[follower].pause();
-        }
-        assert!(client.put(&name, "carried").is_err(), "one disk was enough");
-        cut_all_power(&mut scene.cluster)?;
-        scene.cluster[sequencer].restore_disk(OLD_DISK)?;
-        for &node in &nodes {
-            assert!(!is_on_disk(&scene.cluster, node, &name)?);
-        }
-        scene.cluster.start_servers(&scene.cluster.servers())?;
-        let read = wait::for_ok("service returns", || Ok(found(client.get(&name))?)).unwrap();
-        assert_eq!(read.context("it was not carried")?.value, "carried");
-        Ok(())
-    })?;
+    let (nodes, sequencer) = (scene.cluster.nodes(), scene.cluster.sequencer()?);
+    let (client, value) = (scene.plain(sequencer)?, "carried".repeat(400));
+    expect(&client, "carried", None)?;
+    // Empty blocks still get through, so the write does not find the sequencer's flight full.
+    let (all, followers) = (scene.cluster.servers(), without(&nodes, &[sequencer]));
+    let drops = scene
+        .cluster
+        .rule(&all, &followers, Harm::DropLarger(value.len()));
+    scene.cluster.harm([drops])?;
+    assert!(
+        client.put("carried", value.clone()).is_err(),
+        "one disk was enough"
+    );
+    cut_all_power(&mut scene.cluster)?;
+    scene.cluster.mend_network()?;
+    scene.cluster[sequencer].restore_disk(OLD_DISK)?;
+    for &node in &nodes {
+        assert!(!is_on_disk(&scene.cluster, node, "carried")?);
+    }
+    scene.cluster.start_servers(&all)?;
+    expect(&client, "carried", Some(&value))?;
     scene.finish().map(drop)
 }
 

@@ -91,23 +91,14 @@ fn a_sequencer_that_passes_heartbeats_and_drops_every_forward_is_replaced() -> R
 fn a_sequencer_that_takes_acks_and_drops_large_forwards_is_replaced_for_the_stall() -> Result<()> {
     let mut scene = Scene::start(Spec::new(3))?;
     let value = "x".repeat(BIG_VALUE_BYTES);
-    // On a busy machine a term may end for another reason first. Then the next sequencer's host tries.
-    wait::for_ok("a term ends for its stalls", || {
-        scene.cluster.mend_network()?;
-        scene.cluster.wait_serving(&scene.cluster.nodes())?;
-        let sequencer = scene.cluster.sequencer()?;
-        let others = without(&scene.cluster.nodes(), &[sequencer]);
-        let drops = scene
-            .cluster
-            .rule(&others[..1], &[sequencer], Harm::DropLarger(8 << 10));
-        scene.cluster.harm([drops])?;
-        let written = scene.plain(others[0])?.put("large", value.clone());
-        ensure!(
-            registry_logged(&scene.cluster, "reason=Stalls") > 0,
-            "{written:?}"
-        );
-        Ok(())
-    })?;
+    let sequencer = scene.cluster.sequencer()?;
+    let others = without(&scene.cluster.nodes(), &[sequencer]);
+    let drops = scene
+        .cluster
+        .rule(&others[..1], &[sequencer], Harm::DropLarger(8 << 10));
+    scene.cluster.harm([drops])?;
+    put(&scene.plain(others[0])?, "large", &value)?;
+    ensure!(registry_logged(&scene.cluster, "reason=Stalls") > 0);
     scene.cluster.mend_network()?;
     scene.finish().map(drop)
 }
@@ -173,20 +164,15 @@ fn replaced_for(reasons: &[&str], unheard: impl Fn(&Scene, Id) -> Vec<Id>) -> Re
             .map(|it| registry_logged(&scene.cluster, it))
             .sum()
     };
-    // On a busy machine a term may end for another reason first. Then the next sequencer's host tries.
-    wait::for_ok(&format!("a term ends with {reasons:?}"), || {
-        scene.cluster.mend_network()?;
-        scene.cluster.wait_serving(&scene.cluster.nodes())?;
-        let sequencer = scene.cluster.sequencer()?;
-        let (unheard, before) = (unheard(&scene, sequencer), ended(&scene));
-        let drops = scene.cluster.rule(&unheard, &[sequencer], Harm::Cut);
-        scene.cluster.harm([drops])?;
-        put(&scene.plain(unheard[0])?, "through", "plain")?;
-        ensure!(ended(&scene) > before);
-        ensure!(scene.cluster.sequencer()? != sequencer);
-        let (library, _) = scene.library_held_at(unheard[1], 200)?;
-        put(&library, "through", "library")
-    })?;
+    let sequencer = scene.cluster.sequencer()?;
+    let (unheard, before) = (unheard(&scene, sequencer), ended(&scene));
+    let drops = scene.cluster.rule(&unheard, &[sequencer], Harm::Cut);
+    scene.cluster.harm([drops])?;
+    put(&scene.plain(unheard[0])?, "through", "plain")?;
+    ensure!(ended(&scene) > before);
+    ensure!(scene.cluster.sequencer()? != sequencer);
+    let (library, _) = scene.library_held_at(unheard[1], 200)?;
+    put(&library, "through", "library")?;
     scene.cluster.mend_network()?;
     scene.finish().map(drop)
 }
