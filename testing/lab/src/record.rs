@@ -7,6 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use kedge_core::ids::NodeId;
+pub use kedge_history::Condition;
 use serde::{Deserialize, Serialize};
 
 use crate::value::Content;
@@ -82,13 +83,6 @@ pub enum Request {
     List {
         from: u32,
     },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Condition {
-    None,
-    Absent,
-    Version(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -80,6 +80,9 @@ impl World {
             self.machines[machine].genesis.learn(self.oracle.secret);
         }
         (self.oracle.history).p2_failed_writes_change_nothing(&self.clients.operations)?;
+        self.oracle
+            .answers
+            .p2_answers_have_an_order(&self.clients)?;
         self.in_service()
             .try_for_each(|pid| self.p5_losers_have_wiped(pid))
     }

@@ -32,7 +32,7 @@ fn booting(nodes: usize, seed: u64) -> World {
     world
 }
 
-fn cluster(nodes: usize, seed: u64) -> Checked<World> {
+pub(crate) fn cluster(nodes: usize, seed: u64) -> Checked<World> {
     let mut world = booting(nodes, seed);
     world.set_load(Some(Load::Mixed(Duration::from_millis(20))));
     world.await_service(PATIENCE)?;

@@ -1,9 +1,8 @@
 //! Judges answers: one key per derive, apps kept apart, lists in order, and each secret linearizable.
 
+use kedge_history::{Entry, Fact, Verdict};
 use rayon::prelude::*;
 
-use super::history::{self, Entry, Fact};
-use super::model::Verdict;
 use super::{Promise, Violation};
 use crate::record::{Answer, Condition, Micros, Page, Record, Request};
 use crate::reference::Reference;
@@ -163,7 +162,7 @@ impl Answers {
             .entries
             .par_chunk_by(|a, b| (a.app, a.key) == (b.app, b.key))
             .filter_map(|entries| {
-                history::check(entries)
+                kedge_history::check(entries)
                     .err()
                     .map(|verdict| (entries[0], verdict))
             })

@@ -1,9 +1,7 @@
 //! The checker: reads what clients recorded, looks for broken promises, and measures each `[expect]` figure.
 
 mod answers;
-mod history;
 mod late;
-mod model;
 mod print;
 mod report;
 #[cfg(test)]

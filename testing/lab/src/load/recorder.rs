@@ -159,7 +159,7 @@ async fn send(
         } => {
             let value = value::make(app, key, write, size).into();
             let written = caller
-                .put(&value::secret_name(key), value, condition.into())
+                .put(&value::secret_name(key), value, for_client(condition))
                 .await?;
             (
                 Answer::Written {
@@ -170,7 +170,7 @@ async fn send(
         }
         Request::Delete { key, condition } => {
             let written = caller
-                .delete(&value::secret_name(key), condition.into())
+                .delete(&value::secret_name(key), for_client(condition))
                 .await?;
             (
                 Answer::Written {
@@ -205,12 +205,10 @@ fn page(listing: &Listing) -> Answer {
     }
 }
 
-impl From<Condition> for kedge_client::Condition {
-    fn from(condition: Condition) -> Self {
-        match condition {
-            Condition::None => Self::Always,
-            Condition::Absent => Self::Absent,
-            Condition::Version(version) => Self::Version(version),
-        }
+fn for_client(condition: Condition) -> kedge_client::Condition {
+    match condition {
+        Condition::None => kedge_client::Condition::Always,
+        Condition::Absent => kedge_client::Condition::Absent,
+        Condition::Version(version) => kedge_client::Condition::Version(version),
     }
 }

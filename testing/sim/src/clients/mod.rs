@@ -374,9 +374,13 @@ impl World {
 }
 
 impl Operation {
-    /// Whether each attempt so far was told that it had not applied.
-    pub fn is_refused(&self) -> bool {
-        self.refused == self.attempts
+    /// Whether its client has been told that this write changed nothing.
+    pub fn has_failed(&self) -> bool {
+        match self.answer {
+            Some(Served::Written(Outcome::Done { .. } | Outcome::Forbidden)) => false,
+            Some(_) => true,
+            None => self.refused == self.attempts,
+        }
     }
 }
 

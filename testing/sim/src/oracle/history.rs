@@ -230,15 +230,9 @@ impl History {
     /// No put is in the log that its client was told had failed.
     pub fn p2_failed_writes_change_nothing(&self, operations: &[Operation]) -> Checked {
         for (&number, version) in &self.puts {
-            let operation = &operations[number];
-            let has_failed = match operation.answer {
-                Some(Served::Written(Outcome::Done { .. } | Outcome::Forbidden)) => false,
-                Some(_) => true,
-                None => operation.is_refused(),
-            };
             require!(
                 P2Saved,
-                !has_failed,
+                !operations[number].has_failed(),
                 "operation {number} failed, yet made version {version}"
             );
         }
@@ -257,7 +251,6 @@ impl History {
         let seen = match (&operation.kind, served) {
             (Kind::Get(name), Served::Value(found)) => {
                 let version = found.as_ref().map(|(version, _)| *version);
-                self.p2_deleted_stays_deleted(app, name, floor, version)?;
                 self.p2_hidden_stays_hidden(number, version)?;
                 let end_ms = version.and_then(|version| self.ends.get(&version));
                 require!(
@@ -318,25 +311,6 @@ impl History {
             P2Saved,
             hidden_before.is_none_or(|begun| number < *begun),
             "operation {number} found version {found:?}, which an earlier read found expired"
-        );
-        Ok(())
-    }
-
-    fn p2_deleted_stays_deleted(
-        &self,
-        app: AppId,
-        name: &str,
-        floor: u64,
-        found: Option<u64>,
-    ) -> Checked {
-        let Some(found) = found else { return Ok(()) };
-        let undoes =
-            |(version, value): &Version| value.is_none() && found < *version && *version <= floor;
-        let is_deleted = self.versions(app, name).iter().any(undoes);
-        require!(
-            P2Saved,
-            !is_deleted,
-            "version {found} of {name} came back from the dead"
         );
         Ok(())
     }

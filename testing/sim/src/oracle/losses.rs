@@ -58,6 +58,7 @@ impl World {
 
     fn cut_back(&mut self, height: u64) {
         self.oracle.history.cut_back(height);
+        self.oracle.answers.is_closed = true;
         self.oracle.unacknowledged.clear();
         self.oracle.applied.retain(|(it, _)| *it <= height);
     }

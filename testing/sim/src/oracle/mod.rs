@@ -1,6 +1,7 @@
 //! The invariants. Each function named `pN_` checks part of promise PN, from what the processes
 //! send, answer and keep on disk.
 
+mod answers;
 mod disks;
 pub(crate) mod history;
 mod lifetimes;
@@ -77,6 +78,7 @@ pub(crate) use require;
 #[derive(Default)]
 pub(crate) struct Oracle {
     pub history: History,
+    pub answers: answers::Answers,
     pub times: lifetimes::Times,
     pub losses: losses::Losses,
     /// Each view that some node was the first to reach, by epoch.
@@ -268,7 +270,9 @@ impl World {
         }
         if self.oracle.times.excused_at.is_some() {
             self.oracle.history.unhide();
+            self.oracle.answers.is_closed = true;
         }
+        self.oracle.answers.add(number, self.now, served);
         let begun = self.clients.operations.len();
         (self.oracle.history).p2_linearizable((number, begun), operation, app.id(), served)
     }

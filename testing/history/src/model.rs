@@ -6,8 +6,16 @@
 use std::time::Duration;
 
 use porcupine_rs::{CheckResult, Model, Operation};
+use serde::{Deserialize, Serialize};
 
-use crate::record::{Condition, Micros};
+pub type Micros = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Condition {
+    None,
+    Absent,
+    Version(u64),
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Step {

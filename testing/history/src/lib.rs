@@ -1,13 +1,15 @@
-//! Prepares one key's requests for the linearizability search.
+//! Checks that one secret's requests and answers are linearizable. The lab and the simulator both use it.
 //!
 //! Versions fix the order of writes and of the reads that saw them, so most of a history needs no search. This file
 //! checks what versions alone can show, drops observations that others imply, and hands the rest to the model in
 //! overlapping windows. Nothing here may reject a history that a correct server can produce.
 
+mod model;
+
 use std::collections::{BTreeMap, HashMap};
 
-use super::model::{self, Effect, Step, Verdict};
-use crate::record::{Condition, Micros};
+pub use model::{Condition, Micros, Verdict};
+use model::{Effect, Step};
 
 /// One request's part in a key's history.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +67,7 @@ struct Unseen {
     deletes: Vec<Micros>,
 }
 
+/// `entries` are all of one app and key, and have every write that was made to it.
 pub fn check(entries: &[Entry]) -> Result<(), Verdict> {
     if let [
         Entry {
