@@ -81,7 +81,7 @@ pub(crate) struct Operation {
 
     id: Option<WriteId>,
     /// If the real library sent it.
-    frame: Option<Frame>,
+    pub frame: Option<Frame>,
     attempts: usize,
     /// Attempts that the nodes said had certainly not applied.
     pub refused: usize,

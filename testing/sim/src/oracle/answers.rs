@@ -93,6 +93,10 @@ impl Answers {
             let (Kind::Write(write), call) = (&operation.kind, operation.started_at) else {
                 continue;
             };
+            if operation.frame.is_some() {
+                // One of the real library's attempts, whose call is an operation too.
+                continue;
+            }
             let (version, ret) = done.get(&number).copied().unzip();
             // What a recovery has lost may fail when it is repeated.
             if version.is_none() && operation.has_failed() && !self.is_closed {
@@ -105,7 +109,7 @@ impl Answers {
                 ret.unwrap_or(call),
                 fact_of(write, number, version),
             ));
-            // The workload takes a condition's version from the log, so this may be a client's only sight of it.
+            // To match a version is to see it.
             if let (Condition::Version(matched), Some(ret)) = (write.condition, ret) {
                 entries.push(entry(call, ret, version_or_absent(Some(matched))));
             }
@@ -161,7 +165,10 @@ fn add_page<'a>(
 fn fact_of(write: &Write, number: usize, version: Option<u64>) -> Fact {
     let condition = match write.condition {
         Condition::Absent => kedge_history::Condition::Absent,
-        Condition::Version(version) => kedge_history::Condition::Version(version),
+        // The workload takes it from the log, so perhaps no client has ever seen that version.
+        Condition::Version(matched) if version.is_some() => {
+            kedge_history::Condition::Version(matched)
+        }
         _ => kedge_history::Condition::None,
     };
     let put = (!write.action.removes()).then(|| write_id(number));
