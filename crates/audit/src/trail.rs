@@ -2,7 +2,6 @@
 //! write, thin, and follow the blocks. So a stuck disk stops neither requests nor the head.
 
 use std::{
-    collections::HashMap,
     io, mem,
     path::PathBuf,
     sync::{
@@ -14,11 +13,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{
-    audit::{AuditHead, AuditKey},
-    ids::{AppId, AppName, NodeId, Nonce},
-    log::Block,
-};
+use kedge_core::{audit::AuditKey, ids::Nonce, log::Block};
 use parking_lot::Mutex;
 
 use crate::{
@@ -26,6 +21,7 @@ use crate::{
     batch::{Header, Sealer},
     blocks::{self, Gist, Recorder},
     files::Name,
+    owner::Owner,
     sink::Sink,
     thin::Thinner,
 };
@@ -34,20 +30,6 @@ use crate::{
 const SEAL_EVERY: Duration = Duration::from_millis(250);
 const TAKE_BLOCKS_EVERY: Duration = Duration::from_millis(100);
 const WRITE_RETRY: Duration = Duration::from_millis(500);
-
-/// The node whose trail it is.
-pub trait Owner: Send + Sync + 'static {
-    fn node(&self) -> NodeId;
-    /// Oldest first, and none until the node is admitted.
-    fn keys(&self) -> Vec<AuditKey>;
-    /// For the registry.
-    fn report(&self, head: AuditHead);
-    fn time_ms(&self) -> u64;
-    fn has_format_2(&self) -> bool;
-    fn app_names(&self) -> HashMap<AppId, AppName>;
-    /// Given once, when the store has been opened: the applied blocks that it has, newest first.
-    fn past_blocks(&self) -> Option<Box<dyn Iterator<Item = Block>>>;
-}
 
 /// No method blocks.
 pub struct Trail {

@@ -8,7 +8,6 @@ use kedge_core::{format::Format, ids::Nonce, session::ToRegistry};
 use rand::Rng;
 
 pub(crate) use self::lookout::Lookout;
-use self::lookout::UNSTEADY_SLACK;
 use crate::context::Context;
 
 const PING_PERIOD: Duration = Duration::from_secs(2);
@@ -18,6 +17,8 @@ const EAGER_PING_PERIOD: Duration = Duration::from_millis(100);
 const PENALTY: Duration = Duration::from_secs(1);
 /// They cover the longest round trip at the quickest pace.
 const PINGS_KEPT: usize = 32;
+
+pub(crate) const UNSTEADY_SLACK: Duration = Duration::from_millis(50);
 
 pub(crate) struct Replicas {
     slots: Vec<Replica>,

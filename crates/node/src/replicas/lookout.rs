@@ -5,7 +5,7 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use super::Replicas;
+use super::{Replicas, UNSTEADY_SLACK};
 use crate::{context::Context, serve::rounds::Rounds};
 
 /// Between pings, while someone wants the verdict. A stream of pongs stops as soon as a link is cut,
@@ -17,7 +17,6 @@ const WANTED_FOR: Duration = Duration::from_secs(30);
 const MOST_SLACK: Duration = Duration::from_millis(200);
 /// Where nothing is left: twice as late as any has lately been, within these bounds.
 const STEADY_SLACK: Duration = Duration::from_millis(15);
-pub(super) const UNSTEADY_SLACK: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(crate) struct Lookout {

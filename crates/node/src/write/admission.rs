@@ -29,7 +29,7 @@ use crate::{
     Reply,
     context::Context,
     message::{Message, Route},
-    write::{forwards::never_sent, intake::NewWrite},
+    write::intake::{NewWrite, never_sent},
 };
 
 /// How often a node that holds writes says so, and looks for those that have waited too long.

@@ -23,7 +23,7 @@ use crate::{
     serve::rounds::Rounds,
     write::{
         admission::Room,
-        intake::NewWrite,
+        intake::{NewWrite, never_sent},
         relay::{Relay, Uplink},
         sequencer::{Inbox, write_key},
     },
@@ -455,11 +455,6 @@ impl Forwards {
         };
         cx.reply(Reply::Written { token, result });
     }
-}
-
-pub(crate) fn never_sent() -> Error {
-    let why = "this node can't reach a sequencer, and wrote nothing; try another node";
-    Error::new(Code::Unavailable, why)
 }
 
 fn unknown() -> Error {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_core::{
-    error::Error,
+    error::{Code, Error},
     format::Format,
     log::DigestKey,
     policy::Caller,
@@ -87,4 +87,9 @@ pub(crate) struct NewWrite {
     pub floor: u64,
     pub id: Option<WriteId>,
     pub write: TakenWrite,
+}
+
+pub(crate) fn never_sent() -> Error {
+    let why = "this node can't reach a sequencer, and wrote nothing; try another node";
+    Error::new(Code::Unavailable, why)
 }

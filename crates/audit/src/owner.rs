@@ -1,0 +1,23 @@
+//! What a trail needs from its node.
+
+use std::collections::HashMap;
+
+use kedge_core::{
+    audit::{AuditHead, AuditKey},
+    ids::{AppId, AppName, NodeId},
+    log::Block,
+};
+
+/// The node whose trail it is.
+pub trait Owner: Send + Sync + 'static {
+    fn node(&self) -> NodeId;
+    /// Oldest first, and none until the node is admitted.
+    fn keys(&self) -> Vec<AuditKey>;
+    /// For the registry.
+    fn report(&self, head: AuditHead);
+    fn time_ms(&self) -> u64;
+    fn has_format_2(&self) -> bool;
+    fn app_names(&self) -> HashMap<AppId, AppName>;
+    /// Given once, when the store has been opened: the applied blocks that it has, newest first.
+    fn past_blocks(&self) -> Option<Box<dyn Iterator<Item = Block>>>;
+}
