@@ -94,7 +94,11 @@ def test_the_map_names_hosts_and_a_lost_region(browser, tmp_path):
         config = Path(nodes[0]["command"][-1])
         address = nodes[0]["url"].removeprefix("https://")
         named = address.replace("127.0.0.1", "localhost")
-        config.write_text(config.read_text().replace(f'advertise = "{address}"', f'advertise = "{named}"'))
+        config.write_text(
+            config.read_text().replace(
+                f'advertise = "{address}"', f'advertise = "{named}"'
+            )
+        )
         for server in [replica, *nodes]:
             stack.enter_context(running(*server["command"], **quiet))
         page = page_once(lambda it: it["verdict"].startswith("SAFE"))
