@@ -49,6 +49,8 @@ enum Command {
         #[arg(long, default_value_t = 0)]
         seed: u64,
     },
+    /// Measure the waits of writes at rising rates, second by second
+    Ramp(scale::Ramp),
     /// Measure how long nodes take to catch up
     CatchUp(scale::Absence),
     /// Measure many nodes joining at once
@@ -82,6 +84,7 @@ fn main() -> ExitCode {
             writes_a_second,
             seed,
         } => show(scale::steady(nodes.into(), writes_a_second, seed)),
+        Command::Ramp(ramp) => show(scale::ramp(&ramp, say).map(|()| "no violation")),
         Command::CatchUp(absence) => show(scale::catch_up(absence)),
         Command::Join {
             members,

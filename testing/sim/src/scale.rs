@@ -1,12 +1,14 @@
 //! What a large cluster costs: a cold start, an idle spell, a write load, and a storm of joins.
 
 mod catch_up;
+mod ramp;
 
 use std::{fmt, sync::atomic::Ordering::Relaxed, time::Duration};
 
 pub use catch_up::{Absence, Return, Shock, catch_up};
 use kedge_node::Counters;
 use kedge_store::Tuning;
+pub use ramp::{Ramp, Second, ramp};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

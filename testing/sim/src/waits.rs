@@ -7,14 +7,12 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 
 use crate::{
-    clients::{Kind, Load},
+    clients::{Kind, Load, REGIONS_LIBRARIES},
     cuts::settled,
     oracle::Checked,
     world::{World, network::one_way},
 };
 
-/// A library client in each region.
-const CLIENTS: [usize; 3] = [3, 1, 5];
 const STEP: Duration = Duration::from_micros(250);
 
 impl World {
@@ -30,7 +28,10 @@ impl World {
                     .choose(&mut self.rng)
                     .expect("it has nodes");
                 let node = self.machines[machine].running[0];
-                open.push((region, self.begin(CLIENTS[region], kind(self), Some(node))));
+                open.push((
+                    region,
+                    self.begin(REGIONS_LIBRARIES[region], kind(self), Some(node)),
+                ));
             }
             self.run_for(STEP)?;
             let operations = &self.clients.operations;

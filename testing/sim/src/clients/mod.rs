@@ -33,6 +33,8 @@ use crate::{
 
 pub(crate) const APPS: [&str; 2] = ["ledger", "checkout"];
 const CLIENTS: usize = 6;
+/// A library client in each region.
+pub(crate) const REGIONS_LIBRARIES: [usize; 3] = [3, 1, 5];
 /// After this long another node is tried. The first attempt may still succeed.
 const PATIENCE: Duration = Duration::from_millis(900);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);

@@ -8,6 +8,7 @@ pub(crate) mod network;
 mod process;
 mod queue;
 mod replica;
+mod tcp;
 
 use std::{
     collections::HashMap,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use super::MachineId;
+use super::{MachineId, tcp::Connections};
 
 pub(crate) const REGIONS: [&str; 3] = ["east", "west", "europe"];
 /// Harborline's round trips.
@@ -30,6 +30,8 @@ pub(crate) struct Network {
     /// Until when each such path is busy, and all the bytes that have crossed one.
     oceans: [[Duration; 3]; 3],
     pub ocean_bytes: u64,
+    /// Without these, every link is open and as fast as its machine.
+    pub connections: Option<Connections>,
     /// Each machine's region, and until when its interface is busy.
     ports: Vec<(usize, Duration)>,
 }
@@ -75,6 +77,9 @@ impl Network {
         *busy = now.max(*busy) + Duration::from_nanos(NANOS_PER_BYTE * bytes as u64);
         let (region, mut sent) = (*region, *busy);
         let far = self.ports[to].0;
+        if let Some(connections) = &mut self.connections {
+            sent = connections.send((from, to), bytes, 2 * one_way(region, far), sent);
+        }
         if far != region {
             self.ocean_bytes += bytes as u64;
             if let Some(limit) = self.ocean_limit.filter(|_| bytes > LARGE_BYTES) {
