@@ -151,7 +151,13 @@ impl Leader {
                 if state.may_anchor(from, &anchor)
                     && self.time.admits(anchor.lifetimes_from_ms, cx) =>
             {
+                // An idle sequencer's blocks leave the version as it is, and nobody waits for those.
+                let is_awaited = anchor.head.height > state.head.height
+                    && anchor.version != state.stored_version;
                 cx.propose(&Command::Anchor(from, anchor));
+                if is_awaited {
+                    hurry(cx);
+                }
             }
             Errand::Anchor(from, anchor)
                 if state.may_anchor(from, &anchor)
@@ -163,12 +169,8 @@ impl Leader {
                 if state.is_sequencer(carry.from, carry.term)
                     && self.time.admits(lifetimes_from_ms, cx) =>
             {
-                let is_spread = cx.fellows.iter().any(|(_, it)| it.region != cx.me.region);
-                let may_hurry = is_spread && state.view.format >= Format::V2;
                 cx.propose(&Command::Carry(carry));
-                if may_hurry {
-                    cx.group.hurry();
-                }
+                hurry(cx);
             }
             // † A log that was restored from before the genesis would take a second secret.
             Errand::Claim(..) if cx.genesis != Known::Unknown => {}
@@ -267,5 +269,13 @@ impl Leader {
             changes.joins = self.window.admit(cx, newcomers);
         }
         (!changes.is_empty()).then_some(Command::Slots(changes))
+    }
+}
+
+/// Lets far replicas, and so their regions' writers, see the last proposal's commit as it arrives.
+fn hurry(cx: &mut Context) {
+    let is_spread = cx.fellows.iter().any(|(_, it)| it.region != cx.me.region);
+    if is_spread && cx.state().view.format >= Format::V2 {
+        cx.group.hurry();
     }
 }

@@ -4,7 +4,7 @@
 //! this region's acks that is a majority, and its writers need not wait for a verdict to cross and come back.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
@@ -24,7 +24,7 @@ pub(crate) struct Hub {
     /// The term's blocks that have passed through and are not yet settled.
     blocks: BTreeMap<u64, Hash>,
     /// The heights of those that some node may wait for.
-    awaited: VecDeque<u64>,
+    awaited: BTreeSet<u64>,
     /// Each is from the process that has the seat in the present view.
     acks: BTreeMap<Seat, Ack>,
     has_new_acks: bool,
@@ -44,15 +44,7 @@ impl Hub {
             before.1.max(spread.stored),
         );
         self.stored = self.stored.max(spread.stored);
-        if let Some(block) = &spread.block {
-            self.on_block(block);
-        }
         let settled = self.told.0.min(self.told.1);
-        while self
-            .awaited
-            .pop_front_if(|height| *height <= settled)
-            .is_some()
-        {}
         while self.blocks.len() > 2 * MAX_FLIGHT_BLOCKS
             || self
                 .blocks
@@ -61,17 +53,17 @@ impl Hub {
         {
             self.blocks.pop_first();
         }
+        let lowest = self.blocks.keys().next().copied().unwrap_or_default();
+        self.awaited = self.awaited.split_off(&lowest.max(settled + 1));
         spread.block.is_some() || self.told != before
     }
 
-    fn on_block(&mut self, block: &Block) {
+    /// From any tree, and so in any order.
+    pub fn on_block(&mut self, block: &Block) {
         let Head { height, hash } = block.head();
         self.blocks.insert(height, hash);
-        if !block.is_empty()
-            && self.awaited.back() < Some(&height)
-            && self.awaited.len() < 2 * MAX_FLIGHT_BLOCKS
-        {
-            self.awaited.push_back(height);
+        if !block.is_empty() && height > self.told.0.min(self.told.1) {
+            self.awaited.insert(height);
         }
     }
 
@@ -112,7 +104,7 @@ impl Hub {
     /// The stored height, if that and this anchored head settle a block that some node may wait for.
     pub fn verdict(&self, anchored: Head) -> Option<u64> {
         let is_ours = self.blocks.get(&anchored.height) == Some(&anchored.hash);
-        (is_ours && *self.awaited.front()? <= self.stored.min(anchored.height))
+        (is_ours && *self.awaited.first()? <= self.stored.min(anchored.height))
             .then_some(self.stored)
     }
 }

@@ -107,13 +107,6 @@ impl Relay {
             self.fostering.end_detour();
             (self.hub, self.height) = (None, 0);
         }
-        let news = |route| {
-            Message::Spread(Spread {
-                route,
-                block: spread.block.clone(),
-                ..*spread
-            })
-        };
         self.fostering.spread(spread, cx);
         self.height =
             (spread.block.iter()).fold(self.height, |it, block| it.max(block.head().height));
@@ -125,29 +118,25 @@ impl Relay {
             .is_some_and(|seat| spread.route.prompt.contains(seat));
         self.fostering
             .on_tree_news(is_prompt || parent.is_none(), cx.now);
-        if spread.route.stripe > 0 {
-            let root = parent
-                .is_none()
-                .then(|| tree::stripe_root(&spread.route, &cx.region, &cx.view));
-            let split = || tree::split(&spread.route, &Seats::default(), &cx.region, &cx.view);
-            for (child, below) in root.flatten().map_or_else(split, |root| vec![root]) {
-                cx.send(
-                    child,
-                    news(Route {
-                        below,
-                        ..spread.route.clone()
-                    }),
-                );
-            }
-            // A region's forwards would be too much for its hub, and they wait long for other reasons.
-            self.fostering.end_detour();
-            cx.striped_at = Some(cx.now);
-            return;
-        }
-        if std::mem::replace(&mut self.parent, parent) != parent || self.hub.is_none() {
+        let is_usual = spread.route.stripe == 0;
+        if is_usual && (std::mem::replace(&mut self.parent, parent) != parent || self.hub.is_none())
+        {
             let seat = parent.and_then(|it| cx.seat_of(&it));
             let is_far = seat.is_some_and(|it| cx.view.slots[&it].region != cx.region);
             self.hub = (is_far && cx.view.format >= Format::V2).then(Hub::default);
+        }
+        if let Some((hub, block)) = self.hub.as_mut().zip(spread.block.as_ref()) {
+            hub.on_block(block);
+        }
+        if !is_usual {
+            // A region's forwards would be too much for its hub, and they wait long for other reasons.
+            self.fostering.end_detour();
+            cx.striped_at = Some(cx.now);
+            let (route, region) = (&spread.route, &cx.region);
+            let root = tree::stripe_root(route, region, &cx.view).filter(|_| parent.is_none());
+            let split = || tree::split(route, &Seats::default(), region, &cx.view);
+            let children = root.map_or_else(split, |root| vec![root]);
+            return pass_down(&children, spread, cx);
         }
         if self.hub.as_mut().is_some_and(|hub| !hub.on_spread(spread)) {
             return;
@@ -160,16 +149,7 @@ impl Relay {
             let warm = self.warm.get_or_insert_with(|| self.contacts.warm(cx));
             tree::split(&self.route, warm, &cx.region, &cx.view)
         });
-        for (child, below) in children {
-            let below = below.clone();
-            cx.send(
-                *child,
-                news(Route {
-                    below,
-                    ..self.route.clone()
-                }),
-            );
-        }
+        pass_down(children, spread, cx);
     }
 
     /// The children in other regions that count acks for themselves.
@@ -286,6 +266,14 @@ impl Relay {
             let groups = AckGroup::of(&acks);
             cx.send_to(&way_up, Message::FosteredAcks { term, groups, hops });
         }
+    }
+}
+
+fn pass_down(children: &[(Seat, Seats)], spread: &Spread, cx: &mut Context) {
+    for (child, below) in children {
+        let mut news = spread.clone();
+        news.route.below = below.clone();
+        cx.send(*child, Message::Spread(news));
     }
 }
 

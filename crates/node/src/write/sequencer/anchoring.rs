@@ -107,7 +107,7 @@ impl Anchoring {
             lifetimes_from_ms: self.lifetimes_from_ms(head.height),
         });
         let held = self.held.take();
-        if !is_retry && head.height <= self.carried.0 && !is_far(tally, cx) {
+        if !is_retry && head.height <= self.carried.0 {
             let until = held.map_or(cx.now + HOLD, |(_, until)| until);
             cx.due(until);
             self.held = Some((anchor, until));
@@ -156,10 +156,6 @@ impl Anchoring {
                 lifetimes_from_ms: self.lifetimes_from_ms(self.carried.0),
             },
         );
-    }
-
-    pub fn carries(&self, height: u64) -> bool {
-        height <= self.carried.0
     }
 
     fn lifetimes_from_ms(&self, through: u64) -> Option<u64> {

@@ -9,6 +9,7 @@ mod inbox;
 mod packing;
 mod recall;
 mod tally;
+mod trees;
 mod window;
 
 use std::{collections::VecDeque, time::Duration};
@@ -30,16 +31,17 @@ use packing::Packing;
 pub(crate) use packing::{Batch, PackedBatch};
 pub(crate) use recall::{RecallJob, Recalled};
 use tally::Tally;
+use trees::Trees;
 pub(crate) use window::MAX_FLIGHT_BYTES;
 use window::Window;
 
 use crate::{
     context::Context,
     job::Work,
-    message::{Message, Route, Spread},
+    message::{Message, Spread},
     replicas::Replicas,
     write::receipts::Receipts,
-    write::relay::{Ack, Relay, STRIPES, Way},
+    write::relay::{Ack, Relay, Way},
 };
 
 pub(crate) const MAX_FLIGHT_BLOCKS: usize = 512;
@@ -48,6 +50,8 @@ pub(crate) const MAX_FLIGHT_BLOCKS: usize = 512;
 const SPACING_PER_NODE: Duration = Duration::from_micros(100);
 /// With one block being synced and one waiting, a third would only join the second's sync.
 const BUSY_SPACING: Duration = Duration::from_millis(2);
+/// Each relay has a block whole before it passes it on, so a larger one waits longer than it saves.
+const QUICK_BLOCK_BYTES: usize = 16 << 10;
 /// A client's revocation is done only once a block made under it is anchored.
 const NEWS_PERIOD: Duration = Duration::from_millis(10);
 
@@ -60,6 +64,9 @@ pub(crate) struct Sequencer {
     /// The blocks that are not yet both anchored and recorded as stored.
     flight: VecDeque<Block>,
     window: Window,
+    trees: Trees,
+    /// The last block again, for a tree that is not yet ready.
+    copy: Option<Spread>,
     /// The newest of its blocks that is anchored, and the height of the newest that this node has applied.
     anchored: Head,
     applied: u64,
@@ -99,6 +106,8 @@ impl Sequencer {
             anchoring: Anchoring::new(stamp, secret.carry_key()),
             flight: VecDeque::new(),
             window: Window::new(cx.now),
+            trees: Trees::default(),
+            copy: None,
             anchored: base.head(),
             applied: base.height,
             awaited: VecDeque::new(),
@@ -172,14 +181,15 @@ impl Sequencer {
         facts: &Facts<'_>,
         cx: &mut Context,
     ) -> Option<Spread> {
+        if self.copy.is_some() {
+            return self.copy.take();
+        }
         let landed = self.anchoring.recorded.min(self.applied);
         while let Some(block) = self
             .flight
             .pop_front_if(|block| block.head().height <= landed)
         {
-            let is_striped = self.is_striped(cx);
-            self.window
-                .on_landed(block.bytes().len(), is_striped, cx.now);
+            self.window.on_landed(block.bytes().len(), cx.now);
             self.stirred_at = cx.now;
         }
         self.tally.review(landed, cx.now);
@@ -201,29 +211,18 @@ impl Sequencer {
                 block = self.next_block(cx);
             }
         }
-        if block.is_some() {
+        let mut spread = self.spread(block)?;
+        if let Some(block) = &spread.block {
             self.stirred_at = cx.now;
+            let (tree, copy) = self.trees.choose(block, cx.now);
+            spread.route.stripe = tree;
+            self.copy = copy.map(|tree| {
+                let mut copy = spread.clone();
+                copy.route.stripe = tree;
+                copy
+            });
         }
-        let is_striped = self.is_striped(cx) && block.as_ref().is_some_and(|it| !it.is_empty());
-        let Some(block) = block.take_if(|_| is_striped) else {
-            return self.spread(block);
-        };
-        let stripe = 1 + (block.head().height % u64::from(STRIPES)) as u8;
-        // The usual tree still brings the verdicts, which keeps up the way for acks.
-        Some(Spread {
-            term: self.term,
-            block: Some(block),
-            anchored: self.anchored,
-            stored: self.anchoring.stored,
-            route: Route {
-                stripe,
-                ..self.tally.route.clone()
-            },
-        })
-    }
-
-    fn is_striped(&self, cx: &Context) -> bool {
-        self.window.is_heavy && cx.view.format >= Format::V2 && is_far(&self.tally, cx)
+        Some(spread)
     }
 
     fn spread(&mut self, block: Option<Block>) -> Option<Spread> {
@@ -265,6 +264,9 @@ impl Sequencer {
             .made_at
             .is_none_or(|at| underway < 3 && cx.due(at + period));
         let mut spacing = SPACING_PER_NODE * cx.view.slots.len() as u32;
+        if inbox.bytes() >= QUICK_BLOCK_BYTES {
+            spacing = spacing.min(BUSY_SPACING);
+        }
         let height = self.draft.height();
         if height > self.anchoring.stored + 1 {
             spacing = spacing.max(BUSY_SPACING);
@@ -323,6 +325,9 @@ impl Sequencer {
             self.tally.route.credit = self.window.credit(cx.now);
         }
         self.window.on_sent(block.bytes().len(), cx.now);
+        let may_stripe = cx.view.format >= Format::V2 && is_far(&self.tally, cx);
+        let round_trip = may_stripe.then(|| self.tally.quorum_wait());
+        (self.trees).on_block(block.bytes().len(), round_trip, cx.now);
         self.flight.push_back(block.clone());
         self.awaited
             .extend((!block.is_empty()).then_some(block.head().height));
@@ -331,10 +336,7 @@ impl Sequencer {
 
     /// Tells the far regions who has stored a block here, while that can settle a write there.
     pub fn tell_hubs(&mut self, relay: &Relay, cx: &mut Context) {
-        let is_of_use = self
-            .awaited
-            .front()
-            .is_some_and(|&it| self.anchoring.carries(it));
+        let is_of_use = !self.awaited.is_empty();
         let acks = self.tally.take_home_acks(cx);
         if let Some(groups) = acks.filter(|_| is_of_use && cx.view.format >= Format::V2) {
             for hub in relay.hubs(cx) {
@@ -351,7 +353,7 @@ impl Sequencer {
     pub fn tell_registry(&mut self, stamp: &Stamp, replicas: &Replicas, cx: &mut Context) {
         self.anchoring
             .anchor(&self.flight, &mut self.tally, stamp, replicas, cx);
-        if !self.is_striped(cx) {
+        if self.trees.may_carry() {
             self.anchoring
                 .carry(&self.flight, &self.tally, stamp.leader, cx);
         }

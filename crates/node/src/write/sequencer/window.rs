@@ -14,8 +14,6 @@ use crate::{message::Credit, write::admission::ASK_PERIOD};
 
 /// Enough for 120 MB/s at the waits of a heavy load across regions.
 pub(crate) const MAX_FLIGHT_BYTES: usize = 48 << 20;
-/// What one link's queue holds.
-const MAX_UNSTRIPED_BYTES: usize = 32 << 20;
 /// So little makes no queue worth the name, and still carries 1,000 writes a second over cold links.
 const MIN_BYTES: usize = 1 << 20;
 const IDLE_BYTES: usize = 2 << 20;
@@ -27,16 +25,8 @@ const WARM_UP: Duration = Duration::from_secs(2);
 const MAX_BLOCK_BYTES: usize = 1 << 20;
 /// Beyond half of the quiet wait again. Inside one region, it is what filling the blocks takes.
 const SLACK: Duration = Duration::from_millis(30);
-/// Bytes a second from which a load is heavy, and below which it no longer is. One connection across an ocean
-/// carries not much more, and the registry should not.
-const HEAVY_FROM: f64 = 20e6;
-const LIGHT_FROM: f64 = 16e6;
-const RATE_PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) struct Window {
-    pub is_heavy: bool,
-    /// Since when bytes have been counted for that, and how many.
-    counted: (Duration, usize),
     size: usize,
     used: usize,
     sent_at: VecDeque<Duration>,
@@ -64,8 +54,6 @@ struct Round {
 impl Window {
     pub fn new(now: Duration) -> Self {
         Self {
-            is_heavy: false,
-            counted: (now, 0),
             size: FIRST_BYTES,
             used: 0,
             sent_at: VecDeque::new(),
@@ -122,18 +110,9 @@ impl Window {
         self.used += bytes;
         self.round.most_used = self.round.most_used.max(self.used);
         self.sent_at.push_back(now);
-        let (since, sent) = (self.counted.0, self.counted.1 + bytes);
-        self.counted = (since, sent);
-        if now >= since + RATE_PERIOD {
-            let rate = sent as f64 / (now - since).as_secs_f64();
-            // A full window holds the rate down just when it would rise.
-            self.is_heavy =
-                rate >= HEAVY_FROM || (self.is_heavy && (rate >= LIGHT_FROM || self.is_full()));
-            self.counted = (now, 0);
-        }
     }
 
-    pub fn on_landed(&mut self, bytes: usize, is_striped: bool, now: Duration) {
+    pub fn on_landed(&mut self, bytes: usize, now: Duration) {
         let sent_at = self.sent_at.pop_front().unwrap_or(now);
         self.used -= bytes;
         self.round.least_wait = self.round.least_wait.min(now - sent_at);
@@ -159,12 +138,7 @@ impl Window {
             false => (IDLE_BYTES as f64 / self.size as f64).clamp(least, 1.5),
         };
         let factor = target.div_duration_f64(wait).clamp(least, most);
-        let limit = if is_striped {
-            MAX_FLIGHT_BYTES
-        } else {
-            MAX_UNSTRIPED_BYTES
-        };
-        self.size = ((self.size as f64 * factor) as usize).clamp(MIN_BYTES, limit);
+        self.size = ((self.size as f64 * factor) as usize).clamp(MIN_BYTES, MAX_FLIGHT_BYTES);
     }
 }
 
