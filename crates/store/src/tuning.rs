@@ -20,6 +20,9 @@ pub struct Tuning {
     pub(crate) recent_keys: usize,
     /// Making a block of this many bytes of writes takes longer than handing it to another thread.
     pub large_batch_bytes: usize,
+    /// Bytes of blocks a second from which a load is heavy. One connection across an ocean carries not much more,
+    /// and the registry should not.
+    pub heavy_rate: u32,
 }
 
 impl Default for Tuning {
@@ -35,6 +38,7 @@ impl Default for Tuning {
             batch_bytes: 3 << 20,
             recent_keys: 400_000,
             large_batch_bytes: 64 << 10,
+            heavy_rate: 20_000_000,
         }
     }
 }
@@ -53,6 +57,7 @@ impl Tuning {
             batch_bytes: 8 << 10,
             recent_keys: 200,
             large_batch_bytes: 512,
+            heavy_rate: 15_000,
         }
     }
 

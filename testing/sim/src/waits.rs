@@ -10,6 +10,7 @@ use crate::{
     clients::{Kind, Load, REGIONS_LIBRARIES},
     cuts::settled,
     oracle::Checked,
+    scale::{self, Ramp},
     world::{World, network::one_way},
 };
 
@@ -106,5 +107,28 @@ fn a_heavy_load_is_shared_among_the_relays() -> Checked {
     );
     assert!(writes > 18_000 && most / writes < 3300);
     assert_eq!(world.oracle.questions, questions, "blocks were fetched");
+    Ok(())
+}
+
+/// The stripes' connections start cold when the load becomes heavy, and the usual tree's when it is light again.
+#[test]
+fn a_heavy_load_takes_one_more_round_trip_from_every_region_and_no_change_stalls_it() -> Checked {
+    let ramp = Ramp {
+        nodes: 9,
+        rates: vec![3000, 10_000, 22_000, 22_000, 10_000, 10_000],
+        seconds: 1,
+        seed: 0,
+    };
+    let mut seconds = Vec::new();
+    scale::ramp(&ramp, |second| seconds.push(second))?;
+    seconds.iter().for_each(|it| println!("{it}"));
+    for (second, trips) in seconds[2..].iter().zip([1, 1, 1, 0]) {
+        assert!(second.late == 0 && second.written() as u32 > second.offered * 85 / 100);
+        for (region, waits) in second.writes.iter().enumerate() {
+            let floor = 2 * (one_way(0, region.max(1)) + trips * one_way(0, 1));
+            let (median, p99) = (waits[waits.len() / 2], waits[waits.len() * 99 / 100]);
+            assert!(median < floor.mul_f64(1.15) && p99 < floor.mul_f64(1.5));
+        }
+    }
     Ok(())
 }

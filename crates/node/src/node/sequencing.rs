@@ -159,6 +159,7 @@ impl Node {
             &secret,
             &self.receipts,
             prompt,
+            self.tuning.heavy_rate,
             &self.cx,
         )));
     }

@@ -138,12 +138,12 @@ impl Relay {
             let children = root.map_or_else(split, |root| vec![root]);
             return pass_down(&children, spread, cx);
         }
-        if self.hub.as_mut().is_some_and(|hub| !hub.on_spread(spread)) {
-            return;
-        }
         if spread.route != self.route {
             self.route = spread.route.clone();
             self.children = None;
+        }
+        if self.hub.as_mut().is_some_and(|hub| !hub.on_spread(spread)) {
+            return;
         }
         let children = self.children.get_or_insert_with(|| {
             let warm = self.warm.get_or_insert_with(|| self.contacts.warm(cx));

@@ -9,7 +9,7 @@ mod inbox;
 mod packing;
 mod recall;
 mod tally;
-mod trees;
+mod weight;
 mod window;
 
 use std::{collections::VecDeque, time::Duration};
@@ -31,14 +31,14 @@ use packing::Packing;
 pub(crate) use packing::{Batch, PackedBatch};
 pub(crate) use recall::{RecallJob, Recalled};
 use tally::Tally;
-use trees::Trees;
+use weight::Weight;
 pub(crate) use window::MAX_FLIGHT_BYTES;
 use window::Window;
 
 use crate::{
     context::Context,
     job::Work,
-    message::{Message, Spread},
+    message::{Message, Route, Spread},
     replicas::Replicas,
     write::receipts::Receipts,
     write::relay::{Ack, Relay, Way},
@@ -64,7 +64,7 @@ pub(crate) struct Sequencer {
     /// The blocks that are not yet both anchored and recorded as stored.
     flight: VecDeque<Block>,
     window: Window,
-    trees: Trees,
+    weight: Weight,
     /// The last block again, for a tree that is not yet ready.
     copy: Option<Spread>,
     /// The newest of its blocks that is anchored, and the height of the newest that this node has applied.
@@ -88,6 +88,7 @@ impl Sequencer {
         secret: &MasterSecret,
         receipts: &Receipts,
         prompt: Seats,
+        heavy_rate: u32,
         cx: &Context,
     ) -> Self {
         tracing::info!(term = stamp.term, height = base.height, "sequencing");
@@ -106,7 +107,7 @@ impl Sequencer {
             anchoring: Anchoring::new(stamp, secret.carry_key()),
             flight: VecDeque::new(),
             window: Window::new(cx.now),
-            trees: Trees::default(),
+            weight: Weight::new(heavy_rate),
             copy: None,
             anchored: base.head(),
             applied: base.height,
@@ -171,7 +172,7 @@ impl Sequencer {
             return None;
         }
         self.anchored = head;
-        self.spread(None)
+        self.verdict()
     }
 
     /// The next thing to send down the tree. Without an inbox, it only finishes what it began.
@@ -211,31 +212,33 @@ impl Sequencer {
                 block = self.next_block(cx);
             }
         }
-        let mut spread = self.spread(block)?;
-        if let Some(block) = &spread.block {
-            self.stirred_at = cx.now;
-            let (tree, copy) = self.trees.choose(block, cx.now);
-            spread.route.stripe = tree;
-            self.copy = copy.map(|tree| {
-                let mut copy = spread.clone();
-                copy.route.stripe = tree;
-                copy
-            });
-        }
-        Some(spread)
+        let Some(block) = block else {
+            return self.verdict();
+        };
+        self.stirred_at = cx.now;
+        let (tree, copy) = self.weight.trees(&block);
+        self.copy = copy.map(|tree| self.news(Some(block.clone()), tree));
+        Some(self.news(Some(block), tree))
     }
 
-    fn spread(&mut self, block: Option<Block>) -> Option<Spread> {
-        let has_news = self.has_news();
-        let settled = self.settled();
-        self.awaited.retain(|&height| height > settled);
-        (block.is_some() || has_news).then(|| Spread {
+    fn verdict(&mut self) -> Option<Spread> {
+        self.has_news().then(|| self.news(None, 0))
+    }
+
+    fn news(&mut self, block: Option<Block>, stripe: u8) -> Spread {
+        // Verdicts keep to the usual tree, which keeps up the way for acks.
+        let told = if stripe == 0 { self.settled() } else { 0 };
+        self.awaited.retain(|&height| height > told);
+        Spread {
             term: self.term,
             block,
             anchored: self.anchored,
             stored: self.anchoring.stored,
-            route: self.tally.route.clone(),
-        })
+            route: Route {
+                stripe,
+                ..self.tally.route.clone()
+            },
+        }
     }
 
     /// The height up to which results may be released.
@@ -327,7 +330,7 @@ impl Sequencer {
         self.window.on_sent(block.bytes().len(), cx.now);
         let may_stripe = cx.view.format >= Format::V2 && is_far(&self.tally, cx);
         let round_trip = may_stripe.then(|| self.tally.quorum_wait());
-        (self.trees).on_block(block.bytes().len(), round_trip, cx.now);
+        (self.weight).on_block(block.bytes().len(), round_trip, cx.now);
         self.flight.push_back(block.clone());
         self.awaited
             .extend((!block.is_empty()).then_some(block.head().height));
@@ -353,7 +356,7 @@ impl Sequencer {
     pub fn tell_registry(&mut self, stamp: &Stamp, replicas: &Replicas, cx: &mut Context) {
         self.anchoring
             .anchor(&self.flight, &mut self.tally, stamp, replicas, cx);
-        if self.trees.may_carry() {
+        if !self.weight.is_heavy {
             self.anchoring
                 .carry(&self.flight, &self.tally, stamp.leader, cx);
         }
