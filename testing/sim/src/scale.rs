@@ -16,7 +16,7 @@ use crate::{
     Violation,
     clients::Load,
     oracle::Checked,
-    world::{Layout, MachineId, Pid, World, network::Cut},
+    world::{Layout, MachineId, Pid, World, network::{Cut, on_the_wire}},
 };
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -67,6 +67,8 @@ pub struct JoinStorm {
     pub longest_write_gap: Duration,
     /// The most that any node sent during the storm.
     pub busiest_node_bytes: u64,
+    /// How long the median joiner's interface was busy taking in. No copy can be quicker.
+    pub least_copy: Duration,
 }
 
 /// Starts `nodes` nodes at once in three regions, lets them idle, writes at this rate, and
@@ -123,6 +125,7 @@ pub fn join_storm(
     let sent = |world: &World| -> Vec<u64> {
         (world.in_service().map(|it| world.processes[it].sent.bytes)).collect()
     };
+    world.network.intakes = Some(Default::default());
     for _ in 0..joiners {
         let joiner = world.add_node();
         world.boot(joiner);
@@ -141,7 +144,11 @@ pub fn join_storm(
         since(sealed(&world), sealed_before),
         since(sent(&world), sent_before),
     );
+    let received = world.in_service().skip(members);
+    let mut received = Vec::from_iter(received.map(|it| world.processes[it].received.bytes));
+    received.sort_unstable();
     let storm = JoinStorm {
+        least_copy: on_the_wire(received[received.len() / 2]),
         all_serving: world.now - start,
         all_hold_secret,
         largest_share: *sealed.iter().max().unwrap_or(&0) as f64
@@ -250,11 +257,12 @@ impl fmt::Display for JoinStorm {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "all hold the secret after {:.1?}, and serve after {:.1?}\n\
+            "all hold the secret after {:.1?}, and serve after {:.1?}; one copy takes {:.1?} on the wire\n\
              one holder sealed at most {:.1}% of the exchanges, and sent at most {:.1} MB\n\
              the longest gap between writes was {:.0?}",
             self.all_hold_secret,
             self.all_serving,
+            self.least_copy,
             100.0 * self.largest_share,
             self.busiest_node_bytes as f64 / 1e6,
             self.longest_write_gap

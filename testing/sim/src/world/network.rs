@@ -1,6 +1,6 @@
 //! When a message between two machines arrives, if it does.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -34,6 +34,8 @@ pub(crate) struct Network {
     pub connections: Option<Connections>,
     /// Each machine's region, and until when its interface is busy.
     ports: Vec<(usize, Duration)>,
+    /// If set, a machine takes in large messages no faster than it can send them. These are the times taken, in order.
+    pub intakes: Option<BTreeMap<MachineId, Vec<Range<Duration>>>>,
 }
 
 /// Stops what `from` sends to `to`.
@@ -60,6 +62,20 @@ pub(crate) fn one_way(from_region: usize, to_region: usize) -> Duration {
     Duration::from_micros(ROUND_TRIP_US[from_region][to_region] / 2)
 }
 
+pub(crate) fn on_the_wire(bytes: u64) -> Duration {
+    Duration::from_nanos(NANOS_PER_BYTE * bytes)
+}
+
+/// Takes a time as long as `wanted`, and no earlier. Returns its end.
+fn take_first_gap(taken: &mut Vec<Range<Duration>>, mut wanted: Range<Duration>) -> Duration {
+    let mut at = taken.partition_point(|it| it.end <= wanted.start);
+    while let Some(other) = taken.get(at).filter(|it| it.start < wanted.end) {
+        (wanted, at) = (other.end..other.end + (wanted.end - wanted.start), at + 1);
+    }
+    taken.insert(at, wanted.clone());
+    wanted.end
+}
+
 impl Network {
     pub fn attach(&mut self, region: usize) {
         self.ports.push((region, Duration::ZERO));
@@ -74,7 +90,7 @@ impl Network {
         rng: &mut ChaCha8Rng,
     ) -> [Option<Duration>; 2] {
         let (region, busy) = &mut self.ports[from];
-        *busy = now.max(*busy) + Duration::from_nanos(NANOS_PER_BYTE * bytes as u64);
+        *busy = now.max(*busy) + on_the_wire(bytes as u64);
         let (region, mut sent) = (*region, *busy);
         let far = self.ports[to].0;
         if let Some(connections) = &mut self.connections {
@@ -97,7 +113,12 @@ impl Network {
                 sent = sent.max(cut.until);
             }
         }
-        let (due, weather) = (sent + one_way(region, self.ports[to].0), &self.weather);
+        let (mut due, weather) = (sent + one_way(region, self.ports[to].0), &self.weather);
+        if let Some(intakes) = self.intakes.as_mut().filter(|_| bytes > LARGE_BYTES) {
+            let taken = intakes.entry(to).or_default();
+            taken.retain(|it| it.end > now);
+            due = take_first_gap(taken, due - on_the_wire(bytes as u64)..due);
+        }
         if now >= weather.until {
             return [Some(due), None];
         }
