@@ -42,6 +42,8 @@ const DEAD_TICKS: u32 = 100;
 const IDLE_TICKS: u32 = 1200;
 /// A ping can wait behind megabytes on a slow path, so the receiver also reports progress this often.
 const PROGRESS_BYTES: usize = 128 << 10;
+/// Each report wakes a thread at both ends, so a second one within a tick takes this much.
+const QUICK_PROGRESS_BYTES: usize = 1 << 20;
 /// Sending this much takes about as long as waking another thread.
 const MUCH_BYTES: usize = 16 << 10;
 /// Reading and decoding this much takes about as long as a turn on another thread.
@@ -56,6 +58,8 @@ pub(crate) struct Link {
     queued_much: Notify,
     /// Whether anything was sent since the last read. That reports progress as well as a pong would.
     has_sent: AtomicBool,
+    /// Whether progress was reported in this tick.
+    has_reported: AtomicBool,
     pub(crate) closed: CancellationToken,
     /// Ticks, from 1, since the oldest message that nothing has come back after. 0 if there is none.
     unanswered: AtomicU32,
@@ -125,6 +129,7 @@ impl Link {
     }
 
     pub(crate) fn tick(&self) {
+        self.has_reported.store(false, Relaxed);
         let age = |ticks| (ticks > 0).then_some(ticks + 1);
         let unanswered = self.unanswered.fetch_update(Relaxed, Relaxed, age);
         if unanswered == Ok(PING_TICKS - 1) {
@@ -227,7 +232,9 @@ impl Link {
             *unreported = 0;
         }
         *unreported += bytes;
-        if *unreported >= PROGRESS_BYTES {
+        if *unreported >= PROGRESS_BYTES
+            && (!self.has_reported.swap(true, Relaxed) || *unreported >= QUICK_PROGRESS_BYTES)
+        {
             *unreported = 0;
             self.pong();
         }
