@@ -77,6 +77,22 @@ impl Cipher {
         bytes.extend_from_slice(tag.expect("a message is within AES-GCM's limit").as_ref());
     }
 
+    /// The same, onto the end of `sealed`, without a copy first.
+    pub fn seal_onto(&self, number: u64, bound: &[u8], plain: &[u8], sealed: &mut Vec<u8>) {
+        (self.0)
+            .seal_out_of_place_append(nonce(number), Aad::from(bound), plain, &[], sealed)
+            .expect("a message is within AES-GCM's limit");
+    }
+
+    /// `plain` is shorter than `sealed` by a tag. If this fails, it may hold anything.
+    pub fn open_into(&self, number: u64, bound: &[u8], sealed: &[u8], plain: &mut [u8]) -> bool {
+        (sealed.split_at_checked(plain.len())).is_some_and(|(body, tag)| {
+            (self.0)
+                .open_separate_gather(nonce(number), Aad::from(bound), body, tag, plain)
+                .is_ok()
+        })
+    }
+
     pub fn open_in_place<'a>(
         &self,
         number: u64,

@@ -3,6 +3,7 @@
 mod block;
 mod entries;
 mod key;
+mod lanes;
 mod puts;
 mod record;
 mod record_wire;
@@ -181,10 +182,10 @@ impl DigestKey {
         keyed(&self.values, value)
     }
 
-    /// Whether these are the bytes that `value` stands for.
-    pub fn matches(&self, value: &ValueRef, bytes: &[u8]) -> bool {
-        bytes.len() == value.len as usize
-            && value.has_hash(self.value_hash(&bytes[..value.secret_len()]))
+    /// [`Self::value_hash`] of each, several times sooner if they are many and under 4 KiB.
+    pub fn value_hashes(&self, values: &[&[u8]]) -> impl Iterator<Item = [u8; 16]> + use<> {
+        let hashes = lanes::keyed_hashes(self.values.expose(), values);
+        hashes.into_iter().map(|it| Hash(it).truncated())
     }
 }
 

@@ -60,7 +60,7 @@ pub fn decode_sharing<'a, T: Deserialize<'a>>(bytes: &'a Bytes) -> Result<T, Dec
 }
 
 /// For `#[serde(deserialize_with)]`, on a field that [`decode_sharing`] need not copy.
-pub(crate) fn shared<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+pub fn shared<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
     let part = <&[u8]>::deserialize(deserializer)?;
     Ok(SOURCE.with_borrow(
         |source| match source.as_ptr_range().contains(&part.as_ptr()) {

@@ -51,7 +51,8 @@ proptest! {
     fn a_secret_and_its_writer_come_apart_again(secret: Vec<u8>, writer in ".{0,300}") {
         let key = key();
         let (value, stored) = whole(&key, 7, &secret).written_by(&secret, &writer);
-        prop_assert!(key.matches(&value, &stored) && value == value.shortened());
+        prop_assert!(value.has_hash(key.value_hash(&stored[..value.secret_len()])));
+        prop_assert!(stored.len() == value.len as usize && value == value.shortened());
         let (read, name) = value.split(stored);
         prop_assert_eq!(&read[..], &secret[..]);
         prop_assert!(writer.starts_with(str::from_utf8(&name).unwrap()));

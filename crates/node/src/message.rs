@@ -39,13 +39,19 @@ impl Envelope {
         )
     }
 
-    /// A relay's children all get the one copy of a block.
+    /// A relay's children all get the one copy of a block, and a span's values are not copied either.
     pub fn encode_in_parts(&self) -> [Bytes; 3] {
-        match &self.message {
-            Message::Spread(Spread {
-                block: Some(block), ..
-            }) => wire::encode_around(self, block.bytes()),
-            _ => [self.encode().into(), Bytes::new(), Bytes::new()],
+        let lent = match &self.message {
+            Message::Spread(spread) => spread.block.as_ref().map(Block::bytes),
+            Message::Answer {
+                answer: Answer::Piece(reply),
+                ..
+            } => reply.bulk(),
+            _ => None,
+        };
+        match lent {
+            Some(lent) => wire::encode_around(self, lent),
+            None => [self.encode().into(), Bytes::new(), Bytes::new()],
         }
     }
 

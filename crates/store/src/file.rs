@@ -36,6 +36,8 @@ const HEADER_BYTES: usize = 16;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 /// Reading over this much costs about as much as another call.
 const MAX_GAP_BYTES: usize = 4 << 10;
+/// Values in one read, so that they are still in the processor's cache when they are opened.
+const MAX_SHARING: usize = 128;
 /// Smaller frames are joined, since copying them costs less than a call for each.
 const WRITE_BYTES: usize = 64 << 10;
 
@@ -188,9 +190,8 @@ impl DataFile {
             let start = offset + HEADER_BYTES as u64;
             cipher.seal(start, &header, &mut bytes, HEADER_BYTES);
             unsealed.for_each_value(|value, plain| {
-                let start = bytes.len();
-                bytes.extend_from_slice(plain);
-                cipher.seal(offset + start as u64, &binding(&value), &mut bytes, start);
+                let at = offset + bytes.len() as u64;
+                cipher.seal_onto(at, &binding(&value), plain, &mut bytes);
             });
             bytes
         };
@@ -269,15 +270,16 @@ impl DataFile {
         Some(self.cipher.open(offset, &binding(value), sealed)?.into())
     }
 
-    /// Gives `visit` the value of each item, or `None`. They are in the file's order, and neighbours share a read.
+    /// Opens each item's value into `out`, at the offset that comes with its slot. They are in the
+    /// file's order, and neighbours share a read. Returns those that it could not read, whose bytes are zeros.
     pub fn read_each<'a, T>(
         &self,
         mut items: &'a [T],
-        slot: impl Fn(&T) -> Slot,
-        mut visit: impl FnMut(&'a T, Option<&[u8]>),
-    ) {
+        slot: impl Fn(&T) -> (Slot, usize),
+        out: &mut [u8],
+    ) -> Vec<&'a T> {
         let range = |item: &T| {
-            let Slot { value, place } = slot(item);
+            let (Slot { value, place }, _) = slot(item);
             place.offset as usize..place.offset as usize + value.len as usize + TAG_BYTES
         };
         let durable = self.durable() as usize;
@@ -285,20 +287,29 @@ impl DataFile {
             let (last, next) = (range(&pair[0]), range(&pair[1]));
             (last.end..last.end + MAX_GAP_BYTES).contains(&next.start) && next.end <= durable
         };
+        let (file, mut room, mut unread) = (self.file.read().clone(), Vec::new(), Vec::new());
         while !items.is_empty() {
+            let near = items.windows(2).take(MAX_SHARING).take_while(is_near);
             let group;
-            (group, items) = items.split_at(1 + items.windows(2).take_while(is_near).count());
+            (group, items) = items.split_at(1 + near.count());
             let (start, end) = (range(&group[0]).start, range(&group[group.len() - 1]).end);
-            let mut bytes = self.read(start as u64, end - start).unwrap_or_default();
+            room.resize(room.len().max(end - start), 0);
+            let read = |file: &Arc<dyn File>| file.read_at(start as u64, &mut room[..end - start]);
+            if end > durable || !matches!(file.as_ref().map(read), Some(Ok(()))) {
+                unread.extend(group);
+                continue;
+            }
             for item in group {
-                let (at, bound) = (range(item), binding(&slot(item).value));
-                let sealed = bytes.get_mut(at.start - start..at.end - start);
-                visit(
-                    item,
-                    sealed.and_then(|it| self.cipher.open_in_place(at.start as u64, &bound, it)),
-                );
+                let (at, (Slot { value, .. }, offset)) = (range(item), slot(item));
+                let sealed = &room[at.start - start..at.end - start];
+                let plain = &mut out[offset..][..value.len as usize];
+                if !(self.cipher).open_into(at.start as u64, &binding(&value), sealed, plain) {
+                    plain.fill(0);
+                    unread.push(item);
+                }
             }
         }
+        unread
     }
 
     pub fn read_frame(&self, offset: u64) -> Option<Found> {

@@ -16,7 +16,10 @@ use crate::{
     Violation,
     clients::Load,
     oracle::Checked,
-    world::{Layout, MachineId, Pid, World, network::{Cut, on_the_wire}},
+    world::{
+        Layout, MachineId, Pid, World,
+        network::{Cut, on_the_wire},
+    },
 };
 
 const PATIENCE: Duration = Duration::from_secs(120);

@@ -300,6 +300,11 @@ impl Question {
         (*end > self.start && *end <= self.end && listed.keys().all(is_inside)).then_some(listed)
     }
 
+    /// Whether both are for whole spans that touch, so that one span can answer them.
+    pub(super) fn is_continued_by(&self, next: &Self) -> bool {
+        self.end == next.start && [self.above, next.above] == [Some(0); 2]
+    }
+
     /// What is left once `count` records up to `end` have come.
     pub(super) fn rest(&self, end: PackedKey, count: usize) -> Vec<Self> {
         let rest = (end < self.end).then(|| Self {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use kedge_core::{
     format::{since_2, since_3},
     log::{Head, Record, ValueRef},
+    wire,
 };
 use serde::{Deserialize, Serialize};
 
@@ -98,8 +99,10 @@ pub(super) enum Answer {
 pub(super) struct Span {
     pub end: PackedKey,
     /// Encoded, in order.
+    #[serde(deserialize_with = "wire::shared")]
     pub records: Bytes,
     /// Those values of each record that were asked for, without gaps.
+    #[serde(deserialize_with = "wire::shared")]
     pub values: Bytes,
     /// The positions among those of the ones that the source could not read. Their bytes are zeros.
     pub lacking: Vec<u32>,
@@ -114,6 +117,18 @@ impl CopyReply {
     /// Whether the source had none of the values that were asked for.
     pub fn is_empty(&self) -> bool {
         matches!(&self.given, Given::Values(values) if values.iter().all(Option::is_none))
+    }
+
+    /// The longest run of bytes in it, which a sender need not copy.
+    pub fn bulk(&self) -> Option<&Bytes> {
+        let Given::Ranges(answers) = &self.given else {
+            return None;
+        };
+        let values = answers.iter().filter_map(|answer| match answer {
+            Answer::Span(span) => Some(&span.values),
+            _ => None,
+        });
+        values.max_by_key(|it| it.len())
     }
 
     /// Roughly its size.

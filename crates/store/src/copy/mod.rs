@@ -239,7 +239,7 @@ impl Store {
             self.ask_again([Question::everything()]);
         }
         let open = &mut self.copy.comparison.as_mut()?.open;
-        let (mut questions, mut cost, mut count) = (Vec::new(), 0, 0u64);
+        let (mut questions, mut cost, mut count) = (Vec::<Question>::new(), 0, 0u64);
         while let Some(question) = open.pop_if(|question| {
             cost += if question.list || question.above.is_some() {
                 question.count as usize + 1
@@ -249,7 +249,12 @@ impl Store {
             questions.is_empty() || cost <= self.shared.tuning.batch_items
         }) {
             count = count.saturating_add(question.count);
-            questions.push(question);
+            match questions.last_mut() {
+                Some(last) if last.is_continued_by(&question) => {
+                    (last.end, last.count) = (question.end, last.count + question.count)
+                }
+                _ => questions.push(question),
+            }
         }
         (!questions.is_empty()).then_some((Wanted::Ranges(questions), count))
     }

@@ -85,19 +85,11 @@ fn read_values(
             .segments
             .get(&group[0].slot.place.segment)
             .cloned();
-        let mut unread = Vec::new();
-        match segment {
-            Some(segment) => segment.read_each(
-                group,
-                |it| it.slot,
-                |it, value| match value {
-                    Some(value) => out[it.offset..][..value.len()].copy_from_slice(value),
-                    None => unread.push(it),
-                },
-            ),
-            None => unread.extend(group),
-        }
-        // Each may have moved since, or be damaged, which a single read reports.
+        let unread = match segment {
+            Some(segment) => segment.read_each(group, |it| (it.slot, it.offset), out),
+            None => group.iter().collect(),
+        };
+        // Each may have moved since, be in memory, or be damaged, which a single read reports.
         for it in unread {
             match shared.read_current(&pack(&records[it.record].key), it.slot.value) {
                 Some(value) => out[it.offset..][..value.len()].copy_from_slice(&value),

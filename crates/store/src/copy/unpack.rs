@@ -46,8 +46,8 @@ pub(super) enum Content {
     DiskFailed(FlushError),
 }
 
-/// Each has passed its check.
-pub(super) type Values = Vec<((PackedKey, ValueRef), Bytes)>;
+/// Each with its owner. Those that leave a job have passed their checks.
+pub(super) type Values<K = PackedKey> = Vec<((K, ValueRef), Bytes)>;
 
 pub(super) enum Part {
     Summaries(Vec<Summary>),
@@ -104,11 +104,7 @@ impl UnpackJob {
                 let given = wanted.iter().zip(values);
                 let given =
                     given.filter_map(|(wanted, bytes)| Some((wanted.clone(), bytes.clone()?)));
-                Content::Values(
-                    given
-                        .filter(|((_, it), bytes)| self.is_right(it, bytes))
-                        .collect(),
-                )
+                Content::Values(self.keep_right(given.collect()))
             }
             _ => Content::Useless,
         };
@@ -122,8 +118,14 @@ impl UnpackJob {
     }
 
     /// † The digest covers only records, so a value counts only if it has the hash in its record.
-    fn is_right(&self, value: &ValueRef, bytes: &[u8]) -> bool {
-        self.digest_key.matches(value, bytes)
+    fn keep_right<K>(&self, mut values: Values<K>) -> Values<K> {
+        values.retain(|((_, value), bytes)| bytes.len() == value.len as usize);
+        let secrets = values
+            .iter()
+            .map(|((_, it), bytes)| &bytes[..it.secret_len()]);
+        let mut hashes = self.digest_key.value_hashes(&Vec::from_iter(secrets));
+        values.retain(|((_, value), _)| hashes.next().is_some_and(|it| value.has_hash(it)));
+        values
     }
 
     fn part(&self, question: &Question, answer: &Answer) -> Option<Part> {
@@ -146,7 +148,7 @@ impl UnpackJob {
         let (values, end) = (self.check_values(&records, span, above)?, span.end.clone());
         if above > 0 {
             let owned =
-                |(record, value, bytes): (usize, _, _)| ((keys[record].clone(), value), bytes);
+                |((record, value), bytes): ((usize, _), _)| ((keys[record].clone(), value), bytes);
             let values = values.into_iter().map(owned).collect();
             return Some(Part::Newer {
                 records,
@@ -154,14 +156,14 @@ impl UnpackJob {
                 end,
             });
         }
-        let frame = Frame::Loose(values.iter().map(|(_, value, _)| *value).collect());
+        let frame = Frame::Loose(values.iter().map(|((_, value), _)| *value).collect());
         let places = (self.segment.as_ref()?)
             .append(frame.with_values(values.iter().map(|(.., bytes)| bytes)));
         let mut placed = values.iter().zip(places).peekable();
         let entry = |(at, (key, record)): (usize, (PackedKey, &Record))| {
             let mut entry = Entry::new(record, Place::MISSING, None);
             for (value, place) in record.values().zip(&mut entry.places) {
-                let found = placed.next_if(|(it, _)| (it.0, it.1) == (at, value));
+                let found = placed.next_if(|(it, _)| it.0 == (at, value));
                 *place = found.map_or(Place::MISSING, |(_, place)| place);
             }
             (key, entry)
@@ -185,22 +187,17 @@ impl UnpackJob {
     }
 
     /// Those that are right, each with the position of its record.
-    fn check_values(
-        &self,
-        records: &[Record],
-        span: &Span,
-        above: u64,
-    ) -> Option<Vec<(usize, ValueRef, Bytes)>> {
-        let (mut rest, mut right) = (span.values.clone(), Vec::new());
+    fn check_values(&self, records: &[Record], span: &Span, above: u64) -> Option<Values<usize>> {
+        let (mut rest, mut given) = (span.values.clone(), Vec::with_capacity(records.len()));
         let all = records.iter().enumerate();
         let all = all.flat_map(|(at, record)| record.values().map(move |value| (at, value)));
         for (position, (at, value)) in (0..).zip(all.filter(|(_, it)| it.version > above)) {
             let len = value.len as usize;
             let bytes = (len <= rest.len()).then(|| rest.split_to(len))?;
-            if span.lacking.binary_search(&position).is_err() && self.is_right(&value, &bytes) {
-                right.push((at, value, bytes));
+            if span.lacking.binary_search(&position).is_err() {
+                given.push(((at, value), bytes));
             }
         }
-        Some(right)
+        Some(self.keep_right(given))
     }
 }
