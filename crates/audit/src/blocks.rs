@@ -70,7 +70,8 @@ impl Recorder {
             Some(Written::Records(section)) => WriteRecord::all(section).collect(),
             Some(Written::Unnamed(block)) => self.without_instances(block, owner),
         };
-        if !owner.has_format_2() {
+        // The view may be older than the block.
+        if !matches!(block.writes, Some(Written::Records(_))) && !owner.has_format_2() {
             for write in writes {
                 let event = Event::of_write(write.verb, write.name, Ok(write.version));
                 each(&record_of(&write, event));

@@ -245,6 +245,20 @@ fn at_format_1_a_block_gives_a_record_that_the_first_release_can_read() {
 }
 
 #[test]
+fn a_blocks_own_records_are_copies_even_under_an_older_view() {
+    let (folder, mut copies) = (TempDir::new().unwrap(), Vec::new());
+    let node = Node {
+        is_at_format_1: true,
+        ..Node::default()
+    };
+    let trail = Trail::start(folder.path().into(), ROOM, node, 1).unwrap();
+    trail.applied(&blocks(1, true)[0]);
+    close(&trail, 1);
+    read(&[folder.path()], &[], |it| copies.push(it.is_copy()));
+    assert_eq!(copies, [true]);
+}
+
+#[test]
 fn versions_without_a_record_show_but_those_that_a_recovery_skips_do_not() {
     let (mut writes, era) = (Writes::default(), 1 << ERA_SHIFT);
     for (after, through) in [(0, 3), (5, 6), (era, era + 1), (2 * era + 2, 2 * era + 3)] {

@@ -87,6 +87,8 @@ impl Owner for Audited {
     }
 
     fn past_blocks(&self) -> Option<Box<dyn Iterator<Item = Block>>> {
+        // Their records need the format, and at format 1 the apps' names.
+        self.0.standing().view.as_ref()?;
         Some(Box::new(self.0.take_past_blocks()?))
     }
 }
