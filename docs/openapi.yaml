@@ -14,6 +14,8 @@ paths:
     post:
       operationId: derive
       summary: Derive a key
+      parameters:
+        - {$ref: "#/components/parameters/KedgeTime"}
       requestBody:
         required: true
         content:
@@ -34,6 +36,8 @@ paths:
     post:
       operationId: deriveBatch
       summary: Derive up to 1,000 keys
+      parameters:
+        - {$ref: "#/components/parameters/KedgeTime"}
       requestBody:
         required: true
         content:
@@ -454,6 +458,11 @@ components:
     certificate: {type: mutualTLS}
   parameters:
     Prefix: {name: prefix, in: query, schema: {type: string}}
+    KedgeTime:
+      name: Kedge-Time
+      in: header
+      description: Now, in Unix seconds by the client's clock. With it, only a connection's first derive waits for the registry
+      schema: {type: integer, minimum: 0, maximum: 4294967295}
     IdempotencyKey:
       name: Idempotency-Key
       in: header

@@ -11,7 +11,7 @@ use hyper::{
     http::{request, response},
 };
 
-use crate::listen::MAX_HEAD_BYTES;
+use crate::{listen::MAX_HEAD_BYTES, stamp};
 
 const MAX_HEADERS: usize = 100;
 /// For a chunk's size with its extensions, and for a trailer.
@@ -21,8 +21,9 @@ pub const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 pub const LAST_CHUNK: &[u8] = b"0\r\n\r\n";
 
 pub struct Head {
-    /// `None` for a derive, whose meaning no header changes.
+    /// `None` for a derive, of whose headers only the stamp matters.
     pub parts: Option<Box<request::Parts>>,
+    pub stamp: Option<u32>,
     pub body: Framing,
     pub is_1_0: bool,
     pub keeps_alive: bool,
@@ -74,6 +75,7 @@ impl Head {
         let is_1_0 = request.version? == 0;
         let (mut length, mut is_chunked, mut expects_continue) = (None, None, false);
         let (mut closes, mut keeps, mut hosts) = (false, false, 0);
+        let (mut stamp, mut is_misstamped) = (None, false);
         for httparse::Header { name, value } in &*request.headers {
             let tokens = || value.split(|byte| *byte == b',').map(<[u8]>::trim_ascii);
             let has = |token: &[u8]| tokens().any(|it| it.eq_ignore_ascii_case(token));
@@ -94,6 +96,9 @@ impl Head {
                 (closes, keeps) = (closes || has(b"close"), keeps || has(b"keep-alive"));
             } else if name.eq_ignore_ascii_case("expect") {
                 expects_continue = has(b"100-continue") && !is_1_0;
+            } else if name.eq_ignore_ascii_case(stamp::HEADER) {
+                let earlier = std::mem::replace(&mut stamp, stamp::parse(value));
+                is_misstamped |= earlier.is_some() || stamp.is_none();
             }
         }
         (hosts == 1 || (hosts == 0 && is_1_0)).then_some(())?;
@@ -103,7 +108,7 @@ impl Head {
             _ => return None,
         };
         let parts = match (request.method?, request.path?) {
-            ("POST", "/v1/derive") if wanted == Headers::NotOfDerives => None,
+            ("POST", "/v1/derive") if wanted == Headers::NotOfDerives && !is_misstamped => None,
             (method, target) => {
                 let mut parts = Request::builder().method(method).uri(target);
                 for header in &*request.headers {
@@ -114,6 +119,7 @@ impl Head {
         };
         Some(Self {
             parts,
+            stamp,
             body,
             is_1_0,
             keeps_alive: !closes && (keeps || !is_1_0),

@@ -18,6 +18,7 @@ pub mod places;
 mod reads;
 pub mod render;
 mod route;
+pub mod stamp;
 mod target;
 
 pub use body::{Body, BodyReader, Response, check_coding};

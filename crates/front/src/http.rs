@@ -1,4 +1,4 @@
-//! One request of a plain client, in either version of HTTP. Every answer waits for a confirm.
+//! One request of a plain client, in either version of HTTP. Every answer but a stamped derive's waits for a confirm.
 
 use std::{sync::Arc, time::Duration};
 
@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hyper::{Method, header::DATE, http::request::Parts};
 use kedge_api::{
     Body, BodyReader, DeriveJson, KeyCall, KeyRoute, MAX_DERIVE_BODY_BYTES, Rejection, Response,
-    Route, render,
+    Route, render, stamp,
 };
 use kedge_core::{
     audit::Verb,
@@ -45,21 +45,33 @@ struct Other {
 }
 
 impl<'a> Exchange<'a> {
-    /// No head means a derive. It keeps nothing of one, which frees the buffer that it was read into.
-    pub fn new(client: &'a Arc<Client>, head: Option<&Parts>) -> Self {
+    /// It keeps nothing of a derive's head, which frees the buffer that it was read into.
+    pub fn new(client: &'a Arc<Client>, head: &Parts) -> Self {
+        let (route, stamp) = match stamp::of(&head.headers) {
+            Ok(stamp) => (Route::parse(head), stamp),
+            Err(error) => (Err(Rejection::Error(error)), None),
+        };
+        let mut exchange = Self::of_derive(client, stamp);
+        if !matches!(route, Ok(Route::Derive)) {
+            let clock_ms = clock_ms(head);
+            exchange.is_head = head.method == Method::HEAD;
+            exchange.other = Some(Box::new(Other { route, clock_ms }));
+        }
+        exchange
+    }
+
+    pub fn of_derive(client: &'a Arc<Client>, stamp: Option<u32>) -> Self {
         client.touch();
         Self {
             client,
-            call: Call::new(0),
-            is_head: head.is_some_and(|head| head.method == Method::HEAD),
-            other: head.and_then(|head| match Route::parse(head) {
-                Ok(Route::Derive) => None,
-                route => {
-                    let clock_ms = clock_ms(head);
-                    Some(Box::new(Other { route, clock_ms }))
-                }
-            }),
+            call: Call::stamped(stamp),
+            is_head: false,
+            other: None,
         }
+    }
+
+    pub fn stamp(&self) -> Option<u32> {
+        self.call.stamp
     }
 
     pub fn is_derive(&self) -> bool {

@@ -21,7 +21,10 @@ async fn run(connection: &mut Connection<Box<Stream>>, client: &Arc<Client>) -> 
     let mut close = pin!(client.ordered(Order::Close));
     while let Some(mut head) = (connection.next_head(Headers::NotOfDerives, close.as_mut())).await?
     {
-        let exchange = Exchange::new(client, head.parts.take().as_deref());
+        let exchange = match head.parts.take() {
+            Some(parts) => Exchange::new(client, &parts),
+            None => Exchange::of_derive(client, head.stamp),
+        };
         let is_head = exchange.is_head;
         let response = exchange.respond(connection).await;
         head.keeps_alive &= !client.lane.service.is_draining();

@@ -22,7 +22,7 @@ use hyper::{
     header::{CONTENT_LENGTH, DATE, EXPECT, HeaderValue},
     http::request::Parts,
 };
-use kedge_api::{Body, DeriveJson, MAX_DERIVE_BODY_BYTES, Response, http1, listen, render};
+use kedge_api::{Body, DeriveJson, MAX_DERIVE_BODY_BYTES, Response, http1, listen, render, stamp};
 use kedge_core::error::Error;
 use kedge_service::{Call, Client, Held, Op, Order};
 use tokio::{
@@ -63,6 +63,7 @@ struct Arrived {
     /// With the length of each one's body.
     senders: Vec<(SendResponse<Unsent>, usize)>,
     bodies: Vec<u8>,
+    stamp: Option<u32>,
 }
 
 /// Part of an answer, which counts in its app's memory until it has been sent.
@@ -96,10 +97,7 @@ pub async fn serve(stream: Box<Stream>, client: Arc<Client>) {
                 return Poll::Ready(());
             };
             let (head, stream) = request.into_parts();
-            let (exchange, body) = (
-                Exchange::new(&client, Some(&head)),
-                Received::new(&head, stream),
-            );
+            let (exchange, body) = (Exchange::new(&client, &head), Received::new(&head, stream));
             match exchange.is_derive() && body.go_ahead.is_none() {
                 true => begun.push((exchange, body, sender)),
                 false => streams.push(respond(&client, exchange, body, sender)),
@@ -111,6 +109,10 @@ pub async fn serve(stream: Box<Stream>, client: Arc<Client>) {
         for (exchange, mut body, sender) in begun.extract_if(.., is_settled) {
             match body.take_whole() {
                 Some(body) => {
+                    arrived.stamp = match arrived.senders.is_empty() {
+                        true => exchange.stamp(),
+                        false => stamp::of_both(arrived.stamp, exchange.stamp()),
+                    };
                     arrived.senders.push((sender, body.len()));
                     arrived.bodies.extend_from_slice(&body);
                 }
@@ -123,7 +125,8 @@ pub async fn serve(stream: Box<Stream>, client: Arc<Client>) {
             cx.waker().wake_by_ref();
         }
         if !arrived.senders.is_empty() {
-            derives.push(derive_all(&client, arrived, Call::new(0)));
+            let call = Call::stamped(arrived.stamp);
+            derives.push(derive_all(&client, arrived, call));
             advance(&mut derives, cx);
         }
         if streams.len() > waiting {
@@ -139,7 +142,13 @@ fn advance(futures: &mut FuturesUnordered<impl Future<Output = ()>>, cx: &mut Co
 }
 
 /// They wait as one, and share one check of the caller.
-async fn derive_all(client: &Client, Arrived { senders, bodies }: Arrived, call: Call) {
+async fn derive_all(
+    client: &Client,
+    Arrived {
+        senders, bodies, ..
+    }: Arrived,
+    call: Call,
+) {
     let answer = |sender: &mut _, answer: Result<Response, Error>| {
         client.answered(Op::Derive, call, answer.as_ref().err());
         let _ = send(

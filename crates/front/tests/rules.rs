@@ -278,6 +278,53 @@ fn a_client_gets_the_key_exchange_that_it_offers_first_without_a_second_hello() 
     }
 }
 
+#[test]
+fn a_stamped_derive_needs_no_confirm_only_within_a_leases_time_after_one_that_had_it() {
+    let mut port = Port::start();
+    // So that its own clock never says that its news is old.
+    port.script.unix_ms = u64::MAX / 2;
+    let mut stream = BufReader::new(port.connect(Vec::new()));
+    // Each confirm meanwhile gets `refusal`, or else is granted.
+    let mut status = |stamp: &str, refusal: Option<Refusal>| {
+        let body = r#"{"path":"a"}"#;
+        let head =
+            format!("POST /v1/derive HTTP/1.1\r\nHost: kedge\r\nContent-Length: 12\r\n{stamp}");
+        write!(stream.get_mut(), "{head}\r\n\r\n{body}").unwrap();
+        thread::scope(|scope| {
+            let answer = scope.spawn(|| {
+                let mut answer = Vec::new();
+                stream.read_until(b'}', &mut answer).unwrap();
+                String::from_utf8_lossy(&answer[9..12]).into_owned()
+            });
+            while !answer.is_finished() {
+                match (port.requests.recv_timeout(script::MOMENT), refusal.clone()) {
+                    (Ok(Request::Confirm { token, .. }), Some(refusal)) => {
+                        let result = Err(refusal);
+                        port.front.reply(Reply::Confirmed { token, result });
+                    }
+                    (Ok(request), _) => port.grant(request),
+                    _ => {}
+                }
+            }
+            answer.join().unwrap()
+        })
+    };
+    let cut_off = || Some(Refusal::NoRegistry);
+    assert_eq!(status("Kedge-Time: 1000", cut_off()), "503");
+    assert_eq!(status("Kedge-Time: 1000", cut_off()), "503");
+    assert_eq!(status("Kedge-Time: 1000", None), "200");
+    for (stamp, expected) in [
+        ("Kedge-Time: 1001", "200"),
+        ("Kedge-Time: 1007", "200"),
+        ("Kedge-Time: 1008", "503"),
+        ("Kedge-Time: 999", "503"),
+        ("Accept: */*", "503"),
+        ("Kedge-Time: 1800000000000", "400"),
+    ] {
+        assert_eq!(status(stamp, cut_off()), expected, "{stamp}");
+    }
+}
+
 struct Port {
     script: Script,
     front: Front,

@@ -14,13 +14,26 @@ pub struct Call {
     pub arrived: Instant,
     /// The epoch of the client's lease, or 0.
     pub lease: u64,
+    /// When a plain client made it, in seconds by that client's clock.
+    pub stamp: Option<u32>,
 }
 
 impl Call {
     /// For a request that has just been read.
     pub fn new(lease: u64) -> Self {
         let arrived = Step::current().woken;
-        Self { arrived, lease }
+        Self {
+            arrived,
+            lease,
+            stamp: None,
+        }
+    }
+
+    pub fn stamped(stamp: Option<u32>) -> Self {
+        Self {
+            stamp,
+            ..Self::new(0)
+        }
     }
 
     pub fn deadline(&self) -> Instant {

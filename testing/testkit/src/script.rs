@@ -44,6 +44,7 @@ pub struct Script {
     pub is_slow_to_open: bool,
     pub outputs: Vec<Output>,
     pub now: Duration,
+    pub unix_ms: u64,
 }
 
 pub fn key(byte: u8) -> SecretKey {
@@ -152,6 +153,7 @@ impl Script {
             header,
             held_syncs: None,
             is_slow_to_open: false,
+            unix_ms: 0,
             outputs: Vec::new(),
             now: Duration::ZERO,
         };
@@ -375,7 +377,7 @@ impl Script {
     pub fn clock(&self) -> Clock {
         Clock {
             since_boot: self.now,
-            unix_ms: 0,
+            unix_ms: self.unix_ms,
         }
     }
 

@@ -95,14 +95,14 @@ impl Client {
         }
     }
 
-    /// The keys, end to end, after a confirm.
+    /// The keys, end to end, after a confirm unless the call's stamp spares it.
     pub async fn derive(
         &self,
         requests: &[DeriveRequest<'_>],
         call: Call,
     ) -> Result<Vec<u8>, Error> {
         check_batch(requests)?;
-        let keys = self.confirmed(requests.len(), 1, call).await?;
+        let keys = self.vouched(requests, 1, call).await?;
         let mut out = Vec::with_capacity(Self::key_bytes(requests));
         self.derive_all(keys, requests, &mut out).await?;
         Ok(out)
@@ -116,7 +116,7 @@ impl Client {
         mut answer: impl FnMut(Result<&[u8], Error>),
     ) {
         let (keys, mut key) = (
-            self.confirmed(requests.len(), requests.len(), call).await,
+            self.vouched(requests, requests.len(), call).await,
             Vec::new(),
         );
         for (place, request) in requests.iter().enumerate() {
@@ -140,8 +140,25 @@ impl Client {
         requests.iter().map(length).sum()
     }
 
-    async fn confirmed(&self, keys: usize, requests: usize, call: Call) -> Result<Keys<'_>, Error> {
-        let ticket = self.lane.rounds.confirm_for(Need::View, requests, call);
+    async fn vouched(
+        &self,
+        asked: &[DeriveRequest<'_>],
+        requests: usize,
+        call: Call,
+    ) -> Result<Keys<'_>, Error> {
+        let keys = asked.len();
+        let confirm = |requests| self.lane.rounds.confirm_for(Need::View, requests, call);
+        let lease = |stamp| self.stamps.lock().as_mut()?.lease(stamp, || confirm(1));
+        if let Some(lease) = call.stamp.and_then(lease)
+            && let Ok(Some(keys)) = self.leased(lease, keys, unix_ms())
+            && asked.iter().all(|it| keys.knows(it))
+        {
+            return Ok(keys);
+        }
+        let ticket = confirm(requests);
+        if let Some(stamp) = call.stamp {
+            (self.stamps.lock().get_or_insert_default()).on_asked(stamp, &ticket);
+        }
         let permit = ticket.permit_by(call.deadline()).await?;
         call.check_lease(permit.epoch)?;
         if !self.admit_keys(keys)? {

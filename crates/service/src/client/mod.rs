@@ -3,6 +3,7 @@
 mod derives;
 mod named;
 mod reads;
+mod stamps;
 mod watch;
 mod writes;
 
@@ -28,10 +29,12 @@ use kedge_core::{
     view::{SlotState, View},
 };
 use kedge_node::Gate;
+use parking_lot::Mutex;
 use rand::seq::SliceRandom as _;
 use serde_json::json;
 use tokio::sync::Notify;
 
+use self::stamps::Stamps;
 pub use self::{
     derives::Grant,
     watch::Watch,
@@ -61,6 +64,7 @@ pub struct Client {
     last_active: AtomicU64,
     order: AtomicU8,
     ordered: Notify,
+    stamps: Mutex<Option<Box<Stamps>>>,
     _place: Held,
 }
 
@@ -120,6 +124,7 @@ impl Client {
             last_active: AtomicU64::new(lane.seconds()),
             order: AtomicU8::new(0),
             ordered: Notify::new(),
+            stamps: Mutex::default(),
             caller,
             lane,
             _place,

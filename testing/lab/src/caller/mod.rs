@@ -13,7 +13,7 @@ use kedge_client::{
 use kedge_core::ids::NodeId;
 
 pub use self::http::{Connection, Protocol, dial};
-pub use self::plain::{NOT_SENT, Plain};
+pub use self::plain::{NOT_SENT, Plain, stamp};
 use crate::record::ClientKind;
 
 #[derive(Clone)]

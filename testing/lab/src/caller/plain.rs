@@ -3,12 +3,12 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use hyper::http::request::Builder;
-use hyper::{Request, Response};
+use hyper::{HeaderMap, Request, Response, header::HeaderName};
 use kedge_client::{Code, Condition, Error, Listed, Listing, Secret, Which, Written};
 use kedge_core::ids::NodeId;
 use parking_lot::Mutex;
@@ -37,6 +37,8 @@ pub struct Plain {
     /// How long one request may take, retries included.
     pub timeout: Duration,
     pub kind: ClientKind,
+    /// Whether it sends `Kedge-Time`.
+    pub stamps: bool,
     recipe: Option<Arc<Recipe>>,
     route: Mutex<Route>,
     dials: Semaphore,
@@ -89,6 +91,7 @@ impl Plain {
             source: instance.source,
             timeout: TIMEOUT,
             kind: ClientKind::Plain,
+            stamps: false,
             recipe: None,
             route: Mutex::new(route),
             dials: Semaphore::new(MAX_DIALS),
@@ -101,6 +104,7 @@ impl Plain {
             Recipe::new(dial, self.nodes.clone(), self.route.lock().node)
         };
         (self.kind, self.recipe) = (kind, (kind == ClientKind::Recipe).then(recipe));
+        self.stamps |= self.recipe.is_some();
         self
     }
 
@@ -238,7 +242,10 @@ impl Plain {
 
     /// `if_lost` is what it means when a request that was sent gets no answer.
     async fn call(&self, request: Builder, body: Bytes, if_lost: Code) -> Result<Reply, Error> {
-        let request = request.body(body).expect("names are percent-encoded");
+        let mut request = request.body(body).expect("names are percent-encoded");
+        if self.stamps {
+            stamp(request.headers_mut());
+        }
         let deadline = Instant::now() + self.timeout;
         if let Some(recipe) = &self.recipe {
             return Box::pin(recipe.call(request, deadline, if_lost)).await;
@@ -402,6 +409,11 @@ impl Reply {
             ..Error::new(Code::Invalid, message)
         }
     }
+}
+
+pub fn stamp(headers: &mut HeaderMap) {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    headers.insert(HeaderName::from_static("kedge-time"), now.as_secs().into());
 }
 
 /// A random node, in `region` and other than `failed` where there is such a one.

@@ -46,6 +46,13 @@ impl Cluster {
         Ok(self.blocking(self.pinned(&app.instance, node)?.into()))
     }
 
+    /// Like [`Self::plain`], but it sends `Kedge-Time`.
+    pub fn stamping(&self, app: &App, node: Id) -> Result<Blocking> {
+        let mut plain = self.pinned(&app.instance, node)?;
+        plain.stamps = true;
+        Ok(self.blocking(plain.into()))
+    }
+
     /// Runs a future, for what [`Blocking`] lacks.
     pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
         self.runtime.block_on(future)

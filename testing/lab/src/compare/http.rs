@@ -13,7 +13,7 @@ use super::table::Work;
 use crate::bench::Shape;
 use crate::bench::loops::{self, Figures, Loops};
 use crate::bench::operation::Derives;
-use crate::caller::{Connection, Protocol};
+use crate::caller::{Connection, Protocol, stamp};
 
 /// Requests that are ready to send.
 pub struct Script {
@@ -39,6 +39,7 @@ pub struct Lane {
     host: String,
     /// For a new connection before each request.
     redial: Option<Dial>,
+    stamps: bool,
 }
 
 /// `dial` is given a client's number.
@@ -51,7 +52,7 @@ pub fn measure(
     cpu_s: impl Fn() -> f64,
 ) -> Result<Figures> {
     let (protocol, redials) = match work {
-        Work::Http(protocol) => (protocol, false),
+        Work::Http(protocol) | Work::Stamped(protocol) => (protocol, false),
         Work::Connect => (Protocol::Http1, true),
         _ => bail!("{work:?} is no work for an HTTP client"),
     };
@@ -62,6 +63,7 @@ pub fn measure(
         connections.push(first);
         let lane = |connection| Lane {
             redial: redials.then(|| dial.clone()),
+            stamps: matches!(work, Work::Stamped(_)),
             ..Lane::new(script, connection, &dial.address)
         };
         Ok(connections.into_iter().map(lane).collect())
@@ -111,6 +113,7 @@ impl Lane {
             connection,
             host: host.into(),
             redial: None,
+            stamps: false,
         }
     }
 }
@@ -126,6 +129,9 @@ impl loops::Lane for Lane {
         *request.method_mut() = Method::POST;
         *request.uri_mut() = self.script.target.clone();
         *request.headers_mut() = self.script.headers.clone();
+        if self.stamps {
+            stamp(request.headers_mut());
+        }
         ensure!(
             self.connection.ready().await,
             "the server closed a connection"

@@ -22,6 +22,8 @@ pub enum Kind {
 pub enum Work {
     /// Derives from an ordinary HTTP client.
     Http(Protocol),
+    /// The same with `Kedge-Time`.
+    Stamped(Protocol),
     /// A full handshake, then one derive.
     Connect,
     /// As in `kedge-lab bench`. For etcd and NATS, the same in their own protocols.
@@ -58,6 +60,8 @@ const HTTP1: Row = row("http1", Work::Http(Protocol::Http1), 256, 1);
 const HTTP1_MANY: Row = row("http1_2k", HTTP1.work, 2048, 1);
 const HTTP1_FLOOD: Row = row("http1_16k", HTTP1.work, 16_384, 1);
 const HTTP2: Row = row("http2", Work::Http(Protocol::Http2), 24, 64);
+const HTTP1_STAMPED: Row = row("http1_stamped", Work::Stamped(Protocol::Http1), 256, 1);
+const HTTP2_STAMPED: Row = row("http2_stamped", Work::Stamped(Protocol::Http2), 24, 64);
 const CONNECT: Row = row("connect", Work::Connect, 256, 1);
 const DERIVE: Row = usual("derive", Operation::Derive);
 const GET: Row = usual("get", Operation::Get);
@@ -70,7 +74,15 @@ pub const SYSTEMS: &[(Kind, &[Row])] = &[
     (Kind::Vault(3), &[HTTP1]),
     (
         Kind::Bare(3),
-        &[HTTP1, HTTP1_MANY, HTTP1_FLOOD, HTTP2, CONNECT],
+        &[
+            HTTP1,
+            HTTP1_MANY,
+            HTTP1_FLOOD,
+            HTTP2,
+            HTTP1_STAMPED,
+            HTTP2_STAMPED,
+            CONNECT,
+        ],
     ),
     (
         Kind::Kedge(3),
@@ -79,6 +91,8 @@ pub const SYSTEMS: &[(Kind, &[Row])] = &[
             HTTP1_MANY,
             HTTP1_FLOOD,
             HTTP2,
+            HTTP1_STAMPED,
+            HTTP2_STAMPED,
             DERIVE,
             row("derive_flood", DERIVE.work, 240, 256),
             usual("batch", Operation::Batch),
@@ -119,6 +133,18 @@ pub const TARGETS: &[Target] = &[
     target("kedge3.http1", Figure::PerCpu, Some("vault3.http1"), 16.0),
     target("kedge3.http1", Figure::PerCpu, Some("bare3.http1"), 0.9),
     target("kedge3.http2", Figure::PerCpu, Some("bare3.http2"), 0.85),
+    target(
+        "kedge3.http1_stamped",
+        Figure::PerCpu,
+        Some("bare3.http1_stamped"),
+        0.9,
+    ),
+    target(
+        "kedge3.http2_stamped",
+        Figure::PerCpu,
+        Some("bare3.http2_stamped"),
+        0.85,
+    ),
     target(
         "kedge3.http1_2k",
         Figure::PerCpu,

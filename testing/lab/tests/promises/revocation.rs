@@ -173,21 +173,25 @@ fn shun(
     revoke: impl FnOnce(&mut Cluster) -> Result<()>,
 ) -> Result<()> {
     let plain = scene.plain(victim)?;
+    let stamping = scene.cluster.stamping(&scene.app, victim)?;
     let (library, _) = scene.library_held_at(victim, 200)?;
     let (courier, _) = scene.library_held_at(relays[0], 201)?;
     expect(&plain, "rotated", Some("new"))?;
+    stamping.derive("db", "")?;
     let relays_cut = freeze_and_cut_off(&mut scene.cluster, relays)?;
     freeze_and_cut_off(&mut scene.cluster, &[victim])?;
     // If the victim is the sequencer, the relay still holds this write for it when it thaws.
     let stranded = std::thread::spawn(move || courier.put("stranded", "in the relay"));
     // A frozen node does answer while the lease lasts, so what stops it below is the lease's end.
     library.derive("db", "")?;
+    stamping.derive("db", "")?;
 
     revoke(&mut scene.cluster)?;
     let at = Instant::now();
     let healthy = without(&scene.cluster.nodes(), relays);
     std::thread::scope(|scope| {
-        let keys = scope.spawn(|| last_answer(at, || library.derive("db", "")));
+        let keys = [&library, &stamping]
+            .map(|it| scope.spawn(move || last_answer(at, || it.derive("db", ""))));
         let never = [
             scope.spawn(|| last_answer(at, || found(library.get("rotated")))),
             scope.spawn(|| last_answer(at, || library.put("refused", ""))),
@@ -197,7 +201,11 @@ fn shun(
         scene.cluster.wait_serving(&healthy)?;
         later_writes_miss(scene, victim)?;
         assert_eq!(never.map(|it| it.join().unwrap()), [None; 4]);
-        let last_key = keys.join().unwrap();
+        let last_key = keys
+            .map(|it| it.join().unwrap())
+            .into_iter()
+            .flatten()
+            .max();
         assert!(last_key < Some(LIMIT), "a key came after {last_key:?}");
         anyhow::Ok(())
     })?;

@@ -1,0 +1,40 @@
+//! The `Kedge-Time` header, by which a plain client's derives need no confirm of their own.
+
+use hyper::HeaderMap;
+use kedge_core::error::Error;
+
+use crate::invalid;
+
+pub const HEADER: &str = "kedge-time";
+
+pub fn of(headers: &HeaderMap) -> Result<Option<u32>, Error> {
+    let mut stamps = headers.get_all(HEADER).iter();
+    match (stamps.next().map(|it| parse(it.as_bytes())), stamps.next()) {
+        (None, _) => Ok(None),
+        (Some(Some(stamp)), None) => Ok(Some(stamp)),
+        _ => Err(invalid(
+            "Kedge-Time is one Unix time in whole seconds, such as 1800000000",
+        )),
+    }
+}
+
+pub(crate) fn parse(value: &[u8]) -> Option<u32> {
+    str::from_utf8(value.trim_ascii()).ok()?.parse().ok()
+}
+
+/// For two requests that are answered as one.
+pub fn of_both(one: Option<u32>, other: Option<u32>) -> Option<u32> {
+    // † A lease must cover each of them.
+    Some(one?.max(other?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn requests_together_are_as_late_as_the_last_and_unstamped_if_one_is() {
+        let pairs = [(Some(1), Some(9)), (Some(9), Some(1)), (Some(1), None)];
+        assert_eq!(pairs.map(|(a, b)| of_both(a, b)), [Some(9), Some(9), None]);
+    }
+}
