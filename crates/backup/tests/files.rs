@@ -11,7 +11,7 @@ use kedge_core::{
     ids::{AppId, Nonce},
     log::{Key, Record, ValueRef},
     policy::Policy,
-    trust::{AdminSet, TrustRoot},
+    trust::TrustRoot,
 };
 
 fn holder(number: u8) -> UnsealKey {
@@ -54,20 +54,7 @@ fn saved(name: &str, version: u64, len: usize) -> Saved {
 
 /// Those up to version `since` are only named.
 fn write(label: &Label, secret: &MasterSecret, records: &[Saved], since: u64) -> Vec<u8> {
-    let policy = Policy::first(&TrustRoot {
-        admins: AdminSet {
-            generation: 0,
-            keys: Vec::new(),
-            threshold: 1,
-        },
-        authority: Default::default(),
-        registry: Default::default(),
-        node_ca: Vec::new(),
-        replicas: Vec::new(),
-        client_ca: Vec::new(),
-        min_nodes: 1,
-        charter: Default::default(),
-    });
+    let policy = Policy::first(&TrustRoot::empty(Default::default()));
     let mut writer = Writer::new(label, secret, Arc::new(policy), &mut rand::rng()).unwrap();
     let mut bytes = Vec::new();
     for (record, values) in records.iter().cloned() {

@@ -40,6 +40,7 @@ pub mod seats;
 pub mod session;
 pub mod status;
 pub mod timing;
+mod tls;
 pub mod trust;
 pub mod view;
 pub mod wire;

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use kedge_core::{
     crypto::{SecretKey, SigningKey},
     format::Format,
-    ids::{AppId, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey, SealKey},
+    ids::{AppId, ClusterId, Hash, IncarnationId, NodeId, Nonce, SealKey},
     lease::{Lease, LeaseTerms, MerkleTree, nonce_leaf},
     log::{Block, Effect, Header, Key, Record, ValueRef},
-    trust::{AdminSet, Charter, TrustRoot},
+    trust::TrustRoot,
     view::{Incarnation, Slot, SlotState, Storers, View},
 };
 use proptest::prelude::*;
@@ -39,22 +39,7 @@ fn effect() -> impl Strategy<Value = Effect> {
 
 /// One slot for each (region, is a member), whose process came at epoch 1.
 fn view(slots: &[(u8, bool)]) -> View {
-    let admins = AdminSet {
-        generation: 0,
-        keys: Vec::new(),
-        threshold: 1,
-    };
-    let key = PublicKey::default();
-    let root = TrustRoot {
-        admins,
-        authority: key,
-        registry: key,
-        node_ca: Vec::new(),
-        replicas: Vec::new(),
-        client_ca: Vec::new(),
-        min_nodes: 1,
-        charter: Charter::of(Format::NEWEST),
-    };
+    let root = TrustRoot::empty(Format::NEWEST);
     let mut view = View::first(&root);
     for (seat, &(region, is_member)) in slots.iter().enumerate() {
         let process = Incarnation {

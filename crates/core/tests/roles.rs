@@ -2,9 +2,9 @@
 
 use kedge_core::{
     format::Format,
-    ids::{AppName, Hash, PublicKey},
+    ids::{AppName, Hash},
     policy::{Caller, Grant, Policy, PolicyChange, Quota, Right, Role},
-    trust::{AdminSet, Charter, TrustRoot},
+    trust::TrustRoot,
 };
 
 const RIGHTS: [Right; 5] = [
@@ -20,20 +20,7 @@ fn name(text: &str) -> AppName {
 }
 
 fn policy(grants: &[(Right, &str)]) -> Policy {
-    let mut policy = Policy::first(&TrustRoot {
-        admins: AdminSet {
-            generation: 0,
-            keys: Vec::new(),
-            threshold: 1,
-        },
-        authority: PublicKey::default(),
-        registry: PublicKey::default(),
-        node_ca: Vec::new(),
-        replicas: Vec::new(),
-        client_ca: Vec::new(),
-        min_nodes: 1,
-        charter: Charter::of(Format::V2),
-    });
+    let mut policy = Policy::first(&TrustRoot::empty(Format::V2));
     for app in ["pay", "ops"] {
         policy.apply(PolicyChange::App(name(app), Quota::default()));
     }

@@ -6,7 +6,7 @@ use kedge_core::{
     format::Format,
     ids::{ClusterId, Hash, IncarnationId, Nonce, SealKey},
     policy::{Caller, Policy, PolicyChange, Quota},
-    trust::{AdminSet, Charter, Endorsed, NotEndorsed, Succession, TrustRoot},
+    trust::{AdminSet, Endorsed, NotEndorsed, Succession, TrustRoot},
     write::{Action, Condition, Write},
 };
 
@@ -223,11 +223,7 @@ fn root() -> TrustRoot {
         admins: admin_set(0, ADMINS),
         authority: key(AUTHORITY).public(),
         registry: key(0).public(),
-        node_ca: Vec::new(),
-        replicas: Vec::new(),
-        client_ca: Vec::new(),
-        min_nodes: 1,
-        charter: Charter::of(Format::NEWEST),
+        ..TrustRoot::empty(Format::NEWEST)
     }
 }
 

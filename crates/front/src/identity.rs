@@ -221,11 +221,7 @@ fn certificate_error(error: webpki::Error) -> CertificateError {
 
 #[cfg(test)]
 mod tests {
-    use kedge_core::{
-        format::Format,
-        ids::PublicKey,
-        trust::{AdminSet, Charter, TrustRoot},
-    };
+    use kedge_core::{format::Format, trust::TrustRoot};
     use rcgen::{
         BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose,
         IsCa, KeyPair, KeyUsagePurpose, SanType,
@@ -252,18 +248,8 @@ mod tests {
         let intermediate = CertifiedIssuer::signed_by(intermediate, key(), &ca).unwrap();
         let client = client.signed_by(&key(), &intermediate).unwrap();
         let policy = Policy::first(&TrustRoot {
-            admins: AdminSet {
-                generation: 0,
-                keys: Vec::new(),
-                threshold: 1,
-            },
-            authority: PublicKey::default(),
-            registry: PublicKey::default(),
-            node_ca: Vec::new(),
-            replicas: Vec::new(),
             client_ca: ca.der().to_vec(),
-            min_nodes: 1,
-            charter: Charter::of(Format::NEWEST),
+            ..TrustRoot::empty(Format::NEWEST)
         });
         let provider = rustls::crypto::aws_lc_rs::default_provider();
         let (algorithms, time_ms) = (provider.signature_verification_algorithms.all, 1 << 40);

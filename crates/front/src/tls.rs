@@ -7,7 +7,7 @@ use std::{
 
 use arc_swap::ArcSwapOption;
 use kedge_core::{
-    frames,
+    check_handshake_signatures, frames,
     hello::Hello,
     login::ALPN as LOGIN_ALPN,
     policy::{Caller, Policy},
@@ -15,12 +15,10 @@ use kedge_core::{
 };
 use kedge_service::{Lane, Leasing};
 use rustls::{
-    DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme,
-    client::danger::HandshakeSignatureValid,
+    DistinguishedName, ServerConfig, SignatureScheme,
     crypto::{
         CryptoProvider, WebPkiSupportedAlgorithms,
         aws_lc_rs::{self, kx_group},
-        verify_tls13_signature,
     },
     pki_types::{CertificateDer, UnixTime},
     server::{
@@ -203,23 +201,7 @@ impl ClientCertVerifier for Verifier {
         Ok(ClientCertVerified::assertion())
     }
 
-    fn verify_tls12_signature(
-        &self,
-        _: &[u8],
-        _: &CertificateDer<'_>,
-        _: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls13_signature(message, certificate, signature, &self.algorithms)
-    }
+    check_handshake_signatures!(|verifier| &verifier.algorithms);
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.algorithms.supported_schemes()

@@ -25,11 +25,15 @@ fn with_role(grants: &str) -> Cluster {
     admin(&cluster, "app create shop").ok();
     admin(&cluster, "app share demo db/ --with shop").ok();
     admin(&cluster, &format!("app role shop api {grants}")).ok();
-    admin(
+    let issued = admin(
         &cluster,
         "app issue shop --role api --instance a --out api.toml",
     )
     .ok();
+    let (_, example) = issued
+        .rsplit_once("api.toml ")
+        .expect("it gives a command to try");
+    client(&cluster, "api.toml", example.trim()).ok();
     cluster
 }
 

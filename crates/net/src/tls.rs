@@ -4,14 +4,14 @@
 
 use std::sync::Arc;
 
+use kedge_core::check_handshake_signatures;
 use rustls::{
-    ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible, ServerConfig,
-    SignatureScheme,
+    ClientConfig, DistinguishedName, Error, ServerConfig, SignatureScheme,
     client::{
         Resumption,
-        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+        danger::{ServerCertVerified, ServerCertVerifier},
     },
-    crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature},
+    crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs},
     pki_types::{CertificateDer, ServerName, UnixTime},
     server::{
         NoServerSessionStorage,
@@ -63,33 +63,6 @@ impl KeyHolder {
     }
 }
 
-/// The three methods that rustls's two verifier traits have in common.
-macro_rules! check_handshake_signatures {
-    () => {
-        fn verify_tls12_signature(
-            &self,
-            _message: &[u8],
-            _certificate: &CertificateDer<'_>,
-            _signature: &DigitallySignedStruct,
-        ) -> Result<HandshakeSignatureValid, Error> {
-            Err(PeerIncompatible::Tls12NotOffered.into())
-        }
-
-        fn verify_tls13_signature(
-            &self,
-            message: &[u8],
-            certificate: &CertificateDer<'_>,
-            signature: &DigitallySignedStruct,
-        ) -> Result<HandshakeSignatureValid, Error> {
-            verify_tls13_signature(message, certificate, signature, &self.0)
-        }
-
-        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-            vec![SignatureScheme::ECDSA_NISTP256_SHA256]
-        }
-    };
-}
-
 impl ServerCertVerifier for KeyHolder {
     fn verify_server_cert(
         &self,
@@ -102,7 +75,11 @@ impl ServerCertVerifier for KeyHolder {
         Ok(ServerCertVerified::assertion())
     }
 
-    check_handshake_signatures!();
+    check_handshake_signatures!(|holder| &holder.0);
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ECDSA_NISTP256_SHA256]
+    }
 }
 
 impl ClientCertVerifier for KeyHolder {
@@ -119,7 +96,11 @@ impl ClientCertVerifier for KeyHolder {
         Ok(ClientCertVerified::assertion())
     }
 
-    check_handshake_signatures!();
+    check_handshake_signatures!(|holder| &holder.0);
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ECDSA_NISTP256_SHA256]
+    }
 }
 
 #[cfg(test)]

@@ -82,30 +82,14 @@ impl Memory {
 
 #[cfg(test)]
 mod tests {
-    use kedge_core::{
-        trust::{AdminSet, Charter},
-        view::SecretState,
-    };
+    use kedge_core::view::SecretState;
 
     use super::*;
 
     #[test]
     fn a_folder_remembers_the_first_secret_and_an_old_root_allows_none() {
         for (format, at_first) in [(Format::V1, Genesis::Past), (Format::V2, Genesis::Unknown)] {
-            let root = TrustRoot {
-                admins: AdminSet {
-                    generation: 0,
-                    keys: Vec::new(),
-                    threshold: 1,
-                },
-                authority: Default::default(),
-                registry: Default::default(),
-                node_ca: Vec::new(),
-                replicas: Vec::new(),
-                client_ca: Vec::new(),
-                min_nodes: 1,
-                charter: Charter::of(format),
-            };
+            let root = TrustRoot::empty(format);
             let folder = tempfile::tempdir().unwrap();
             let recall = || Memory::of(folder.path(), &root).unwrap();
             let mut view = View::first(&root);

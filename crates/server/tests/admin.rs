@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kedge_core::{
     crypto::{SecretKey, SigningKey},
     format::Format,
-    trust::{AdminSet, Charter, ReplicaPass, TrustRoot},
+    trust::{AdminSet, ReplicaPass, TrustRoot},
     wire,
 };
 use kedge_net::{Badge, BootKey, Charge, Endpoint, Inbox, Network, Peer};
@@ -32,11 +32,7 @@ fn cluster() -> (SigningKey, TrustRoot) {
         },
         authority: key.public(),
         registry: key.public(),
-        node_ca: Vec::new(),
-        replicas: Vec::new(),
-        client_ca: Vec::new(),
-        min_nodes: 1,
-        charter: Charter::of(Format::NEWEST),
+        ..TrustRoot::empty(Format::NEWEST)
     };
     (key, root)
 }

@@ -7,13 +7,13 @@ use kedge_core::{
     crypto::{Sealed, SecretKey, SigningKey, UnsealKey},
     derive::MasterSecret,
     format::Format,
-    ids::{Hash, IncarnationId, NodeId, Nonce, PublicKey},
+    ids::{Hash, IncarnationId, NodeId, Nonce},
     log::{Block, Head, Header},
     policy::{Caller, PolicyChange, Quota},
     seats::Seat,
     session::{Admission, Confirmed, Fenced, Stamp, ToNode, ToRegistry},
     status::Refusal,
-    trust::{AdminSet, Charter, TrustRoot},
+    trust::TrustRoot,
     view::{Change, Incarnation, SecretState, SignedView, Slot, SlotState, View, ViewUpdate},
 };
 use kedge_node::{
@@ -57,18 +57,10 @@ pub fn secret() -> MasterSecret {
 
 pub fn root() -> TrustRoot {
     TrustRoot {
-        admins: AdminSet {
-            generation: 0,
-            keys: Vec::new(),
-            threshold: 1,
-        },
-        authority: PublicKey::default(),
         registry: SigningKey::from_seed(&key(2)).public(),
-        node_ca: Vec::new(),
         replicas: vec![NodeId::default(); 3],
-        client_ca: Vec::new(),
         min_nodes: 3,
-        charter: Charter::of(Format::NEWEST),
+        ..TrustRoot::empty(Format::NEWEST)
     }
 }
 

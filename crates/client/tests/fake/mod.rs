@@ -13,9 +13,9 @@ use kedge_client::{Change, Client, Config, Credential, Trust};
 use kedge_core::{
     crypto::{SecretKey, SigningKey},
     format::Format,
-    ids::{IncarnationId, NodeId, Nonce, PublicKey},
+    ids::{IncarnationId, NodeId, Nonce},
     lease::{Roster, RosterEntry},
-    trust::{AdminSet, Charter, TrustRoot},
+    trust::TrustRoot,
 };
 #[allow(unused_imports)]
 pub use node::{Mood, Node, Seen};
@@ -55,18 +55,10 @@ impl Cluster {
         let ca = CertifiedIssuer::self_signed(params, new_key()).unwrap();
         let registry = SigningKey::from_seed(&SecretKey::random(&mut rand::rng()));
         let root = TrustRoot {
-            admins: AdminSet {
-                generation: 0,
-                keys: vec![],
-                threshold: 1,
-            },
-            authority: PublicKey::default(),
             registry: registry.public(),
             node_ca: ca.der().to_vec(),
-            replicas: vec![],
             client_ca: ca.der().to_vec(),
-            min_nodes: 1,
-            charter: Charter::of(Format::NEWEST),
+            ..TrustRoot::empty(Format::NEWEST)
         };
         let state = State {
             epoch: 1,

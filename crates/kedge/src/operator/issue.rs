@@ -180,7 +180,13 @@ impl Issue {
         if !profile.exists() {
             write_profile(operator, &profile, &pem)?;
         }
-        text += &format!("\n  kedge --profile {} derive db/main", quoted(&profile));
+        // A role may lack the right to derive, and needs none for a status.
+        let example = if grant.role.is_some() {
+            "status"
+        } else {
+            "derive db/main"
+        };
+        text += &format!("\n  kedge --profile {} {example}", quoted(&profile));
         let secret = Certified::from_pem(&read_text(&pem)?)?.grant.secret;
         if memo.is_none() && secret.is_none() {
             text += "\nIt names no master secret, since this profile has seen none. Renew it once the cluster serves.";

@@ -143,7 +143,7 @@ impl WriteProfile {
         files::write_private(&out, profile.to_toml().as_bytes())?;
         let text = format!(
             "Wrote {0}. It holds no secret, and serves every client of this issuer. With a token in place, try:\n  \
-             kedge --profile {0} derive db/main",
+             kedge --profile {0} status",
             quoted(&out)
         );
         Ok(Report::new(

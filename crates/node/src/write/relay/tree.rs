@@ -132,30 +132,15 @@ mod tests {
 
     use kedge_core::{
         format::Format,
-        ids::{Hash, IncarnationId, NodeId, PublicKey, SealKey},
-        trust::{AdminSet, Charter, TrustRoot},
+        ids::{Hash, IncarnationId, NodeId, SealKey},
+        trust::TrustRoot,
         view::{Incarnation, Slot, SlotState},
     };
 
     use super::*;
 
     fn view(nodes: Seat) -> View {
-        let admins = AdminSet {
-            generation: 0,
-            keys: Vec::new(),
-            threshold: 1,
-        };
-        let key = PublicKey::default();
-        let root = TrustRoot {
-            admins,
-            authority: key,
-            registry: key,
-            node_ca: Vec::new(),
-            replicas: Vec::new(),
-            client_ca: Vec::new(),
-            min_nodes: 1,
-            charter: Charter::of(Format::NEWEST),
-        };
+        let root = TrustRoot::empty(Format::NEWEST);
         let process = Incarnation {
             id: IncarnationId::default(),
             seal_key: SealKey::default(),

@@ -1,0 +1,17 @@
+//! The client port of a real cluster, as plain HTTP clients see it. Every answer is also checked
+//! against `docs/openapi.yaml`.
+
+mod common;
+mod http {
+    pub mod access;
+    mod audit;
+    mod framing;
+    mod load;
+    pub mod model;
+    pub mod openapi;
+    pub mod plain;
+    mod requests;
+    mod watch;
+}
+
+use http::{access, model, openapi, plain};
