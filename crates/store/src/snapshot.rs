@@ -3,21 +3,17 @@
 //! Before a block changes a record that a snapshot has yet to read, the snapshot gets the old one,
 //! with its hold on the values' files. What it has read must add up to its block's digest.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Weak},
-    thread,
-};
+use std::{collections::BTreeMap, sync::Arc, thread};
 
 use bytes::Bytes;
-use kedge_core::log::{Block, Digest, DigestKey, Header, Record};
+use kedge_core::log::{Digest, DigestKey, Header, Record};
 use parking_lot::Mutex;
 
 use crate::{
     ReadError, Reader,
     file::Source,
-    index::{END, Entry, PackedKey, pack},
-    state::{Located, Shared, State},
+    index::{END, pack},
+    state::{Held, Shared, Unread},
 };
 
 /// Each hold of the lock ends at either, since blocks wait for it.
@@ -28,52 +24,12 @@ const RECORD_BYTES: usize = 256;
 /// Values that are not in memory lie far apart, and a disk finds several at once.
 const DISK_READERS: usize = 16;
 
-/// The snapshots that are being read.
-#[derive(Default)]
-pub(crate) struct Snapshots(Vec<Weak<Mutex<Unread>>>);
-
-#[derive(Default)]
-struct Unread {
-    from: PackedKey,
-    /// What the keys that have changed since held, if anything.
-    earlier: BTreeMap<PackedKey, Option<Held>>,
-}
-
-struct Held {
-    record: Record,
-    values: Vec<Located>,
-}
-
 pub struct Snapshot {
     pub header: Header,
     shared: Arc<Shared>,
     unread: Arc<Mutex<Unread>>,
     digest_key: DigestKey,
     digest: Digest,
-}
-
-impl Snapshots {
-    /// Keep them locked until the block is applied, so that none begins in between.
-    pub fn spare_from(&mut self, block: &Block, shared: &Shared) {
-        self.0.retain(|unread| unread.strong_count() > 0);
-        for unread in self.0.iter().filter_map(Weak::upgrade) {
-            let (state, unread) = (shared.state.read(), &mut *unread.lock());
-            let keys = block.effects().iter().map(|effect| pack(effect.key()));
-            for key in keys.filter(|key| *key >= unread.from) {
-                let held = |key: &PackedKey| Some(Held::of(key, &state.index.get(key)?, &state));
-                unread.earlier.entry(key).or_insert_with_key(held);
-            }
-        }
-    }
-}
-
-impl Held {
-    fn of(key: &[u8], entry: &Entry, state: &State) -> Self {
-        Self {
-            record: entry.record(key),
-            values: entry.slots().map(|slot| state.locate(slot)).collect(),
-        }
-    }
 }
 
 impl Reader {

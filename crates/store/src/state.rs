@@ -1,16 +1,18 @@
 //! What the store shares with its readers and jobs. Only the store changes the [`State`].
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
 
 use bytes::Bytes;
-use kedge_core::log::{Block, Head, Header};
+use kedge_core::log::{Block, Head, Header, Record};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
     Disk, Tuning,
     file::{DataFile, Source},
-    index::{Index, PackedKey, Place, Slot},
-    snapshot::Snapshots,
+    index::{Entry, Index, PackedKey, Place, Slot, pack},
 };
 
 /// Reports beyond this are dropped: the next read or the scrub finds that damage again.
@@ -88,5 +90,45 @@ impl Located {
         self.segment
             .as_ref()?
             .read_value(self.slot.place.offset.into(), &self.slot.value, source)
+    }
+}
+
+/// The snapshots that are being read.
+#[derive(Default)]
+pub(crate) struct Snapshots(pub Vec<Weak<Mutex<Unread>>>);
+
+#[derive(Default)]
+pub(crate) struct Unread {
+    pub from: PackedKey,
+    /// What the keys that have changed since held, if anything.
+    pub earlier: BTreeMap<PackedKey, Option<Held>>,
+}
+
+pub(crate) struct Held {
+    pub record: Record,
+    pub values: Vec<Located>,
+}
+
+impl Snapshots {
+    /// Keep them locked until the block is applied, so that none begins in between.
+    pub fn spare_from(&mut self, block: &Block, shared: &Shared) {
+        self.0.retain(|unread| unread.strong_count() > 0);
+        for unread in self.0.iter().filter_map(Weak::upgrade) {
+            let (state, unread) = (shared.state.read(), &mut *unread.lock());
+            let keys = block.effects().iter().map(|effect| pack(effect.key()));
+            for key in keys.filter(|key| *key >= unread.from) {
+                let held = |key: &PackedKey| Some(Held::of(key, &state.index.get(key)?, &state));
+                unread.earlier.entry(key).or_insert_with_key(held);
+            }
+        }
+    }
+}
+
+impl Held {
+    pub fn of(key: &[u8], entry: &Entry, state: &State) -> Self {
+        Self {
+            record: entry.record(key),
+            values: entry.slots().map(|slot| state.locate(slot)).collect(),
+        }
     }
 }

@@ -8,9 +8,11 @@ use crate::{
     catch_up::Holdings,
     message::{AckGroup, Answer, Forwarded, Message, Spread},
     parked::Letter,
-    write::ledger::Ledger,
-    write::receipts::Receipts,
-    write::relay::{Ack, MAX_HOPS, Uplink, Way},
+    write::{
+        ledger::Ledger,
+        receipts::Receipts,
+        relay::{Ack, MAX_HOPS, Uplink, Way},
+    },
 };
 
 impl Node {

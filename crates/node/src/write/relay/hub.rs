@@ -15,8 +15,13 @@ use kedge_core::{
     view::View,
 };
 
-use super::{Ack, storers};
-use crate::{Spread, write::sequencer::MAX_FLIGHT_BLOCKS};
+use crate::{
+    Spread,
+    write::{
+        relay::acks::{Ack, storers},
+        sequencer::MAX_FLIGHT_BLOCKS,
+    },
+};
 
 /// Of one term.
 #[derive(Default)]
@@ -70,7 +75,7 @@ impl Hub {
     pub fn on_ack(&mut self, seat: Seat, ack: Ack) {
         // † As at the sequencer, an ack counts for the block that it names, not for a height.
         if self.blocks.get(&ack.head.height) == Some(&ack.head.hash) {
-            super::keep_newer(&mut self.acks, seat, ack);
+            super::acks::keep_newer(&mut self.acks, seat, ack);
             self.has_new_acks = true;
         }
     }

@@ -1,5 +1,6 @@
 //! Blocks go down the relay tree, and acks merge on the way up.
 
+mod acks;
 mod contacts;
 mod foster;
 mod hub;
@@ -13,15 +14,19 @@ use kedge_core::{
     log::Head,
     seats::{Seat, Seats},
     session::FOLLOW_FOR,
-    view::{Storers, View},
 };
 
 use self::{
+    acks::keep_newer,
     contacts::Contacts,
     foster::{Fostering, MAX_DETOURS},
     hub::Hub,
 };
-pub(crate) use self::{foster::Uplink, tree::STRIPES};
+pub(crate) use self::{
+    acks::{Ack, storers},
+    foster::Uplink,
+    tree::STRIPES,
+};
 use crate::{
     context::Context,
     message::{AckGroup, Message, Route, Spread},
@@ -31,13 +36,6 @@ use crate::{
 const HOLD: Duration = Duration::from_millis(5);
 /// Past every foster, and up the tallest tree. What has gone further is going round.
 pub(crate) const MAX_HOPS: u8 = 2 * MAX_DETOURS;
-
-/// "I durably hold every block through `head`", and with `whole`, the state that they start from.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Ack {
-    pub head: Head,
-    pub whole: bool,
-}
 
 /// How an ack has come. A seat that needs a foster is no good as a relay.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -274,30 +272,6 @@ fn pass_down(children: &[(Seat, Seats)], spread: &Spread, cx: &mut Context) {
         let mut news = spread.clone();
         news.route.below = below.clone();
         cx.send(*child, Message::Spread(news));
-    }
-}
-
-/// By their seats in this view.
-pub(crate) fn storers<'a>(acks: impl Iterator<Item = (&'a Seat, &'a Ack)>, view: &View) -> Storers {
-    let mut storers = Storers {
-        epoch: view.epoch,
-        ..Storers::default()
-    };
-    for (&seat, ack) in acks {
-        if ack.whole {
-            &mut storers.whole
-        } else {
-            &mut storers.tail
-        }
-        .insert(seat);
-    }
-    storers
-}
-
-fn keep_newer(acks: &mut BTreeMap<Seat, Ack>, seat: Seat, ack: Ack) {
-    let held = acks.entry(seat).or_insert(ack);
-    if ack.head.height >= held.head.height {
-        *held = ack;
     }
 }
 

@@ -10,12 +10,10 @@ use kedge_core::{
     session::{Anchor, Stamp, ToRegistry},
 };
 
-use super::tally::Tally;
+use super::tally::{FAR, Tally, spans_regions};
 use crate::{context::Context, replicas::Replicas};
 
 const RETRY: Duration = Duration::from_millis(200);
-/// Where a quorum is quicker than this, only a few writes at a time are worth the registry's disks.
-pub(super) const FAR: Duration = Duration::from_millis(15);
 const MAX_NEAR_BYTES: usize = 4 << 10;
 /// How long the anchor of a carried block waits to share the registry's sync with the next block.
 const HOLD: Duration = Duration::from_millis(3);
@@ -169,8 +167,4 @@ impl Anchoring {
 
 pub(super) fn is_far(tally: &Tally, cx: &Context) -> bool {
     tally.quorum_wait() >= FAR && spans_regions(cx)
-}
-
-pub(super) fn spans_regions(cx: &Context) -> bool {
-    cx.view.slots.values().any(|slot| slot.region != cx.region)
 }

@@ -32,19 +32,19 @@ pub(crate) use packing::{Batch, PackedBatch};
 pub(crate) use recall::{RecallJob, Recalled};
 use tally::Tally;
 use weight::Weight;
-pub(crate) use window::MAX_FLIGHT_BYTES;
 use window::Window;
+pub(crate) use window::{MAX_FLIGHT_BLOCKS, MAX_FLIGHT_BYTES};
 
 use crate::{
     context::Context,
     job::Work,
     message::{Message, Route, Spread},
     replicas::Replicas,
-    write::receipts::Receipts,
-    write::relay::{Ack, Relay, Way},
+    write::{
+        receipts::Receipts,
+        relay::{Ack, Relay, Way},
+    },
 };
-
-pub(crate) const MAX_FLIGHT_BLOCKS: usize = 512;
 
 /// Each block costs every node a sync, so blocks are further apart in a larger cluster.
 const SPACING_PER_NODE: Duration = Duration::from_micros(100);

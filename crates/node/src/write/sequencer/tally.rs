@@ -12,7 +12,6 @@ use kedge_core::{
     view::{SlotState, Storers, View},
 };
 
-use super::anchoring::{FAR, spans_regions};
 use crate::{
     context::Context,
     message::{AckGroup, HEARD_FOR, Route},
@@ -329,4 +328,11 @@ fn others(cx: &Context) -> Seats {
         .map(|(seat, ..)| seat)
         .filter(|&seat| Some(seat) != cx.seat)
         .collect()
+}
+
+/// Where a quorum is quicker than this, only a few writes at a time are worth the registry's disks.
+pub(super) const FAR: Duration = Duration::from_millis(15);
+
+pub(super) fn spans_regions(cx: &Context) -> bool {
+    cx.view.slots.values().any(|slot| slot.region != cx.region)
 }

@@ -26,6 +26,8 @@ const MAX_BLOCK_BYTES: usize = 1 << 20;
 /// Beyond half of the quiet wait again. Inside one region, it is what filling the blocks takes.
 const SLACK: Duration = Duration::from_millis(30);
 
+pub(crate) const MAX_FLIGHT_BLOCKS: usize = 512;
+
 pub(super) struct Window {
     size: usize,
     used: usize,
