@@ -30,10 +30,8 @@ fn with_role(grants: &str) -> Cluster {
         "app issue shop --role api --instance a --out api.toml",
     )
     .ok();
-    let (_, example) = issued
-        .rsplit_once("api.toml ")
-        .expect("it gives a command to try");
-    client(&cluster, "api.toml", example.trim()).ok();
+    let example = issued.split_whitespace().last().unwrap();
+    client(&cluster, "api.toml", example).ok();
     cluster
 }
 
