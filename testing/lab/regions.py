@@ -37,14 +37,18 @@ def read_workload(path: Path) -> dict[str, Any]:
 
 def enter_new_network() -> None:
     if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET):
-        raise OSError(ctypes.get_errno(), "cannot make a network namespace, which needs root")
+        raise OSError(
+            ctypes.get_errno(), "cannot make a network namespace, which needs root"
+        )
     # Thousands of clients share an address here.
     Path("/proc/sys/net/ipv4/ip_local_port_range").write_text("13000 65535")
 
 
 def open_tunnel(name: str) -> int:
     tunnel = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-    fcntl.ioctl(tunnel, TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TUN | IFF_NO_PI))
+    fcntl.ioctl(
+        tunnel, TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TUN | IFF_NO_PI)
+    )
     return tunnel
 
 
@@ -71,12 +75,24 @@ def share_cores(node_cores: int, nodes: int) -> tuple[list[list[int]], list[int]
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to `kedge-lab play`.")
+    parser = argparse.ArgumentParser(
+        description=__doc__, epilog="Other options go to `kedge-lab play`."
+    )
     parser.add_argument("workload", type=Path)
-    parser.add_argument("--out", type=Path, required=True, help="a new folder, with one in it for each host")
+    parser.add_argument(
+        "--out",
+        type=Path,
+        required=True,
+        help="a new folder, with one in it for each host",
+    )
     parser.add_argument("--lab", default="target/release/kedge-lab")
     parser.add_argument("--nodes", type=int, help="in place of the workload's")
-    parser.add_argument("--node-cores", type=int, default=0, help="cores to deal out to the key nodes, for them alone")
+    parser.add_argument(
+        "--node-cores",
+        type=int,
+        default=0,
+        help="cores to deal out to the key nodes, for them alone",
+    )
     parser.add_argument("--no-delays", action="store_true")
     options, passed_on = parser.parse_known_args()
     workload = read_workload(options.workload)
@@ -84,9 +100,21 @@ def main() -> int:
     node_cores, other_cores = share_cores(options.node_cores, nodes)
     os.sched_setaffinity(0, other_cores)
 
-    counts = {"check": 1, "authority": len(regions), "registry": workload.get("registries", 5), "node": nodes}
-    parts = [(role, n) for role, count in (counts | {"load": len(regions)}).items() for n in range(count)]
-    hosts = {f"10.77.{n % len(regions)}.{place + 1}": (role, n) for place, (role, n) in enumerate(parts)}
+    counts = {
+        "check": 1,
+        "authority": len(regions),
+        "registry": workload.get("registries", 5),
+        "node": nodes,
+    }
+    parts = [
+        (role, n)
+        for role, count in (counts | {"load": len(regions)}).items()
+        for n in range(count)
+    ]
+    hosts = {
+        f"10.77.{n % len(regions)}.{place + 1}": (role, n)
+        for place, (role, n) in enumerate(parts)
+    }
     options.out.mkdir()
     (options.out / "hosts").write_text(
         "".join(
@@ -94,33 +122,75 @@ def main() -> int:
             for place, (host, (role, n)) in enumerate(hosts.items())
         )
     )
-    play = [options.lab, "play", options.workload, "--hosts", options.out / "hosts", "--nodes", str(nodes), *passed_on]
+    play = [
+        options.lab,
+        "play",
+        options.workload,
+        "--hosts",
+        options.out / "hosts",
+        "--nodes",
+        str(nodes),
+        *passed_on,
+    ]
 
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with contextlib.ExitStack() as running:
         tunnels, players = {}, []
         for here in range(len(regions)):
             enter_new_network()
-            local = {host: part for host, part in hosts.items() if part[1] % len(regions) == here}
-            commands = ["link set lo up", *(f"address add {host}/32 dev lo" for host in local)]
+            local = {
+                host: part
+                for host, part in hosts.items()
+                if part[1] % len(regions) == here
+            }
+            commands = [
+                "link set lo up",
+                *(f"address add {host}/32 dev lo" for host in local),
+            ]
             for there in set(range(len(regions))) - {here}:
                 tunnels[here, there] = open_tunnel(f"to{there}")
                 commands.append(f"link set to{there} mtu {MTU} txqueuelen 30000 up")
-                commands.append(f"route add 10.77.{there}.0/24 dev to{there} src {next(iter(local))}")
-            subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+                commands.append(
+                    f"route add 10.77.{there}.0/24 dev to{there} src {next(iter(local))}"
+                )
+            subprocess.run(
+                ["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True
+            )
             for host, (role, n) in local.items():
-                cores = ",".join(map(str, node_cores[n] if role == "node" else other_cores))
-                command = ["taskset", "-c", cores, *play, "--me", host, "--out", options.out / f"{role}-{n}"]
-                log = None if role == "check" else running.enter_context((options.out / f"{role}-{n}.log").open("w"))
+                cores = ",".join(
+                    map(str, node_cores[n] if role == "node" else other_cores)
+                )
+                command = [
+                    "taskset",
+                    "-c",
+                    cores,
+                    *play,
+                    "--me",
+                    host,
+                    "--out",
+                    options.out / f"{role}-{n}",
+                ]
+                log = (
+                    None
+                    if role == "check"
+                    else running.enter_context(
+                        (options.out / f"{role}-{n}.log").open("w")
+                    )
+                )
                 players.append(subprocess.Popen(command, stdout=log, stderr=log))
                 running.callback(players[-1].terminate)
 
         round_trip_ms = {} if options.no_delays else workload.get("round_trip_ms", {})
         for here, there in itertools.permutations(range(len(regions)), 2):
-            names = (f"{regions[here]}/{regions[there]}", f"{regions[there]}/{regions[here]}")
+            names = (
+                f"{regions[here]}/{regions[there]}",
+                f"{regions[there]}/{regions[here]}",
+            )
             delay_s = max(round_trip_ms.get(name, 0) for name in names) / 2000
             way = (tunnels[here, there], tunnels[there, here], delay_s)
-            multiprocessing.get_context("fork").Process(target=carry, args=way, daemon=True).start()
+            multiprocessing.get_context("fork").Process(
+                target=carry, args=way, daemon=True
+            ).start()
         return [player.wait() for player in players][0]
 
 
