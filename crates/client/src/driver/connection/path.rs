@@ -26,12 +26,16 @@ const LONGEST_GATHERING: Duration = Duration::from_millis(150);
 const READ_AT_ONCE: usize = 256;
 /// While UDP is blocked, one in this many chances to probe is taken.
 const RAREST_PROBES: u32 = 32;
+/// A NAT that changes the client's address more often than this would have it do nothing but prove the next.
+const MOST_MOVES: (u8, Duration) = (4, Duration::from_secs(10));
 
 pub(super) struct Path {
     session: Session,
     carrier: Carrier,
     /// Once a full datagram has gone each way.
     token: Option<u64>,
+    /// How many new tokens have come, and since when.
+    moves: (u8, Instant),
     chances: u32,
     /// In the order first sent.
     asked: Vec<Asked>,
@@ -76,6 +80,7 @@ impl Path {
             session: Session::new(exported, Side::Client),
             carrier,
             token: None,
+            moves: (0, Instant::now()),
             chances: 0,
             asked: Vec::new(),
             outbox: Vec::new(),
@@ -214,6 +219,13 @@ impl Path {
     /// A new token means a new address, and the node has dropped what came from there.
     fn prove(&mut self, token: u64) -> io::Result<()> {
         if self.token.replace(token) != Some(token) {
+            if self.heard - self.moves.1 > MOST_MOVES.1 {
+                self.moves = (0, self.heard);
+            }
+            self.moves.0 += 1;
+            if self.moves.0 > MOST_MOVES.0 {
+                return Err(io::Error::other("this client's address keeps changing"));
+            }
             let repeated = self.asked.iter().filter(|asked| asked.may_be_copied());
             self.outbox.extend(repeated.flat_map(|asked| &asked.frame));
         }
@@ -253,6 +265,35 @@ mod tests {
 
     use super::*;
     use crate::surroundings::Post;
+
+    #[test]
+    fn a_path_whose_address_changes_with_each_datagram_is_given_up() {
+        let ((to_node, mut sent), (to_client, from_node)) =
+            (unbounded_channel(), unbounded_channel());
+        let mut path = Path::new(&[1; _], Carrier::Simulated(Post { to_node, from_node }));
+        let (mut node, cx) = (
+            Session::new(&[1; _], Side::Node),
+            &mut Context::from_waker(Waker::noop()),
+        );
+        path.probe().unwrap();
+        let gives_up = (1..10).any(|token| {
+            sent.try_recv().expect("it has answered the last");
+            let (mut challenge, datagram_bytes) = (Vec::new(), 0);
+            node.seal(
+                &Message::Token {
+                    token,
+                    datagram_bytes,
+                },
+                &mut challenge,
+            );
+            to_client.send(challenge).unwrap();
+            matches!(
+                path.poll_read(cx, &mut Vec::new(), &mut Vec::new()),
+                Poll::Ready(Err(_))
+            )
+        });
+        assert!(gives_up);
+    }
 
     #[test]
     fn a_write_is_not_sent_again_unless_its_call_says_so() {
