@@ -48,6 +48,13 @@ groups:
         annotations:
           summary: "Over 1% of {{ $labels.op }}s are late. `kedge status` names the slow part, and the app behind it."
 
+      - alert: KedgeClientsIgnored
+        expr: max(avg_over_time(kedge_sessions_ignored_percent[1m])) > 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: A key node has no time for some of its clients, and no other alert counts their requests. Add key nodes.
+
       - alert: KedgeSlowPart
         expr: max by (part, app_id) (kedge_cluster_slow) > 0
         for: 5m

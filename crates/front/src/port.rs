@@ -86,7 +86,7 @@ impl Front {
                 Lane::start(index, service.clone()),
                 handshakes.div_ceil(lanes),
             );
-            datagrams.push(Datagrams::start(lane.clone(), (index, lanes), udp.clone()));
+            datagrams.push(Datagrams::start(lane.clone(), (index, lanes), udp.clone())?);
             threads.push(Connections::start(
                 lane,
                 tls.clone(),

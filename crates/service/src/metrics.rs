@@ -83,6 +83,7 @@ pub struct Meters {
     pub spares_evicted: AtomicU64,
     pub handshakes_failed: AtomicU64,
     pub datagrams_refused: AtomicU64,
+    pub ignored_percent: AtomicU64,
     pub(crate) connections_refused: AtomicU64,
 }
 
@@ -366,6 +367,11 @@ impl Node {
             "sessions",
             "Clients that it serves in datagrams.",
             service.sessions() as u64,
+        )?;
+        gauge(
+            "sessions_ignored_percent",
+            "Of those, how many its busiest thread does not hear, because it is past its capacity.",
+            (lanes().map(|lane| lane.ignored_percent.load(Relaxed)).max()).unwrap_or(0),
         )?;
         gauge(
             "connections",

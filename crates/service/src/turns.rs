@@ -31,6 +31,10 @@ const MOST_CHARGED: Duration = Duration::from_millis(5);
 const LEAST_CHARGED: Duration = Duration::from_nanos(500);
 /// A task that pauses goes on before the others of its line, this many times in a row.
 const MAX_RESUMES: u32 = 32;
+/// While requests wait this long to be read, a new client could only add to them...
+const BACKLOG: Duration = Duration::from_millis(10);
+/// ...so strangers' time counts this many times.
+const TOLL: u32 = 4;
 
 #[derive(Default)]
 pub struct Turns {
@@ -40,6 +44,7 @@ pub struct Turns {
     apps_waiting: AtomicUsize,
     /// The moving mean of those tasks' waits.
     apps_wait_us: AtomicU64,
+    backlog_us: AtomicU64,
 }
 
 #[derive(Default)]
@@ -55,9 +60,16 @@ struct Ready {
 /// One app's tasks on one thread.
 pub struct Line {
     turns: Arc<Turns>,
-    is_an_apps: bool,
+    kind: Kind,
     state: Mutex<LineState>,
     busy_ns: AtomicU64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    App,
+    Strangers,
+    Reader,
 }
 
 #[derive(Default)]
@@ -86,17 +98,22 @@ thread_local! {
 
 impl Turns {
     pub fn line(self: &Arc<Self>) -> Arc<Line> {
-        self.new_line(true)
+        self.new_line(Kind::App)
     }
 
     /// For work that is no app's yet. A round may wait for it, since it brings more requests.
     pub fn strangers_line(self: &Arc<Self>) -> Arc<Line> {
-        self.new_line(false)
+        self.new_line(Kind::Strangers)
     }
 
-    fn new_line(self: &Arc<Self>, is_an_apps: bool) -> Arc<Line> {
+    /// Likewise, but for the work that clears a backlog, to which other strangers give way.
+    pub fn readers_line(self: &Arc<Self>) -> Arc<Line> {
+        self.new_line(Kind::Reader)
+    }
+
+    fn new_line(self: &Arc<Self>, kind: Kind) -> Arc<Line> {
         Arc::new(Line {
-            is_an_apps,
+            kind,
             turns: self.clone(),
             state: Mutex::default(),
             busy_ns: AtomicU64::new(0),
@@ -108,7 +125,16 @@ impl Turns {
         self.waiting.load(Relaxed)
     }
 
-    /// About how long the apps' tasks wait for their turns now.
+    /// How long requests wait in the kernel, before they are in any line.
+    pub fn set_backlog(&self, wait: Duration) {
+        self.backlog_us.store(wait.as_micros() as u64, Relaxed);
+    }
+
+    fn backlog(&self) -> Duration {
+        Duration::from_micros(self.backlog_us.load(Relaxed))
+    }
+
+    /// About how long the apps' requests wait for the thread now.
     pub fn queue(&self) -> Duration {
         let is_empty = self.apps_waiting.load(Relaxed) == 0;
         Duration::from_micros(if is_empty {
@@ -116,6 +142,7 @@ impl Turns {
         } else {
             self.apps_wait_us.load(Relaxed)
         })
+        .max(self.backlog())
     }
 
     fn note_wait(&self, wait: Duration) {
@@ -191,7 +218,7 @@ impl Line {
         let mut state = self.state.lock();
         state.tasks.push_back((task, Instant::now()));
         self.turns.waiting.fetch_add(1, Relaxed);
-        (self.turns.apps_waiting).fetch_add(self.is_an_apps.into(), Relaxed);
+        (self.turns.apps_waiting).fetch_add((self.kind == Kind::App).into(), Relaxed);
         if !std::mem::replace(&mut state.is_active, true) {
             self.turns.list(self, &mut state.used);
         }
@@ -206,9 +233,9 @@ impl Line {
             let (began, is_alone) = (*now, state.tasks.is_empty());
             drop(state);
             self.turns.waiting.fetch_sub(1, Relaxed);
-            let own = usize::from(self.is_an_apps);
+            let own = usize::from(self.kind == Kind::App);
             let is_modest = self.turns.apps_waiting.fetch_sub(own, Relaxed) > own && is_alone;
-            if self.is_an_apps {
+            if self.kind == Kind::App {
                 self.turns.note_wait(began.saturating_duration_since(woken));
             }
             STEP.set(Some(Step {
@@ -221,7 +248,8 @@ impl Line {
             let took = (*now - began).clamp(LEAST_CHARGED, MOST_CHARGED);
             *left = left.saturating_sub(took);
             state = self.state.lock();
-            state.used += took;
+            let pays_toll = self.kind == Kind::Strangers && self.turns.backlog() >= BACKLOG;
+            state.used += if pays_toll { TOLL * took } else { took };
             // Finishing long answers one by one gets the first out sooner, and the last no later.
             if woke_itself && took >= SLICE && state.resumes < MAX_RESUMES {
                 state.resumes += 1;

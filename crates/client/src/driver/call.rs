@@ -10,8 +10,8 @@ use super::{
     Answer, Operation,
     budget::{Claim, PROBE},
     lease::Leaseholder,
-    link::{Health, LOST, Link, LinkId, Pace},
-    pool::{NEAR_PATIENCE, Pool},
+    link::{Health, LOST, Link, LinkId, NEAR_PATIENCE, Pace},
+    pool::Pool,
 };
 use crate::{Error, surroundings::jittered};
 
@@ -251,7 +251,7 @@ impl Call {
             && self.attempts.len() == usize::from(self.made);
         if let Some(index) = pool.index_of(winner) {
             // A copy that was late itself won a race among slow nodes, and has found no failure.
-            let prompt = NEAR_PATIENCE.saturating_add(pool.links[index].quickest.saturating_mul(2));
+            let prompt = pool.links[index].prompt();
             let was_hedged = self.attempts.last().is_some_and(|it| it.link != winner);
             let was_late =
                 self.operation.pace() == Pace::Instant && (was_hedged || now - self.sent > prompt);

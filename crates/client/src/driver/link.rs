@@ -29,6 +29,10 @@ const QUEUE_HALF_LIFE: Duration = Duration::from_secs(1);
 /// No node can talk a client into waiting for longer than four times this.
 const MAX_QUEUE: Duration = Duration::from_millis(400);
 
+/// The most that a derive waits for a node, beyond its distance. Two such nodes then leave time for
+/// another region, whatever an earlier stall has taught the client to expect.
+pub(super) const NEAR_PATIENCE: Duration = Duration::from_millis(40);
+
 /// Kinds of request, by what they wait for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Pace {
@@ -177,6 +181,11 @@ impl Link {
         }
     }
 
+    /// A derive that takes longer is late, for a node at this distance.
+    pub fn prompt(&self) -> Duration {
+        NEAR_PATIENCE.saturating_add(self.quickest.saturating_mul(2))
+    }
+
     pub fn is_home(&self) -> bool {
         self.member.is_some_and(|member| member.rank.0.is_zero())
     }
@@ -203,6 +212,7 @@ impl Link {
         (
             pace == Pace::Lease && self.offered.is_none(),
             refuses,
+            self.silence(now).max(self.connection.unheard(now)) > LOST,
             stalled,
             self.health,
             self.outdated,

@@ -48,9 +48,8 @@ const PROBATION: Duration = Duration::from_secs(1);
 /// A little over a confirm across regions. A node that was slow to shake hands gets longer, so that a
 /// rush of new clients does not dial more.
 const FIRST_LEASE_PATIENCE: Duration = Duration::from_millis(110);
-/// The most that a derive waits for a node, beyond its distance. Two such nodes then leave time for
-/// another region, whatever an earlier stall has taught the client to expect.
-pub(super) const NEAR_PATIENCE: Duration = Duration::from_millis(40);
+/// While no node answers, none is to blame, and new links would only bring handshakes when they wake.
+const STALL: Duration = Duration::from_secs(12);
 const UPKEEP_BUSY: Duration = Duration::from_millis(250);
 /// Long enough that a fleet's cold start is over first, and that a dead region is seldom dialled.
 const REFUGE_INTERVAL: Duration = Duration::from_secs(8);
@@ -80,7 +79,7 @@ pub(super) struct Pool {
     warm_up_at: Option<Instant>,
     survey_at: Instant,
     refuge_at: Instant,
-    /// When all links were last found silent together.
+    /// When silence last had an excuse: all links were silent together, or some node was busy.
     deaf_at: Instant,
 }
 
@@ -143,7 +142,7 @@ impl Pool {
         let usual = peers.filter_map(|(_, link)| link.usual_wait(pace)).min();
         let (least, mut most) = pace.patience();
         if pace == Pace::Instant {
-            most = most.min(NEAR_PATIENCE.saturating_add(best.quickest.saturating_mul(2)));
+            most = most.min(best.prompt());
         }
         let patience = match self.atlas.is_blank() && pace == Pace::Lease {
             true => (FIRST_LEASE_PATIENCE + 2 * best.connection.handshake).min(most),

@@ -11,6 +11,8 @@
 //!
 //! Invariants: no number seals two datagrams under one key, and none is opened twice.
 
+pub mod sieve;
+
 use std::{borrow::Cow, time::Duration};
 
 use crate::{

@@ -22,7 +22,7 @@ use futures_util::StreamExt as _;
 use kedge_core::{
     crypto::SecretKey,
     error::{Code, Error},
-    frames::datagram::{self, Message, SessionId, Unopened},
+    frames::datagram::{self, Message, SessionId, Unopened, sieve::Sieve},
     frames::{self, Reply, ReplyFrame},
 };
 use kedge_service::{Call, Client, Held, Lane, Op, Order, turns};
@@ -32,6 +32,7 @@ use tokio::{sync::Notify, time::sleep};
 
 pub use self::sessions::Sessions;
 use self::{
+    beat::Beats,
     sessions::{Remote, SHARDS},
     socket::{Batch, Route, Socket},
 };
@@ -53,6 +54,7 @@ pub struct Port {
 pub struct Datagrams {
     lane: Arc<Lane>,
     port: Arc<Port>,
+    beats: Arc<Beats>,
     /// The shards that it keeps tidy.
     shards: Vec<usize>,
 }
@@ -70,11 +72,21 @@ impl Port {
 
 impl Datagrams {
     /// The lane is number `index` of `lanes`. The last reads first, since the first accepts connections.
-    pub fn start(lane: Arc<Lane>, (index, lanes): (usize, usize), port: Arc<Port>) -> Arc<Self> {
+    pub fn start(
+        lane: Arc<Lane>,
+        (index, lanes): (usize, usize),
+        port: Arc<Port>,
+    ) -> io::Result<Arc<Self>> {
         let shards = (index..SHARDS).step_by(lanes).collect();
-        let datagrams = Arc::new(Self { lane, port, shards });
+        let beats = Beats::start()?.into();
+        let datagrams = Arc::new(Self {
+            lane,
+            port,
+            beats,
+            shards,
+        });
         // A line of its own, so that no rush of handshakes holds it up.
-        let line = datagrams.lane.strangers.turns().strangers_line();
+        let line = datagrams.lane.strangers.turns().readers_line();
         let (reader, sweeper) = (datagrams.clone(), datagrams.clone());
         let read = async move {
             match index + 1 == lanes {
@@ -84,7 +96,7 @@ impl Datagrams {
         };
         line.spawn(read).detach();
         line.spawn(async move { sweeper.keep().await }).detach();
-        datagrams
+        Ok(datagrams)
     }
 
     /// From any thread. It returns before the order is carried out.
@@ -104,9 +116,10 @@ impl Datagrams {
         self.lane.strangers.spawn(tell).detach();
     }
 
-    fn take_all(&self, batch: &mut Batch, waited: Duration) {
-        for (datagram, arrival) in batch.datagrams() {
-            if self.take(datagram, arrival, waited).is_none() {
+    fn take_all(&self, batch: &mut Batch, sieve: &Sieve) {
+        for (datagram, arrival, waited) in batch.datagrams() {
+            // The kernel may have let it in before the sieve narrowed.
+            if sieve.passes(datagram) && self.take(datagram, arrival, waited).is_none() {
                 self.lane.meters.datagrams_refused.fetch_add(1, Relaxed);
             }
         }
@@ -160,7 +173,12 @@ impl Datagrams {
         {
             // Beyond the app's share for requests, so that each is refused in words.
             let held = remote.client.hold_unsent(frames.len())?;
-            let answer = answer(shared.clone(), (frames.into(), held), waited);
+            let answer = answer(
+                shared.clone(),
+                (frames.into(), held),
+                waited,
+                self.beats.clone(),
+            );
             remote.client.spawn(answer).detach();
         }
         Some(())
@@ -218,7 +236,12 @@ fn drops(client: &Client, frames: &[u8], waited: Duration) -> bool {
 }
 
 /// `waited` is how long the frames were in the kernel.
-async fn answer(remote: Arc<Mutex<Remote>>, (frames, held): (Vec<u8>, Held), waited: Duration) {
+async fn answer(
+    remote: Arc<Mutex<Remote>>,
+    (frames, held): (Vec<u8>, Held),
+    waited: Duration,
+    beats: Arc<Beats>,
+) {
     let (client, step) = (remote.lock().client.clone(), turns::Step::current());
     let queued = step.began.saturating_duration_since(step.woken);
     if drops(&client, &frames, queued) {
@@ -246,7 +269,12 @@ async fn answer(remote: Arc<Mutex<Remote>>, (frames, held): (Vec<u8>, Held), wai
     drop((frames, held));
     send(&mut answers);
     if !answers.pending.is_empty() && beat::is_crowd(&client.lane) {
-        Box::pin(beat::next()).await;
+        let beat = if answers.has_read {
+            &beats.reads
+        } else {
+            &beats.slow
+        };
+        beat.next().await;
     }
     while let Some(done) = answers.pending.next().await {
         answers.finish(done);

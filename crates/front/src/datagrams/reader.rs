@@ -2,15 +2,13 @@
 //!
 //! Waking a thread costs more than a derive. So one thread reads for as long as it keeps up, and only glances
 //! at its socket while datagrams come steadily. When it falls behind, others open sockets on the same
-//! port, and the kernel spreads the senders over them.
+//! port, and the kernel spreads the senders over them. One that still falls behind hears only some of its senders.
 
-use std::{io, time::Duration};
+use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 
+use kedge_core::frames::datagram::sieve::{self, Sieve};
 use kedge_service::turns::{self, Step};
-use tokio::{
-    io::Interest,
-    time::{Instant, sleep},
-};
+use tokio::{io::Interest, time::Instant};
 
 use super::{
     Datagrams,
@@ -30,8 +28,12 @@ struct Traffic {
     since: Instant,
     datagrams: usize,
     least_queue: Duration,
-    is_steady: bool,
+    /// Datagrams a second, when it last counted.
+    rate: f32,
     needed_at: Instant,
+    began: Instant,
+    sieve: Sieve,
+    kernels_limit: u32,
 }
 
 impl Datagrams {
@@ -54,8 +56,7 @@ impl Datagrams {
         loop {
             match &watched {
                 Some(watched) => drop(watched.readable().await),
-                // Timers round up, so this ends at their next tick.
-                None => sleep(Duration::from_nanos(1)).await,
+                None => self.beats.glance.next().await,
             }
             while !self.read_batch(socket, &mut batch, &mut traffic) {
                 turns::pause().await;
@@ -67,7 +68,9 @@ impl Datagrams {
                 let emptied = || Err::<(), _>(io::ErrorKind::WouldBlock.into());
                 let _ = watched.try_io(Interest::READABLE, emptied);
             }
-            watched = match traffic.is_steady {
+            // A backlog must be seen to end, even if nothing more comes or passes.
+            let is_steady = traffic.rate >= STEADY_RATE && super::beat::is_crowd(&self.lane);
+            watched = match is_steady || traffic.sieve.backlog() >= BEHIND {
                 true => None,
                 false => watched.or_else(|| socket.watch().ok()),
             };
@@ -77,37 +80,34 @@ impl Datagrams {
 
     /// Returns whether it has emptied the socket.
     fn read_batch(&self, socket: &Socket, batch: &mut Batch, traffic: &mut Traffic) -> bool {
-        let is_empty = socket.receive(batch);
-        let (step, waited) = (Step::current(), batch.waited());
+        let (is_empty, step) = (socket.receive(batch), Step::current());
         let queue = match is_empty {
             true => step.began.saturating_duration_since(step.woken),
-            false => waited,
+            false => batch.waited(),
         };
-        traffic.datagrams += batch.count;
-        traffic.least_queue = traffic
-            .least_queue
-            .min(queue.max(self.lane.strangers.turns().queue()));
-        let passed = step.began.saturating_duration_since(traffic.since);
-        if passed >= COUNTED_OVER {
-            let (rate, is_behind) = (
-                traffic.datagrams as f32 / passed.as_secs_f32(),
-                traffic.least_queue >= BEHIND,
-            );
-            if is_behind {
-                self.port.is_behind.notify_one();
-            }
-            *traffic = Traffic {
-                is_steady: rate >= STEADY_RATE && super::beat::is_crowd(&self.lane),
-                needed_at: if is_behind || rate >= SLACK.0 {
-                    step.began
-                } else {
-                    traffic.needed_at
-                },
-                ..Traffic::new()
-            };
+        let queue = queue.max(self.lane.strangers.turns().queue());
+        if traffic.count(batch.count, queue, step.began) {
+            self.port.is_behind.notify_one();
         }
-        self.take_all(batch, waited);
+        self.sift(socket, batch.waited(), traffic);
+        self.take_all(batch, &traffic.sieve);
         is_empty
+    }
+
+    /// Only the kernel's queue counts. One in an app's line is that app's own affair.
+    fn sift(&self, socket: &Socket, waited: Duration, traffic: &mut Traffic) {
+        let (sieve, now) = (&mut traffic.sieve, Step::current().began - traffic.began);
+        let half_full = socket.holds as f32 / 2.0 / traffic.rate.max(1.0);
+        let aim = sieve::QUEUE.min(Duration::from_secs_f32(half_full));
+        if !sieve.note(now, waited, aim) {
+            return;
+        }
+        self.lane.strangers.turns().set_backlog(sieve.backlog());
+        if sieve.limit() != traffic.kernels_limit && socket.sift(sieve).is_ok() {
+            traffic.kernels_limit = sieve.limit();
+            let ignored = (100.0 * (1.0 - sieve.share())).ceil() as u64;
+            self.lane.meters.ignored_percent.store(ignored, Relaxed);
+        }
     }
 }
 
@@ -118,8 +118,28 @@ impl Traffic {
             since: now,
             datagrams: 0,
             least_queue: Duration::MAX,
-            is_steady: false,
+            rate: 0.0,
             needed_at: now,
+            began: now,
+            sieve: Sieve::new(rand::random()),
+            kernels_limit: u32::MAX,
         }
+    }
+
+    /// Returns whether it has just found the thread to be behind.
+    fn count(&mut self, datagrams: usize, queue: Duration, now: Instant) -> bool {
+        self.datagrams += datagrams;
+        self.least_queue = self.least_queue.min(queue);
+        let passed = now.saturating_duration_since(self.since);
+        if passed < COUNTED_OVER {
+            return false;
+        }
+        self.rate = self.datagrams as f32 / passed.as_secs_f32();
+        let is_behind = self.least_queue >= BEHIND;
+        if is_behind || self.rate >= SLACK.0 {
+            self.needed_at = now;
+        }
+        (self.since, self.datagrams, self.least_queue) = (now, 0, Duration::MAX);
+        is_behind
     }
 }

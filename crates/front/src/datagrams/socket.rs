@@ -7,16 +7,20 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use kedge_core::frames::datagram::DATAGRAM_BYTES;
+use kedge_core::frames::datagram::{DATAGRAM_BYTES, sieve::Sieve};
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
-use socket2::{Domain, Type};
+use socket2::{Domain, SockFilter, SockRef, Type};
 
 /// Some 10,000 small datagrams, or a tenth of a second's work. `net.core.rmem_max` may allow less.
 const KERNEL_BYTES: usize = 4 << 20;
 /// The kernel may join one sender's datagrams up to this. Pages that are never written take no memory.
 const JOINED_BYTES: usize = 64 << 10;
+/// About what the kernel charges its buffer for a small datagram.
+const CHARGED_BYTES: usize = 1 << 10;
 
 pub struct Socket {
+    /// How many small datagrams the kernel keeps for it.
+    pub holds: usize,
     udp: UdpSocket,
     state: UdpSocketState,
 }
@@ -37,6 +41,8 @@ pub struct Batch {
     pub count: usize,
     /// This process's clock less the kernel's, as far as it is known: a host may set the two apart.
     skew_us: i64,
+    /// When it was read, on the kernel's clock.
+    read_us: i64,
 }
 
 impl Socket {
@@ -52,8 +58,28 @@ impl Socket {
             io::Error::new(error.kind(), why)
         })?;
         let state = UdpSocketState::new((&socket).into())?;
+        let holds = socket.recv_buffer_size()? / CHARGED_BYTES;
         let udp = socket.into();
-        Ok(Self { udp, state })
+        Ok(Self { holds, udp, state })
+    }
+
+    /// Has the kernel drop what [`Sieve::passes`] would, since even reading those could take all the thread's time.
+    pub fn sift(&self, sieve: &Sieve) -> io::Result<()> {
+        // Classic BPF, as in the kernel's `networking/filter.rst`.
+        const LOAD_WORD: u16 = 0x20;
+        const XOR: u16 = 0xa4;
+        const MULTIPLY: u16 = 0x24;
+        const JUMP_IF_ABOVE: u16 = 0x25;
+        const KEEP_BYTES: u16 = 0x06;
+        const UDP_HEADER_BYTES: u32 = 8;
+        SockRef::from(&self.udp).attach_filter(&[
+            SockFilter::new(LOAD_WORD, 0, 0, UDP_HEADER_BYTES),
+            SockFilter::new(XOR, 0, 0, sieve.key.0),
+            SockFilter::new(MULTIPLY, 0, 0, sieve.key.1),
+            SockFilter::new(JUMP_IF_ABOVE, 1, 0, sieve.limit()),
+            SockFilter::new(KEEP_BYTES, 0, 0, u32::MAX),
+            SockFilter::new(KEEP_BYTES, 0, 0, 0),
+        ])
     }
 
     /// Another on the same port, which takes its share of the senders for as long as it is open.
@@ -73,6 +99,7 @@ impl Socket {
             std::array::from_fn(|_| buffers.next().expect("there is one for each"));
         let received = (self.state).recv((&self.udp).into(), &mut buffers, &mut batch.arrivals);
         batch.count = *received.as_ref().unwrap_or(&0);
+        batch.note_time();
         received.map_or_else(
             |error| error.kind() == io::ErrorKind::WouldBlock,
             |count| count < BATCH_SIZE,
@@ -83,7 +110,7 @@ impl Socket {
 impl Route {
     /// Datagrams end to end, all but the last of full size. What the kernel has no room for is lost.
     pub fn send(&self, datagrams: &[u8]) {
-        let Socket { udp, state } = &*self.socket;
+        let Socket { udp, state, .. } = &*self.socket;
         for contents in datagrams.chunks(state.max_gso_segments() * DATAGRAM_BYTES) {
             let transmit = Transmit {
                 destination: self.to,
@@ -104,28 +131,70 @@ impl Batch {
             arrivals: [RecvMeta::default(); BATCH_SIZE],
             count: 0,
             skew_us: 0,
+            read_us: 0,
         }
     }
 
-    /// How long the first has waited in the kernel, by the measure of the last that found nothing behind it.
-    pub fn waited(&mut self) -> Duration {
-        let now_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
-        let age_us = |index: usize| {
-            let arrived = self.arrivals[..self.count].get(index)?.timestamp?;
-            Some(now_us - arrived.as_micros() as i64)
-        };
-        if self.count < BATCH_SIZE {
-            self.skew_us = age_us(self.count.saturating_sub(1)).unwrap_or(0);
-        }
-        let waited_us = age_us(0).map_or(0, |age| age - self.skew_us);
-        Duration::from_micros(waited_us.max(0) as u64)
+    /// How long the last has waited in the kernel.
+    pub fn waited(&self) -> Duration {
+        let last = self.arrivals[..self.count].last();
+        last.map_or(Duration::ZERO, |last| waited(last, self.read_us))
     }
 
-    pub fn datagrams(&mut self) -> impl Iterator<Item = (&mut [u8], &RecvMeta)> {
-        let buffers = self.bytes.chunks_mut(JOINED_BYTES);
-        (buffers.zip(&self.arrivals[..self.count])).flat_map(|(buffer, arrival)| {
+    /// Each with how long it has waited.
+    pub fn datagrams(&mut self) -> impl Iterator<Item = (&mut [u8], &RecvMeta, Duration)> {
+        let (buffers, read_us) = (self.bytes.chunks_mut(JOINED_BYTES), self.read_us);
+        (buffers.zip(&self.arrivals[..self.count])).flat_map(move |(buffer, arrival)| {
             let joined = buffer[..arrival.len].chunks_mut(arrival.stride.max(1));
-            joined.map(move |datagram| (datagram, arrival))
+            joined.map(move |datagram| (datagram, arrival, waited(arrival, read_us)))
         })
+    }
+
+    /// A datagram that had nothing behind it is taken to have just come.
+    fn note_time(&mut self) {
+        let now_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
+        let last = self.arrivals[..self.count].last();
+        if let Some(arrived) = last
+            .and_then(|it| it.timestamp)
+            .filter(|_| self.count < BATCH_SIZE)
+        {
+            self.skew_us = now_us - arrived.as_micros() as i64;
+        }
+        self.read_us = now_us - self.skew_us;
+    }
+}
+
+fn waited(arrival: &RecvMeta, read_us: i64) -> Duration {
+    let waited_us = (arrival.timestamp).map_or(0, |arrived| read_us - arrived.as_micros() as i64);
+    Duration::from_micros(waited_us.max(0) as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_kernel_drops_just_what_the_sieve_would() {
+        let (mut sieve, second) = (Sieve::new(rand::random()), Duration::from_secs(1));
+        for step in 0.. {
+            sieve.note(second * step / 20, second / 10, second / 20);
+            if sieve.share() < 0.5 {
+                break;
+            }
+        }
+        let socket = Socket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        socket.sift(&sieve).unwrap();
+        let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
+        sender.connect(socket.udp.local_addr().unwrap()).unwrap();
+        socket.udp.set_nonblocking(false).unwrap();
+        socket.udp.set_read_timeout(Some(20 * second)).unwrap();
+        for datagram in (0..500).map(|_| rand::random::<[u8; 30]>()) {
+            sender.send(&datagram).unwrap();
+            if sieve.passes(&datagram) {
+                let mut received = [0; 30];
+                socket.udp.recv(&mut received).unwrap();
+                assert_eq!(received, datagram);
+            }
+        }
     }
 }

@@ -34,6 +34,8 @@ pub struct Answers<'a> {
     /// Set by anything but a ping.
     pub was_used: bool,
     pub stated_ms: u16,
+    /// Whether it has had to wait for anything but writes and leases.
+    pub has_read: bool,
     takes_watches: bool,
     client: &'a Arc<Client>,
     watches: HashMap<u64, AbortHandle>,
@@ -90,6 +92,7 @@ impl<'a> Answers<'a> {
             pending: FuturesUnordered::new(),
             was_used: false,
             stated_ms: 0,
+            has_read: false,
             takes_watches: true,
             client,
             watches: HashMap::new(),
@@ -328,6 +331,7 @@ impl<'a> Answers<'a> {
 
     fn defer(&mut self, asked: Asked, request: Request<'_>, bytes: &[u8], held: Held) {
         let (client, call) = (self.client, asked.call);
+        self.has_read |= !matches!(request, Request::Write { .. } | Request::Lease { .. });
         let boxed = |reply| Later::Reply(Box::new(reply));
         match request {
             Request::Get { name, which } => {

@@ -141,6 +141,30 @@ fn a_crowd_is_served_in_batches_also_by_a_node_that_falls_behind() -> Result<()>
 }
 
 #[test]
+fn a_crowd_is_served_in_datagrams_by_a_node_whose_clock_freezes() -> Result<()> {
+    let mut cluster = Cluster::start(Spec::new(1))?;
+    let (app, node) = (cluster.app(APP)?, cluster.nodes()[0]);
+    let crowd: Vec<_> = (0..300)
+        .map(|_| cluster.library(&app))
+        .collect::<Result<_>>()?;
+    crowd[0].put("secret", "value")?;
+    wait_for_links(&cluster, 300, 0)?;
+    let ask = async |client: &Blocking| {
+        for _ in 0..10 {
+            library(client).derive("db", "tenant", 32).await?;
+        }
+        ensure!(library(client).get("secret").await?.value == "value");
+        Ok(())
+    };
+    for rate in [1.0, 0.0] {
+        cluster[node].shim().set_clock_rate(rate)?;
+        cluster.block_on(futures_util::future::try_join_all(crowd.iter().map(ask)))?;
+    }
+    assert_eq!(total(&cluster, "kedge_connections")?, 0);
+    Ok(())
+}
+
+#[test]
 fn a_client_whose_udp_is_cut_off_goes_on_over_tls_and_rests_again_afterwards() -> Result<()> {
     let (mut cluster, deriver) = start(3)?;
     let others = [(); 2].map(|()| cluster.library(&cluster.app(APP).unwrap()).unwrap());

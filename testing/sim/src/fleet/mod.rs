@@ -274,6 +274,28 @@ async fn far_more_clients_than_nodes_can_serve_leave_nothing_behind(udp: Udp) {
     assert!(during < 0.5 && after > 0.99, "{during}, and then {after}");
 }
 
+/// Each request is alone in its datagram, so nothing gathers.
+#[tokio::test(start_paused = true)]
+async fn two_and_five_times_the_clients_that_nodes_can_serve_leave_most_of_their_goodput() {
+    let mut fleet = Fleet::settled(Udp::Open).await;
+    (fleet.nodes.iter()).for_each(|node| node.has_many_apps.store(true, Relaxed));
+    // The fleet takes 0.24 of the nodes' time in datagrams.
+    for (slowness, seconds) in [(8, 8), (20, 20)] {
+        let handshakes = fleet.handshakes();
+        fleet.slow(slowness);
+        let span = fleet.run(seconds, USUAL).await;
+        fleet.slow(1);
+        let after = fleet.recovery(1).await;
+        let during = fleet.share(span.start + 2..span.end).await;
+        let of_peak = during * 0.24 * f64::from(slowness);
+        assert!(
+            of_peak > 0.75 && after > 0.999,
+            "{of_peak}, and then {after}"
+        );
+        assert!(fleet.handshakes() - handshakes < CLIENTS / 10);
+    }
+}
+
 macro_rules! both_ways {
     ($($test:ident,)*) => {$(
         mod $test {

@@ -14,6 +14,7 @@ use std::{
 };
 
 use kedge_core::{
+    frames::datagram::sieve::Sieve,
     frames::{self, Reply, ReplyFrame, Request, RequestFrame, RosterUpdate},
     hello::Hello,
     lease::{Lease, LeaseTerms, MerklePath, Roster, RosterEntry, nonce_leaf},
@@ -35,6 +36,10 @@ const FRAME: Duration = Duration::from_micros(SCALE as u64);
 /// In wakes.
 const HELLO: u32 = 2;
 const HANDSHAKE: u32 = 16;
+/// From this backlog on, strangers wait this many times as long as they have worked. They then have a
+/// quarter of the reader's share, as on a real node.
+const BACKLOG: Duration = Duration::from_millis(10);
+const TOLL: u32 = 12;
 /// How long one line works before the next may.
 const SLICE: Duration = Duration::from_micros(80);
 const ROUND_TRIP: Duration = Duration::from_millis(1);
@@ -54,7 +59,11 @@ pub struct Node {
     pub hellos: AtomicUsize,
     /// All its work takes this many times as long.
     pub slowness: AtomicU32,
+    /// With many, the reader has only its share of the thread, and the queue forms before it.
+    pub has_many_apps: AtomicBool,
     registry: Arc<Registry>,
+    born: Instant,
+    sieve: std::sync::Mutex<Sieve>,
     /// When its thread is free. These locks are first come, first served, so the lines share it evenly.
     thread: Mutex<Instant>,
     app: Mutex<()>,
@@ -69,7 +78,11 @@ pub struct Node {
 
 impl Node {
     pub fn new(entry: RosterEntry, registry: Arc<Registry>) -> Arc<Self> {
+        let key = u32::from(entry.node.0[0]).wrapping_mul(0x9e37_79b9);
         Arc::new(Self {
+            has_many_apps: false.into(),
+            born: Instant::now(),
+            sieve: Sieve::new((key, key)).into(),
             entry,
             registry,
             is_dead: false.into(),
@@ -103,8 +116,8 @@ impl Node {
         }
         self.greet(HELLO).await;
         self.hellos.fetch_add(1, Relaxed);
-        let has_time =
-            || Duration::from_millis(self.queue_ms.load(Relaxed)) < hello.need().longest_queue();
+        let queue = || Duration::from_millis(self.queue_ms.load(Relaxed)).max(self.backlog());
+        let has_time = || queue() < hello.need().longest_queue();
         let line = self
             .at_door
             .fetch_add(1, Relaxed)
@@ -130,6 +143,9 @@ impl Node {
     async fn greet(&self, wakes: u32) {
         let _line = self.strangers.lock().await;
         self.work(WAKE * wakes).await;
+        if self.backlog() >= BACKLOG {
+            sleep(WAKE * wakes * TOLL * self.slowness.load(Relaxed)).await;
+        }
     }
 
     async fn work(&self, mut cost: Duration) {

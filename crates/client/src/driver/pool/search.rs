@@ -6,7 +6,7 @@ use kedge_core::hello::Need;
 use rand::RngExt;
 use tokio::time::Instant;
 
-use super::{MAX_LINKS, Pool};
+use super::{MAX_LINKS, Pool, STALL};
 use crate::{
     driver::{
         beacon::{Beacon, News},
@@ -38,7 +38,7 @@ impl Pool {
     /// Opens one more link, for a request that has tried them all. Returns when to ask again.
     pub fn reach_further(&mut self, leased: bool, now: Instant) -> Instant {
         // A client that has had a lease needs the beacon only if it has lost every node.
-        let is_adrift = !leased && (self.atlas.is_blank() || self.links.is_empty());
+        let is_adrift = !leased && (self.atlas.is_blank() || self.has_lost_all(now));
         if is_adrift && self.seeds.are_in_doubt() && self.beacon.is_none() {
             self.beacon = Some(Beacon::start(
                 &self.seeds.replicas(),
@@ -93,12 +93,13 @@ impl Pool {
             true => (MAX_LAPSED_LINKS, self.lapsed_trial(now)),
             false => (MAX_LINKS, DIAL_PATIENCE),
         };
-        let is_full = self.links.len() + self.dials.len() >= most;
+        let live = self.links.iter().filter(|link| link.silence(now) <= STALL);
+        let is_full = live.count() + self.dials.len() >= most;
         if !self.dial_budget.allows(need, now) || is_full && !self.give_up_on_one(trial, now) {
             return;
         }
         // The whole roster may have been replaced since a lease last held.
-        let is_adrift = has_lapsed && (self.links.is_empty() || is_full);
+        let is_adrift = has_lapsed && (is_full || self.has_lost_all(now));
         // A seed may be dialled twice, since it may be a load balancer.
         if (self.atlas.is_blank() || is_adrift && random(|rng| rng.random()))
             && let Some(seed) = self.seeds.next()
@@ -121,10 +122,16 @@ impl Pool {
         }
     }
 
-    /// A node that has turned the client away is alive, so links that are still silent are no hope.
+    fn has_lost_all(&self, now: Instant) -> bool {
+        self.links.iter().all(|link| link.silence(now) > STALL)
+    }
+
+    /// A node that has turned the client away is alive, so streams that are still silent are no hope. A
+    /// session may be silent for the same reason, and is heard again as soon as there is room.
     fn need(&self, now: Instant) -> Need {
         let has_hope = self.dials.iter().any(|dial| dial.need == Need::Only)
             || self.is_busy(now)
+            || self.links.iter().any(|link| link.connection.is_resting())
             || !self.links.is_empty() && !self.dial_budget.was_turned_away;
         if has_hope { Need::Extra } else { Need::Only }
     }

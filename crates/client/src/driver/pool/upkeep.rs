@@ -6,7 +6,7 @@ use kedge_core::{error::Code, frames::KEEPALIVE, hello::Need, ids::IncarnationId
 use rand::RngExt;
 use tokio::time::Instant;
 
-use super::{MAX_LINKS, PROBATION, Pool, REFUGE_INTERVAL, SILENCE, UPKEEP_BUSY};
+use super::{MAX_LINKS, PROBATION, Pool, REFUGE_INTERVAL, SILENCE, STALL, UPKEEP_BUSY};
 use crate::{
     Error,
     driver::link::{Health, LOST, Link, LinkId},
@@ -18,8 +18,6 @@ const LINGER: Duration = Duration::from_secs(5);
 const UPKEEP_IDLE: Duration = Duration::from_secs(2);
 const WARM_UP_SPREAD: Duration = Duration::from_secs(2);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(60);
-/// While no node answers, none is to blame, and new links would only bring handshakes when they wake.
-const STALL: Duration = Duration::from_secs(12);
 const WARM_LINKS: usize = 2;
 
 impl Pool {
@@ -51,14 +49,9 @@ impl Pool {
             .iter()
             .filter(|link| link.health == Health::Leaving);
         let stopgap = leaving.map(|link| (link.is_home(), link.id)).max();
-        if self.links.iter().all(|link| now - link.heard > SILENCE) {
+        if self.links.iter().all(|link| now - link.heard > SILENCE) || self.is_busy(now) {
             self.deaf_at = now;
         }
-        let allowed = if now - self.deaf_at > PROBATION {
-            SILENCE
-        } else {
-            STALL
-        };
         for link in &mut self.links {
             let is_surplus =
                 link.health == Health::Leaving && stopgap.is_some_and(|(_, id)| id != link.id);
@@ -76,6 +69,12 @@ impl Pool {
             };
             let is_kept = is_wanted(link) || is_refuge;
             link.is_owed_renewal = rests && is_kept && now - link.heard > SILENCE;
+            // A node past its capacity ignores some sessions, and new ones would cost it a handshake each.
+            let allowed = match (rests, now - self.deaf_at) {
+                (true, unexcused) if unexcused <= SILENCE => Duration::MAX,
+                (false, unexcused) if unexcused <= PROBATION => STALL,
+                _ => SILENCE,
+            };
             if link.silence(now) > allowed {
                 let why = format!("{:?}: it has stopped answering", link.address);
                 link.broken = Some(Error::new(Code::Unavailable, why));

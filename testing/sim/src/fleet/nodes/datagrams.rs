@@ -6,7 +6,7 @@ use std::{
 };
 
 use kedge_client::surroundings::Post;
-use kedge_core::frames::datagram::{self, DATAGRAM_BYTES, Exported, Message, Session, Side};
+use kedge_core::frames::datagram::{self, DATAGRAM_BYTES, Exported, Message, Session, Side, sieve};
 use tokio::{
     sync::mpsc::{UnboundedSender, unbounded_channel},
     time::{Instant, sleep},
@@ -29,14 +29,16 @@ struct Remote {
 impl Node {
     pub fn session(self: Arc<Self>, keys: &Exported) -> Post {
         let ((to_node, mut from_client), (to_client, from_node)) =
-            (unbounded_channel(), unbounded_channel());
+            (unbounded_channel::<Vec<u8>>(), unbounded_channel());
         let session = Session::new(keys, Side::Node).into();
         let remote = Arc::new(Remote { session, to_client });
         tokio::spawn(async move {
             while let Some(datagram) = from_client.recv().await
                 && !self.is_dead.load(Relaxed)
             {
-                if self.unread.load(Relaxed) < UNREAD / self.slowness.load(Relaxed) as usize {
+                let has_room =
+                    self.unread.load(Relaxed) < UNREAD / self.slowness.load(Relaxed) as usize;
+                if has_room && self.sift(&datagram, None) {
                     self.unread.fetch_add(1, Relaxed);
                     tokio::spawn(self.clone().take(remote.clone(), datagram));
                 }
@@ -45,11 +47,29 @@ impl Node {
         Post { to_node, from_node }
     }
 
+    pub(super) fn backlog(&self) -> Duration {
+        self.sift(&[], None);
+        self.sieve.lock().unwrap().backlog()
+    }
+
+    /// Whether it passes. `waited` is given by the reader, which also looks now and then if nothing waits.
+    fn sift(&self, datagram: &[u8], waited: Option<Duration>) -> bool {
+        let mut sieve = self.sieve.lock().unwrap();
+        if let Some(waited) = waited.or((self.unread.load(Relaxed) == 0).then_some(Duration::ZERO))
+        {
+            sieve.note(self.born.elapsed(), waited, sieve::QUEUE);
+        }
+        sieve.passes(datagram)
+    }
+
     async fn take(self: Arc<Self>, remote: Arc<Remote>, mut datagram: Vec<u8>) {
         let (arrived, reader) = (Instant::now(), self.reader.lock().await);
         self.work(READ).await;
         self.unread.fetch_sub(1, Relaxed);
-        drop(reader);
+        let reader = self.has_many_apps.load(Relaxed).then_some(reader);
+        if !self.sift(&datagram, Some(arrived.elapsed())) {
+            return;
+        }
         let message = remote.session.lock().unwrap().open(&mut datagram);
         let frames = match message {
             Ok(Message::Frames(frames))
@@ -75,7 +95,7 @@ impl Node {
         let (output, _, count) = self.answer_all(&frames, Some(arrived.elapsed()));
         self.wakes.fetch_add(1, Relaxed);
         self.work(READ * ANSWER + FRAME * count).await;
-        drop(line);
+        drop((line, reader));
         sleep(ROUND_TRIP).await;
         datagram::pack(&output).for_each(|message| remote.send(&message));
     }
