@@ -191,7 +191,7 @@ def main() -> int:
             multiprocessing.get_context("fork").Process(
                 target=carry, args=way, daemon=True
             ).start()
-        return [player.wait() for player in players][0]
+        return max([abs(player.wait()) for player in players])
 
 
 if __name__ == "__main__":
