@@ -22,7 +22,6 @@ mod lead;
 mod log_file;
 mod message;
 mod nodes;
-mod pace;
 mod petitions;
 mod publisher;
 mod reach;
@@ -33,6 +32,7 @@ mod state;
 mod status;
 #[cfg(test)]
 mod tests;
+mod time_vote;
 
 pub use api::*;
 pub use beacon::{Bearing, MAX_BEACON_BATCH};

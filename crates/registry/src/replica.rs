@@ -28,11 +28,11 @@ use crate::{
     log_file::LogFile,
     message::{Body, Errand, Gossip, Hello, Pins},
     nodes::Nodes,
-    pace::Pace,
     publisher::Publisher,
     readers::Readers,
     rounds::{Outcome, Rounds},
     state::{Decided, State},
+    time_vote::TimeVote,
 };
 
 /// How often timers are looked at.
@@ -63,7 +63,7 @@ pub struct Registry {
     pub(crate) time: Time,
     pub(crate) timer: Timer,
     pub(crate) breaks: Breaks,
-    pub(crate) pace: Pace,
+    pub(crate) time_vote: TimeVote,
     /// To tell the other replicas.
     pub(crate) news: Gossip,
     /// What the leader last said that a recovery waits for.
@@ -125,7 +125,7 @@ impl Registry {
             time: Time::default(),
             timer: Timer::default(),
             breaks: Breaks::default(),
-            pace: Pace::default(),
+            time_vote: TimeVote::default(),
             news: Gossip::default(),
             recovery_note: None,
             loss: None,
@@ -268,7 +268,7 @@ impl Registry {
 
     pub(crate) fn read(&mut self, clock: Clock) {
         self.timer.read(clock.since_boot);
-        self.pace
+        self.time_vote
             .read(clock, self.timer.now(), self.group.machine());
     }
 
@@ -467,7 +467,7 @@ impl Registry {
 
     fn gossip(&mut self) {
         let mut gossip = std::mem::take(&mut self.news);
-        gossip.clock_ms = self.pace.vote_ms();
+        gossip.clock_ms = self.time_vote.vote_ms();
         if let Some(leader) = &self.leader {
             gossip.recovery = leader.recovery_note();
             self.recovery_note.clone_from(&gossip.recovery);

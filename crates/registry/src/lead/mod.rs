@@ -95,7 +95,7 @@ impl Registry {
             trust: &self.trust,
             genesis: self.genesis,
             now: self.timer.now(),
-            vote_ms: self.pace.vote_ms(),
+            vote_ms: self.time_vote.vote_ms(),
         }
     }
 }

@@ -20,7 +20,7 @@ const PLAUSIBLE_PAUSE: Duration = Duration::from_secs(5 * 60);
 const DOUBT_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub(crate) struct Pace {
+pub(crate) struct TimeVote {
     /// Since 1970.
     vote: Duration,
     /// The monotonic clock at the last reading.
@@ -31,7 +31,7 @@ pub(crate) struct Pace {
     corrections: u32,
 }
 
-impl Pace {
+impl TimeVote {
     /// 0, which moves nothing, while the clocks are in doubt.
     pub fn vote_ms(&self) -> u64 {
         match self.doubts_until {
