@@ -138,7 +138,7 @@ impl Store {
     fn splice(&mut self, question: &Question, new: Leaves) -> Vec<Question> {
         let (start, end) = (question.start.clone(), new.end);
         let mut state = self.shared.state.write();
-        let mut ours = state.index.splice((&start, &end), &new.leaves, |_| true);
+        let mut ours = state.index.splice((&start, &end), new.built);
         // † What blocks have written or deleted since the copy began is newer than the peer's record.
         ours.retain(|(key, _)| self.copy.is_recent(key));
         let recent = self.copy.comparison.as_ref().map(|it| &it.recent);

@@ -16,7 +16,7 @@ use super::{
 use crate::{
     file::{DataFile, FlushError},
     frame::Frame,
-    index::{Entry, PackedKey, Place, SavedLeaf, Summary, build_leaves, pack},
+    index::{Built, Entry, PackedKey, Place, Summary, pack},
     state::Shared,
 };
 
@@ -67,7 +67,7 @@ pub(super) enum Part {
 
 /// Every record up to `end`, with its values on disk.
 pub(super) struct Leaves {
-    pub leaves: Vec<SavedLeaf>,
+    pub built: Built,
     /// With their fingerprints.
     pub keys: Vec<(PackedKey, [u8; 16])>,
     pub end: PackedKey,
@@ -178,8 +178,9 @@ impl UnpackJob {
             let fingerprint = fingerprint(&key);
             (key, fingerprint)
         };
+        let digests = Vec::from_iter(records.iter().map(|it| self.digest_key.record(it)));
         Some(Part::Leaves(Leaves {
-            leaves: build_leaves(&question.start, &entries, &self.digest_key),
+            built: Built::new(&question.start, &entries, &digests),
             keys: entries.into_iter().map(with_fingerprint).collect(),
             end,
             bytes: values.iter().map(|(.., bytes)| bytes.len() as u64).sum(),

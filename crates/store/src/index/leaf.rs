@@ -50,13 +50,20 @@ impl Leaf {
     /// The entries are in order.
     pub fn build(entries: &[(PackedKey, Entry)], digest: Digest) -> Self {
         let (prefix, tail) = shared_ends(entries);
-        let mut bytes = [prefix, tail].concat();
+        let (mut bytes, mut counts) = (Vec::with_capacity(MAX_BYTES), Self::default());
+        bytes.extend(prefix.iter().chain(tail));
         for (key, entry) in entries {
             let middle = &key[prefix.len()..key.len() - tail.len()];
             cell::write(middle, entry, &mut bytes);
+            counts.count_in(key, entry);
         }
-        let lengths = [prefix.len() as u16, tail.len() as u16];
-        Self::from_parts(bytes.as_slice().into(), lengths, digest, |_, _| {})
+        Self {
+            bytes: bytes.as_slice().into(),
+            prefix_len: prefix.len() as u16,
+            tail_len: tail.len() as u16,
+            digest,
+            ..counts
+        }
     }
 
     /// Shows `visit` each entry.
@@ -66,8 +73,20 @@ impl Leaf {
             bytes.truncate(saved.prefix_len.into());
             cell::from_format_1(&saved.bytes[saved.prefix_len.into()..], &mut bytes);
         }
-        let lengths = [saved.prefix_len, saved.tail_len.unwrap_or(0)];
-        Self::from_parts(bytes, lengths, saved.digest, visit)
+        let leaf = Self {
+            bytes,
+            prefix_len: saved.prefix_len,
+            tail_len: saved.tail_len.unwrap_or(0),
+            digest: saved.digest,
+            ..Self::default()
+        };
+        let counts = leaf.counts(visit);
+        Self {
+            count: counts.count,
+            missing: counts.missing,
+            firsts: counts.firsts,
+            ..leaf
+        }
     }
 
     /// In format 1, if that can hold every entry.
@@ -186,28 +205,6 @@ impl Leaf {
         let key = |cell: &Cell| [self.prefix(), cell.middle, self.tail()].concat();
         let entry = |(_, cell)| (key(&cell), cell.entry());
         self.cells().map(entry).collect()
-    }
-
-    fn from_parts(
-        bytes: Vec<u8>,
-        [prefix_len, tail_len]: [u16; 2],
-        digest: Digest,
-        visit: impl FnMut(&[u8], &Entry),
-    ) -> Self {
-        let leaf = Self {
-            bytes,
-            prefix_len,
-            tail_len,
-            ..Self::default()
-        };
-        let counts = leaf.counts(visit);
-        Self {
-            bytes: leaf.bytes,
-            prefix_len,
-            tail_len,
-            digest,
-            ..counts
-        }
     }
 
     fn counts(&self, mut visit: impl FnMut(&[u8], &Entry)) -> Self {

@@ -24,7 +24,7 @@ use kedge_core::log::{Digest, DigestKey, Key, Record, ValueRef};
 use leaf::Leaf;
 pub use leaf::SavedLeaf;
 pub use parts::Parts;
-pub use splice::build_leaves;
+pub use splice::Built;
 pub use totals::Totals;
 
 /// The lowest key that a leaf may hold. Most fit inline, which saves a cache miss at each comparison.

@@ -4,32 +4,46 @@ use std::ops::Bound::{Excluded, Included};
 
 use kedge_core::log::{Digest, DigestKey};
 
-use super::{Bound, Entry, Index, PackedKey, Place, SavedLeaf, Slot, cell, leaf, leaf::Leaf};
+use super::{
+    Bound, Entry, Index, PackedKey, Place, SavedLeaf, Slot, Totals, cell, leaf, leaf::Leaf,
+};
 
 /// Leaves room in a leaf for its keys' next writes.
 const FILL_BYTES: usize = leaf::MAX_BYTES * 7 / 8;
 
-/// The entries are in order, and none is below `start`, which is the first leaf's bound.
-pub fn build_leaves(
-    start: &[u8],
-    mut entries: &[(PackedKey, Entry)],
-    digest_key: &DigestKey,
-) -> Vec<SavedLeaf> {
-    let (mut leaves, mut bound, mut scratch) = (Vec::new(), start, Vec::new());
-    loop {
-        let mut cells = 0;
-        let fits = |(count, (key, entry)): &(usize, &(PackedKey, Entry))| {
-            scratch.clear();
-            cell::write(key, entry, &mut scratch);
-            cells += scratch.len();
-            *count == 0 || cells <= FILL_BYTES + count * leaf::shared_len(&entries[0].0, key)
-        };
-        let (taken, rest) = entries.split_at(entries.iter().enumerate().take_while(fits).count());
-        leaves.push(Leaf::build(taken, digest_of(taken, digest_key)).save(bound));
-        let (Some((below, _)), Some((above, _))) = (taken.last(), rest.first()) else {
-            return leaves;
-        };
-        (bound, entries) = (&above[..=leaf::shared_len(below, above)], rest);
+/// The leaves of a range of keys, with what they add to an index's totals.
+pub struct Built {
+    leaves: Vec<(Bound, Leaf)>,
+    totals: Totals,
+}
+
+impl Built {
+    /// The entries are in order, each with its record's digest, and none is below `start`.
+    pub fn new(start: &[u8], mut entries: &[(PackedKey, Entry)], digests: &[Digest]) -> Self {
+        let (mut leaves, mut totals) = (Vec::new(), Totals::default());
+        let (mut bound, mut scratch, mut digests) = (start, Vec::new(), digests.iter());
+        loop {
+            let mut cells = 0;
+            let fits = |(count, (key, entry)): &(usize, &(PackedKey, Entry))| {
+                scratch.clear();
+                cell::write(key, entry, &mut scratch);
+                cells += scratch.len();
+                *count == 0 || cells <= FILL_BYTES + count * leaf::shared_len(&entries[0].0, key)
+            };
+            let count = entries.iter().enumerate().take_while(fits).count();
+            let (taken, rest) = entries.split_at(count);
+            let mut digest = Digest::default();
+            for ((key, entry), its_digest) in taken.iter().zip(&mut digests) {
+                totals.count(key, entry, 1);
+                digest ^= *its_digest;
+            }
+            totals.digest ^= digest;
+            leaves.push((bound.into(), Leaf::build(taken, digest)));
+            let (Some((below, _)), Some((above, _))) = (taken.last(), rest.first()) else {
+                return Self { leaves, totals };
+            };
+            (bound, entries) = (&above[..=leaf::shared_len(below, above)], rest);
+        }
     }
 }
 
@@ -42,13 +56,27 @@ fn digest_of(entries: &[(PackedKey, Entry)], digest_key: &DigestKey) -> Digest {
 }
 
 impl Index {
-    /// Puts `leaves` in place of all from `start` up to but not including `end`, and returns that.
-    pub fn splice(
+    /// Puts `new` in place of all from `start` up to but not including `end`, and returns that.
+    pub fn splice(&mut self, range: (&[u8], &[u8]), new: Built) -> Vec<(PackedKey, Entry)> {
+        let old = self.cut_out(range);
+        self.totals.add(new.totals);
+        (new.leaves.into_iter()).for_each(|(bound, leaf)| self.insert_leaf(bound, leaf));
+        old
+    }
+
+    /// Repeats a splice from what [`Self::save_range`] gave after it.
+    pub fn load_range(
         &mut self,
-        (start, end): (&[u8], &[u8]),
+        range: (&[u8], &[u8]),
         leaves: &[SavedLeaf],
         exists: impl Fn(Slot) -> bool,
-    ) -> Vec<(PackedKey, Entry)> {
+    ) {
+        self.cut_out(range);
+        leaves.iter().for_each(|leaf| self.load(leaf, &exists));
+    }
+
+    /// The caller must add a leaf at `start`, if that is the empty key.
+    fn cut_out(&mut self, (start, end): (&[u8], &[u8])) -> Vec<(PackedKey, Entry)> {
         let bounds = self.leaves_from(start).map(|(bound, _)| bound);
         let bounds: Vec<Bound> = bounds.take_while(|it| *it < end).map(Into::into).collect();
         let mut inside: Vec<_> = bounds.iter().flat_map(|it| self.take_leaf(it)).collect();
@@ -61,7 +89,6 @@ impl Index {
         if !above.is_empty() {
             self.restore(end, &above);
         }
-        leaves.iter().for_each(|leaf| self.load(leaf, &exists));
         inside
     }
 

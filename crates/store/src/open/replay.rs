@@ -185,7 +185,9 @@ impl Recovery<'_> {
             Frame::Spliced { start, end, leaves } => {
                 self.take_steps();
                 let exists = |slot| exists(&self.lengths, slot);
-                self.parts.join().splice((&start, &end), &leaves, exists);
+                self.parts
+                    .join()
+                    .load_range((&start, &end), &leaves, exists);
             }
             Frame::Loose(_) | Frame::Start { .. } | Frame::Leaves(_) => {}
         }
