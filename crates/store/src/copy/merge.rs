@@ -13,7 +13,8 @@ use crate::{
     Store,
     file::{DataFile, FlushError, Kind},
     frame::{self, Change, Frame},
-    index::{END, Index, PackedKey, Summary, pack},
+    index::{END, PackedKey, Summary, pack},
+    state::Shared,
 };
 
 /// A range is copied whole if the source has this many times our records there.
@@ -102,7 +103,9 @@ impl Store {
         let (mut parts, mut changes, mut values) = (parts.into_iter(), Vec::new(), Vec::new());
         for question in questions {
             let left = match parts.next() {
-                Some(Part::Summaries(parts)) => self.compare_parts(&question, parts),
+                Some(Part::Differing { parts, total }) => {
+                    self.follow_parts(&question, parts, total)
+                }
                 Some(Part::All { records, end }) => {
                     self.compare_records(&question, records, end, &mut changes)
                 }
@@ -163,10 +166,13 @@ impl Store {
         rest
     }
 
-    /// Returns the parts that differ, or `None` if they don't make up the question's range.
-    fn compare_parts(&mut self, question: &Question, parts: Vec<Summary>) -> Option<Vec<Question>> {
-        let total = (parts.iter()).fold(0u64, |sum, it| sum.saturating_add(it.count));
-        let differing = question.differing(&self.shared.state.read().index, parts)?;
+    /// Returns what to ask about the parts that differ.
+    fn follow_parts(
+        &mut self,
+        question: &Question,
+        differing: Vec<(Question, u64)>,
+        total: u64,
+    ) -> Option<Vec<Question>> {
         let with_method = |(part, ours): (Question, u64)| {
             let (list, above) = self.method(ours, part.count);
             Question {
@@ -265,7 +271,11 @@ impl Question {
 
     /// The parts that differ from ours, each with how many records we have there. `None` if they
     /// don't make up the range.
-    pub(super) fn differing(&self, index: &Index, parts: Vec<Summary>) -> Option<Vec<(Self, u64)>> {
+    pub(super) fn differing(
+        &self,
+        shared: &Shared,
+        parts: Vec<Summary>,
+    ) -> Option<Vec<(Self, u64)>> {
         if !(2..=FAN_OUT).contains(&parts.len()) || parts.last()?.end != self.end {
             return None;
         }
@@ -274,7 +284,7 @@ impl Question {
             if theirs.end <= start {
                 return None;
             }
-            let ours = index.summarize(&start, &theirs.end);
+            let ours = shared.summarize(&start, &theirs.end);
             if ours.digest != theirs.digest {
                 let part = Self {
                     start,
@@ -313,5 +323,19 @@ impl Question {
             ..self.clone()
         });
         rest.into_iter().collect()
+    }
+}
+
+impl Shared {
+    /// No block waits for more than one stride of the walk. A part that one changes meanwhile is found to differ.
+    fn summarize(&self, start: &[u8], end: &[u8]) -> Summary {
+        let mut sum = self.state.read().index.summarize(start, start);
+        while sum.end != end {
+            let index = &self.state.read().index;
+            let to = index.stride(&sum.end, end, self.tuning.batch_items);
+            let next = index.summarize(&sum.end, &to);
+            sum = sum.and(next);
+        }
+        sum
     }
 }

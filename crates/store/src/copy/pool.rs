@@ -87,14 +87,14 @@ impl Pool {
         if reply.head != self.head || answers.is_empty() {
             return false;
         }
-        let (index, mut answers) = (&store.shared.state.read().index, answers.into_iter());
+        let mut answers = answers.into_iter();
         for question in questions {
             let left = match answers.next() {
                 None => Some(vec![question]),
-                Some(Answer::Parts(parts)) => (question.differing(index, parts))
+                Some(Answer::Parts(parts)) => (question.differing(&store.shared, parts))
                     .map(|parts| parts.into_iter().map(|(part, _)| part).collect()),
                 Some(Answer::Records { records, end }) => {
-                    self.compare(index, &question, records, end)
+                    self.compare(&store.shared.state.read().index, &question, records, end)
                 }
                 Some(Answer::Span(_)) => None,
             };

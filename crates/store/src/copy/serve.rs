@@ -64,17 +64,9 @@ fn split(shared: &Shared, readable: Readable, start: &[u8], end: &[u8]) -> Optio
         pieces.extend(cut.unwrap_or_else(|| vec![index.summarize(&from, &to)]));
         from = to;
     }
-    let join = |mut part: Summary, next: Summary| {
-        part.digest ^= next.digest;
-        Summary {
-            count: part.count + next.count,
-            end: next.end,
-            ..part
-        }
-    };
     let parts = pieces.chunks(pieces.len().div_ceil(FAN_OUT));
     parts
-        .map(|part| part.iter().cloned().reduce(join))
+        .map(|part| part.iter().cloned().reduce(Summary::and))
         .collect()
 }
 
@@ -112,6 +104,18 @@ fn answer(
         records,
         end: listed_to,
     })
+}
+
+impl Summary {
+    /// With the one that follows it.
+    pub(super) fn and(mut self, next: Self) -> Self {
+        self.digest ^= next.digest;
+        Self {
+            count: self.count + next.count,
+            end: next.end,
+            ..self
+        }
+    }
 }
 
 impl Shared {

@@ -1,4 +1,4 @@
-//! The slow part of taking in a reply: checking its values, and for a range that is copied whole,
+//! The slow part of taking in a reply: comparing its digests, checking its values, and for a range that is copied whole,
 //! writing them to disk and building its part of the index.
 
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use super::{
 use crate::{
     file::{DataFile, FlushError},
     frame::Frame,
-    index::{Built, Entry, PackedKey, Place, Summary, pack},
+    index::{Built, Entry, PackedKey, Place, pack},
     state::Shared,
 };
 
@@ -50,7 +50,11 @@ pub(super) enum Content {
 pub(super) type Values<K = PackedKey> = Vec<((K, ValueRef), Bytes)>;
 
 pub(super) enum Part {
-    Summaries(Vec<Summary>),
+    /// Each with how many records we have there. `total` is the source's in the whole range.
+    Differing {
+        parts: Vec<(Question, u64)>,
+        total: u64,
+    },
     /// Every record up to `end`.
     All {
         records: Vec<Record>,
@@ -130,7 +134,11 @@ impl UnpackJob {
 
     fn part(&self, question: &Question, answer: &Answer) -> Option<Part> {
         let (span, above) = match (answer, question.above) {
-            (Answer::Parts(parts), None) => return Some(Part::Summaries(parts.clone())),
+            (Answer::Parts(parts), None) => {
+                let total = (parts.iter()).fold(0u64, |sum, it| sum.saturating_add(it.count));
+                let parts = question.differing(&self.shared, parts.clone())?;
+                return Some(Part::Differing { parts, total });
+            }
             (Answer::Records { records, end }, None) => {
                 let (records, end) = (records.clone(), end.clone());
                 return Some(Part::All { records, end });
