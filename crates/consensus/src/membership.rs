@@ -82,6 +82,11 @@ impl Membership {
         self.voters.contains(&id) || self.outgoing.contains(&id)
     }
 
+    /// Whether it votes only in the new half of a change.
+    pub fn is_taking_over(&self, id: NodeId) -> bool {
+        !self.outgoing.is_empty() && !self.outgoing.contains(&id)
+    }
+
     pub fn contains(&self, id: NodeId) -> bool {
         self.votes(id) || self.learners.contains(&id)
     }

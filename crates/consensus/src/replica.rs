@@ -264,25 +264,17 @@ impl<M: StateMachine> Replica<M> {
         let own = self.report();
         let reports = self.cx.peers.iter().chain([(self.cx.me, &own)]);
         let mut processes: Vec<_> = reports
-            .map(
-                |(
-                    peer,
-                    &Report {
-                        role,
-                        applied,
-                        stored,
-                        ..
-                    },
-                )| {
-                    ProcessStatus {
-                        peer,
-                        role,
-                        applied,
-                        stored,
-                        round_trip: self.cx.peers.round_trip(peer),
-                    }
+            .map(|(peer, report)| ProcessStatus {
+                peer,
+                // Until its swap ends, the slot's dead voter counts in one half, so no other can be spared.
+                role: match report.role {
+                    Role::Voter if report.membership.is_taking_over(report.id) => Role::Learner,
+                    role => role,
                 },
-            )
+                applied: report.applied,
+                stored: report.stored,
+                round_trip: self.cx.peers.round_trip(peer),
+            })
             .collect();
         processes.sort_by_key(|process| process.peer);
         let blocked = self.coordinator.blocked();

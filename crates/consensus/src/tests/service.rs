@@ -25,6 +25,22 @@ fn a_group_starts_unattended_and_survives_a_power_cut() {
 }
 
 #[test]
+fn once_a_status_shows_a_restarted_replica_voting_two_others_can_go() {
+    let mut world = World::running(5, 0);
+    let leader = world.leader().unwrap();
+    let others = Vec::from_iter((0..5).filter(|&host| host != leader));
+    world.restart(others[0]);
+    let restarted = world.peer(others[0]);
+    world.until(|world| {
+        let processes = world.replica(leader).status().processes;
+        (processes.iter()).any(|it| it.peer == restarted && it.role == Role::Voter)
+    });
+    assert!(world.replica(others[0]).is_voting());
+    others[1..3].iter().for_each(|&host| world.kill(host));
+    world.commit();
+}
+
+#[test]
 fn the_leader_moves_to_the_best_placed_region_and_stays() {
     let mut world = World::running(5, 0);
     let (leader, term) = (world.leader(), world.replica(0).applied().term);
