@@ -7,6 +7,7 @@ from functools import partial
 from math import inf
 from time import monotonic
 
+from .cluster import AGENTS
 from .faults import REVOCATION, Hosts, since_2
 from .load import APPS, HOT, MARK, Ask, Load
 from .record import Call, Silence
@@ -77,6 +78,7 @@ async def withdraw(
     order: Order,
     undo: Order,
     promise: str = "P3",
+    confines_agents: bool = False,
 ) -> Silence:
     """Takes a right away while some nodes are deaf and have no clock, asks on, and gives it back."""
     cluster, load, rng = hosts.cluster, hosts.load, hosts.rng
@@ -86,7 +88,12 @@ async def withdraw(
     await sleep(1)
     for node in deaf:
         node.freeze()
-    await cluster.cut((a, b) for a in cluster.replicas for b in deaf)
+    cuts = [(a, b) for a in cluster.replicas for b in deaf]
+    if confines_agents:
+        # They reach only the deaf, which hear no peer either, and get their leases from the beacon.
+        cuts += [(a, b) for a in cluster.nodes for b in deaf]
+        cuts += [(AGENTS, node) for node in cluster.nodes if node not in deaf]
+    await cluster.cut(cuts)
     await order()
     ordered = monotonic()
     silence = Silence(promise, why, ordered + REVOCATION, inf, [], clients, [], ordered)
@@ -129,4 +136,5 @@ async def stop_a_share_or_delete_a_role(hosts: Hosts) -> None:
         partial(visit, load),
         partial(admin, *order),
         partial(admin, *undo),
+        confines_agents=True,
     )

@@ -92,7 +92,14 @@ async def rotate_the_secret_while_leaders_die(hosts: Hosts) -> None:
     )
     why = "a generation is retired:"
     silence = await withdraw(
-        hosts, why, routes, partial(ask, ("derive",)), retire, restore, "rotation"
+        hosts,
+        why,
+        routes,
+        partial(ask, ("derive",)),
+        retire,
+        restore,
+        "rotation",
+        confines_agents=True,
     )
     silence.below = 1
     asking.cancel()
@@ -168,6 +175,7 @@ async def rotate_and_disable_a_named_key(hosts: Hosts) -> None:
         partial(change, "disable"),
         partial(change, "enable"),
         "named keys",
+        confines_agents=True,
     )
     hosts.record.silences.append(
         replace(silence, start=silence.ordered, clients=[plain[0].client], ordered=0)
