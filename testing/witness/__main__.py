@@ -11,12 +11,23 @@ import tempfile
 from pathlib import Path
 from time import monotonic
 
-from . import backups, datagrams, logins, revocations, rights, rotations, shocks  # noqa: F401 (they add their faults)
+from . import (  # noqa: F401 (they add their faults)
+    backups,
+    datagrams,
+    endings,
+    logins,
+    revocations,
+    rights,
+    rotations,
+    shocks,
+    undoing,
+)
 from .audit import Archive
 from .check import EXPIRY_PATIENCE, check
 from .cluster import NEWEST_FORMAT, NODE_REGIONS, ROOT, Cluster, Stuck
 from .crowd import grow
-from .faults import FAULTS, SINCE, Hosts
+from .custody import Custody
+from .faults import FAULTS, IN_CUSTODY, SINCE, Hosts
 from .kept import Keeper
 from .load import LONGEST_TTL, MARK, Load
 from .record import Record
@@ -44,9 +55,16 @@ def main() -> int:
         "--faults",
         nargs="*",
         choices=FAULTS,
-        default=list(FAULTS),
         metavar="NAME",
         help=", ".join(FAULTS),
+    )
+    add(
+        "--part",
+        nargs=2,
+        type=int,
+        default=[1, 1],
+        metavar=("N", "OF"),
+        help="only this share of the faults, so that several runs can divide them",
     )
     add(
         "--crowd",
@@ -68,7 +86,13 @@ def main() -> int:
         default=random.randrange(10**6),
         help="decides the faults' order and targets",
     )
-    add(
+    start = parser.add_mutually_exclusive_group()
+    start.add_argument(
+        "--custody",
+        action="store_true",
+        help="three admins, of whom two must sign, and machines with their own keys",
+    )
+    start.add_argument(
         "--upgrade-from",
         type=Path,
         metavar="KEDGE",
@@ -86,6 +110,17 @@ def main() -> int:
         parser.error(
             f"{options.kedge} is missing; run `cargo build --release -p kedge`"
         )
+    barred = set() if options.custody else IN_CUSTODY
+    if options.faults is None:
+        options.faults = [name for name in FAULTS if name not in barred]
+    if barred & set(options.faults):
+        parser.error(f"{', '.join(barred)} needs --custody")
+    part, parts = options.part
+    if not 1 <= part <= parts:
+        parser.error(
+            "--part takes a number from 1 to the count of parts, and that count"
+        )
+    options.faults = options.faults[part - 1 :: parts]
     sizes = [len(NODE_REGIONS), *options.crowd]
     if sizes != sorted(set(sizes)) or sizes[-1] > 200:
         parser.error(f"--crowd takes rising sizes from {sizes[0] + 1} to 200")
@@ -98,7 +133,8 @@ def main() -> int:
     record = Record()
     # A copy, since a build during the run would change the servers' measurement.
     kedge = Path(shutil.copy(options.kedge, folder / "kedge"))
-    cluster = Cluster(kedge, folder, record, options.one_region)
+    kind = Custody if options.custody else Cluster
+    cluster = kind(kedge, folder, record, options.one_region)
     try:
         asyncio.run(run(cluster, record, options))
         record.leaks += leaks(folder / "cluster", record)
@@ -161,7 +197,7 @@ async def run(cluster: Cluster, record: Record, options: argparse.Namespace) -> 
         await load.read_back()
         if any(call.status not in (200, 404) for call in record.calls[before:]):
             record.troubles.append("the calm cluster refused a read")
-        record.trails.append(await archive.search(audited))
+        record.trails = await archive.search(audited)
     except Stuck as stuck:
         record.troubles.append(str(stuck))
     finally:

@@ -40,7 +40,8 @@ async def back_up_while_nodes_die_and_restore(hosts: Hosts) -> None:
         end = monotonic()
         await harming
     await cluster.admin("backup", "verify", full, increment)
-    await cluster.admin("restore", full, increment, "--dev", copy)
+    shares = await cluster.shares(full, increment)
+    await cluster.admin("restore", full, increment, *shares, "--dev", copy)
     server = start_tied((cluster.kedge, "dev", "--dir", copy), copy.with_suffix(".log"))
     try:
         await read_copy(hosts, copy / "cluster.json", start, end)

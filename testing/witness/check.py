@@ -18,6 +18,8 @@ from .record import (
     Duty,
     Record,
     Silence,
+    Trail,
+    Undone,
 )
 from .verdict import Verdict
 
@@ -63,6 +65,10 @@ def check(record: Record) -> Verdict:
     _expiries(record, history, verdict)
     _bars(record, history, verdict)
     _trails(record, history, verdict)
+    for trail in record.trails:
+        _logins(record, trail, verdict)
+    for undone in record.undone:
+        _undone(undone, verdict)
     check_histories(record.vault, verdict)
     for silence in record.silences:
         _silence(record, silence, verdict)
@@ -83,7 +89,8 @@ def check(record: Record) -> Verdict:
     verdict.require("timely", not record.troubles, *record.troubles)
     answers = Counter(call.status for call in record.calls)
     verdict.notes.append(
-        f"{len(record.calls)} requests ({sum(c.via.startswith('agent') for c in record.calls)} through agents), "
+        f"{len(record.calls)} requests ({sum(c.via.startswith('agent') for c in record.calls)} through agents, "
+        f"{sum(c.is_http2 for c in record.calls)} over HTTP/2), "
         f"{len(history.owners)} changes, {sum(len(s.events) for s in record.streams)} watch events, "
         f"{len(record.vault)} requests to histories, {len(record.faults)} faults\nstatuses: {dict(sorted(answers.items()))}"
     )
@@ -214,6 +221,7 @@ def _statuses(record: Record, verdict: Verdict) -> None:
             "previous": {404},
             "version": {404},
             "history": {404},
+            "hmac": {404} if call.client in revoked else set(),
             "put": {412, 504},
             "delete": {404, 412, 504},
         }.get(call.op, set())
@@ -279,12 +287,52 @@ def _trails(record: Record, history: History, verdict: Verdict) -> None:
             version: (app, op, name, who)
             for app, op, name, version, who in trail.records
         }
+        counts = Counter(version for _, _, _, version, _ in trail.records)
         for write in history.writes:
             answer = next((c for c in write.answers if c.status == 200), None)
             if answer and write.asked.sent >= trail.since:
                 due = [(c.app, c.op, c.name, c.client) for c in write.attempts]
-                shown = found.get(answer.version)
-                verdict.require("audit", shown in due, answer, "has the record", shown)
+                shown, count = found.get(answer.version), counts[answer.version]
+                has = answer, "has in", trail.command
+                verdict.require("audit", shown in due, *has, "the record", shown)
+                # An agent may repeat a write unseen, and each node records what it told.
+                if not any(c.via.startswith("agent") for c in write.attempts):
+                    verdict.require("audit", count <= len(due), *has, count, "records")
+
+
+def _logins(record: Record, trail: Trail, verdict: Verdict) -> None:
+    """Each takes a record of its own. A refusal's has the reason that its client was given."""
+    left = list(trail.logins)
+    for login in record.logins:
+        fitting = [
+            each
+            for each in left
+            for event, instance, detail in [each]
+            for reason in [detail.partition(": ")[2]]
+            if (event, instance) == (login.event, login.instance)
+            and (instance or (reason and reason in login.refusal))
+        ]
+        if verdict.require("audit", bool(fitting), login, "is not in", trail.command):
+            left.remove(fitting[0])
+
+
+def _undone(secret: Undone, verdict: Verdict) -> None:
+    """What the command says of a secret must be so too."""
+    if secret.latest != secret.planned:
+        values, actions = {secret.latest}, {"left_alone"}
+    elif secret.planned == secret.due:
+        values, actions = {secret.due}, {"", "lost" * secret.is_lost}
+    elif secret.is_lost:
+        values, actions = {secret.planned}, {"lost", "perhaps_lost"}
+    else:
+        values, actions = {secret.due}, {"restore" if secret.due else "hide"}
+        if secret.action == "failed":
+            values.add(secret.planned)
+    verdict.require("timely", secret.action != "failed", secret)
+    is_told = secret.action in {*actions, "failed"} or not (
+        secret.action or secret.must_say
+    )
+    verdict.require("rollback", is_told and set(secret.shown) <= values, secret)
 
 
 def _duty(record: Record, duty: Duty, verdict: Verdict) -> None:
@@ -345,6 +393,8 @@ def _silence(record: Record, silence: Silence, verdict: Verdict) -> None:
         if silence.covers(call.via, call.client, call.op):
             answered, sent = call.status in INFORMATIVE, call.sent
             answered &= call.version < silence.below
+            # That a key is gone says nothing of it.
+            answered &= (call.op, call.status) != ("hmac", 404)
             if set(silence.ops) & set(WRITES):
                 # A repeat may hear of a write that was stored earlier, and a refusal stores nothing.
                 answered, sent = call.status == 200, began[call.write]

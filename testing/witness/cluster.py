@@ -73,7 +73,7 @@ class Cluster:
             ]
         for number in range(len(NODE_REGIONS)):
             init += ["--seed", f"{self.subnet}.{FIRST_NODE_IP + number}:{PORT}"]
-        await run_command(self.kedge, "init", self.folder, *init)
+        await self.init(init)
         await self._start_proxies()
         for host in (self.authority, *self.replicas):
             host.install(self.kedge, self.shim, self.record)
@@ -84,6 +84,16 @@ class Cluster:
         await self.wait_safe()
         self.format = (await self.status()).get("format", 1)
 
+    async def init(self, options: list[str]) -> None:
+        await run_command(self.kedge, "init", self.folder, *options)
+
+    async def certify(self, node: Host, options: tuple[str | Path, ...]) -> str:
+        return await self.admin("platform", "issue", *options, "--out", node.folder)
+
+    async def shares(self, *backups: Path) -> tuple[str | Path, ...]:
+        """The options that a restore needs beside the admin's own key."""
+        return ()
+
     def stop(self) -> None:
         for host in (self.authority, *self.servers, *self.revoked, *self.clones):
             host.kill()
@@ -92,7 +102,7 @@ class Cluster:
             process.communicate()
         self.claim.close()
 
-    def _free_host(self, region: int) -> Host:
+    def free_host(self, region: int) -> Host:
         """Regions follow from addresses, so it has the next free one of its region."""
         taken = {host.ip for host in self.nodes + self.revoked + self.clones}
         last = next(
@@ -104,7 +114,12 @@ class Cluster:
 
     async def clone(self, original: Host) -> Host:
         """A second boot from a copy of its folder, at another address."""
-        twin = self._free_host(original.region)
+        twin = await self.copy_of(original, self.free_host(original.region))
+        twin.install(original.kedge, self.shim, self.record)
+        self.clones.append(twin)
+        return twin
+
+    async def copy_of(self, original: Host, twin: Host) -> Host:
         await original.pause()
         spare = shutil.ignore_patterns("old", "good", "server.log")
         await asyncio.to_thread(
@@ -115,15 +130,12 @@ class Cluster:
         config.write_text(
             config.read_text().replace(f'"{original.ip}:', f'"{twin.ip}:')
         )
-        twin.install(original.kedge, self.shim, self.record)
-        self.clones.append(twin)
         return twin
 
     async def add_node(self, region: int) -> Host:
-        node = self._free_host(region)
+        node = self.free_host(region)
         place = "--region", self.regions[region], "--address", f"{node.ip}:{PORT}"
-        issued = await self.admin("platform", "issue", *place, "--out", node.folder)
-        node.id = json.loads(issued)["id"]
+        node.id = json.loads(await self.certify(node, place))["id"]
         node.install(self.kedge, self.shim, self.record)
         self.nodes.append(node)
         return node
@@ -275,14 +287,21 @@ def _claim_subnet() -> tuple[socket.socket, str]:
     raise Stuck("no loopback subnet is free")
 
 
-async def run_command(*command: str | Path) -> str:
-    done = await asyncio.to_thread(
+async def attempt(
+    *command: str | Path, folder: Path | None = None
+) -> subprocess.CompletedProcess[str]:
+    return await asyncio.to_thread(
         subprocess.run,
         command,
+        cwd=folder,
         stdin=subprocess.DEVNULL,
         capture_output=True,
         text=True,
     )
+
+
+async def run_command(*command: str | Path) -> str:
+    done = await attempt(*command)
     if done.returncode:
         raise Stuck(f"{' '.join(map(str, command))} failed: {done.stderr}{done.stdout}")
     return done.stdout

@@ -23,6 +23,8 @@ Fault = Callable[["Hosts"], Awaitable[None]]
 FAULTS: dict[str, Fault] = {}
 # For those that hold a cluster to what only a later format promises: that format.
 SINCE: dict[str, int] = {}
+# Those that need several admins.
+IN_CUSTODY: set[str] = set()
 
 
 def fault(strike: Fault) -> Fault:
@@ -38,6 +40,11 @@ def since_2(strike: Fault) -> Fault:
 def since_3(strike: Fault) -> Fault:
     SINCE[strike.__name__] = 3
     return fault(strike)
+
+
+def in_custody(strike: Fault) -> Fault:
+    IN_CUSTODY.add(strike.__name__)
+    return since_3(strike)
 
 
 class Hosts:
@@ -259,11 +266,13 @@ async def pause_the_registry(hosts: Hosts) -> None:
     cluster = hosts.cluster
     for node in hosts.minority_of_nodes():
         node.freeze()
+    profile = await hosts.load.enrol()
     await asyncio.gather(
         *(each.pause() for each in hosts.rng.sample(cluster.replicas, 3))
     )
     start, why = monotonic(), "the registry has no quorum:"
-    new = await hosts.load.newcomer(hosts.rng.choice(cluster.nodes), cluster.replicas)
+    seed = hosts.rng.choice(cluster.nodes)
+    new = await hosts.load.newcomer(seed, cluster.replicas, profile)
     await hosts.silent("P4", why, cluster.nodes, LEASE + 2)
     hosts.record.silences += [
         Silence("P4", why, start + LEASE, monotonic()),
@@ -304,6 +313,7 @@ async def revoke_a_frozen_node_and_its_clients(hosts: Hosts) -> None:
     ]
     routes = await load.add_client(APPS[0], clients[0], True)
     routes += await load.add_client(APPS[0], clients[1], True, victim.region)
+    unused = await cluster.issue(APPS[0], clients[2], True)
     for route in [*routes, load.route("blue-plain", victim)]:
         load.spawn(load.stay(route), load.requests)
     await sleep(1.5)
@@ -330,7 +340,9 @@ async def revoke_a_frozen_node_and_its_clients(hosts: Hosts) -> None:
     # First leases: for an honest client that knows only the revoked node, and for a revoked one that starts only now.
     new = await load.newcomer(victim)
     seeds = cluster.seeds(victim, rng.choice(([], cluster.replicas)))
-    late = await load.add_client(APPS[0], clients[2], True, victim.region, seeds)
+    late = await load.add_client(
+        APPS[0], clients[2], True, victim.region, seeds, unused
+    )
     load.spawn(load.press([new, *late], 4), load.requests)
     # Two pairs of samples: between them the network delivers, late, what it held from before the revocation.
     for _ in range(2):

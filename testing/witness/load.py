@@ -38,7 +38,7 @@ class Load:
         self, cluster: Cluster, record: Record, rng: random.Random, rate: float
     ) -> None:
         self.cluster, self.record, self.rng, self.rate = cluster, record, rng, rate
-        self.plain: dict[str, tuple[str, ssl.SSLContext]] = {}
+        self.plain: dict[str, tuple[str, list[ssl.SSLContext]]] = {}
         self.routes: list[Route] = []
         self.writers: set[str] = set()
         # The cluster's format when each agent started. Older releases lack some requests.
@@ -103,12 +103,13 @@ class Load:
         may_write: bool,
         agent_in: int | None = None,
         seeds: Sequence[str] = (),
+        profile: Path | None = None,
     ) -> list[Route]:
-        profile = await self.cluster.issue(app, client, may_write)
+        profile = profile or await self.cluster.issue(app, client, may_write)
         if may_write:
             self.writers.add(client)
         if agent_in is None:
-            self.plain[client] = app, self.tls(client)
+            self.plain[client] = app, self.both_protocols(client)
             routes = [self.route(client, node) for node in self.cluster.nodes]
         else:
             path = await self.cluster.start_agent(profile, agent_in, list(seeds))
@@ -122,11 +123,16 @@ class Load:
         tls.load_cert_chain(self.cluster.folder / f"{client}.pem")
         return tls
 
+    def both_protocols(self, client: str) -> list[ssl.SSLContext]:
+        http2 = self.tls(client)
+        http2.set_alpn_protocols(["h2"])
+        return [self.tls(client), http2]
+
     def at_every_node(self, app: str, client: str) -> list[Route]:
         """Routes that the steady load does not use."""
-        tls = self.tls(client)
+        both = self.both_protocols(client)
         return [
-            Route(app, client, node.name, (node.ip, DIRECT_PORT), tls)
+            Route(app, client, node.name, (node.ip, DIRECT_PORT), self.rng.choice(both))
             for node in self.cluster.nodes
         ]
 
@@ -160,8 +166,10 @@ class Load:
             self.cluster.agents[name].terminate()
 
     def route(self, client: str, node: Host) -> Route:
-        app, tls = self.plain[client]
-        return Route(app, client, node.name, (node.ip, DIRECT_PORT), tls)
+        app, both = self.plain[client]
+        return Route(
+            app, client, node.name, (node.ip, DIRECT_PORT), self.rng.choice(both)
+        )
 
     def spawn(
         self, work: Coroutine[None, None, object], group: set[asyncio.Task[object]]
@@ -216,12 +224,20 @@ class Load:
         clients = [f"{app}-{name}" for name in REGIONS]
         return [route for route in self.routes if route.client in clients]
 
-    async def newcomer(self, seed: Host, replicas: Sequence[Host] = ()) -> Route:
+    async def enrol(self) -> Path:
+        """A newcomer's profile. In custody, only a running registry can issue one."""
+        return await self.cluster.issue(APPS[0], f"newcomer-{next(self.numbers)}", True)
+
+    async def newcomer(
+        self, seed: Host, replicas: Sequence[Host] = (), profile: Path | None = None
+    ) -> Route:
         """A new agent, which knows only this node, and perhaps some replicas."""
         seeds = self.cluster.seeds(seed, replicas)
-        client = f"newcomer-{next(self.numbers)}"
+        profile = profile or await self.enrol()
         region = self.rng.randrange(len(REGIONS))
-        (route,) = await self.add_client(APPS[0], client, True, region, seeds)
+        (route,) = await self.add_client(
+            APPS[0], profile.stem, True, region, seeds, profile
+        )
         return route
 
     def at(self, nodes: Sequence[Host]) -> Sequence[Route]:

@@ -9,13 +9,15 @@ from functools import partial
 from pathlib import Path
 from time import monotonic
 
-from .cluster import Stuck, run_command
+from .cluster import attempt, run_command
 from .datagrams import APP, NAMES, RATE_EACH, ask
 from .faults import Hosts, since_3
+from .record import Login
 from .rights import withdraw
 from .wire import Route
 
 ISSUER, LIFETIME = "https://issuer.example", 10
+FORBIDDEN = 7
 
 
 def encoded(data: bytes) -> str:
@@ -67,14 +69,13 @@ async def log_in_and_renew_while_leaders_die(hosts: Hosts) -> None:
     await cluster.admin("ca", "profile", name, "--token-file", token, "--out", profile)
     await cluster.admin("ca", "renewals", "on")
 
-    async def logs_in(signer: Path = key, **wrong: object) -> bool:
-        write_token(token, signer, pod, **{"iss": f"{ISSUER}/{name}", **wrong})
-        try:
-            return "CERTIFICATE" in await run_command(
-                cluster.kedge, "--profile", profile, "login"
-            )
-        except Stuck:
-            return False
+    async def logs_in(signer: Path = key, who: str = pod, **wrong: object) -> bool:
+        write_token(token, signer, who, **{"iss": f"{ISSUER}/{name}", **wrong})
+        done = await attempt(cluster.kedge, "--profile", profile, "login")
+        if done.returncode in (0, FORBIDDEN):
+            instance = "" if done.returncode else f"oidc://{name}/{who}"
+            hosts.record.logins.append(Login("login", instance, done.stderr))
+        return "CERTIFICATE" in done.stdout
 
     await sleep(1)
     bad = [
@@ -84,7 +85,12 @@ async def log_in_and_renew_while_leaders_die(hosts: Hosts) -> None:
         await logs_in(exp=int(time.time()) - 3600),
     ]
     hosts.measured("login", "bad tokens that logged in", sum(bad), most=0)
-    hosts.measured("goes on", "good tokens that logged in", await logs_in(), least=1)
+    # No agent shares the first's instance, so no other login can stand in for its record.
+    good = [await logs_in(who=f"{name}-once"), await logs_in()]
+    hosts.measured("goes on", "good tokens that logged in", sum(good), least=2)
+    once = await cluster.issue(APP, f"{name}-once", False, "--renewable")
+    await run_command(cluster.kedge, "--profile", once, "renew")
+    hosts.record.logins.append(Login("renew", once.stem))
     # Three lifetimes, since its end is final and a busy machine may hold a renewal up.
     renewable = await cluster.issue(
         APP, renewer, True, "--renewable", "--lifetime", f"{3 * LIFETIME}s"

@@ -46,6 +46,7 @@ class Call:
     values: list[str] = field(default_factory=list)
     # Of a history, newest first: each version with its writer.
     writers: list[tuple[int, str]] = field(default_factory=list)
+    is_http2: bool = False
 
     def __str__(self) -> str:
         return (
@@ -70,10 +71,37 @@ class VaultCall:
 
 @dataclass
 class Trail:
-    """What `kedge audit find` shows of the writes: (app, put|delete, name, version, instance)."""
+    """What `kedge audit find` or `export` shows. A write is (app, put|delete, name, version, instance)."""
 
     since: float
     records: list[tuple[str, str, str, int, str]]
+    command: str = "find"
+    # (login|renew, instance, detail)
+    logins: list[tuple[str, str, str]] = field(default_factory=list)
+
+
+@dataclass
+class Login:
+    """A login or renewal, after which its node ran long enough to write its trail."""
+
+    event: str
+    instance: str  # of its own, or empty if it was refused
+    refusal: str = ""
+
+
+@dataclass
+class Undone:
+    """One secret in a rollback or a restore. Values are digests, and empty where it is absent."""
+
+    by: str
+    name: str
+    due: str  # at the time that the command names
+    planned: str  # when the command made its plan
+    latest: str  # when the command began to write
+    shown: list[str]  # afterwards, at each node
+    action: str = ""  # as the command reports it
+    is_lost: bool = False  # its history no longer has what is due
+    must_say: bool = False
 
 
 @dataclass
@@ -198,11 +226,13 @@ class Record:
     vault: list[VaultCall] = field(default_factory=list)
     trails: list[Trail] = field(default_factory=list)
     bars: list[Bar] = field(default_factory=list)
+    logins: list[Login] = field(default_factory=list)
+    undone: list[Undone] = field(default_factory=list)
     # When an upgraded cluster got format 3.
     raised: float = 0
 
     def save(self, path: Path) -> None:
-        path.write_text(json.dumps({"format": 4, **asdict(self)}))
+        path.write_text(json.dumps({"format": 5, **asdict(self)}))
 
     @staticmethod
     def load(path: Path) -> "Record":
@@ -223,5 +253,7 @@ class Record:
             vault=[VaultCall(**each) for each in saved["vault"]],
             trails=[Trail(**each) for each in saved["trails"]],
             bars=[Bar(**each) for each in saved["bars"]],
+            logins=[Login(**each) for each in saved["logins"]],
+            undone=[Undone(**each) for each in saved["undone"]],
             raised=saved["raised"],
         )

@@ -8,7 +8,7 @@ from time import monotonic
 from urllib.parse import quote, urlencode
 
 from .record import NO_ANSWER, WRITES, Call, Record, Stream
-from .wire import BROKEN, Route
+from .wire import BROKEN, Connection, Route
 
 # Well past the promised 5 s, so that a late answer is seen.
 PATIENCE = 8
@@ -27,6 +27,7 @@ async def send(
     try:
         connection = await route.connect()
         call.sent, call.status = monotonic(), NO_ANSWER
+        call.is_http2 = not isinstance(connection, Connection)
         async with asyncio.timeout(PATIENCE):
             connection.send(*_request(call, body, limit, route.mount))
             status, answer = await connection.status(), await connection.body()

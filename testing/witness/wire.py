@@ -1,10 +1,12 @@
-"""Just enough HTTP/1.1. It never repeats a request by itself, so the record has every attempt."""
+"""Just enough HTTP/1.1, and the choice of HTTP/2. It never repeats a request by itself, so the record has every attempt."""
 
 import asyncio
 import ssl
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from pathlib import Path
+
+from .http2 import Session, Stream
 
 # Whatever a dead or deaf server can cause.
 BROKEN = (OSError, EOFError)
@@ -55,11 +57,16 @@ class Route:
     address: tuple[str, int] | Path
     tls: ssl.SSLContext | None = None
     idle: list[Connection] = field(default_factory=list)
+    sessions: list[Session] = field(default_factory=list)
     busy: int = 0
     # For a client of another app than `app`: what it puts before that app's names.
     mount: str = ""
 
-    async def connect(self) -> Connection:
+    async def connect(self) -> Connection | Stream:
+        self.sessions = [session for session in self.sessions if session.is_open]
+        for session in self.sessions:
+            if session.has_room():
+                return Stream(session)
         while self.idle:
             connection = self.idle.pop()
             if not connection.reader.at_eof() and not connection.reader.exception():
@@ -68,12 +75,18 @@ class Route:
         async with asyncio.timeout(CONNECT_PATIENCE):
             if isinstance(self.address, Path):
                 return Connection(*await asyncio.open_unix_connection(self.address))
-            return Connection(
-                *await asyncio.open_connection(*self.address, ssl=self.tls)
-            )
+            reader, writer = await asyncio.open_connection(*self.address, ssl=self.tls)
+        tls = writer.get_extra_info("ssl_object")
+        if not tls or tls.selected_alpn_protocol() != "h2":
+            return Connection(reader, writer)
+        self.sessions.append(Session(reader, writer))
+        return Stream(self.sessions[-1])
 
-    def keep(self, connection: Connection) -> None:
-        if connection.headers.get("connection") == "close":
+    def keep(self, connection: Connection | Stream) -> None:
+        if (
+            isinstance(connection, Stream)
+            or connection.headers.get("connection") == "close"
+        ):
             connection.close()
         else:
             self.idle.append(connection)

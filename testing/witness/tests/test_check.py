@@ -13,6 +13,7 @@ from testing.witness.record import (
     Crowd,
     Duty,
     Figure,
+    Login,
     Record,
     Sample,
     Silence,
@@ -20,6 +21,7 @@ from testing.witness.record import (
     Stream,
     Traffic,
     Trail,
+    Undone,
 )
 
 CODES = {
@@ -29,6 +31,14 @@ CODES = {
     412: "version_mismatch",
     503: "unavailable",
     504: "outcome_unknown",
+}
+# What is due, planned and latest; what two nodes show; the action; whether it is lost, and that must be said.
+UNDONE = {
+    "restored": ("old", "bad", "bad", ["old", "old"], "restore", False, True),
+    "hidden": ("", "bad", "bad", ["", ""], "hide", False, True),
+    "contested": ("old", "bad", "new", ["new", "new"], "left_alone", False, True),
+    "too old": ("old", "bad", "bad", ["bad", "bad"], "lost", True, True),
+    "untouched": ("old", "old", "old", ["old", "old"], "", False, True),
 }
 
 
@@ -105,6 +115,7 @@ def right():
         "hmac": call(19, "hmac", 200, 2, keys=[("p", "", 16, "04" * 16)]),
         "revoked": call(31, "get", 503, via="node-1"),
         "cut off": call(41, "get", 503, via="node-2"),
+        "destroyed key": call(71, "hmac", 404),
         "no majority": put(51, "j", 504, name="other"),
     }
     kinds = ["put", "put", "put", "delete", "put", "delete"]
@@ -126,12 +137,18 @@ def right():
                     ("red", "put", "p/1", 11, "client"),
                     ("red", "put", "p/2", 12, "client"),
                 ],
+                command,
+                [("login", "", "from here: too old"), ("login", "pod", "from here")],
             )
+            for command in ("find", "export")
         ],
+        logins=[Login("login", "", "kedge: too old"), Login("login", "pod")],
+        undone=[Undone("rollback", name, *each) for name, each in UNDONE.items()],
         silences=[
             Silence("P3", "revoked", 30, 99, ["node-1"], ordered=20),
             Silence("rotation", "rotated", 18, 99, ops=["newest"], below=1),
             Silence("named keys", "rotated", 18, 99, ops=["hmac"], below=2),
+            Silence("destroyed", "destroyed", 70, 99, clients=["client"]),
             Silence("P4", "cut off", 40, 45, ["node-2"]),
             Silence("P2", "no majority", 50, 55, ops=["put", "delete"]),
         ],
@@ -147,6 +164,7 @@ def right():
             Figure("fail-over", "seconds", 1, most=4),
             Figure("login", "bad tokens that logged in", 0, most=0),
             Figure("datagrams", "refused", 9, least=1),
+            Figure("custody", "one admin's order exits with", 8, least=1),
         ],
         crowds=[Crowd(35, 9, [7, 4, 4, *[2] * 10, *[0] * 37])],
         traffic=[
@@ -243,6 +261,11 @@ WRONG_ANSWERS = {
         {"version": 0, "keys": [("p", "", 16, "01" * 16)]},
     ),
     "a named key's old version": ("named keys", "hmac", {"version": 1}),
+    "a destroyed key's use": (
+        "destroyed",
+        "destroyed key",
+        {"status": 200, "version": 2},
+    ),
     "a stale read": ("P2", "read", {"version": 1, "value": "a"}),
     "a lost write": ("P2", "read", {"status": 404, "code": "not_found"}),
     "the previous value for a damaged one": ("P2", "read", {"value": "a"}),
@@ -355,6 +378,18 @@ WRONG_RECORDS = {
         "audit",
         lambda r: r.trails[0].records.append(("red", "put", "k", 5, "")),
     ),
+    "a write that is not exported": ("audit", lambda r: r.trails[1].records.pop()),
+    "a write that is exported twice": (
+        "audit",
+        lambda r: r.trails[1].records.append(r.trails[1].records[0]),
+    ),
+    "a login without a record": ("audit", lambda r: r.trails[1].logins.pop()),
+    "two logins with one record": ("audit", lambda r: r.logins.append(r.logins[1])),
+    "a refusal with another's record": (
+        "audit",
+        lambda r: setattr(r.logins[0], "refusal", "kedge: forged"),
+    ),
+    "one admin's order": ("custody", lambda r: setattr(r.figures[5], "value", 0)),
     "a majority that stops": (
         "goes on",
         lambda r: r.duties.append(Duty("goes on", "", 40, 45, ["node-0"], ["get"], 3)),
@@ -424,6 +459,27 @@ def test_a_refusal_where_service_must_go_on_fails(promise, which):
     verdict = judged(calls, record)
     assert list(verdict.broken) == [promise]
     assert verdict.exit_code() == 2
+
+
+@pytest.mark.parametrize(
+    ("which", "change"),
+    [
+        ("restored", {"shown": ["old", "bad"]}),
+        ("restored", {"shown": ["bad", "bad"], "action": "lost"}),
+        ("restored", {"shown": ["", ""], "action": "failed"}),
+        ("restored", {"shown": ["bad", "bad"], "action": "", "must_say": False}),
+        ("hidden", {"shown": ["bad", "bad"]}),
+        ("contested", {"shown": ["old", "old"], "action": "restore"}),
+        ("contested", {"action": "restore"}),
+        ("too old", {"action": ""}),
+        ("too old", {"shown": ["", ""], "action": "hide"}),
+        ("untouched", {"action": "restore"}),
+    ],
+)
+def test_a_rollback_that_does_or_says_the_wrong_thing_fails(which, change):
+    calls, record = right()
+    record.undone = [replace(Undone("rollback", which, *UNDONE[which]), **change)]
+    assert "rollback" in judged(calls, record).broken
 
 
 def test_one_noisy_measurement_of_traffic_is_no_growth():

@@ -25,7 +25,10 @@ FAULTS = [
     "back_up_while_nodes_die_and_restore",
     "rotate_the_secret_while_leaders_die",
     "rotate_and_disable_a_named_key",
+    "undo_a_deploy_while_leaders_die",
 ]
+# Only the long runs test these.
+LONG = {"custody", "destroyed"}
 
 
 def test_no_answer_is_wrong_and_service_returns(tmp_path_factory):
@@ -57,4 +60,5 @@ def test_no_answer_is_wrong_and_service_returns(tmp_path_factory):
     # On two busy cores an answer may be late, but never wrong.
     assert verdict.exit_code() != 1, str(verdict)
     assert not record.troubles
-    assert all(verdict.checked[promise] for promise in PROMISES), str(verdict)
+    assert all(verdict.checked[each] for each in PROMISES.keys() - LONG), str(verdict)
+    assert any(call.is_http2 and call.status == 200 for call in record.calls)
