@@ -73,17 +73,22 @@ pub fn http_head(input: &[u8]) {
 
 pub fn head_seeds() -> Vec<Vec<u8>> {
     texts(&[
-        "PUT /v1/secrets/a%2Fb?ttl_seconds=5\nif-match:\"1\", \"2\"\nidempotency-key:\"k\"",
+        "PUT /v1/secrets/a%2Fb?ttl=5\ndate:Thu, 31 Jan 2030 14:05:00 GMT\nif-match:\"1\", \"2\"\nidempotency-key:\"k\"",
         "GET /v1/secrets/%C3%A9?version=previous\nif-none-match:W/\"7\"",
         "DELETE /v1/secrets/a\nif-match:*",
         "GET /v1/secrets?prefix=a+b&after=c&limit=10",
         "GET /v1/watch?prefix=a&after=1\nlast-event-id:2",
         "POST /v1/derive/batch",
+        "GET /v1/history/a",
+        "GET /v1/keys?prefix=a&after=b",
+        "POST /v1/keys/a\nidempotency-key:k",
     ])
 }
 
 pub fn http_body(body: &[u8]) {
     drop(KeyRoute::Change("k".into(), None).call(body));
+    drop(KeyRoute::UseBatch.call(body));
+    drop(api::parse_read(body));
     if let Ok(KeyCall::Query(Query::Use(asked))) = KeyRoute::Use.call(body)
         && let Ok(versions) = asked.uses[0].versions()
     {
@@ -107,6 +112,8 @@ pub fn body_seeds() -> Vec<Vec<u8>> {
         r#"{"op":"decrypt","key":"k","data":"AQAAAAEAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"}"#,
         r#"{"op":"verify","key":"k","data":"aGk=","signature":"aGk=","version":1}"#,
         r#"{"action":"retire","below":2}"#,
+        r#"{"requests":[{"op":"hmac","key":"k","data":"aGk="}]}"#,
+        r#"{"names":["a","b"],"prefixes":["c/"],"after":"a"}"#,
         r#"{"requests":[{"path":"a"},{"path":"b","length":16}]}"#,
     ])
 }
