@@ -10,11 +10,12 @@ import struct
 import subprocess
 import time
 from collections.abc import Sequence
+from contextlib import closing, suppress
 from pathlib import Path
 
 from .power import drop_unsynced
 from .record import Record, Span
-from .wire import Route
+from .wire import BROKEN, Route
 
 PORT, METRICS_PORT, PEER_PORT = 7300, 7301, 7302
 # Where servers really listen, behind the proxy: for other servers, and for clients.
@@ -160,6 +161,14 @@ class Host:
         page = await Route("", "", "", (self.ip, METRICS_PORT)).fetch("/metrics")
         (value,) = re.findall(rf"(?m)^kedge_{name} (\d+)", page.decode())
         return int(value)
+
+    async def is_ready(self) -> bool:
+        with suppress(*BROKEN):
+            route = Route("", "", "", (self.ip, METRICS_PORT))
+            with closing(await route.connect()) as connection:
+                connection.send("GET", "/readyz", {}, b"")
+                return await connection.status() == 200
+        return False
 
     def wipe(self) -> None:
         self.kill()

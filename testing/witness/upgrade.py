@@ -56,3 +56,9 @@ class Upgrade:
         host.start()
         await asyncio.sleep(0.5)
         await self.cluster.wait_safe()
+        # The guide asks for both.
+        deadline = monotonic() + PATIENCE
+        while not await host.is_ready():
+            if monotonic() > deadline:
+                raise Stuck(f"{host.name} is not ready after {PATIENCE} s")
+            await asyncio.sleep(0.1)
