@@ -11,6 +11,7 @@ from .history import Gap, History
 from .kept import check_histories
 from .record import (
     INFORMATIVE,
+    LEASE,
     NO_ANSWER,
     NOT_SENT,
     WRITES,
@@ -386,6 +387,8 @@ def _flat(record: Record, verdict: Verdict) -> None:
 
 def _silence(record: Record, silence: Silence, verdict: Verdict) -> None:
     """Only a request sent in the silence counts against it, so that an answer that is merely slow never does."""
+    # A revocation's silence, or one that holds for agents too, has allowed for leases already.
+    grace = 0 if silence.ordered or not (silence.vias or silence.clients) else LEASE
     last, began = silence.ordered, dict[str, float]()
     for call in record.calls:
         began[call.write] = min(call.sent, began.get(call.write, call.sent))
@@ -398,7 +401,7 @@ def _silence(record: Record, silence: Silence, verdict: Verdict) -> None:
             if set(silence.ops) & set(WRITES):
                 # A repeat may hear of a write that was stored earlier, and a refusal stores nothing.
                 answered, sent = call.status == 200, began[call.write]
-            if silence.start <= sent < silence.end:
+            if silence.start + grace * call.tells_time <= sent < silence.end:
                 holds = not answered or call.ended > silence.end
                 verdict.require(silence.promise, holds, silence.why, call)
             if answered and call.ended < silence.end:

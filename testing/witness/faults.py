@@ -11,9 +11,9 @@ from time import monotonic
 from .cluster import REGIONS, Cluster
 from .host import Host
 from .load import APPS, MARK, Load
-from .record import WRITES, Duty, Figure, Record, Silence, Span
+from .record import LEASE, WRITES, Duty, Figure, Record, Silence, Span
 
-REVOCATION, LEASE = 10, 8
+REVOCATION = 10
 # A node that has seen no anchor for 8 s stops. The rest is for anchors that were under way, on a busy machine.
 WITHOUT_ANCHORS = 10
 BIG_VALUE = 60_000

@@ -11,6 +11,8 @@ NOT_SENT, NO_ANSWER = -1, 0
 # The answers that say something about keys or secrets.
 INFORMATIVE = (200, 404, 409, 412)
 WRITES = ("put", "delete")
+DERIVES = ("derive", "numbered", "newest")
+LEASE = 8
 
 
 @dataclass
@@ -47,6 +49,9 @@ class Call:
     # Of a history, newest first: each version with its writer.
     writers: list[tuple[int, str]] = field(default_factory=list)
     is_http2: bool = False
+    tells_time: bool = (
+        False  # a plain derive with `Kedge-Time`, which a lease may answer
+    )
 
     def __str__(self) -> str:
         return (

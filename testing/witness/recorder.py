@@ -4,10 +4,11 @@ import asyncio
 import base64
 import hashlib
 import json
-from time import monotonic
+import random
+from time import monotonic, time
 from urllib.parse import quote, urlencode
 
-from .record import NO_ANSWER, WRITES, Call, Record, Stream
+from .record import DERIVES, NO_ANSWER, WRITES, Call, Record, Stream
 from .wire import BROKEN, Connection, Route
 
 # Well past the promised 5 s, so that a late answer is seen.
@@ -29,7 +30,11 @@ async def send(
         call.sent, call.status = monotonic(), NO_ANSWER
         call.is_http2 = not isinstance(connection, Connection)
         async with asyncio.timeout(PATIENCE):
-            connection.send(*_request(call, body, limit, route.mount))
+            method, target, headers, body = _request(call, body, limit, route.mount)
+            # On the same connections as those without, which no lease may answer.
+            if route.tls and call.op in DERIVES and random.random() < 0.5:
+                call.tells_time, headers["Kedge-Time"] = True, str(int(time()))
+            connection.send(method, target, headers, body)
             status, answer = await connection.status(), await connection.body()
         _take(call, status, connection.headers, answer)
         call.listed = [(name.removeprefix(route.mount), v) for name, v in call.listed]

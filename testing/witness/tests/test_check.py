@@ -482,6 +482,26 @@ def test_a_rollback_that_does_or_says_the_wrong_thing_fails(which, change):
     assert "rollback" in judged(calls, record).broken
 
 
+@pytest.mark.parametrize(
+    ("at", "via", "tells_time", "broken"),
+    [
+        (47, "node-2", True, []),
+        (47, "node-2", False, ["P4"]),
+        (48, "node-2", True, ["P4"]),
+        (30, "node-1", True, ["P3"]),
+    ],
+)
+def test_a_derive_that_tells_the_time_has_a_lease_and_no_more(
+    at, via, tells_time, broken
+):
+    calls, record = right()
+    record.silences.append(Silence("P4", "a long cut", 40, 50, ["node-2"]))
+    calls["leased"] = replace(
+        calls["key"], sent=at, ended=at, via=via, tells_time=tells_time
+    )
+    assert list(judged(calls, record).broken) == broken
+
+
 def test_one_noisy_measurement_of_traffic_is_no_growth():
     calls, record = right()
     record.traffic.append(Traffic("idle", [9000] * 50))
