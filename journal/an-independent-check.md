@@ -115,3 +115,30 @@ The beacon's fault was wrong twice. An agent does not say which node answered, s
 starts. And the old replicas were frozen, as hostile hosts usually have them here, but a frozen replica's beacon answers only once.
 
 Gaps in service are judged at 2 to 5 s, not at the targets, since the check shares its machine with 13 servers.
+
+## Custody, rollbacks, exports and HTTP/2
+**Custody is a mode, not a second cluster.** A small cluster beside the first would have shown only that one admin is refused. With `--custody`
+every fault's orders go through a proposal, so recoveries, removals and restores are tried as a guarded cluster must run them. Two faults had issued a
+certificate while the registry was cut off, which only `client-ca.key` can do. They now issue it beforehand, and use it at the same moment as before.
+
+**A rollback is run at a terminal.** A rival that merely writes during the command lands before or after its plan by chance, and either outcome is
+right. Answering the command's question only after the rival's write leaves one right outcome.
+
+**HTTP/2 is the check's only dependency.** It needs HPACK and flow control, and a second client of my own would have had its own faults.
+
+| Fault put into Kedge | Reported as |
+|---|---|
+| A rollback writes without its condition | Rollback, for all 8 contested secrets |
+| One signature is enough | Custody, 5 times. With two of its three checks taken out, the registry still refused |
+| Confirming a key's destruction calls it off | Destroyed, 106 times |
+| Refused logins get no record; an export skips one version in 500 | Audit, 11 times |
+| HTTP/2 drops `Idempotency-Key` | Idempotency, 299 times |
+
+It found four things, none a wrong key or value.
+
+- **A write was in the trail twice.** A killed node replayed its blocks before it had a view, took the cluster for format 1, and recorded them as writes that it
+  had answered. No check had counted records; each had only looked for one.
+- **A second rollback called a secret lost that the first had restored.** The restoring write had pushed the old version out of the history.
+- **`status` said `SAFE` while a restarted replica's vote was changing hands.** Two other replicas were cut off 0.6 s after the restart, and the registry had no
+  quorum. The check's upgrade had skipped the guide's wait for `/readyz`, and now has it.
+- **One agent took 3.2 s to leave blocked UDP for TLS,** on a machine with four times more work than cores. The others took under 2 s. It was not traced.

@@ -3,6 +3,8 @@
 import asyncio
 import json
 import shutil
+import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 from .cluster import Cluster, Stuck, attempt, run_command
@@ -80,20 +82,22 @@ class Custody(Cluster):
         config.write_text(text)
 
 
-async def boots_with(cluster: Custody, original: Host, key: Path) -> bool:
-    """Whether a copy of a server's folder runs, at a free address and with this key."""
+async def boot_with(cluster: Custody, original: Host, key: Path) -> str:
+    """Starts a copy of a server's folder, at a free address and with this key. Returns why it stopped, if it did."""
     copy = await cluster.copy_of(original, cluster.free_host(original.region))
     config = copy.folder / "server.toml"
     text = config.read_text().replace(str(cluster.key_file(original.name)), str(key))
     config.write_text(text)
     command = cluster.kedge, "serve", original.role, config
     server = start_tied(command, copy.folder / "server.log")
-    await asyncio.sleep(3)
+    with suppress(subprocess.TimeoutExpired):
+        await asyncio.to_thread(server.wait, 20)
     runs = server.poll() is None
     server.kill()
     server.wait()
+    said = (copy.folder / "server.log").read_text().strip()
     shutil.rmtree(copy.folder)
-    return runs
+    return "" if runs else said
 
 
 @in_custody
@@ -140,8 +144,13 @@ async def let_one_admin_try_alone(hosts: Hosts) -> None:
         hosts.measured("goes on", "one admin's backup exits with", code, most=0)
     await refused("restore", "restore", backup, *("--share", share) * 2, "--dev", loot)
     for original in (cluster.leader, cluster.sequencer):
-        runs = await boots_with(cluster, original, cluster.key_file("eve"))
-        hosts.measured("custody", f"copies of a {original.role} that run", runs, most=0)
+        why = await boot_with(cluster, original, cluster.key_file("eve"))
+        hosts.measured(
+            "custody",
+            f"her copy of a {original.role} stops ({why})",
+            bool(why),
+            least=1,
+        )
     made = {path.suffix for path in cluster.folder.glob(f"{loot}*")}
     got = made - {backup.suffix, share.suffix}
     hosts.measured("custody", "folders or certificates that she got", len(got), most=0)
