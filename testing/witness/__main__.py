@@ -162,8 +162,8 @@ async def run(cluster: Cluster, record: Record, options: argparse.Namespace) -> 
             if cluster.format < NEWEST_FORMAT:
                 await upgrade.shuffle()
             await hosts.strike(name)
-            await archive.collect()
-            await asyncio.sleep(hosts.rng.uniform(0.5, 2))
+            calm = asyncio.sleep(hosts.rng.uniform(0.5, 2))
+            await asyncio.gather(archive.collect(), calm)
 
     async def begin_format_2() -> float:
         """Starts the clients that need it, and returns that time, or else 0."""

@@ -25,10 +25,9 @@ FAULTS = [
     "back_up_while_nodes_die_and_restore",
     "rotate_the_secret_while_leaders_die",
     "rotate_and_disable_a_named_key",
-    "undo_a_deploy_while_leaders_die",
 ]
 # Only the long runs test these.
-LONG = {"custody", "destroyed"}
+LONG = {"custody", "destroyed", "rollback"}
 
 
 def test_no_answer_is_wrong_and_service_returns(tmp_path_factory):
