@@ -133,6 +133,7 @@ right. Answering the command's question only after the rival's write leaves one 
 | Confirming a key's destruction calls it off | Destroyed, 106 times |
 | Refused logins get no record; an export skips one version in 500 | Audit, 11 times |
 | HTTP/2 drops `Idempotency-Key` | Idempotency, 299 times |
+| The lease that `Kedge-Time` gets lasts 16 s | P4, 6 times. Two revocations did not show it: the last answer came after 8.9 s at most |
 
 It found four things, none a wrong key or value.
 
