@@ -184,6 +184,13 @@ impl History {
         }
     }
 
+    /// Forgets the oldest blocks, until none is in these segments.
+    pub fn leave(&mut self, segments: &[u32]) {
+        while segments.iter().any(|id| self.by_segment.contains_key(id)) {
+            self.pop();
+        }
+    }
+
     fn push(&mut self, extent: Extent, tuning: &Tuning, share: u64) {
         self.add(extent);
         self.trim(tuning.history_bytes.max(share));

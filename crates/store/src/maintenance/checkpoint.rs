@@ -16,6 +16,8 @@ const MAX_REPLAY_SEGMENTS: u64 = 64;
 const MIN_REPLAY_WEIGHT: u64 = 200_000;
 /// A copy writes the whole state to the log, and saving the index all along would double the work.
 const COPY_PATIENCE: u64 = 32;
+/// Each checkpoint writes the blocks in flight again, which under a flood would otherwise double what is written.
+const MIN_LOG_PER_REWRITE: u64 = 32;
 
 #[derive(Default)]
 pub(crate) struct Checkpoints {
@@ -23,7 +25,7 @@ pub(crate) struct Checkpoints {
     pending: Option<Pending>,
     /// A checkpoint of lower order relies on files that are damaged or lost.
     sound_from: u64,
-    /// The open found damage, which a new checkpoint leaves behind.
+    /// A new checkpoint would leave behind the damage that the open found, or a segment whose turn has come.
     is_wanted: bool,
 }
 
@@ -50,6 +52,11 @@ impl Checkpoints {
 
     pub fn is_sound(&self) -> bool {
         self.order() >= self.sound_from
+    }
+
+    /// Makes sure that a restart will soon not need the segment of this order.
+    pub(super) fn want_past(&mut self, order: u64) {
+        self.is_wanted |= self.order() <= order;
     }
 
     pub(super) fn is_settled(&self) -> bool {
@@ -121,9 +128,10 @@ impl Store {
         } else {
             COPY_PATIENCE
         };
+        let bytes = patience * self.shared.tuning.slack_bytes.max(2 * totals.leaf_bytes);
         self.maintenance.checkpoints.is_wanted
             || replay.segments > patience * MAX_REPLAY_SEGMENTS
-            || replay.bytes > patience * self.shared.tuning.slack_bytes.max(2 * totals.leaf_bytes)
+            || replay.bytes > bytes.max(MIN_LOG_PER_REWRITE * waiting)
             || replay.weight > patience * MIN_REPLAY_WEIGHT.max(totals.records / 8)
     }
 

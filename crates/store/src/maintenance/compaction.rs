@@ -102,10 +102,11 @@ impl Store {
         let in_use: u64 = state.index.totals().by_segment.values().sum();
         let usual = self.shared.tuning.slack_bytes.max(in_use / GARBAGE_DIVISOR);
         if garbage <= usual.min(allowance.garbage) {
-            return None;
+            old.retain(|segment| self.maintenance.turnover.due.contains(&segment.id));
         }
         old.sort_by_key(|segment| {
             (
+                !self.maintenance.turnover.due.contains(&segment.id),
                 used(&state, segment.id) * 1000 / cost(segment),
                 segment.order,
             )
@@ -117,12 +118,8 @@ impl Store {
             left = left.saturating_sub(cost(segment));
             had_room
         };
-        Some(
-            old.into_iter()
-                .take_while(fits)
-                .map(|segment| segment.id)
-                .collect(),
-        )
+        let chosen = Vec::from_iter(old.into_iter().take_while(fits).map(|it| it.id));
+        (!chosen.is_empty()).then_some(chosen)
     }
 
     /// Those that neither a restart nor the history needs.

@@ -5,6 +5,7 @@ mod compaction;
 mod jobs;
 mod scrub;
 mod space;
+mod turnover;
 
 use std::{collections::BTreeSet, mem, sync::Arc};
 
@@ -14,6 +15,7 @@ pub(crate) use jobs::sweep;
 pub use jobs::{Maintained, MaintenanceJob};
 use jobs::{Outcome, Task};
 use scrub::Scrub;
+use turnover::Turnover;
 
 use crate::{
     Stats, Store,
@@ -30,6 +32,7 @@ pub(crate) struct Maintenance {
     checkpoints: Checkpoints,
     compaction: Compaction,
     scrub: Scrub,
+    turnover: Turnover,
     /// Segments that are no longer on disk as they were written. What can still be read is moved.
     lost: BTreeSet<u32>,
     damage_found: u64,
@@ -94,6 +97,7 @@ impl Store {
         if self.maintenance.is_running || self.log.is_setting_aside() {
             return None;
         }
+        self.turn_over();
         self.retire_segments();
         let task = self.next_task()?;
         self.maintenance.is_running = true;

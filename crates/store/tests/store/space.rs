@@ -1,5 +1,6 @@
 //! A disk that is too small for all that is offered to it.
 
+use kedge_store::Tuning;
 use kedge_testkit::store::*;
 
 const SIZE: u64 = 400 << 10;
@@ -50,4 +51,41 @@ fn writes_that_heed_the_room_never_fill_the_disk_and_deletes_give_it_back() {
     node.crash();
     node.follow(&truth);
     node.assert_holds(&truth);
+}
+
+#[test]
+fn every_file_that_ever_held_a_destroyed_value_goes_though_garbage_is_slight() {
+    let (mut node, mut truth) = (Node::tuned(1, Tuning::default()), Truth::default());
+    for writes in [puts(0..20), vec![Write::Delete(3)]] {
+        truth.block(&writes);
+        node.follow(&truth);
+        node.sync();
+        node.reopen();
+    }
+    let old = node.files("log-");
+    let mut left_after_an_hour = || {
+        (0..36_010).for_each(|_| node.tick());
+        let files = node.files("log-");
+        old.iter().filter(|name| files.contains(name)).count()
+    };
+    assert_eq!([(); 3].map(|()| left_after_an_hour()), [2, 1, 0]);
+    node.crash();
+    node.follow(&truth);
+    node.assert_holds(&truth);
+}
+
+#[test]
+fn checkpoints_under_a_flood_write_little_again() {
+    let (mut node, mut truth) = (Node::new(1), Truth::default());
+    let mut bytes = 0;
+    for height in 1..=400 {
+        let block = truth.block(&[Write::Put(height as u32 % 4, 2000)]);
+        bytes += block.bytes().len() as u64;
+        node.store.append(&block);
+        if height > 8 {
+            node.store.apply(&truth.blocks[height - 9]);
+        }
+        node.tick();
+    }
+    assert!(node.store.written_bytes() < bytes * 5 / 4);
 }
