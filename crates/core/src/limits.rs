@@ -38,13 +38,13 @@ pub fn check_name(name: &str) -> Result<(), Error> {
     if name.len() > MAX_NAME_BYTES {
         return invalid("a name is at most 512 bytes");
     }
-    if name.contains(char::is_control) {
+    // Every read and write checks its name twice, and bytes are quicker to walk than characters.
+    let is_plain = (name.bytes()).fold(true, |all, byte| all & matches!(byte, b' '..=b'~'));
+    if !is_plain && name.contains(char::is_control) {
         return invalid("a name may not contain control characters");
     }
-    if name
-        .split('/')
-        .any(|segment| matches!(segment, "" | "." | ".."))
-    {
+    let mut segments = name.as_bytes().split(|byte| *byte == b'/');
+    if segments.any(|segment| matches!(segment, b"" | b"." | b"..")) {
         return invalid(
             "a name may not be empty, or have an empty, '.' or '..' segment between slashes",
         );
