@@ -9,6 +9,7 @@ mod entry;
 mod leaf;
 mod parts;
 mod puts;
+mod shards;
 mod splice;
 mod totals;
 
@@ -24,6 +25,7 @@ use kedge_core::log::{Digest, DigestKey, Key, Record, ValueRef};
 use leaf::Leaf;
 pub use leaf::SavedLeaf;
 pub use parts::Parts;
+pub use shards::SHARDS;
 pub use splice::Built;
 pub use totals::Totals;
 

@@ -9,6 +9,7 @@ mod purge;
 mod revisions;
 mod rotation;
 mod secrets;
+mod shards;
 
 use std::{collections::VecDeque, time::Duration};
 
