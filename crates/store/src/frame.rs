@@ -206,16 +206,6 @@ pub fn apply_changes(index: &mut Index, changes: &[Change], places: &[Place]) {
 
 /// `is_exact` says that the index holds just the records of the block's parent.
 pub fn apply_block(index: &mut Index, block: &Block, places: &[Place], is_exact: bool) {
-    if is_exact && block.entries().len() >= 64 && *crate::SHARDS > 1 {
-        let all = block.entries().zip(places).zip(block.shifts());
-        let puts = Vec::from_iter(all.map_while(|((entry, place), shift)| match entry {
-            Entry::Puts(record) => Some((record, *place, shift)),
-            Entry::Whole(_) => None,
-        }));
-        if puts.len() == block.entries().len() {
-            return index.append_all(&puts);
-        }
-    }
     let mut places = places.iter().copied();
     // † A shift is from the record that the sequencer had. Over any other it would hide the difference.
     let mut shifts = block.shifts().filter(|_| is_exact);

@@ -38,7 +38,7 @@ use std::{io, sync::Arc};
 
 pub use copy::{CopyReply, CopyRequest, Pool, UnpackJob, Unpacked};
 pub use disk::{Disk, File, FsDisk, make_folder};
-pub use index::{Queue, SHARDS};
+pub use index::Queue;
 pub use kedge_core::frames::Which;
 use kedge_core::log::{Record, Space};
 pub use log::{SyncDone, SyncJob};
@@ -49,7 +49,7 @@ pub use queries::Wanted;
 pub use reader::{Page, Reader};
 pub use sealed::{read_sealed, write_sealed};
 pub use snapshot::Snapshot;
-pub use store::{PutsReader, Store};
+pub use store::Store;
 pub use tuning::Tuning;
 
 #[derive(Debug, Clone, thiserror::Error)]

@@ -38,15 +38,6 @@ pub struct Store {
     pub(crate) maintenance: Maintenance,
 }
 
-/// For many calls like [`Store::with_puts`], under one lock.
-pub struct PutsReader<'a>(parking_lot::RwLockReadGuard<'a, crate::state::State>);
-
-impl PutsReader<'_> {
-    pub fn puts(&self, app: AppId, name: &[u8]) -> Option<Puts<'_>> {
-        self.0.index.puts(app, name)
-    }
-}
-
 impl Store {
     pub fn applied(&self) -> &Header {
         &self.applied
@@ -181,10 +172,6 @@ impl Store {
     pub fn with_puts<T>(&self, app: AppId, name: &str, visit: impl FnOnce(Puts) -> T) -> Option<T> {
         let state = self.shared.state.read();
         state.index.puts(app, name.as_bytes()).map(visit)
-    }
-
-    pub fn puts_reader(&self) -> PutsReader<'_> {
-        PutsReader(self.shared.state.read())
     }
 
     /// Up to `limit` of an app's records, of every kind.

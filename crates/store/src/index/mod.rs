@@ -9,7 +9,6 @@ mod entry;
 mod leaf;
 mod parts;
 mod puts;
-mod shards;
 mod splice;
 mod totals;
 
@@ -25,7 +24,6 @@ use kedge_core::log::{Digest, DigestKey, Key, Record, ValueRef};
 use leaf::Leaf;
 pub use leaf::SavedLeaf;
 pub use parts::Parts;
-pub use shards::SHARDS;
 pub use splice::Built;
 pub use totals::Totals;
 

@@ -8,7 +8,7 @@ use kedge_core::{
 };
 use smallvec::SmallVec;
 
-use super::{Entry, Index, Leaf, Place, Slot, Totals, cell};
+use super::{Entry, Index, Place, Slot, cell};
 
 impl Index {
     /// `None` if the secret has a record that [`Puts`] can't hold.
@@ -37,60 +37,56 @@ impl Index {
             assert!(shift.is_none_or(|shift| shift == hashed));
             new
         });
-        let mut below = (self.leaves).range_mut::<[u8], _>((Unbounded, Included(&key[..])));
-        let (bound, leaf) = below.next_back().expect("the first leaf is always there");
-        let put =
-            |shift| append_in_place(leaf, &mut self.totals, &key, (record, place, shift), room);
-        if shift.and_then(put).is_none() {
-            self.update(&key, shift, whole);
-        } else if leaf.is_too_large() {
+        let can = shift.filter(|_| place != Place::MISSING && record.puts.count() > 1);
+        (can.and_then(|shift| self.append_in_place(&key, record, place, shift, room)))
+            .unwrap_or_else(|| self.update(&key, shift, whole));
+        assert!(expected.is_none_or(|it| it == self.get(&key)));
+    }
+
+    /// Changes nothing unless the record follows from the cell by one put.
+    fn append_in_place(
+        &mut self,
+        key: &[u8],
+        record: PutsRecord<'_>,
+        place: Place,
+        shift: Digest,
+        room: &mut Vec<u8>,
+    ) -> Option<()> {
+        let mut below = self.leaves.range_mut::<[u8], _>((Unbounded, Included(key)));
+        let (bound, leaf) = below.next_back().filter(|(_, leaf)| leaf.missing == 0)?;
+        let (span, Some(cell)) = leaf.find_cell(key) else {
+            return None;
+        };
+        let (new, (old, places)) = (record.puts, cell.puts()?);
+        let dropped = new.dropped_from(&old)?;
+        let (gone, kept) = places.split_at(old.count() + 1 - new.count());
+        let slot = |(value, place): (_, &_)| Slot {
+            value,
+            place: Place::from_bytes(*place),
+        };
+        let value = record.brought();
+        (self.totals).count_put(
+            key,
+            [old, new],
+            Slot { value, place },
+            dropped.zip(gone).map(slot),
+        );
+        room.clear();
+        cell::write_puts(cell.middle, new, (kept, place), room);
+        self.totals.leaf_bytes = self.totals.leaf_bytes + room.len() as u64 - span.len() as u64;
+        leaf.replace_cell(span, room);
+        leaf.digest ^= shift;
+        self.totals.digest ^= shift;
+        if leaf.is_too_large() {
             let bound = bound.clone();
             self.reshape(bound);
         }
-        assert!(expected.is_none_or(|it| it == self.get(&key)));
+        Some(())
     }
-}
-
-/// Changes nothing unless the record follows from the cell by one put.
-pub(super) fn append_in_place(
-    leaf: &mut Leaf,
-    totals: &mut Totals,
-    key: &[u8],
-    (record, place, shift): (PutsRecord<'_>, Place, Digest),
-    room: &mut Vec<u8>,
-) -> Option<()> {
-    if place == Place::MISSING || leaf.missing > 0 {
-        return None;
-    }
-    let (span, Some(cell)) = leaf.find_cell(key) else {
-        return None;
-    };
-    let (new, (old, places)) = (record.puts, cell.puts()?);
-    let dropped = new.dropped_from(&old)?;
-    let (gone, kept) = places.split_at(old.count() + 1 - new.count());
-    let slot = |(value, place): (_, &_)| Slot {
-        value,
-        place: Place::from_bytes(*place),
-    };
-    let value = record.brought();
-    totals.count_put(
-        key,
-        [old, new],
-        Slot { value, place },
-        dropped.zip(gone).map(slot),
-    );
-    room.clear();
-    cell::write_puts(cell.middle, new, (kept, place), room);
-    let growth = room.len() as i64 - span.len() as i64;
-    totals.leaf_bytes = totals.leaf_bytes.wrapping_add_signed(growth);
-    leaf.replace_cell(span, room);
-    leaf.digest ^= shift;
-    totals.digest ^= shift;
-    Some(())
 }
 
 /// As [`super::pack`], but seldom on the heap.
-pub(super) fn pack(app: AppId, name: &[u8]) -> SmallVec<[u8; 128]> {
+fn pack(app: AppId, name: &[u8]) -> SmallVec<[u8; 128]> {
     let mut key = SmallVec::from_slice(&app.0);
     key.push(Space::Secret as u8);
     key.extend_from_slice(name);

@@ -63,8 +63,7 @@ impl Totals {
     ) {
         let usage = self.by_app.entry(entry::owner(key).0).or_default();
         usage.count_put(old, new);
-        self.value_bytes =
-            (self.value_bytes).wrapping_add(new.stored_bytes().wrapping_sub(old.stored_bytes()));
+        self.value_bytes = self.value_bytes + new.stored_bytes() - old.stored_bytes();
         self.use_segment((added.place.segment, disk_bytes(key, added.value)), 1);
         for Slot { value, place } in dropped {
             self.use_segment((place.segment, disk_bytes(key, value)), -1);
@@ -95,14 +94,14 @@ impl Totals {
         self.digest ^= digest;
         self.records += records;
         self.secrets += secrets;
-        self.value_bytes = self.value_bytes.wrapping_add(value_bytes);
-        self.leaf_bytes = self.leaf_bytes.wrapping_add(leaf_bytes);
+        self.value_bytes += value_bytes;
+        self.leaf_bytes += leaf_bytes;
         self.missing_values += missing_values;
         for (app, usage) in by_app {
             self.by_app.entry(app).or_default().add(usage);
         }
         for (segment, used) in by_segment {
-            self.use_segment((segment, used), 1);
+            *self.by_segment.entry(segment).or_default() += used;
         }
     }
 }
@@ -115,14 +114,13 @@ impl Usage {
     /// The same as taking away the record of `old`, if it has one, and adding that of `new`.
     pub fn count_put(&mut self, old: Puts<'_>, new: Puts<'_>) {
         self.secrets += u64::from(old.count() == 0);
-        self.bytes =
-            (self.bytes).wrapping_add(new.charged_bytes().wrapping_sub(old.charged_bytes()));
+        self.bytes = self.bytes + new.charged_bytes() - old.charged_bytes();
     }
 
     fn add(&mut self, other: Self) {
         *self = Self {
             secrets: self.secrets + other.secrets,
-            bytes: self.bytes.wrapping_add(other.bytes),
+            bytes: self.bytes + other.bytes,
             idempotency_keys: self.idempotency_keys + other.idempotency_keys,
             expired: self.expired + other.expired,
             expired_bytes: self.expired_bytes + other.expired_bytes,

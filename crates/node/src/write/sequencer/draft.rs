@@ -9,7 +9,6 @@ mod purge;
 mod revisions;
 mod rotation;
 mod secrets;
-mod shards;
 
 use std::{collections::VecDeque, time::Duration};
 

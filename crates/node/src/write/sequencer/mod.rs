@@ -288,17 +288,14 @@ impl Sequencer {
             self.draft.sweep(facts);
             self.draft.mint(cx.view.era, facts, &mut cx.rng);
         }
-        let (mut writes, mut bytes) = (Vec::new(), self.draft.bytes);
-        while bytes < self.window.block_bytes()
+        while self.draft.bytes < self.window.block_bytes()
             && let Some(write) = inbox.take(self.term, self.window.barred())
         {
             if let Some(job) = &write.job {
                 self.window.on_taken(&job.caller.app, write.weight());
             }
-            bytes += write.weight();
-            writes.push(write);
+            self.draft.take(write, facts);
         }
-        self.draft.take_all(writes, facts);
         if let Some(job) = self.draft.recall.job(|| facts.store.reader()) {
             cx.start(Work::Recall(job));
         }
