@@ -30,6 +30,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What limits writes](the-sequencers-thread.md)
 - [A write, off the sequencer's thread](a-write-off-the-sequencers-thread.md)
 - [Values from the first node](values-from-the-first-node.md)
+- [A put on the record's bytes](a-put-on-the-bytes.md)
 - [Writes at saturation](striping.md)
 - [Too many writes](too-many-writes.md)
 - [One app's flood of writes](a-flood-of-writes.md)
