@@ -25,7 +25,7 @@ The table of mutations in the manual repeated their files, and conflicted with e
 - **A snapshot of the registry is `State` itself.** Stored types of their own would double every field. `compatibility.rs` holds the bytes still instead.
 
 ## Circles
-Fourteen of the seventeen crates had files that imported each other in a circle; the node's largest had 30 files. Nothing checked, and re-exports through `lib.rs` hid most of them.
+Fourteen of the seventeen crates had files that imported each other in a circle; the node's largest had 33 files. Nothing checked, and re-exports through `lib.rs` hid most of them.
 
 | A rule for the check | Result |
 |---|---|
