@@ -1,17 +1,18 @@
 //! Sums over the whole index, kept up to date with each change.
 
 use kedge_core::{
+    crypto::Cipher,
     ids::AppId,
     log::{Digest, Puts, Space, ValueRef},
 };
 use rustc_hash::FxHashMap;
 
 use super::entry::{self, Entry, Place, Slot};
-use crate::{Usage, file::TAG_BYTES};
+use crate::Usage;
 
 /// The most that a moved value takes besides its key and its bytes. Counting less would make small
 /// values look like garbage, and compaction would move them for ever.
-const VALUE_OVERHEAD: usize = TAG_BYTES + 31;
+const VALUE_OVERHEAD: usize = Cipher::TAG_BYTES + 31;
 
 #[derive(Default, PartialEq)]
 pub struct Totals {

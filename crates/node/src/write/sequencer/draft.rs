@@ -13,7 +13,7 @@ mod secrets;
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use decided::Decided;
+use decided::{Decided, WriteKey};
 use hashbrown::HashMap;
 use kedge_core::{
     crypto::SecretKey,
@@ -30,15 +30,13 @@ use lifetimes::Lifetimes;
 use overlay::Overlay;
 
 use super::{
-    packing::{Batch, Decisions},
+    batch::{Batch, Decisions},
     recall::Recall,
 };
 use crate::{
     message::{ClientWrite, Forwarded},
     write::receipts::Receipts,
 };
-
-type WriteKey = [u8; 16];
 
 /// What a decision depends on, besides the blocks in flight.
 pub(crate) struct Facts<'a> {

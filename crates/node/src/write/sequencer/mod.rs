@@ -4,6 +4,7 @@
 //! starts a term at most once, and only with that head applied.
 
 mod anchoring;
+mod batch;
 mod draft;
 mod inbox;
 mod packing;
@@ -15,6 +16,7 @@ mod window;
 use std::{collections::VecDeque, time::Duration};
 
 use anchoring::{Anchoring, is_far};
+pub(crate) use batch::{Batch, PackedBatch};
 use draft::Draft;
 pub(crate) use draft::{Facts, write_key};
 pub(crate) use inbox::Inbox;
@@ -28,7 +30,6 @@ use kedge_core::{
     write::Receipt,
 };
 use packing::Packing;
-pub(crate) use packing::{Batch, PackedBatch};
 pub(crate) use recall::{RecallJob, Recalled};
 use tally::Tally;
 use weight::Weight;

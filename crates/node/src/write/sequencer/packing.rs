@@ -3,152 +3,21 @@
 //! None of that needs the block before, so large blocks are packed by jobs, several at once, while
 //! the protocol's thread goes on deciding. They leave in the order in which they were decided.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::collections::VecDeque;
 
 use kedge_core::{
-    audit::{Verb, WriteRecord},
-    format::Format,
     ids::Hash,
-    log::{
-        Block, Digest, DigestKey, Entries, Entry, Header, Notes, Packed, PutsAt, PutsRecord, Record,
-    },
-    write::Receipt,
+    log::{Block, Digest, Header},
 };
 
-use crate::{context::Context, job::Work, message::ClientWrite};
+use crate::{
+    context::Context,
+    job::Work,
+    write::sequencer::batch::{Batch, PackedBatch},
+};
 
 /// Packing takes less time than deciding, so with this many it never holds that up.
 const MAX_WAITING: usize = 3;
-
-/// All that was decided for one block.
-pub(crate) struct Batch {
-    /// Without its hashes.
-    pub header: Header,
-    pub format: Format,
-    pub key: DigestKey,
-    pub time_ms: u64,
-    pub effects: Arc<Drafted>,
-    pub decisions: Decisions,
-}
-
-/// A batch's effects.
-#[derive(Default)]
-pub(crate) struct Drafted {
-    pub entries: Entries,
-    pub buffer: Vec<u8>,
-}
-
-#[derive(Default)]
-pub(crate) struct Decisions {
-    /// The record that each [`Entry::Whole`] replaces.
-    pub replaced: Vec<Option<Record>>,
-    /// The revisions that each [`Entry::Puts`] replaces, in `old_steps`, and the write that has its value.
-    pub appended: Vec<(PutsAt, ClientWrite)>,
-    pub old_steps: Vec<u8>,
-    pub receipts: Vec<Receipt>,
-    /// The writes that had effects, with their versions.
-    pub authors: Vec<(ClientWrite, u64)>,
-}
-
-pub(crate) struct PackedBatch {
-    pub term: u64,
-    height: u64,
-    packed: Packed,
-    /// What all its effects do to the digest.
-    shift: Digest,
-}
-
-impl Drafted {
-    /// Leaves room for as many again.
-    pub fn take(&mut self) -> Self {
-        let next = Self {
-            entries: Entries::with_capacity(self.entries.len()),
-            buffer: Vec::with_capacity(self.buffer.len()),
-        };
-        std::mem::replace(self, next)
-    }
-}
-
-impl Decisions {
-    /// Leaves room for as many again.
-    pub fn take(&mut self) -> Self {
-        let next = Self {
-            replaced: Vec::with_capacity(self.replaced.len()),
-            appended: Vec::with_capacity(self.appended.len()),
-            old_steps: Vec::with_capacity(self.old_steps.len()),
-            receipts: Vec::with_capacity(self.receipts.len()),
-            authors: Vec::with_capacity(self.authors.len()),
-        };
-        std::mem::replace(self, next)
-    }
-}
-
-impl Batch {
-    pub fn pack(self) -> PackedBatch {
-        let Decisions {
-            replaced,
-            appended,
-            old_steps,
-            receipts,
-            authors,
-        } = self.decisions;
-        let entries = self.effects.entries.iter(&self.effects.buffer);
-        let (mut replaced, mut appended) = (replaced.into_iter(), appended.iter());
-        let (mut total, mut shifts) = (Digest::default(), Vec::new());
-        let (mut values, mut room) = (Vec::with_capacity(2 * entries.len()), Vec::new());
-        for entry in entries.clone() {
-            let mut shift = Digest::default();
-            match entry {
-                Entry::Whole(effect) => {
-                    let old = replaced.next().expect("one for each");
-                    for record in old.iter().chain(effect.record()) {
-                        shift ^= self.key.record(record);
-                    }
-                    values.extend(effect.value().map(|it| &it[..]));
-                }
-                Entry::Puts(new) => {
-                    let (old, job) = appended.next().expect("one for each");
-                    let puts = old.within(&old_steps);
-                    let old = (puts.count() > 0).then_some(PutsRecord { puts, ..new });
-                    for record in old.into_iter().chain([new]) {
-                        shift ^= self.key.puts_record(record, &mut room);
-                    }
-                    values.extend(job.hashed.write.action.value().map(|it| &it[..]));
-                    values.push(&job.caller.instance.as_bytes()[..new.brought().writer_len()]);
-                }
-            }
-            total ^= shift;
-            if self.format >= Format::V3 {
-                shifts.extend_from_slice(&shift.0);
-            }
-        }
-        let mut audit = Vec::new();
-        // † A write's audit record is in its own block, so neither outlives the other.
-        for (job, version) in authors.into_iter().filter(|_| self.format >= Format::V2) {
-            let (caller, write) = (&job.caller, &job.hashed.write);
-            let record = WriteRecord {
-                time_ms: self.time_ms,
-                app: caller.app.as_str(),
-                instance: &caller.instance,
-                verb: Verb::of(&write.action),
-                name: &write.name,
-                version,
-            };
-            record.append_to(&mut audit);
-        }
-        let notes = Notes {
-            receipts,
-            audit: audit.into(),
-            shifts: shifts.into(),
-        };
-        PackedBatch {
-            term: self.header.term,
-            height: self.header.height,
-            packed: Packed::new(self.header, entries, notes, &values),
-            shift: total,
-        }
-    }
-}
 
 /// One term's batches that have not left yet.
 pub(super) struct Packing {

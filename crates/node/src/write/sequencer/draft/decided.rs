@@ -3,8 +3,6 @@
 use hashbrown::HashMap;
 use kedge_core::write::{Outcome, Receipt};
 
-use super::WriteKey;
-
 /// One table of half a million would stop all writes each time that it grew or was tidied.
 const TABLES: usize = 256;
 
@@ -34,3 +32,5 @@ impl Decided {
         self.0[usize::from(write[0])].remove(write);
     }
 }
+
+pub(super) type WriteKey = [u8; 16];

@@ -10,7 +10,7 @@ use kedge_core::{
     log::{Effect, Entry, PutsRecord, Space},
 };
 
-use crate::write::sequencer::packing::Drafted;
+use crate::write::sequencer::batch::Drafted;
 
 type KeyParts<'a> = (AppId, Space, &'a [u8]);
 
