@@ -14,9 +14,12 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, RootCertStore};
 
-use crate::caller::{Plain, Protocol};
 use crate::host::network::Subnet;
 use crate::layout::{KeyNode, Manifest, Site};
+use crate::{
+    caller::{Plain, Protocol},
+    instance::Instance,
+};
 
 pub struct Access {
     pub nodes: Arc<[KeyNode]>,
@@ -25,15 +28,6 @@ pub struct Access {
     trust: Arc<Trust>,
     roots: Arc<RootCertStore>,
     ca: Ca,
-}
-
-/// A service instance: its credential, and where it runs.
-#[derive(Clone)]
-pub struct Instance {
-    /// The certificate and its key.
-    pub pem: String,
-    pub region: String,
-    pub source: Option<IpAddr>,
 }
 
 const LIFETIME: Duration = Duration::from_secs(30 * 86_400);

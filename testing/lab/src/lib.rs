@@ -14,6 +14,7 @@ pub mod compare;
 pub mod faults;
 pub mod host;
 pub mod impostor;
+mod instance;
 pub mod issuer;
 pub mod layout;
 pub mod load;

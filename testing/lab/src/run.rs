@@ -7,14 +7,14 @@ use std::time::Instant;
 
 use anyhow::Result;
 
-use crate::check::Report;
-use crate::cluster::{Cluster, Server, Spec};
+use crate::cluster::{Cluster, Server};
 use crate::faults::{self, Injector};
 use crate::host::process::find_program;
 use crate::load::Load;
 use crate::record::{self, SECOND};
 use crate::timeline::{Event, Span, Timeline};
 use crate::workload::{Action, Workload};
+use crate::{check::Report, cluster::Spec};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Options {

@@ -13,7 +13,8 @@ use kedge_registry::admin::{
 use rand::RngExt;
 
 use crate::{
-    oracle::{Checked, require},
+    oracle::require,
+    violation::Checked,
     world::{Event, Input, MachineId, World, clock::true_wall_ms, keys::Keys},
 };
 

@@ -12,10 +12,11 @@ use rand_chacha::ChaCha8Rng;
 use strum::VariantArray;
 
 use crate::{
-    clients::{Kind, Load, Operation, Served},
+    clients::{Kind, Load, Operation, PROBE_CLIENT, Served},
     disasters::{copy_disks, order_recovery, restart_from},
-    oracle::{Checked, require},
-    progress::{PATIENCE, PROBE_CLIENT},
+    oracle::require,
+    progress::PATIENCE,
+    violation::Checked,
     world::{
         Ending, Layout, MachineId, World,
         network::{Cut, one_way},

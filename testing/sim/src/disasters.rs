@@ -3,7 +3,8 @@
 
 use std::{ops::Range, time::Duration};
 
-use kedge_registry::admin::Action;
+use kedge_core::ids::Nonce;
+use kedge_registry::admin::{Action, Recover};
 use kedge_testkit::MemDisk;
 use rand::{
     RngExt,
@@ -12,9 +13,8 @@ use rand::{
 
 use crate::{
     faults::{Fault, Nemesis},
-    mistakes::recovery,
-    oracle::Checked,
     progress::PATIENCE,
+    violation::Checked,
     world::{Ending, MachineId, World, network::Cut},
 };
 
@@ -216,4 +216,18 @@ pub(crate) fn restart_from(world: &mut World, machine: MachineId, disk: &MemDisk
     if !world.machines[machine].retired {
         world.boot(machine);
     }
+}
+
+pub(crate) fn recovery(edit: impl FnOnce(&mut Recover)) -> Recover {
+    let mut recover = Recover {
+        challenge: Nonce::default(),
+        clock_ms: 0,
+        dead: Vec::new(),
+        accept_empty: false,
+        accept_loss: false,
+        secret: None,
+        told: None,
+    };
+    edit(&mut recover);
+    recover
 }

@@ -21,16 +21,15 @@ use rand::{
 use strum::VariantArray;
 
 use crate::{
-    oracle::Checked,
-    progress::PROBE_CLIENT,
+    clients::PROBE_CLIENT,
+    oracle::MAX_NODES,
+    violation::Checked,
     world::{
         DISK_DELAY, Ending, Event, Input, MachineId, Pid, World,
         keys::measurement,
         network::{Cut, Weather},
     },
 };
-
-pub(crate) const MAX_NODES: usize = 9;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, VariantArray)]
 pub enum Fault {

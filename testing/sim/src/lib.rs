@@ -24,10 +24,11 @@ mod scenario;
 #[cfg(test)]
 mod shocks;
 mod trace;
+mod violation;
 #[cfg(test)]
 mod waits;
 mod world;
 
-pub use oracle::{Promise, Violation};
 pub use scenario::{Report, run, run_many};
 pub use trace::with_trace;
+pub use violation::{Promise, Violation};

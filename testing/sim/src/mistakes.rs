@@ -3,13 +3,8 @@
 
 use std::time::Duration;
 
-use kedge_core::{
-    format::Format,
-    genesis::Genesis,
-    ids::{Hash, Nonce},
-    policy::Fate,
-};
-use kedge_registry::admin::{Action, Destruction, Recover, Revocation, SetTime};
+use kedge_core::{format::Format, genesis::Genesis, ids::Hash, policy::Fate};
+use kedge_registry::admin::{Action, Destruction, Revocation, SetTime};
 use kedge_testkit::MemDisk;
 use rand::{
     RngExt, SeedableRng,
@@ -20,10 +15,11 @@ use strum::VariantArray;
 
 use crate::{
     clients::{Load, app},
-    disasters::{copy_disks, order_recovery, restart_from},
-    faults::{Fault, MAX_NODES, Nemesis},
-    oracle::{Checked, require},
+    disasters::{copy_disks, order_recovery, recovery, restart_from},
+    faults::{Fault, Nemesis},
+    oracle::{MAX_NODES, require},
     progress::PATIENCE,
+    violation::Checked,
     world::{Ending, MachineId, World, clock::true_wall_ms, keys::measurement},
 };
 
@@ -338,18 +334,4 @@ fn announcement(world: &World) -> Destruction {
         wait_ms: DESTRUCTION_WAIT_MS,
         clock_ms: true_wall_ms(world.now),
     }
-}
-
-pub(crate) fn recovery(edit: impl FnOnce(&mut Recover)) -> Recover {
-    let mut recover = Recover {
-        challenge: Nonce::default(),
-        clock_ms: 0,
-        dead: Vec::new(),
-        accept_empty: false,
-        accept_loss: false,
-        secret: None,
-        told: None,
-    };
-    edit(&mut recover);
-    recover
 }

@@ -8,16 +8,15 @@ use kedge_core::{
 };
 
 use crate::{
-    clients::{Kind, Served},
-    oracle::{Checked, require},
+    clients::{Kind, PROBE_CLIENT, Served},
+    oracle::require,
+    violation::Checked,
     world::{Ending, Pid, World},
 };
 
 /// How long the cluster may take to serve again.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(40);
 const STEP: Duration = Duration::from_millis(100);
-/// A plain client that is never revoked.
-pub(crate) const PROBE_CLIENT: usize = 0;
 /// The bound on the median idle node, in each direction.
 const IDLE_BYTES_A_SECOND: u64 = 5000;
 

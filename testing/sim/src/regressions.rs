@@ -13,8 +13,8 @@ use crate::{
     Promise,
     clients::{Kind, Load},
     disasters::{copy_disks, order_recovery, restart_from, revoke_a_client},
-    oracle::Checked,
     progress::PATIENCE,
+    violation::Checked,
     world::{Ending, Layout, World, keys::measurement, network::Cut},
 };
 

@@ -16,8 +16,9 @@ use crate::{
     clients::Load,
     disasters::DISASTERS,
     faults::{Fault, Nemesis},
-    oracle::{Checked, require},
+    oracle::require,
     progress::PATIENCE,
+    violation::Checked,
     world::{Layout, Pid, World},
 };
 

@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     Violation,
     clients::Load,
-    oracle::Checked,
+    violation::Checked,
     world::{
         Layout, MachineId, Pid, World,
         network::{Cut, on_the_wire},

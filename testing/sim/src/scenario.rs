@@ -25,8 +25,8 @@ use crate::{
     disasters::DISASTERS,
     faults::{Fault, Nemesis},
     mistakes::Mistake,
-    oracle::Checked,
     progress::PATIENCE,
+    violation::Checked,
     world::{Layout, World},
 };
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 use kedge_core::write::Outcome;
 
 use crate::{
-    clients::{Kind, Load, Served},
+    clients::{Kind, Load, PROBE_CLIENT, Served},
     cuts::settled,
-    oracle::{Checked, require},
-    progress::PROBE_CLIENT,
+    oracle::require,
+    violation::Checked,
     world::{Ending, MachineId, World},
 };
 

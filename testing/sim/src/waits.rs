@@ -9,8 +9,8 @@ use rand::seq::IndexedRandom;
 use crate::{
     clients::{Kind, Load, REGIONS_LIBRARIES},
     cuts::settled,
-    oracle::Checked,
     scale::{self, Ramp},
+    violation::Checked,
     world::{World, network::one_way},
 };
 

@@ -17,13 +17,15 @@ use clap::ValueEnum;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::{Client, Condition};
 
-use self::loops::{Figures, Loops};
 pub use self::operation::Operation;
-use self::operation::{APP, Derives, Lane, SECRETS, Secrets, VALUE_BYTES};
-use crate::caller::Caller;
-use crate::cluster::{Cluster, Spec};
+use self::operation::{APP, Derives, Lane, SECRETS, Secrets};
+use self::{
+    loops::{Figures, Loops},
+    operation::Shape,
+};
+use crate::cluster::Cluster;
 use crate::host::process::raise_file_limit;
-use crate::value;
+use crate::{caller::Caller, cluster::Spec};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -63,18 +65,6 @@ pub(crate) struct Bench {
     secrets: Arc<Secrets>,
     keys: Arc<Secrets>,
 }
-
-/// How much load there is.
-#[derive(Clone, Copy)]
-pub(crate) struct Shape {
-    pub clients: usize,
-    /// For each client.
-    pub in_flight: usize,
-    pub value_bytes: u32,
-}
-
-/// Fewer secrets are loaded for reading when they are large.
-const PRELOAD_BYTES: u32 = 16 << 20;
 
 /// Calls `print` with each figure's name, such as `derive.per_cpu_s`, and its value. A wrong answer is an error.
 pub fn run(options: &Options, mut print: impl FnMut(&str, f64)) -> Result<()> {
@@ -133,28 +123,6 @@ pub fn run(options: &Options, mut print: impl FnMut(&str, f64)) -> Result<()> {
         }
     }
     Ok(())
-}
-
-impl Shape {
-    pub const fn new(clients: usize, in_flight: usize) -> Self {
-        Self {
-            clients,
-            in_flight,
-            value_bytes: VALUE_BYTES,
-        }
-    }
-
-    /// What is there to be read: each secret's name and value.
-    pub fn secrets(self) -> impl Iterator<Item = (String, Vec<u8>)> {
-        let bytes = self.value_bytes;
-        let secret = move |key| (value::secret_name(key), value::make(0, key, 0, bytes));
-        (0..SECRETS.min(PRELOAD_BYTES / bytes)).map(secret)
-    }
-
-    /// The numbers of a client's lanes.
-    pub fn lanes(self, client: usize) -> impl Iterator<Item = u32> {
-        (client * self.in_flight..(client + 1) * self.in_flight).map(|lane| lane as u32)
-    }
 }
 
 impl Bench {

@@ -9,7 +9,7 @@ use kedge_client::{Client, Code, Condition, Error, KeyChange, KeyOp, KeyUse, Kin
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
-use super::{Shape, loops};
+use super::loops;
 use crate::caller::{Caller, KEY_BYTES};
 use crate::value::{self, Content};
 
@@ -249,5 +249,39 @@ impl Lane {
                     .eq(right)
             }
         })
+    }
+}
+
+/// How much load there is.
+#[derive(Clone, Copy)]
+pub(crate) struct Shape {
+    pub clients: usize,
+    /// For each client.
+    pub in_flight: usize,
+    pub value_bytes: u32,
+}
+
+/// Fewer secrets are loaded for reading when they are large.
+const PRELOAD_BYTES: u32 = 16 << 20;
+
+impl Shape {
+    pub const fn new(clients: usize, in_flight: usize) -> Self {
+        Self {
+            clients,
+            in_flight,
+            value_bytes: VALUE_BYTES,
+        }
+    }
+
+    /// What is there to be read: each secret's name and value.
+    pub fn secrets(self) -> impl Iterator<Item = (String, Vec<u8>)> {
+        let bytes = self.value_bytes;
+        let secret = move |key| (value::secret_name(key), value::make(0, key, 0, bytes));
+        (0..SECRETS.min(PRELOAD_BYTES / bytes)).map(secret)
+    }
+
+    /// The numbers of a client's lanes.
+    pub fn lanes(self, client: usize) -> impl Iterator<Item = u32> {
+        (client * self.in_flight..(client + 1) * self.in_flight).map(|lane| lane as u32)
     }
 }

@@ -3,6 +3,7 @@
 mod http;
 mod plain;
 mod recipe;
+mod reply;
 
 use std::sync::Arc;
 
@@ -10,23 +11,17 @@ use bytes::Bytes;
 use kedge_client::{
     Client, Condition, DeriveRequest, Error, Listed, Listing, Secret, Which, Written,
 };
-use kedge_core::ids::NodeId;
 
 pub use self::http::{Connection, Protocol, dial};
-pub use self::plain::{NOT_SENT, Plain, stamp};
+pub use self::plain::{Plain, stamp};
+use self::reply::Derived;
+pub use self::reply::NOT_SENT;
 use crate::record::ClientKind;
 
 #[derive(Clone)]
 pub enum Caller {
     Library(Client),
     Plain(Arc<Plain>),
-}
-
-/// Derived keys, joined in the order asked.
-#[derive(Clone, Debug)]
-pub struct Derived {
-    pub bytes: Vec<u8>,
-    pub node: NodeId,
 }
 
 /// The length of every key that the lab asks for.

@@ -5,28 +5,26 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use hyper::http::request::Builder;
-use hyper::{HeaderMap, Request, Response, header::HeaderName};
+use hyper::{HeaderMap, Request, header::HeaderName};
 use kedge_client::{Code, Condition, Error, Listed, Listing, Secret, Which, Written};
-use kedge_core::ids::NodeId;
 use parking_lot::Mutex;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use rand::seq::IteratorRandom;
 use rustls::ClientConfig;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 use serde_json::json;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
-use super::Derived;
-use super::http::{Connection, Protocol};
-use super::recipe::Recipe;
-use crate::access::Instance;
-use crate::layout::KeyNode;
+use super::{
+    http::{Connection, Protocol},
+    reply::{Derived, NOT_SENT, Reply},
+};
+use super::{recipe::Recipe, reply::KeyBody};
 use crate::record::ClientKind;
+use crate::{instance::Instance, layout::KeyNode};
 
 pub struct Plain {
     tls: Arc<ClientConfig>,
@@ -50,18 +48,6 @@ struct Route {
     idle: Vec<Connection>,
 }
 
-pub(super) struct Reply {
-    pub response: Response<Bytes>,
-    pub node: NodeId,
-}
-
-#[derive(Deserialize)]
-struct KeyBody {
-    key: String,
-}
-
-/// In the message of an error that came before the request left.
-pub const NOT_SENT: &str = "not sent";
 /// Beyond the 5 s in which a node must say something.
 const TIMEOUT: Duration = Duration::from_secs(6);
 /// When there are other nodes to try: above a new connection and a write across regions.
@@ -370,43 +356,6 @@ impl Route {
             node,
             since: Instant::now(),
             idle: Vec::new(),
-        }
-    }
-}
-
-impl Reply {
-    fn json<T: DeserializeOwned>(&self) -> Result<T, Error> {
-        serde_json::from_slice(self.response.body()).map_err(|_| self.malformed())
-    }
-
-    fn keys(&self, keys: Vec<KeyBody>) -> Result<Derived, Error> {
-        let mut bytes = Vec::new();
-        for KeyBody { key } in keys {
-            BASE64_STANDARD
-                .decode_vec(key, &mut bytes)
-                .map_err(|_| self.malformed())?;
-        }
-        Ok(Derived {
-            bytes,
-            node: self.node,
-        })
-    }
-
-    pub fn error(&self) -> Error {
-        match self.json::<kedge_core::error::Error>() {
-            Ok(error) if error.code.http_status() == self.response.status() => Error {
-                node: Some(self.node),
-                ..error.into()
-            },
-            _ => self.malformed(),
-        }
-    }
-
-    fn malformed(&self) -> Error {
-        let message = format!("a malformed answer with status {}", self.response.status());
-        Error {
-            node: Some(self.node),
-            ..Error::new(Code::Invalid, message)
         }
     }
 }

@@ -14,8 +14,10 @@ use rand::seq::SliceRandom;
 use rustls::ClientConfig;
 use tokio::time::{sleep, timeout};
 
-use super::http::{Connection, Protocol};
-use super::plain::{NOT_SENT, Reply};
+use super::{
+    http::{Connection, Protocol},
+    reply::{NOT_SENT, Reply},
+};
 use crate::layout::KeyNode;
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);

@@ -4,23 +4,9 @@ use std::fmt::Write;
 
 use serde::Serialize;
 
-use super::waits::{Class, Waits};
-use crate::record::{ClientKind, Micros, SECOND, seconds};
+use super::waits::{Class, IN_FLIGHT, Late, Waits};
+use crate::record::{Micros, SECOND, seconds};
 use crate::timeline::{Span, Struck, Timeline};
-
-/// A request that was refused, or answered after its deadline.
-#[derive(Clone, Copy)]
-pub struct Late {
-    pub due: Micros,
-    pub wait: u32,
-    pub lag: u32,
-    pub class: Class,
-    pub region: u8,
-    pub client: ClientKind,
-    pub answered: bool,
-    /// Made before its client's first answer, so without a lease.
-    pub starting: bool,
-}
 
 /// What clients saw from a fault's start until the next one's.
 #[derive(Clone, Debug, Serialize)]
@@ -50,34 +36,10 @@ pub struct Lateness {
     pub avoidable: usize,
 }
 
-/// A request made this long before the majority went may still have been on its way.
-const IN_FLIGHT: Micros = SECOND / 4;
-/// How long the promises let a library client derive without a majority.
-const LEASE: Micros = 8 * SECOND;
 const CALM: Micros = 2 * SECOND;
 /// Only the end of the time before the first fault is quiet: the start of a load is a shock of its own.
 const QUIET: Micros = 5 * SECOND;
 const CSV_ROWS: usize = 100_000;
-
-impl Late {
-    /// A thread that sends this late is as late to read the answers, and to shake hands.
-    pub fn had_lagging_load(&self) -> bool {
-        Micros::from(self.lag) > self.class.deadline() / 5
-    }
-
-    /// False only if the promises allowed no answer when it was made.
-    pub fn is_avoidable(&self, timeline: &Timeline) -> bool {
-        let within = |spans: &[Span], grace: Micros| {
-            spans.iter().any(|&Span { from, to }| {
-                let from = (from + grace).saturating_sub(IN_FLIGHT);
-                Span { from, to }.contains(self.due)
-            })
-        };
-        let is_leased = self.class == Class::Derive && !self.starting;
-        !within(&timeline.all_nodes_down, 0)
-            && !within(&timeline.majority_down, if is_leased { LEASE } else { 0 })
-    }
-}
 
 /// `waits.late` must be in time order.
 pub fn by_fault(timeline: &Timeline, waits: &Waits) -> Vec<FaultSummary> {

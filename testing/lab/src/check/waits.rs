@@ -6,9 +6,11 @@ use std::fmt::Write as _;
 use hdrhistogram::Histogram;
 use rayon::prelude::*;
 
-use super::late::Late;
-use crate::record::{ClientKind, Micros, Record, Request, SECOND, Stage, seconds};
 use crate::timeline::Span;
+use crate::{
+    record::{ClientKind, Micros, Record, Request, SECOND, Stage, seconds},
+    timeline::Timeline,
+};
 
 /// No answer by then is a refusal.
 pub const DEADLINE: Micros = 2 * SECOND;
@@ -311,5 +313,45 @@ impl Default for Tally {
             worst_lag: 0,
             waits: Histogram::new(3).expect("three digits are supported"),
         }
+    }
+}
+
+/// A request that was refused, or answered after its deadline.
+#[derive(Clone, Copy)]
+pub struct Late {
+    pub due: Micros,
+    pub wait: u32,
+    pub lag: u32,
+    pub class: Class,
+    pub region: u8,
+    pub client: ClientKind,
+    pub answered: bool,
+    /// Made before its client's first answer, so without a lease.
+    pub starting: bool,
+}
+
+/// A request made this long before the majority went may still have been on its way.
+pub(super) const IN_FLIGHT: Micros = SECOND / 4;
+
+/// How long the promises let a library client derive without a majority.
+const LEASE: Micros = 8 * SECOND;
+
+impl Late {
+    /// A thread that sends this late is as late to read the answers, and to shake hands.
+    pub fn had_lagging_load(&self) -> bool {
+        Micros::from(self.lag) > self.class.deadline() / 5
+    }
+
+    /// False only if the promises allowed no answer when it was made.
+    pub fn is_avoidable(&self, timeline: &Timeline) -> bool {
+        let within = |spans: &[Span], grace: Micros| {
+            spans.iter().any(|&Span { from, to }| {
+                let from = (from + grace).saturating_sub(IN_FLIGHT);
+                Span { from, to }.contains(self.due)
+            })
+        };
+        let is_leased = self.class == Class::Derive && !self.starting;
+        !within(&timeline.all_nodes_down, 0)
+            && !within(&timeline.majority_down, if is_leased { LEASE } else { 0 })
     }
 }

@@ -8,8 +8,10 @@ use kedge_client::{Client, Condition, Error, Listed, Secret, Which, Written};
 use tokio::runtime::Handle;
 
 use super::{Cluster, Id, PROBE_APP};
-use crate::access::Instance;
-use crate::caller::{Caller, Plain, Protocol};
+use crate::{
+    caller::{Caller, Plain, Protocol},
+    instance::Instance,
+};
 
 /// An app's instance. To revoke just this one, its name is `i0`.
 #[derive(Clone)]

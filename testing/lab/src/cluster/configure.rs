@@ -5,8 +5,8 @@ use std::fs;
 use anyhow::Result;
 use toml::{Table, Value, toml};
 
-use super::server::HIDDEN_OFFSET;
-use super::{Server, Spec};
+use super::Server;
+use super::{server::HIDDEN_OFFSET, spec::Spec};
 use crate::layout::BALANCER_HOST;
 
 impl Server {

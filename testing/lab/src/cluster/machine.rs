@@ -2,20 +2,12 @@
 
 use anyhow::{Context, Result};
 
-use super::{Cluster, Id, Spec};
+use super::{
+    Cluster, Id,
+    spec::{Machine, Spec},
+};
 use crate::host::routes::Routes;
 use crate::layout::{Manifest, Sites};
-
-pub struct Machine {
-    /// As the servers' addresses spell it.
-    pub host: String,
-    /// One machine acts as the admin.
-    pub gives_orders: bool,
-    /// And one as the app that abuses.
-    pub abuses: bool,
-    pub needs_shim: bool,
-    pub needs_routes: bool,
-}
 
 impl Cluster {
     /// Makes the folder that every machine needs a copy of. Key nodes past [`Spec::nodes`] are for adding later.

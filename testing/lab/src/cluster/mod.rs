@@ -32,12 +32,12 @@ mod machine;
 mod network;
 mod observe;
 mod server;
+mod spec;
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
-use std::num::NonZeroUsize;
 use std::ops::{Index, IndexMut};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 use std::sync::{Arc, OnceLock};
 
@@ -46,44 +46,20 @@ use rayon::prelude::*;
 use tokio::runtime::Runtime;
 
 pub use self::app::{App, Blocking};
-pub use self::machine::Machine;
 pub use self::network::{Flows, Harmed};
 pub use self::server::{Id, Server};
 use self::server::{PORT, Place};
-use crate::access::Access;
+pub use self::spec::{Machine, Spec};
 use crate::host::disk;
 use crate::host::network::{Rule, Subnet};
 use crate::host::process::{Group, find_program, raise_file_limit};
 use crate::host::routes::Routes;
 use crate::host::scratch::Scratch;
-use crate::impostor::{self, Impostor, Part};
+use crate::impostor::{self, Impostor};
 use crate::layout::{CONFIG, KeyNode, Manifest, Operator, Site, Sites, resolve};
 use crate::reference::Reference;
 use crate::wait;
-
-#[derive(Clone, Debug)]
-pub struct Spec {
-    pub nodes: usize,
-    pub replicas: usize,
-    pub min_nodes: usize,
-    /// Each has an authority.
-    pub regions: Vec<String>,
-    /// By the positions of two regions. What is missing is 0.
-    pub round_trip_ms: Vec<Vec<f64>>,
-    /// Without hostile hosts nothing stands between the processes, and only process and disk faults work.
-    pub hostile: bool,
-    /// Tracks unsynced writes for [`Server::cut_power`], which slows each write.
-    pub power_loss: bool,
-    /// For each server's connections; `None` leaves the choice to the server.
-    pub threads: Option<NonZeroUsize>,
-    pub seed: u64,
-    /// The executable; by default, the `kedge` that Cargo built beside this one.
-    pub kedge: Option<PathBuf>,
-    /// Another executable that the cluster allows from the start, for an upgrade.
-    pub upgrade_to: Option<PathBuf>,
-    /// A new folder to use and keep; by default, a temporary one.
-    pub folder: Option<PathBuf>,
-}
+use crate::{access::Access, impostor::Part};
 
 pub struct Cluster {
     pub spec: Spec,
@@ -105,52 +81,6 @@ pub struct Cluster {
 }
 
 const PROBE_APP: &str = "lab-probe";
-
-impl Spec {
-    /// Three registry replicas, one region, and hostile hosts.
-    pub fn new(nodes: usize) -> Self {
-        Self {
-            nodes,
-            replicas: 3,
-            min_nodes: nodes.min(3),
-            regions: vec!["local".into()],
-            round_trip_ms: Vec::new(),
-            hostile: true,
-            power_loss: false,
-            threads: NonZeroUsize::new(1),
-            seed: 0,
-            kedge: None,
-            upgrade_to: None,
-            folder: None,
-        }
-    }
-
-    /// Five registry replicas, and the regions `a`, `b` and `c`, this far apart.
-    pub fn in_three_regions(nodes: usize, round_trip_ms: f64) -> Self {
-        let row = |a| {
-            (0..3)
-                .map(|b| if a == b { 0.0 } else { round_trip_ms })
-                .collect()
-        };
-        Self {
-            replicas: 5,
-            regions: ["a", "b", "c"].map(Into::into).into(),
-            round_trip_ms: (0..3).map(row).collect(),
-            ..Self::new(nodes)
-        }
-    }
-
-    fn operator(&self, folder: &Path) -> Result<Operator> {
-        let kedge = self
-            .kedge
-            .clone()
-            .map_or_else(|| find_program("kedge"), Ok)?;
-        Ok(Operator {
-            kedge: std::path::absolute(kedge)?,
-            folder: folder.into(),
-        })
-    }
-}
 
 impl Cluster {
     /// Returns once every key node serves.

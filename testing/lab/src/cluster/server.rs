@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 
-use super::{Machine, Spec};
+use super::{Machine, spec::Spec};
 use crate::host::disk;
 use crate::host::network::Rule;
 use crate::host::process::{Footprint, Group, Helper, Process, Usage, find_program};

@@ -25,12 +25,17 @@ use tokio::net::TcpSocket;
 use tokio::runtime::Builder;
 use tokio_rustls::TlsAcceptor;
 
-use super::http::{self, Script};
+use super::Work;
 use super::peer::{self, Peer};
-use super::{SERVER_THREADS, System, Work};
-use crate::bench::Shape;
-use crate::bench::loops::{Figures, Loops};
+use super::{
+    http::{self, Script},
+    system::{SERVER_THREADS, System},
+};
 use crate::bench::operation::{APP, Derives};
+use crate::bench::{
+    loops::{Figures, Loops},
+    operation::Shape,
+};
 use crate::caller::{KEY_BYTES, Protocol};
 use crate::host::process::{find_program, hear_from_lab, tell_lab};
 use crate::reference::Reference;

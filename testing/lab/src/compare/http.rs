@@ -10,9 +10,11 @@ use hyper::{HeaderMap, Method, Request, StatusCode, Uri};
 use rustls::ClientConfig;
 
 use super::table::Work;
-use crate::bench::Shape;
-use crate::bench::loops::{self, Figures, Loops};
 use crate::bench::operation::Derives;
+use crate::bench::{
+    loops::{self, Figures, Loops},
+    operation::Shape,
+};
 use crate::caller::{Connection, Protocol, stamp};
 
 /// Requests that are ready to send.

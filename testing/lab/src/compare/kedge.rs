@@ -7,15 +7,23 @@ use anyhow::{Context, Result, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use tokio::net::UnixStream;
 
-use super::http::{self, Dial, Script};
-use super::{SERVER_THREADS, System, Work};
-use crate::bench::loops::{self, Figures, Loops};
+use super::Work;
+use super::{
+    http::{self, Dial, Script},
+    system::{SERVER_THREADS, System},
+};
+use crate::bench::Bench;
 use crate::bench::operation::APP;
-use crate::bench::{Bench, Shape};
 use crate::caller::{Connection, Protocol};
-use crate::cluster::Spec;
 use crate::host::process::Group;
 use crate::wait;
+use crate::{
+    bench::{
+        loops::{self, Figures, Loops},
+        operation::Shape,
+    },
+    cluster::Spec,
+};
 
 /// Runs `kedge derive`, and expects this key.
 struct CommandLane(tokio::process::Command, String);

@@ -9,6 +9,7 @@ mod kedge;
 mod nats;
 mod peer;
 mod store;
+mod system;
 mod table;
 mod vault;
 
@@ -20,8 +21,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use self::table::{Kind, Row, SYSTEMS, TARGETS, Work};
-use crate::bench::Shape;
+use self::{
+    system::System,
+    table::{Kind, Row, SYSTEMS, TARGETS, Work},
+};
 use crate::bench::loops::{Figures, Loops, WARM_UP};
 use crate::host::process::raise_file_limit;
 
@@ -40,19 +43,6 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     kedge: Option<PathBuf>,
 }
-
-/// A running cluster.
-trait System {
-    fn measure(&mut self, loops: &Loops, work: Work, shape: Shape) -> Result<Figures>;
-
-    /// The causes of its refusals since the last call, warming up included, if it tells them apart.
-    fn take_refusals(&mut self) -> BTreeMap<String, u64> {
-        BTreeMap::new()
-    }
-}
-
-/// Threads for the connections of each key node, and of each bare server.
-const SERVER_THREADS: NonZeroUsize = NonZeroUsize::new(2).unwrap();
 
 /// Prints each run's rows as they come, then the targets that the medians meet or miss.
 pub fn run(options: &Options) -> Result<()> {

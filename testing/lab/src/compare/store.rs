@@ -8,11 +8,14 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
-use super::peer::Peer;
-use super::{System, Work};
-use crate::bench::loops::{self, Figures, Loops};
+use super::Work;
+use super::{peer::Peer, system::System};
+use crate::bench::Operation;
 use crate::bench::operation::{SECRETS, Secrets};
-use crate::bench::{Operation, Shape};
+use crate::bench::{
+    loops::{self, Figures, Loops},
+    operation::Shape,
+};
 use crate::value;
 
 /// A connection, which requests in flight share. An error is a refusal, and its text the cause.

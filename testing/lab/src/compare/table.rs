@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::bench::loops::Figures;
-use crate::bench::{Operation, Shape};
+use crate::bench::Operation;
+use crate::bench::{loops::Figures, operation::Shape};
 use crate::caller::Protocol;
 use crate::value;
 

@@ -12,12 +12,17 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use hyper::{HeaderMap, Request};
 use serde_json::{Value, json};
 
-use super::http::{self, Script};
+use super::Work;
 use super::peer::{CA, CERTIFICATE, CLIENT_PORT, KEY, PEER_PORT, Peer};
-use super::{System, Work};
-use crate::bench::Shape;
-use crate::bench::loops::{Figures, Loops};
+use super::{
+    http::{self, Script},
+    system::System,
+};
 use crate::bench::operation::Derives;
+use crate::bench::{
+    loops::{Figures, Loops},
+    operation::Shape,
+};
 use crate::caller::Protocol;
 use crate::wait;
 

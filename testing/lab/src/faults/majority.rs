@@ -2,11 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use super::damage;
-use crate::cluster::Id;
 use crate::record;
 use crate::timeline::Span;
 use crate::workload::{Action, Fault};
+use crate::{cluster::Id, faults::damage::damage};
 
 #[derive(Default)]
 pub struct Outages {

@@ -1,6 +1,7 @@
 //! Carries out a workload's faults on time, and notes what the checker needs to know about them.
 
 mod abuse;
+mod damage;
 mod majority;
 mod plan;
 mod strike;
@@ -14,10 +15,13 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinHandle;
 
-use self::majority::Outages;
 pub use self::plan::{Strike, plan};
 use self::strike::Undo;
 use self::upgrade::Upgrade;
+use self::{
+    damage::{Damage, DamageKind, START_DISK, damage},
+    majority::Outages,
+};
 use crate::cluster::{Cluster, Id};
 use crate::record::{self, Micros, SECOND, seconds};
 use crate::timeline::{Event, Span, Struck, Timeline};
@@ -53,25 +57,6 @@ struct Watch {
     served: JoinHandle<Micros>,
 }
 
-#[derive(Clone, Copy)]
-struct Damage {
-    kind: DamageKind,
-    /// Under the running server, with no restart.
-    live: bool,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum DamageKind {
-    Rollback,
-    Wipe,
-    Corrupt,
-    Truncate,
-    Swap,
-    Splice,
-}
-
-/// The name of the copies that rollbacks and splices use.
-const START_DISK: &str = "start";
 /// Machines each look up who leads this long before they strike, so that none sees another's blow.
 const LOOK_AHEAD: Micros = 2 * SECOND;
 const UPGRADE_STEP: Micros = SECOND / 50;
@@ -362,27 +347,4 @@ fn needs_start_disk(strike: &Strike, id: Id) -> bool {
 
 fn sleep_until(time: Micros) {
     std::thread::sleep(Duration::from_micros(time.saturating_sub(record::now())));
-}
-
-fn damage(action: Action) -> Option<Damage> {
-    use Action::*;
-    let kind = match action {
-        RollbackDisk | RollbackLiveDisk => DamageKind::Rollback,
-        WipeDisk | WipeLiveDisk => DamageKind::Wipe,
-        CorruptDisk | CorruptLiveDisk => DamageKind::Corrupt,
-        TruncateDisk | TruncateLiveDisk => DamageKind::Truncate,
-        SwapDisk | SwapLiveDisk => DamageKind::Swap,
-        SpliceDisk | SpliceLiveDisk => DamageKind::Splice,
-        _ => return None,
-    };
-    let live = matches!(
-        action,
-        RollbackLiveDisk
-            | WipeLiveDisk
-            | CorruptLiveDisk
-            | TruncateLiveDisk
-            | SwapLiveDisk
-            | SpliceLiveDisk
-    );
-    Some(Damage { kind, live })
 }

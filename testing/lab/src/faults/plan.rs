@@ -4,9 +4,11 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Damage, damage};
-use crate::cluster::Id;
 use crate::workload::{Action, Fault, RandomFaults, Target, Workload};
+use crate::{
+    cluster::Id,
+    faults::damage::{Damage, damage},
+};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Strike {

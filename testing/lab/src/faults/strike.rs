@@ -5,8 +5,10 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::abuse::Abuser;
-use super::{Damage, DamageKind, START_DISK, damage};
+use super::{
+    abuse::Abuser,
+    damage::{Damage, DamageKind, START_DISK, damage},
+};
 use crate::cluster::{Cluster, Harmed, Id};
 use crate::host::disk;
 use crate::host::network::{Harm, Rule};

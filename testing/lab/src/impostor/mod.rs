@@ -16,20 +16,11 @@ use kedge_core::status::Refusal;
 use serde::{Deserialize, Serialize};
 
 pub use self::lies::Lie;
-pub use self::papers::Guise;
+pub use self::papers::{Guise, Part};
 use crate::host::process::Helper;
 
 /// Made by [`crate::cluster::Cluster::impostor`]. The process ends when this is dropped.
 pub struct Impostor(pub(crate) Helper);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Part {
-    pub guise: Guise,
-    /// The release whose endorsement it shows.
-    pub release: Hash,
-    /// Whether its peer port offers only a key exchange that is not post-quantum.
-    pub weak_tls: bool,
-}
 
 /// The lab's first message. Each later one is a lie to tell from then on, and is answered with [`Seen`].
 #[derive(Serialize, Deserialize)]

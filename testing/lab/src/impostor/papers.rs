@@ -16,7 +16,6 @@ use kedge_server::files::{self, AuthorityKey, Stored};
 use kedge_server::node::vetting;
 use serde::{Deserialize, Serialize};
 
-use super::Part;
 use crate::layout::CONFIG;
 
 /// What is wrong with its evidence. If the authority refuses that, it signs the verdict with the best key it has.
@@ -112,4 +111,13 @@ pub(super) async fn obtain(
     authority.send(wire::encode(&evidence).into()).await?;
     let ruling: Result<_, String> = wire::decode(&authority.receive(RULING_BYTES).await?)?;
     Ok(ruling.map_or_else(|why| (made_up, Some(why)), |granted| (granted, None)))
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub guise: Guise,
+    /// The release whose endorsement it shows.
+    pub release: Hash,
+    /// Whether its peer port offers only a key exchange that is not post-quantum.
+    pub weak_tls: bool,
 }

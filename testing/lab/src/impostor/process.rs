@@ -25,8 +25,8 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::mpsc;
 
-use super::lies::Exchange;
-use super::{Lie, Part, Seen, Setup, papers, weak_tls};
+use super::{Lie, Seen, Setup, papers, weak_tls};
+use super::{lies::Exchange, papers::Part};
 use crate::host::process::{hear_from_lab, tell_lab};
 
 const TICK: Duration = Duration::from_millis(100);

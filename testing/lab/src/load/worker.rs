@@ -18,7 +18,6 @@ use super::balancers::Balancers;
 use super::pace::Pacer;
 use super::recorder::{Ask, Recorder};
 use super::{Order, Setup};
-use crate::access::{Access, Instance};
 use crate::caller::{Caller, Protocol};
 use crate::check::DEADLINE;
 use crate::host::process::{hear_from_lab, tell_lab};
@@ -26,6 +25,7 @@ use crate::issuer::Issuer;
 use crate::record::ClientKind;
 use crate::record::{self, Answer, Condition, Micros, Request, Stage};
 use crate::traffic::{self, Intent, Population, Traffic};
+use crate::{access::Access, instance::Instance};
 use crate::{value, wait};
 
 struct Worker {

@@ -9,12 +9,12 @@ use std::{
     future::ready,
     io::ErrorKind,
     rc::Rc,
-    sync::{Arc, LazyLock, mpsc},
+    sync::{Arc, mpsc},
     time::Duration,
 };
 
 use kedge_client::{
-    Client, Code, Config, Credential, Error, Trust,
+    Client, Code, Config, Error, Trust,
     surroundings::{self, Dialled, Surroundings},
 };
 use kedge_core::{
@@ -32,29 +32,19 @@ use tokio::{
     time::Instant,
 };
 
-use super::{ClientEvent, Kind, Served, datagrams::Datagrams, pipes::Pipe};
+use super::{
+    datagrams::Datagrams,
+    operation::{ClientEvent, Kind, LIBRARY_CLIENT, Served},
+    pipes::Pipe,
+};
 use crate::{
-    oracle::{Checked, require},
-    world::{Event, Pid, World, clock::true_wall_ms},
+    oracle::require,
+    violation::Checked,
+    world::{Event, Pid, World, clock::true_wall_ms, keys::CERTIFICATE},
 };
 
-/// The client that runs it.
-pub(crate) const LIBRARY_CLIENT: usize = 3;
 const TICK: Duration = Duration::from_millis(5);
 const WATCHED: &str = "hot/";
-
-/// The library wants a certificate to trust, and one to show. No handshake ever uses it.
-pub(crate) static CERTIFICATE: LazyLock<(Vec<u8>, Credential)> = LazyLock::new(|| {
-    const PKCS8: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
-    let key = rcgen::KeyPair::try_from([PKCS8, &[1; 32]].concat()).expect("it is an Ed25519 key");
-    let certificate = rcgen::CertificateParams::default().self_signed(&key);
-    let certificate = certificate.expect("the defaults are valid");
-    let credential = Credential::from_pem(&(certificate.pem() + &key.serialize_pem()));
-    (
-        certificate.der().to_vec(),
-        credential.expect("the key fits"),
-    )
-});
 
 pub(crate) struct Library {
     client: Client,

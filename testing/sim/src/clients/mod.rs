@@ -4,35 +4,33 @@
 
 mod datagrams;
 mod library;
+mod operation;
 pub(crate) mod pipes;
 mod port;
 mod workload;
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
+pub(crate) use crate::world::keys::CERTIFICATE;
 use kedge_core::{
     error::{Code, Error},
     ids::{AppName, Hash, Nonce},
-    lease::{LEASE_LIFETIME, LEASE_RENEWAL, Lease, LeaseTerms, Roster},
+    lease::{LEASE_LIFETIME, LEASE_RENEWAL, LeaseTerms, Roster},
     policy::Caller,
-    write::{Outcome, Write, WriteId},
+    write::{Outcome, WriteId},
 };
-use kedge_service::history::Changes;
-use kedge_store::Page;
-pub(crate) use library::CERTIFICATE;
-use library::{LIBRARY_CLIENT, Library};
-use pipes::Frame;
+use library::Library;
+pub(crate) use operation::{ClientEvent, Kind, Operation, PROBE_CLIENT, Served};
 use rand::seq::IndexedRandom;
 pub(crate) use workload::Load;
 
 use crate::{
-    oracle::Checked,
+    violation::Checked,
     world::{Event, Input, Pid, World, clock::true_wall_ms, keys::Keys, network::one_way},
 };
+use operation::{CLIENTS, LIBRARY_CLIENT};
 
 pub(crate) const APPS: [&str; 2] = ["ledger", "checkout"];
-const CLIENTS: usize = 6;
 /// A library client in each region.
 pub(crate) const REGIONS_LIBRARIES: [usize; 3] = [3, 1, 5];
 /// After this long another node is tried. The first attempt may still succeed.
@@ -69,37 +67,6 @@ struct Held {
     nonce_made_at: Duration,
 }
 
-pub(crate) struct Operation {
-    pub client: usize,
-    pub kind: Kind,
-    pub started_at: Duration,
-    /// The newest version that any client had seen by then.
-    pub floor: u64,
-    /// The latest cluster time that any answer had gone by.
-    pub time_floor_ms: u64,
-    /// The earliest of its attempts' `vouched_after`.
-    pub vouched_after: Duration,
-    pub answer: Option<Served>,
-
-    id: Option<WriteId>,
-    /// If the real library sent it.
-    pub frame: Option<Frame>,
-    attempts: usize,
-    /// Attempts that the nodes said had certainly not applied.
-    pub refused: usize,
-}
-
-#[derive(Debug, Clone)]
-pub(crate) enum Kind {
-    Lease(Nonce),
-    Derive(String),
-    Get(String),
-    List(&'static str),
-    Write(Write),
-    /// One reply of a watch that goes on from this version.
-    Watch(&'static str, u64),
-}
-
 pub(crate) struct Attempt {
     pub operation: usize,
     pub node: Pid,
@@ -108,25 +75,6 @@ pub(crate) struct Attempt {
     /// When the client sent it, or for a leased derive or write, made the lease's nonce. It must
     /// respect whatever was revoked before then.
     pub vouched_after: Duration,
-}
-
-#[derive(Clone)]
-pub(crate) enum Served {
-    Lease(Box<(Lease, Arc<Roster>)>),
-    Key(Vec<u8>),
-    Value(Option<(u64, Bytes)>),
-    Page(Page),
-    Written(Outcome),
-    Changes(Arc<Changes>),
-}
-
-pub(crate) enum ClientEvent {
-    Tick,
-    Library,
-    Watch(Frame, &'static str, u64),
-    /// Try again, unless there has been another attempt since this many.
-    Retry(usize, usize),
-    Answer(usize, Box<Result<Served, Error>>),
 }
 
 impl Clients {
@@ -372,43 +320,5 @@ impl World {
         self.see_answer(number, &served)?;
         self.clients.operations[number].answer = Some(served);
         Ok(())
-    }
-}
-
-impl Operation {
-    /// Whether its client has been told that this write changed nothing.
-    pub fn has_failed(&self) -> bool {
-        match self.answer {
-            Some(Served::Written(Outcome::Done { .. } | Outcome::Forbidden)) => false,
-            Some(_) => true,
-            None => self.refused == self.attempts,
-        }
-    }
-}
-
-impl Kind {
-    fn describe(&self) -> String {
-        match self {
-            Self::Write(write) => match write.action.removes() {
-                true => format!("delete {} {write:?}", write.name),
-                false => format!("put {} {write:?}", write.name),
-            },
-            other => format!("{other:?}"),
-        }
-    }
-}
-
-impl Served {
-    fn describe(&self) -> String {
-        match self {
-            Self::Lease(leased) => format!("lease at epoch {}", leased.0.terms.unverified().epoch),
-            Self::Key(_) => "a key".to_owned(),
-            Self::Value(value) => format!("version {:?}", value.as_ref().map(|it| it.0)),
-            Self::Page(page) => format!("{page:?}"),
-            Self::Written(outcome) => format!("{outcome:?}"),
-            Self::Changes(told) => {
-                format!("{} changes through {}", told.changes.len(), told.through)
-            }
-        }
     }
 }

@@ -14,7 +14,10 @@ use kedge_core::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 
-use super::{ClientEvent, Kind, Served, datagrams::Datagrams, library::LIBRARY_CLIENT};
+use super::{
+    datagrams::Datagrams,
+    operation::{ClientEvent, Frame, Kind, LIBRARY_CLIENT, Served},
+};
 use crate::world::{Event, Pid, World};
 
 const HEARTBEAT: Duration = Duration::from_millis(400);
@@ -25,15 +28,6 @@ pub(super) struct Pipe {
     datagrams: Datagrams,
     inbox: Vec<u8>,
     cancelled: BTreeSet<u64>,
-}
-
-/// Where an operation's answer goes.
-#[derive(Clone, Copy)]
-pub(crate) struct Frame {
-    pipe: usize,
-    id: u64,
-    epoch: u64,
-    is_datagram: bool,
 }
 
 impl Pipe {

@@ -11,9 +11,12 @@ use kedge_core::{
 use kedge_node::{Keys, Permit, Reply, Request, TakenWrite};
 use kedge_store::Which;
 
-use super::{Attempt, ClientEvent, Kind, Served};
+use super::{
+    Attempt,
+    operation::{ClientEvent, Kind, Served},
+};
 use crate::{
-    oracle::Checked,
+    violation::Checked,
     world::{Event, Input, Pid, World, clock::true_wall_ms},
 };
 

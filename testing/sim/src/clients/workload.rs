@@ -5,8 +5,8 @@ use std::time::Duration;
 use kedge_core::write::{Action, Condition, Write};
 use rand::{RngExt, seq::IteratorRandom};
 
-use super::{CLIENTS, ClientEvent, Kind};
 use crate::{
+    clients::operation::{CLIENTS, ClientEvent, Kind},
     oracle::history::marked_value,
     world::{Event, World},
 };

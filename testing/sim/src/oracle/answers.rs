@@ -11,8 +11,11 @@ use kedge_core::{
 use kedge_history::{Entry, Fact, Micros, Verdict};
 use kedge_store::Page;
 
-use super::{Checked, history::marks_in, require};
-use crate::clients::{Clients, Kind, Served};
+use super::{history::marks_in, require};
+use crate::{
+    clients::{Clients, Kind, Served},
+    violation::Checked,
+};
 
 #[derive(Default)]
 pub(crate) struct Answers {

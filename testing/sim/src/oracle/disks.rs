@@ -12,9 +12,9 @@ use kedge_core::{
 use kedge_store::Store;
 use kedge_testkit::MemDisk;
 
-use super::{Checked, require};
+use super::{MAX_NODES, require};
 use crate::{
-    faults::MAX_NODES,
+    violation::Checked,
     world::{MachineId, Pid, World},
 };
 

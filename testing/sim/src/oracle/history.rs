@@ -13,8 +13,11 @@ use kedge_core::{
 };
 use kedge_store::Page;
 
-use super::{Checked, require};
-use crate::clients::{Kind, Operation, Served};
+use super::require;
+use crate::{
+    clients::{Kind, Operation, Served},
+    violation::Checked,
+};
 
 const MARK: &[u8] = b"\xf5written by\xf5";
 

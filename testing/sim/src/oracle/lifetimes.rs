@@ -8,9 +8,10 @@ use kedge_core::{
     write::{Action, Outcome},
 };
 
-use super::{Checked, history::marks_in, require};
+use super::{history::marks_in, require};
 use crate::{
     clients::{Kind, Operation},
+    violation::Checked,
     world::{MachineId, Pid, World, clock::true_wall_ms},
 };
 

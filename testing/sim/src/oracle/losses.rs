@@ -3,8 +3,12 @@
 use kedge_core::log::Block;
 use kedge_registry::admin::Loss;
 
-use super::{Checked, require};
-use crate::{clients::Kind, progress::PROBE_CLIENT, world::World};
+use super::require;
+use crate::{
+    clients::{Kind, PROBE_CLIENT},
+    violation::Checked,
+    world::World,
+};
 
 #[derive(Default)]
 pub(crate) struct Losses {

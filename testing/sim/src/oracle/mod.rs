@@ -11,7 +11,6 @@ mod watches;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
-    fmt,
     sync::Arc,
     time::Duration,
 };
@@ -29,38 +28,14 @@ use kedge_registry::admin::Revocation;
 
 use crate::{
     clients::{Kind, Served},
-    faults::MAX_NODES,
+    violation::Checked,
     world::{MachineId, Pid, World},
 };
 
 /// As long as a node may serve without news.
 const SILENCE: Duration = Duration::from_secs(8);
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Promise {
-    P1SameKey,
-    P2Saved,
-    P3Sealed,
-    P4Refuse,
-    P5OneGenesis,
-    P6SafeJoins,
-    P7FlatSync,
-    /// Nothing is lost for good unless the admins' threshold was told what, and agreed.
-    NothingLost,
-    /// Cluster time neither falls nor leaps, and lifetimes end when they should.
-    Time,
-    /// Once the faults stop, every node serves again.
-    Progress,
-    NoPanic,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Violation {
-    pub promise: Promise,
-    pub what: String,
-}
-
-pub(crate) type Checked<T = ()> = Result<T, Violation>;
+pub(crate) const MAX_NODES: usize = 9;
 
 /// Returns a violation of the promise unless the condition holds.
 macro_rules! require {
@@ -338,11 +313,5 @@ impl Oracle {
         let first = known.or_insert_with(|| key.to_vec());
         require!(P1SameKey, first == key, "{app} got two keys for {path}");
         Ok(())
-    }
-}
-
-impl fmt::Display for Violation {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?}: {}", self.promise, self.what)
     }
 }

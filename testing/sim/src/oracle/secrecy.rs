@@ -6,10 +6,13 @@ use kedge_core::session::ToNode;
 use kedge_node::{Answer, Envelope, Message};
 use kedge_registry::admin::Revocation;
 
-use super::{Checked, history::marks_in, require};
-use crate::world::{
-    Pid, World,
-    keys::{is_issued, measurement},
+use super::{history::marks_in, require};
+use crate::{
+    violation::Checked,
+    world::{
+        Pid, World,
+        keys::{is_issued, measurement},
+    },
 };
 
 impl World {

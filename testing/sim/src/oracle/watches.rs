@@ -2,7 +2,8 @@
 
 use kedge_core::{frames::Change, ids::AppId};
 
-use super::{Checked, history::History, require};
+use super::{history::History, require};
+use crate::violation::Checked;
 
 impl History {
     /// `changes` claims to be all that came after `after`, up to `through`.

@@ -12,7 +12,7 @@ use crate::{
     Violation,
     clients::Load,
     disasters::{copy_disks, restart_from},
-    oracle::Checked,
+    violation::Checked,
     world::{Layout, MachineId, World, network::Cut},
 };
 

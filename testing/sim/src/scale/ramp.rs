@@ -9,7 +9,7 @@ use super::{PATIENCE, SETTLE, harborline};
 use crate::{
     Violation,
     clients::{Kind, Load, REGIONS_LIBRARIES, Served},
-    oracle::Checked,
+    violation::Checked,
     world::{Pid, World},
 };
 

@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use crate::{
     clients::{Kind, Load},
     cuts::settled,
-    oracle::Checked,
+    violation::Checked,
     world::{Ending, Pid, World},
 };
 

@@ -10,28 +10,20 @@ use kedge_core::{
     log::Header,
     status::Refusal,
 };
-use kedge_node::{
-    Answer, Ask, Envelope, Event as NodeEvent, Gate, Job, Message, Node, Output, Setup,
-};
+use kedge_node::{Answer, Ask, Envelope, Event as NodeEvent, Gate, Message, Node, Output, Setup};
 use kedge_service::history::History;
 
 use super::{
-    Ending, Event, Input, Pid, Process, World, network::REGIONS, process::Program, replica::decode,
+    Ending, Input, Process, World,
+    event::Event,
+    ids::Pid,
+    network::REGIONS,
+    program::{KeyNode, Program},
+    replica::decode,
 };
-use crate::oracle::Checked;
+use crate::violation::Checked;
 
 const AUTHORITY_ROUND_TRIP: Duration = Duration::from_millis(5);
-
-pub(super) struct KeyNode {
-    node: Node,
-    gate: Arc<Gate>,
-    history: History,
-    enclave: StandIn,
-    boot: BootKeys,
-    jobs: BTreeMap<u64, Job>,
-    /// As last traced.
-    refusal: Option<Refusal>,
-}
 
 impl KeyNode {
     /// The jobs under way get as far as the disk lets them.

@@ -1,5 +1,8 @@
 //! What `kedge init`, `platform issue`, `release allow` and the authority do, from a seed.
 
+use std::sync::LazyLock;
+
+use kedge_client::Credential;
 use kedge_core::{
     attest::{
         Attestation, BootKeys, Enclave, Issuer, Platform, PlatformCertificate, PlatformCredential,
@@ -112,3 +115,16 @@ pub(crate) fn measurement(release: u32) -> Hash {
 fn platform_seed(platforms: &SecretKey, machine: usize) -> SecretKey {
     platforms.subkey("platform", &(machine as u64).to_be_bytes())
 }
+
+/// The library wants a certificate to trust, and one to show. No handshake ever uses it.
+pub(crate) static CERTIFICATE: LazyLock<(Vec<u8>, Credential)> = LazyLock::new(|| {
+    const PKCS8: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+    let key = rcgen::KeyPair::try_from([PKCS8, &[1; 32]].concat()).expect("it is an Ed25519 key");
+    let certificate = rcgen::CertificateParams::default().self_signed(&key);
+    let certificate = certificate.expect("the defaults are valid");
+    let credential = Credential::from_pem(&(certificate.pem() + &key.serialize_pem()));
+    (
+        certificate.der().to_vec(),
+        credential.expect("the key fits"),
+    )
+});

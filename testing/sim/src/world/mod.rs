@@ -2,10 +2,13 @@
 
 pub(crate) mod clock;
 mod disk;
+mod event;
+mod ids;
 mod key_node;
 pub(crate) mod keys;
 pub(crate) mod network;
 mod process;
+mod program;
 mod queue;
 mod replica;
 mod tcp;
@@ -18,6 +21,8 @@ use std::{
 };
 
 use clock::HostClock;
+pub(crate) use event::{Ending, Event, Input};
+pub(crate) use ids::{MachineId, Name, Pid};
 use kedge_core::{
     attest::{Enclave, PlatformCredential, Role},
     format::Format,
@@ -29,22 +34,13 @@ use kedge_store::Tuning;
 use kedge_testkit::MemDisk;
 use keys::Keys;
 use network::{Network, OVERHEAD_BYTES, REGIONS};
-pub(crate) use process::{Ending, Input, Name, Process};
+pub(crate) use process::Process;
 use queue::Queue;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
-use crate::{
-    admin::Admin,
-    clients::{ClientEvent, Clients},
-    oracle::{Checked, Oracle},
-    trace,
-};
-
-/// Replicas come first, so a replica's is its slot.
-pub(crate) type MachineId = usize;
-pub(crate) type Pid = usize;
+use crate::{admin::Admin, clients::Clients, oracle::Oracle, trace, violation::Checked};
 
 #[derive(Debug, Clone)]
 pub(crate) struct Layout {
@@ -98,15 +94,6 @@ pub(crate) struct Machine {
     pub genesis: Genesis,
     credential: PlatformCredential,
     boots: usize,
-}
-
-pub(crate) enum Event {
-    Wake(Pid),
-    Input(Pid, Input),
-    RunJob(Pid, u64),
-    Client(ClientEvent),
-    AdminTick,
-    ToAdmin(Vec<u8>),
 }
 
 pub(crate) const DISK_DELAY: Duration = Duration::from_millis(2);

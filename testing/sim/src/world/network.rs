@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use super::{MachineId, tcp::Connections};
+use super::{ids::MachineId, tcp::Connections};
 
 pub(crate) const REGIONS: [&str; 3] = ["east", "west", "europe"];
 /// Harborline's round trips.

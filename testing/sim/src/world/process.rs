@@ -1,22 +1,25 @@
 //! A process's life: boot, steps, pauses and death.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
-    attest::{Attestation, BootKeys, Enclave},
+    attest::{BootKeys, Enclave},
     clock::Clock,
     crypto::{SecretKey, UnsealKey},
     ids::{IncarnationId, Nonce},
 };
-use kedge_node::Done;
 use kedge_testkit::MemDisk;
 use rand::RngExt;
 
 use super::{
-    Event, MachineId, Pid, World, disk::Mount, key_node::KeyNode, network::OVERHEAD_BYTES,
-    replica::Replica,
+    World,
+    disk::Mount,
+    event::{Ending, Event, Input},
+    ids::{MachineId, Name, Pid},
+    network::OVERHEAD_BYTES,
+    program::Program,
 };
-use crate::{oracle::Checked, trace};
+use crate::{trace, violation::Checked};
 
 /// After a pause this long, a replica believes its wall clock.
 const OUTAGE: Duration = Duration::from_secs(8);
@@ -39,51 +42,10 @@ pub(crate) struct Process {
     stepped_at: Option<Duration>,
 }
 
-pub(super) enum Program {
-    Node(Box<KeyNode>),
-    Replica(Box<Replica>),
-    Dead,
-}
-
-/// `n7.2` is the second boot of machine 7, a key node, and `r0.1` the first of a replica.
-#[derive(Clone, Copy)]
-pub(crate) struct Name(char, MachineId, usize);
-
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Traffic {
     pub messages: u64,
     pub bytes: u64,
-}
-
-pub(crate) enum Input {
-    Timer,
-    Message {
-        from: Pid,
-        bytes: Vec<u8>,
-    },
-    /// A planned stop.
-    Stop {
-        leave: bool,
-    },
-
-    Attested(Box<Attestation>),
-    Done(Box<Done>),
-    /// A client's request.
-    Attempt(usize),
-    /// The write that follows its confirm.
-    Request(Box<kedge_node::Request>),
-
-    FromAdmin(Vec<u8>),
-    Linked(IncarnationId),
-    Unlinked(Pid),
-    Stored,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Ending {
-    /// Its links close, and what it wrote stays.
-    Kill,
-    PowerLoss,
 }
 
 impl World {
@@ -246,11 +208,5 @@ impl Traffic {
     pub fn count(&mut self, bytes: usize) {
         self.messages += 1;
         self.bytes += bytes as u64;
-    }
-}
-
-impl fmt::Display for Name {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}{}.{}", self.0, self.1, self.2)
     }
 }

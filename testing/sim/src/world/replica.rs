@@ -14,15 +14,15 @@ use kedge_testkit::MemDisk;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use super::{Event, Input, Pid, Process, World, process::Program};
-use crate::oracle::Checked;
+use super::{
+    Input, Process, World,
+    event::Event,
+    ids::Pid,
+    program::{Program, Replica},
+};
+use crate::violation::Checked;
 
 pub(super) const LOG: &str = "log";
-
-pub(super) struct Replica {
-    registry: Registry,
-    storing: Option<Store>,
-}
 
 impl Replica {
     /// The write under way is lost, torn or done.

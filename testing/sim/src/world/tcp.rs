@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use super::MachineId;
+use super::ids::MachineId;
 
 /// Linux's ten packets.
 const FIRST_WINDOW: usize = 14_000;
