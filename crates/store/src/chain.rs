@@ -1,12 +1,13 @@
 //! The blocks that are stored but not applied, and where the recently applied ones lie.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+mod history;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_core::{
     ids::Hash,
     log::{Block, Head, Header},
 };
-use serde::{Deserialize, Serialize};
 
 use crate::{
     Tuning,
@@ -14,6 +15,8 @@ use crate::{
     index::Place,
     state::State,
 };
+
+pub use history::{Extent, History};
 
 const HISTORY_DIVISOR: u64 = 8;
 
@@ -33,32 +36,6 @@ pub struct Stored {
     pub extent: Extent,
     /// `None` only during a replay, which applies most blocks without needing them whole.
     pub block: Option<Block>,
-}
-
-/// Where a frame lies, with its values.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Extent {
-    pub place: Place,
-    pub len: u32,
-}
-
-/// An unbroken run of blocks that ends with the applied one.
-#[derive(Clone, Default, Serialize, Deserialize)]
-#[serde(from = "(VecDeque<Extent>, u64)")]
-pub struct History {
-    blocks: VecDeque<Extent>,
-    bytes: u64,
-    /// How many of the blocks each segment has.
-    #[serde(skip)]
-    by_segment: BTreeMap<u32, usize>,
-}
-
-impl From<(VecDeque<Extent>, u64)> for History {
-    fn from((blocks, _): (VecDeque<Extent>, u64)) -> Self {
-        let mut history = Self::default();
-        blocks.into_iter().for_each(|it| history.add(it));
-        history
-    }
 }
 
 impl Chain {
@@ -164,56 +141,5 @@ impl Chain {
             hash: *hash,
         });
         Some(stored)
-    }
-}
-
-impl History {
-    /// The applied block has depth 0, its parent 1.
-    pub fn at_depth(&self, depth: u64) -> Option<Extent> {
-        self.blocks.iter().nth_back(depth.try_into().ok()?).copied()
-    }
-
-    pub fn segments(&self) -> BTreeSet<u32> {
-        self.by_segment.keys().copied().collect()
-    }
-
-    /// Forgets the oldest blocks, until the rest take at most this much.
-    pub fn trim(&mut self, bytes: u64) {
-        while self.bytes > bytes {
-            self.pop();
-        }
-    }
-
-    /// Forgets the oldest blocks, until none is in these segments.
-    pub fn leave(&mut self, segments: &[u32]) {
-        while segments.iter().any(|id| self.by_segment.contains_key(id)) {
-            self.pop();
-        }
-    }
-
-    fn push(&mut self, extent: Extent, tuning: &Tuning, share: u64) {
-        self.add(extent);
-        self.trim(tuning.history_bytes.max(share));
-        while self.blocks.len() > tuning.history_blocks {
-            self.pop();
-        }
-    }
-
-    fn pop(&mut self) {
-        let Some(Extent { place, len }) = self.blocks.pop_front() else {
-            return;
-        };
-        self.bytes -= u64::from(len);
-        let count = self.by_segment.entry(place.segment).or_default();
-        *count -= 1;
-        if *count == 0 {
-            self.by_segment.remove(&place.segment);
-        }
-    }
-
-    fn add(&mut self, extent: Extent) {
-        self.blocks.push_back(extent);
-        self.bytes += u64::from(extent.len);
-        *self.by_segment.entry(extent.place.segment).or_default() += 1;
     }
 }
