@@ -31,12 +31,12 @@ Fourteen of the seventeen crates had files that imported each other in a circle;
 |---|---|
 | Count `use` lines between files | Every parent that re-exports a child is in a circle with it, and `use crate::Thing` hides the real ones |
 | Follow each name to the file that defines it | Real, but forbids spreading one type's methods over files, as `Node`, `State` and `Policy` do, unless every field's type moves out |
-| The same, and a file that adds methods may name what it continues (kept) | About 60 moves broke all the rest |
+| The same, and a file that adds methods may name what it continues (kept) | Moving shared items down broke all the rest |
 
 The check sees names, not method calls. So a file of methods can still call back into its parent unseen, as a proposal's last step does when it proposes again.
 Nearly every circle was a type or constant that lived with its first user: `Config`, `Ticket`, the leader's `Context`, a job's input. Three needed a change of ownership:
 the node holds the lookout itself, links ask for the set of known peers and not the table of links, and what finishes a proposal lies below it and not in each command.
-It runs on `crates/`. The simulator is one `World` with methods in twenty files, and is not held to it.
+The lab, the simulator and the fuzzers had circles too, and are held to the same rule.
 
 ## One checker
 The lab's search for a linearization is `testing/history`, and the simulator runs it too. The hope was to delete the simulator's own, but that knows the true log: it orders

@@ -8,7 +8,7 @@ from .circles import Crate, circles, roots
 crates = [root for folder in sys.argv[1:] for root in roots(Path(folder))]
 if not crates:
     sys.exit(
-        "no crates found; run `python3 -m testing.imports crates` in the project's root"
+        "no crates found; run `python3 -m testing.imports crates testing` in the project's root"
     )
 found = [circle for root in crates for circle in circles(Crate(root).edges())]
 for circle in found:

@@ -18,7 +18,7 @@ use kedge_server::{
 };
 use tempfile::NamedTempFile;
 
-use crate::{registry::KEYS, texts};
+use crate::{registry::KEYS, seeds::texts};
 
 const NODE: NodeId = NodeId([1; 16]);
 const RECORD: Record<'static> = Record {

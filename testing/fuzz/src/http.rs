@@ -13,7 +13,7 @@ use kedge_core::{
     query::Query,
 };
 
-use crate::texts;
+use crate::seeds::texts;
 
 /// The input is what an HTTP/1.1 connection sends. It must mean the same however it is cut up.
 pub fn http_framing(input: &[u8]) {

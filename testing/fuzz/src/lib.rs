@@ -10,6 +10,7 @@ mod http;
 mod login;
 mod messages;
 mod registry;
+mod seeds;
 mod store;
 mod text;
 
@@ -67,8 +68,4 @@ impl Target {
         let limit = FREE_BYTES + BYTES_PER_INPUT_BYTE * input.len() as u64;
         assert!(used <= limit, "{} bytes took {used} of memory", input.len());
     }
-}
-
-fn texts(seeds: &[&str]) -> Vec<Vec<u8>> {
-    seeds.iter().map(|seed| seed.as_bytes().into()).collect()
 }

@@ -13,7 +13,7 @@ use kedge_core::{
 };
 use kedge_server::notary::{self, Facts, Notary, Outcome};
 
-use crate::texts;
+use crate::seeds::texts;
 
 const KEYS: &str = r#"{"keys": [{"kty": "OKP", "crv": "Ed25519", "x": "MTIzNDU2Nzg5MDEyMzQ1Njc4OTAxMjM0NTY3ODkwMTI"}]}"#;
 

@@ -9,7 +9,7 @@ use kedge_lab::{
 };
 use serde_json::Value;
 
-use crate::texts;
+use crate::seeds::texts;
 
 pub fn import(input: &[u8]) {
     let Some(text) = decode_text(input) else {
