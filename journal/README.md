@@ -83,6 +83,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Keys and secrets
 - [Making the threshold guard the keys, and not only the rules](custody.md)
+- [Replacing the registry's root](replacing-the-root.md)
 - [Backups that only m of n can open](backups.md)
 - [Rotating the master secret](rotation.md)
 - [Named keys](named-keys.md)

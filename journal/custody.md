@@ -39,13 +39,9 @@ an endorsement, twice, while a handshake has 64 KiB. The evidence now only count
 A CA for each app, held by its certifier, would give the right app by app, but no record: it signs offline. So the CA's key is the registry's, and a
 certificate is an order in the admin log. The price is that `app issue` needs a quorum, in those clusters only.
 
-## What is left
-Whoever has the root can still write any policy, and so reach an app's keys. To stop that, nodes would have to check every CA, role and share back to
-signatures, and clients every node; curl can't. The root therefore stays trusted, and is kept from people instead.
-
-It can't be replaced in place. Its public half is in the cluster's id, every deployed client checks leases with it, `ca.pem` comes from it, and so do the
-disks' keys. Any replacement must move every client, which a restore from a backup does already, so that is the one way. An upgrade can't make an old admin
-forget it.
+## What was left
+Whoever had the root could still write any policy, and so reach an app's keys, and I held that it could not be replaced in place.
+[That was wrong](replacing-the-root.md).
 
 ## Swap
 Locking the secret's page would miss its copies in HKDF's state and on stacks. `mlockall` gets them all, but the allocator can then give nothing back,

@@ -4,6 +4,7 @@ use std::{
     fmt,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -25,6 +26,9 @@ pub struct Profile {
     /// `HOST:PORT` of some key nodes, and `registry@HOST:PORT` of each replica.
     pub seeds: Vec<String>,
     pub trust_root: TrustRoot,
+    /// In DER, oldest first. Once the registry's root has been replaced, they take the place of the trust root's
+    /// CA for nodes. The library trusts only the last.
+    pub node_cas: Vec<Vec<u8>>,
     /// The certificate and key as PEM text, or else the path of such a file, from the profile's folder.
     pub credential: Option<String>,
     /// The path of the key's file, if `credential` has only the certificate.
@@ -60,6 +64,7 @@ struct Layout {
     seeds: Vec<String>,
     region: Option<String>,
     trust_root: String,
+    ca: Option<String>,
     credential: Option<String>,
     key: Option<String>,
     login: Option<Login>,
@@ -71,6 +76,7 @@ impl Profile {
         Self {
             seeds,
             trust_root,
+            node_cas: Vec::new(),
             credential: None,
             key: None,
             region: None,
@@ -99,12 +105,26 @@ impl Profile {
             seeds: self.seeds.clone(),
             region: self.region.clone(),
             trust_root: BASE64_STANDARD.encode(wire::encode(&self.trust_root)),
+            ca: (!self.node_cas.is_empty()).then(|| self.ca_pem()),
             credential: self.credential.clone(),
             key: self.key.clone(),
             login: self.login.clone(),
             admin: self.admin.clone(),
         };
         toml::to_string(&layout).expect("a profile is always valid TOML")
+    }
+
+    /// The CAs that a plain HTTP client should trust.
+    pub fn ca_pem(&self) -> String {
+        let first = self.node_cas.is_empty().then_some(&self.trust_root.node_ca);
+        let cas = first.into_iter().chain(&self.node_cas);
+        pem_text(&Vec::from_iter(
+            cas.map(|der| pem::Pem::new("CERTIFICATE", &der[..])),
+        ))
+    }
+
+    fn trust(&self) -> Result<Arc<Trust>, rustls::Error> {
+        Trust::with_ca(&self.trust_root, self.node_cas.last().map(Vec::as_slice))
     }
 
     /// Reads the credential, if it is in a file of its own.
@@ -137,8 +157,7 @@ impl Profile {
         let certificate = pem::Pem::new("CERTIFICATE", renewed.certificate());
         let keys = old.into_iter().filter(|it| it.tag() != certificate.tag());
         let blocks = Vec::from_iter([certificate.clone()].into_iter().chain(keys));
-        let lines = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
-        let text = Zeroizing::new(pem::encode_many_config(&blocks, lines));
+        let text = Zeroizing::new(pem_text(&blocks));
         // An admin may have put another credential there meanwhile.
         if self.read_credential()?.0.key.public_key() != renewed.0.key.public_key() {
             return Ok(());
@@ -155,7 +174,7 @@ impl Profile {
         if self.seeds.is_empty() {
             return Err(invalid("it has no seeds; add `seeds = [\"HOST:PORT\"]`"));
         }
-        let trust = Trust::new(&self.trust_root).map_err(|_| invalid(DAMAGED_ROOT))?;
+        let trust = self.trust().map_err(|_| invalid(DAMAGED_ROOT))?;
         // A whole fleet may share one list.
         let mut seeds = self.seeds.clone();
         seeds.shuffle(&mut rand::rng());
@@ -170,7 +189,7 @@ impl Profile {
     /// Adds the addresses of present members to the seeds, if a replica among the seeds answers in time.
     pub async fn refresh_seeds(&mut self, patience: Duration) {
         let replicas: Vec<_> = driver::replicas_among(&self.seeds).collect();
-        let Ok(trust) = Trust::new(&self.trust_root) else {
+        let Ok(trust) = self.trust() else {
             return;
         };
         let found = tokio::time::timeout(patience, driver::find_nodes(&replicas, &trust)).await;
@@ -239,10 +258,21 @@ impl Profile {
         }
         let root: String = layout.trust_root.split_whitespace().collect();
         let root = BASE64_STANDARD.decode(root).map_err(|_| DAMAGED_ROOT)?;
+        let cas = layout
+            .ca
+            .map(|it| pem::parse_many(&*files::tidy_pem(&it)).unwrap_or_default());
+        if cas.as_ref().is_some_and(Vec::is_empty) {
+            return Err("its `ca` is damaged; copy the profile again".into());
+        }
         let seeds = layout.seeds.iter().map(|seed| parse_seed(seed));
         Ok(Self {
             seeds: seeds.collect::<Result<_, _>>()?,
             trust_root: wire::decode(&root).map_err(|_| DAMAGED_ROOT)?,
+            node_cas: cas
+                .into_iter()
+                .flatten()
+                .map(pem::Pem::into_contents)
+                .collect(),
             credential: layout.credential,
             key: layout.key,
             region: layout.region,
@@ -260,6 +290,11 @@ impl fmt::Debug for Profile {
 }
 
 const DAMAGED_ROOT: &str = "its trust_root is damaged; copy the profile again";
+
+fn pem_text(blocks: &[pem::Pem]) -> String {
+    let lines = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+    pem::encode_many_config(blocks, lines)
+}
 
 fn is_pem(text: &str) -> bool {
     text.contains("-----") || text.contains('\n')

@@ -15,7 +15,7 @@ use kedge_core::{
 };
 use parking_lot::Mutex;
 use rustls::{
-    ClientConfig, RootCertStore, SignatureScheme,
+    ClientConfig, DistinguishedName, RootCertStore, SignatureScheme,
     client::{
         Resumption,
         danger::{ServerCertVerified, ServerCertVerifier},
@@ -50,13 +50,20 @@ pub struct Trust {
 impl Trust {
     /// Fails if the root's node CA is not a certificate.
     pub fn new(root: &TrustRoot) -> Result<Arc<Self>, rustls::Error> {
+        Self::with_ca(root, None)
+    }
+
+    /// With the node CA of a later root of the registry's, in DER, it trusts no other.
+    pub fn with_ca(root: &TrustRoot, later: Option<&[u8]>) -> Result<Arc<Self>, rustls::Error> {
         let mut ca = RootCertStore::empty();
-        ca.add(root.node_ca.clone().into())?;
+        // † Whoever had an earlier root can pose as a key node under its CA.
+        ca.add(later.unwrap_or(&root.node_ca).into())?;
+        let named = later.map(|_| ca.subjects());
         Ok(Arc::new(Self {
             cluster: root.cluster(),
             registry: root.registry,
             petition_key: OnceLock::new(),
-            nodes: Arc::new(NodeVerifier(ca)),
+            nodes: Arc::new(NodeVerifier(ca, named)),
             rosters: Mutex::default(),
         }))
     }
@@ -172,7 +179,7 @@ impl fmt::Debug for Credential {
 /// Accepts any node of the cluster, under any name. That earns a node only lease requests: for the
 /// rest, its key must be in a leased roster, which says more than a name could.
 #[derive(Debug)]
-struct NodeVerifier(RootCertStore);
+struct NodeVerifier(RootCertStore, Option<Vec<DistinguishedName>>);
 
 impl ServerCertVerifier for NodeVerifier {
     fn verify_server_cert(
@@ -194,6 +201,11 @@ impl ServerCertVerifier for NodeVerifier {
     }
 
     check_handshake_signatures!(|_| &PROVIDER.signature_verification_algorithms);
+
+    /// Tells a node which of its certificates to show.
+    fn root_hint_subjects(&self) -> Option<&[DistinguishedName]> {
+        self.1.as_deref()
+    }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         let algorithms = &PROVIDER.signature_verification_algorithms;

@@ -174,13 +174,20 @@ pub enum AttestError {
 }
 
 impl Evidence {
-    /// Checks it for a key node at the other end of a link, on nobody's word but the admins'.
-    pub fn verify_node(&self, root: &TrustRoot, peer: &IncarnationId) -> Result<(), AttestError> {
+    /// Checks it for the server at the other end of a link, on nobody's word but the admins'. Returns its platform.
+    pub fn verify_peer(
+        &self,
+        root: &TrustRoot,
+        peer: &IncarnationId,
+        role: Role,
+    ) -> Result<NodeId, AttestError> {
         let attested = self.verify(root)?;
         // † Evidence is public, and a replica's machine must not get the master secret.
-        let is_this_node =
-            attested.claims.boot.incarnation == *peer && attested.platform.role == Role::Node;
-        is_this_node.then_some(()).ok_or(AttestError::Incarnation)
+        let is_this_peer =
+            attested.claims.boot.incarnation == *peer && attested.platform.role == role;
+        is_this_peer
+            .then_some(attested.node)
+            .ok_or(AttestError::Incarnation)
     }
 
     /// Those of its certificate, and of its release.

@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     crypto::Statement,
-    ids::{AppName, Nonce, PublicKey},
+    ids::{AppName, Hash, Nonce, PublicKey},
     policy::Policy,
+    roots::{RootChange, Roots},
     trust::{Endorsed, NotEndorsed, TrustRoot},
 };
 
@@ -20,6 +21,9 @@ pub struct Custody {
     pub escrow: Option<Endorsed<Escrow>>,
     pub delegates: BTreeMap<PublicKey, BTreeSet<Duty>>,
     pub last_backup: Option<BackupNote>,
+    /// Keys that were admins or delegates, and have been told to go.
+    pub dismissed: BTreeSet<PublicKey>,
+    pub roots: Roots,
 }
 
 /// Any `threshold` of the holders can open a backup together.
@@ -63,11 +67,17 @@ pub enum CustodyChange {
     /// Ends all of a key's duties.
     Dismiss(PublicKey),
     BackedUp(BackupNote),
+    Roots(RootChange),
 }
 
 impl Custody {
     pub fn has(&self, key: &PublicKey, duty: &Duty) -> bool {
         (self.delegates.get(key)).is_some_and(|duties| duties.contains(duty))
+    }
+
+    /// Whether what `certifier` had certified for the app may still be renewed.
+    pub fn stands_by(&self, certifier: &PublicKey, app: &AppName) -> bool {
+        !self.dismissed.contains(certifier) || self.has(certifier, &Duty::Certify(app.clone()))
     }
 
     pub fn apply(&mut self, change: CustodyChange) {
@@ -76,13 +86,23 @@ impl Custody {
             CustodyChange::Grant(key, duties) => {
                 self.delegates.entry(key).or_default().extend(duties);
             }
-            CustodyChange::Dismiss(key) => drop(self.delegates.remove(&key)),
+            CustodyChange::Dismiss(key) => {
+                self.delegates.remove(&key);
+                self.dismissed.insert(key);
+            }
             CustodyChange::BackedUp(note) => self.last_backup = Some(note),
+            CustodyChange::Roots(change) => self.roots.apply(change),
         }
     }
 }
 
 impl Policy {
+    /// The hash of the CA under which the registry certifies clients for `app issue`.
+    pub fn own_ca(&self, trust: &TrustRoot) -> Hash {
+        let newest = self.custody.roots.later.last();
+        Hash::of_bytes(newest.map_or(&trust.client_ca, |it| &it.client_ca))
+    }
+
     /// Who can open the next backup, checked back to the trust root.
     pub fn escrow(&self, trust: &TrustRoot) -> Result<Escrow, NotEndorsed> {
         // † The registry's word alone must not name who gets the master secret.
@@ -135,6 +155,7 @@ impl fmt::Display for CustodyChange {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Escrow(escrow) => escrow.statement.fmt(f),
+            Self::Roots(change) => change.fmt(f),
             Self::Grant(key, duties) => {
                 let duties = Vec::from_iter(duties.iter().map(Duty::to_string));
                 write!(f, "let key {key} {}", duties.join(", "))

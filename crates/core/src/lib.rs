@@ -36,6 +36,7 @@ pub mod named;
 pub mod policy;
 pub mod query;
 pub mod revise;
+pub mod roots;
 pub mod seats;
 pub mod session;
 pub mod status;

@@ -331,6 +331,10 @@ impl Policy {
         if !self.client_cas.contains_key(&caller.ca) || self.has_revoked_issuer(caller) {
             return forbid("this certificate's CA is no longer trusted; ask for a new certificate");
         }
+        // † Whoever had that root may have certified themselves, and be connected still.
+        if (caller.chain.root).is_some_and(|it| it < self.custody.roots.retired_below) {
+            return forbid("the root that signed this certificate is retired; get a new one");
+        }
         if self.has_nearer_ca(caller) {
             return forbid(
                 "a listed intermediate CA now decides who this is; connect again, or have its present certificate added",
@@ -372,11 +376,6 @@ impl Policy {
     pub fn apply(&mut self, change: PolicyChange) {
         match change {
             PolicyChange::Admins(succession) => {
-                // An admin who leaves takes no duty along.
-                let has_left = |key: &&PublicKey| !succession.admins.keys.contains(key);
-                for key in self.admins.keys.iter().filter(has_left) {
-                    self.custody.edit().apply(CustodyChange::Dismiss(*key));
-                }
                 self.admins = succession.admins.clone();
                 self.successions.push(succession);
             }

@@ -203,6 +203,9 @@ pub struct Admission {
     pub node_keys: Vec<SecretKey>,
     /// DER, for the client port.
     pub certificate: Vec<u8>,
+    /// The same from each [later root](crate::roots), by its number.
+    #[serde(with = "crate::format::since_3")]
+    pub later: Vec<(u32, Vec<u8>)>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -135,6 +135,16 @@ impl TrustRoot {
         Ok(admins)
     }
 
+    /// The CA under which the first root may certify clients that log in or renew. Empty if it may not.
+    pub fn ca_for_clients(&self) -> &[u8] {
+        // † Before format 3 every admin had that root.
+        if self.charter.format >= Format::V3 {
+            &self.node_ca
+        } else {
+            &[]
+        }
+    }
+
     pub fn cluster(&self) -> ClusterId {
         ClusterId(Hash::of("kedge trust root", self).0)
     }
@@ -230,7 +240,7 @@ impl<T: Statement> Endorsed<T> {
     }
 }
 
-/// The secret from which all of the registry's keys derive.
+/// The secret from which all of the registry's keys derive. Of a [later one](crate::roots), only the CAs are used.
 #[derive(Debug, Clone)]
 pub struct RegistryRoot(SecretKey);
 

@@ -91,10 +91,15 @@ fn the_authoritys_key_alone_cannot_pose_as_a_platform() {
 
 #[test]
 fn a_peers_evidence_holds_only_for_its_own_key_and_a_key_nodes_platform() {
-    assert_eq!(evidence().verify_node(&root(), &PROCESS), Ok(()));
+    assert_eq!(
+        evidence()
+            .verify_peer(&root(), &PROCESS, Role::Node)
+            .map(drop),
+        Ok(())
+    );
     assert!(
         evidence()
-            .verify_node(&root(), &IncarnationId([9; 32]))
+            .verify_peer(&root(), &IncarnationId([9; 32]), Role::Node)
             .is_err()
     );
     let replica = Platform {
@@ -104,7 +109,7 @@ fn a_peers_evidence_holds_only_for_its_own_key_and_a_key_nodes_platform() {
     for certified in [endorse(replica, &ADMINS), endorse(platform(), &ADMINS[..1])] {
         let mut evidence = evidence();
         evidence.certificate = PlatformCertificate::ByAdmins(certified);
-        assert!(evidence.verify_node(&root(), &PROCESS).is_err());
+        assert!(evidence.verify_peer(&root(), &PROCESS, Role::Node).is_err());
     }
 }
 

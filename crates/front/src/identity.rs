@@ -64,7 +64,12 @@ impl Grounds {
             Self::Token(_, key) => {
                 let issuer = ca.named.as_ref().filter(|it| it.tokens.is_some());
                 let is_listed = issuer.is_some_and(|it| it.anchors.contains_key(&key));
-                Vec::from_iter(is_listed.then(|| root(key, registry_ca)))
+                let cas = policy
+                    .custody
+                    .roots
+                    .node_cas(registry_ca)
+                    .filter(|_| is_listed);
+                cas.map(|(_, der)| root(key, der)).collect()
             }
             Self::Renewal(_) => {
                 let renewers = ca.renewers.iter().map(Vec::as_slice);
@@ -93,7 +98,7 @@ pub fn has_signed(
     })
 }
 
-/// `registry_ca` is the trust root's CA for nodes, under which the registry also certifies clients.
+/// `registry_ca` is [`TrustRoot::ca_for_clients`](kedge_core::trust::TrustRoot::ca_for_clients).
 pub fn identify(
     (policy, registry_ca): (&Policy, &[u8]),
     leaf: &CertificateDer<'_>,
@@ -169,6 +174,8 @@ pub fn identify(
             .collect();
         caller.chain.serial = Some(ClientId::of(&ClientId::serial_name(leaf.serial())));
         (caller.chain.anchor, caller.expires_ms) = (anchor_id, expires_ms);
+        let mut registry_cas = policy.custody.roots.node_cas(registry_ca);
+        caller.chain.root = registry_cas.find(|it| it.1 == root).map(|it| it.0);
         if caller.chain.issuers.is_empty() {
             return Ok(caller);
         }

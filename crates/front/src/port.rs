@@ -112,8 +112,8 @@ impl Front {
     }
 
     /// Until the first one, every handshake fails.
-    pub fn certificate(&self, der: Vec<u8>) {
-        self.tls.set_certificate(der);
+    pub fn certificate(&self, root: u32, der: Vec<u8>) {
+        self.tls.certificates.set(root, der);
     }
 
     pub fn ruled(&self, id: u64, ruling: kedge_core::login::Ruling) {

@@ -5,7 +5,6 @@ use std::{
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
 };
 
-use arc_swap::ArcSwapOption;
 use kedge_core::{
     check_handshake_signatures, frames,
     hello::Hello,
@@ -25,12 +24,13 @@ use rustls::{
         Acceptor, ClientHello, NoServerSessionStorage,
         danger::{ClientCertVerified, ClientCertVerifier},
     },
-    sign::{CertifiedKey, SigningKey, SingleCertAndKey},
+    sign::SigningKey,
 };
 use tokio::net::TcpStream;
 use tokio_rustls::LazyConfigAcceptor;
 
 use crate::{
+    certificates::Certificates,
     http1, http2, identity, login,
     socket::{Socket, Stream},
 };
@@ -38,8 +38,7 @@ use crate::{
 pub struct Tls {
     /// One for each classical key exchange, the cheapest first.
     providers: [Arc<CryptoProvider>; 3],
-    key: Arc<dyn SigningKey>,
-    certificate: ArcSwapOption<SingleCertAndKey>,
+    pub certificates: Certificates,
     /// Lets clients ask for the status of a node that has no view yet.
     first_policy: Arc<Policy>,
     registry_ca: Arc<[u8]>,
@@ -64,16 +63,10 @@ impl Tls {
         };
         Self {
             providers: [kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1].map(provider),
-            key,
-            certificate: ArcSwapOption::empty(),
-            registry_ca: root.node_ca[..].into(),
+            certificates: Certificates::new(key),
+            registry_ca: root.ca_for_clients().into(),
             first_policy: Arc::new(Policy::first(root)),
         }
-    }
-
-    pub fn set_certificate(&self, der: Vec<u8>) {
-        let certified = CertifiedKey::new(vec![der.into()], self.key.clone());
-        self.certificate.store(Some(Arc::new(certified.into())));
     }
 
     /// `None` once a caller without a certificate has had its answer.
@@ -86,10 +79,9 @@ impl Tls {
         lane: &Lane,
     ) -> io::Result<Option<Accepted>> {
         let from = stream.peer_addr()?.ip();
-        let certificate = self
-            .certificate
-            .load_full()
-            .ok_or(io::ErrorKind::NotConnected)?;
+        if self.certificates.is_empty() {
+            return Err(io::ErrorKind::NotConnected.into());
+        }
         let mut start = LazyConfigAcceptor::new(Acceptor::default(), Socket::new(stream)).await?;
         let hello = start.client_hello().alpn().and_then(Hello::read);
         start.io.awaits_turn = true;
@@ -112,6 +104,13 @@ impl Tls {
             .view
             .as_ref()
             .map(|view| view.policy.clone());
+        let retired_below = policy
+            .as_ref()
+            .map_or(0, |it| it.custody.roots.retired_below);
+        let certificate = self
+            .certificates
+            .choose(&start.client_hello(), retired_below);
+        let certificate = certificate.ok_or(io::ErrorKind::NotConnected)?;
         let verifier = Arc::new(Verifier {
             policy: policy.unwrap_or_else(|| self.first_policy.clone()),
             registry_ca: self.registry_ca.clone(),

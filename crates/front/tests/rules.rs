@@ -360,7 +360,7 @@ impl Port {
             to_node: Box::new(move |request| drop(to_node.send(request))),
         };
         let front = Front::start(setup, &mut Default::default()).unwrap();
-        front.certificate(own.cert[0].to_vec());
+        front.certificate(0, own.cert[0].to_vec());
         front.applied(&script::block(script.header.clone()));
         Self {
             header: script.header.clone(),

@@ -251,6 +251,23 @@ fn the_admin_who_set_it_up_gets_nothing_with_a_replicas_folder() {
 }
 
 #[test]
+fn a_dismissed_certifiers_clients_are_not_renewed() {
+    let world = World::founded();
+    let ann = world.key("ann/.kedge/admin.key");
+    world.both("ca renewals on");
+    (world.admin("ann", "app issue pay --renewable --out a.toml")).ok();
+    let renew = || world.run("", "--profile a.toml renew");
+    renew().ok();
+    world.admin("eve", &format!("delegate remove {ann}")).ok();
+    renew().fails(7, "has been dismissed");
+    world.both(&format!("delegate add {ann} --certify pay"));
+    renew().ok();
+    let [bob, eve] = ["bob", "eve"].map(|who| world.key(&format!("{who}/.kedge/admin.key")));
+    world.both(&format!("admin set {bob} {eve} --threshold 2"));
+    renew().fails(7, "has been dismissed");
+}
+
+#[test]
 fn machines_are_replaced_and_the_cluster_restored_with_no_key_leaving_home() {
     let mut world = World::founded();
     let client = |world: &World, line: &str| world.run("", &format!("--profile api.toml {line}"));

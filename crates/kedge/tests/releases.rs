@@ -4,14 +4,13 @@
 
 mod common;
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    path::{Path, PathBuf},
-    process::Command,
-};
+use std::{collections::BTreeMap, fs};
 
-use common::{Cluster, Curl, KEDGE, Run, Running, kedge, wait_until};
+use common::{
+    Cluster, Curl, Run, Running,
+    archive::{archives, open, tar},
+    kedge, wait_until,
+};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -22,10 +21,6 @@ const SECRETS: [(&str, &[u8]); 4] = [
     ("caf%C3%A9/%E9%8D%B5%20+", b"named oddly"),
     ("lasts", b"for decades"),
 ];
-
-fn archives() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases")
-}
 
 /// What must never change: derived keys, and the names and versions of secrets.
 fn facts(cluster: &Cluster, node: usize) -> Value {
@@ -38,16 +33,6 @@ fn facts(cluster: &Cluster, node: usize) -> Value {
         )
     };
     json!(BTreeMap::from(["demo", "other"].map(of_app)))
-}
-
-fn tar(cluster: &Cluster, arguments: &[&str], archive: &Path, paths: &[&str]) {
-    Command::new("tar")
-        .current_dir(cluster.path(""))
-        .args(arguments)
-        .arg(archive)
-        .args(paths)
-        .run()
-        .ok();
 }
 
 #[test]
@@ -149,45 +134,6 @@ fn vaults_clients_keep_their_numbers_and_deleted_values_through_the_raise() {
     let oldest = read(&format!("data/db/password?version={}", second.unwrap()));
     assert_eq!(oldest["data"], json!({"value": "second\n"}));
     assert_eq!(direct.get("db/password?version=previous").ok(), "third");
-}
-
-/// Runs the archived cluster on the ports of a new one, since its own may be taken.
-fn open(archive: &Path) -> Cluster {
-    let mut cluster = Cluster::start();
-    cluster.dev.stop(Signal::TERM);
-    let first_port = |cluster: &Cluster| {
-        let plan: toml::Table = fs::read_to_string(cluster.path("dev/dev.toml"))
-            .unwrap()
-            .parse()
-            .unwrap();
-        plan["first_port"].as_integer().unwrap()
-    };
-    let new = first_port(&cluster);
-    for made in ["dev/cluster", "dev/apps"] {
-        fs::remove_dir_all(cluster.path(made)).unwrap();
-    }
-    tar(&cluster, &["--no-same-owner", "-xzf"], archive, &[]);
-    let old = first_port(&cluster);
-    let files = Command::new("find")
-        .arg(cluster.path("dev"))
-        .args(["-name", "*.toml"])
-        .run()
-        .ok();
-    for file in files.lines() {
-        let mut text = fs::read_to_string(file).unwrap().replace(
-            &format!("first_port = {old}"),
-            &format!("first_port = {new}"),
-        );
-        for offset in 0..32 {
-            text = text.replace(
-                &format!("127.0.0.1:{}\"", old + offset),
-                &format!("127.0.0.1:~{}\"", new + offset),
-            );
-        }
-        fs::write(file, text.replace(":~", ":")).unwrap();
-    }
-    cluster.run_again(KEDGE);
-    cluster
 }
 
 #[test]

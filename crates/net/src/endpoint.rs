@@ -88,7 +88,7 @@ pub enum LinkError {
     OtherCluster,
     #[error("it claims to be a registry replica, without a valid pass")]
     BadPass,
-    #[error("it claims to be a key node, but {0}")]
+    #[error("it claims to be one of the cluster's servers, but {0}")]
     Unvetted(String),
     #[error("another process answers there: {:?}", .0.role)]
     Unexpected(Peer),
@@ -96,8 +96,8 @@ pub enum LinkError {
     TooLarge(usize),
 }
 
-/// Judges a key node by its id, and the evidence that it shows, if any.
-type Vet = dyn Fn(&IncarnationId, Option<&[u8]>) -> Result<(), String> + Send + Sync;
+/// Judges a key node or a replica by the evidence that it shows, if any.
+type Vet = dyn Fn(&Peer, Option<&[u8]>) -> Result<(), String> + Send + Sync;
 
 /// One process's end of all its links.
 #[derive(Clone)]
@@ -191,10 +191,10 @@ impl Endpoint {
         }
     }
 
-    /// Has no link with a key node that `vet` refuses.
+    /// Has no link with a key node or a replica that `vet` refuses.
     pub fn vetting(
         mut self,
-        vet: impl Fn(&IncarnationId, Option<&[u8]>) -> Result<(), String> + Send + Sync + 'static,
+        vet: impl Fn(&Peer, Option<&[u8]>) -> Result<(), String> + Send + Sync + 'static,
     ) -> Self {
         self.vet = Some(Arc::new(vet));
         self
@@ -278,10 +278,7 @@ impl Endpoint {
             return Err(LinkError::OtherCluster);
         }
         let role = match badge {
-            Badge::Node => {
-                let verdict = self.vet.as_ref().map_or(Ok(()), |vet| vet(&id, evidence));
-                verdict.map(|()| Role::Node).map_err(LinkError::Unvetted)?
-            }
+            Badge::Node => Role::Node,
             Badge::Authority => Role::Authority,
             Badge::Admin => Role::Admin,
             Badge::Replica(pass) => match pass.verify(&self.registry, &self.cluster) {
@@ -289,7 +286,11 @@ impl Endpoint {
                 _ => return Err(LinkError::BadPass),
             },
         };
-        Ok((Peer { id, role }, lane))
+        let peer = Peer { id, role };
+        if let (Some(vet), Role::Node | Role::Replica { .. }) = (&self.vet, role) {
+            vet(&peer, evidence).map_err(LinkError::Unvetted)?;
+        }
+        Ok((peer, lane))
     }
 }
 

@@ -85,7 +85,7 @@ pub enum Output {
     /// Run it on another thread, and hand back the result.
     Job(Job),
     /// DER, for the client port.
-    Certificate(Vec<u8>),
+    Certificate(u32, Vec<u8>),
     /// Close the links to this process, and drop what is queued for it.
     Disconnect(IncarnationId),
     Reply(Reply),

@@ -20,6 +20,7 @@ use kedge_core::{
     format::{Format, since_2, since_3},
     ids::{AppName, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::{Caller, ClientCa, Quota, Rates, Role, RoleName},
+    roots::RootChange,
     session::Stamp,
     status::{Refusal, Report},
     trust::{Endorsed, Succession},
@@ -251,7 +252,12 @@ impl Action {
     pub(crate) fn cuts_clients(&self) -> bool {
         match self {
             Self::Revoke(revocation) => revocation.cuts_clients(),
-            _ => matches!(self, Self::AddClientCa(_) | Self::SetRole(..)),
+            _ => matches!(
+                self,
+                Self::AddClientCa(_)
+                    | Self::SetRole(..)
+                    | Self::Custody(CustodyChange::Roots(RootChange::Retire(..)))
+            ),
         }
     }
 

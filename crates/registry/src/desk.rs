@@ -9,7 +9,7 @@ use kedge_consensus::Authorisation;
 use kedge_core::{
     attest::Platform,
     audit::AuditKey,
-    ids::{Hash, IncarnationId, NodeId, Nonce},
+    ids::{Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::Caller,
     trust::Endorsed,
     wire,
@@ -248,10 +248,7 @@ impl Registry {
                 Arc::make_mut(&mut status.view).policy = Arc::new(status.view.policy.outline());
                 Some(Answer::Status(Box::new(status)))
             }
-            Wish::Root(platform) if is_confirmed => Some(
-                self.root_for(platform)
-                    .map_or_else(Answer::Refused, Answer::Root),
-            ),
+            Wish::Root(platform) if is_confirmed && !is_late => self.root_for(platform),
             Wish::Members if is_confirmed => Some(Answer::Members(self.members())),
             Wish::Actions(last) if is_confirmed && !is_late => self.records_through(*last),
             Wish::Admits(caller) if is_confirmed => {
@@ -275,6 +272,20 @@ impl Registry {
                 .or_else(|| is_late.then(|| Answer::Pending(self.obstacle_to(order)))),
             _ => is_late.then(|| Answer::Pending(self.obstacle())),
         }
+    }
+
+    /// The platforms for which an admin is asking for the root.
+    pub(crate) fn coming_replicas(&self) -> Vec<PublicKey> {
+        let confirmed = self
+            .desk
+            .calls
+            .iter()
+            .filter(|it| self.rounds.has_finished(it.round));
+        let certified = confirmed.filter_map(|call| match &call.wish {
+            Wish::Root(platform) => self.check_replica(platform).ok(),
+            _ => None,
+        });
+        certified.collect()
     }
 
     fn trails(&self, nodes: &[NodeId]) -> Vec<Trail> {

@@ -8,7 +8,7 @@ use std::{
 use kedge_core::{
     attest::{Attestation, Role},
     format::Format,
-    ids::{Hash, IncarnationId, NodeId},
+    ids::{Hash, IncarnationId, NodeId, PublicKey},
     policy::{Policy, ReleaseState},
     trust::TrustRoot,
     view::View,
@@ -35,6 +35,7 @@ pub(crate) struct Fellows {
 pub(crate) struct Fellow {
     pub slot: u8,
     pub node: NodeId,
+    pub key: PublicKey,
     pub region: String,
     pub release: Hash,
     /// The newest format that it reads.
@@ -60,6 +61,7 @@ impl Fellow {
         Ok(Self {
             slot,
             node: attested.node,
+            key: attested.platform.key,
             region: attested.platform.region,
             release: attested.claims.measurement,
             reads: Format::of_nonce(attested.claims.nonce),

@@ -18,6 +18,7 @@ mod clock;
 mod compatibility;
 mod desk;
 mod fellows;
+mod keepers;
 mod lead;
 mod log_file;
 mod message;
@@ -36,6 +37,7 @@ mod time_vote;
 
 pub use api::*;
 pub use beacon::{Bearing, MAX_BEACON_BATCH};
+pub use keepers::Keepers;
 pub use log_file::{first_log, first_log_from, is_own_log};
 pub use message::PeerMessage;
 pub use replica::Registry;

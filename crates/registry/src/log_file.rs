@@ -39,21 +39,21 @@ pub fn first_log_from(
         replace: true,
         record: kedge_consensus::first_record(&State::beginning(trust, beginning)),
     };
-    let mut file = LogFile::new(root, sealing_key);
+    let mut file = LogFile::new(trust.charter.format, root, sealing_key);
     file.raise(trust.charter.format);
     file.seal(write, rng).bytes
 }
 
 /// Whether these keys open the log file's first record.
 pub fn is_own_log(root: &RegistryRoot, sealing_key: &SecretKey, file: &[u8]) -> bool {
-    let records = LogFile::new(root, sealing_key).open(file);
+    let records = LogFile::new(Format::NEWEST, root, sealing_key).open(file);
     records.is_ok_and(|records| !records.is_empty())
 }
 
 pub(crate) struct LogFile {
     key: SecretKey,
     /// For a first log that was written without this platform's key.
-    first_key: SecretKey,
+    first_key: Option<SecretKey>,
     /// In the header, so that a release that can't read the records won't start and replace them.
     format: Format,
     /// For the file that this process began.
@@ -63,12 +63,13 @@ pub(crate) struct LogFile {
 }
 
 impl LogFile {
-    pub fn new(root: &RegistryRoot, sealing_key: &SecretKey) -> Self {
+    pub fn new(began_at: Format, root: &RegistryRoot, sealing_key: &SecretKey) -> Self {
         let key =
             |from: &SecretKey| from.subkey("kedge registry log", &root.signing_key().public().0);
         Self {
             key: key(sealing_key),
-            first_key: key(&root.first_log_key()),
+            // † Before format 3 every admin had the root, and could write such a log.
+            first_key: (began_at >= Format::V3).then(|| key(&root.first_log_key())),
             format: Format::V1,
             current: None,
             records: 0,
@@ -84,9 +85,9 @@ impl LogFile {
 
     /// The records up to the first that is damaged: to the group, damage is a rollback.
     pub fn open(&self, file: &[u8]) -> Result<Vec<Vec<u8>>, StartError> {
-        match Self::open_with(&self.key, file)? {
-            records if records.is_empty() => Self::open_with(&self.first_key, file),
-            records => Ok(records),
+        match (Self::open_with(&self.key, file)?, &self.first_key) {
+            (records, Some(key)) if records.is_empty() => Self::open_with(key, file),
+            (records, _) => Ok(records),
         }
     }
 
@@ -141,10 +142,29 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_a_cluster_that_began_at_format_3_takes_a_log_from_the_root_alone() {
+        let mut rng = ChaCha20Rng::seed_from_u64(1);
+        let (root, platform) = (RegistryRoot::random(&mut rng), SecretKey::random(&mut rng));
+        let records = [Format::V2, Format::V3].map(|began_at| {
+            let file = first_log(
+                &TrustRoot::empty(began_at),
+                &root,
+                &root.first_log_key(),
+                &mut rng,
+            );
+            LogFile::new(began_at, &root, &platform)
+                .open(&file)
+                .unwrap()
+                .len()
+        });
+        assert_eq!(records, [0, 1]);
+    }
+
+    #[test]
     fn damage_leaves_a_prefix_and_other_keys_open_nothing() {
         let mut rng = ChaCha20Rng::seed_from_u64(1);
         let root = RegistryRoot::random(&mut rng);
-        let mut log = LogFile::new(&root, &SecretKey::random(&mut rng));
+        let mut log = LogFile::new(Format::NEWEST, &root, &SecretKey::random(&mut rng));
         let records = [b"first".to_vec(), b"second".to_vec()];
         let mut file = Vec::new();
         for record in records.clone() {
@@ -165,7 +185,7 @@ mod tests {
                 Err(_) => assert_eq!(at, MAGIC.len()),
             }
         }
-        let other = LogFile::new(&root, &SecretKey::random(&mut rng));
+        let other = LogFile::new(Format::NEWEST, &root, &SecretKey::random(&mut rng));
         assert!(other.open(&file).unwrap().is_empty());
     }
 }

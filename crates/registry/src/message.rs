@@ -31,6 +31,8 @@ pub(crate) enum Body {
     /// For the file of a volume of the admin log.
     WantVolume(Hash),
     Volume(Hash, Vec<u8>),
+    /// For whichever replica leads.
+    Roots(Box<kedge_core::roots::RootChange>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

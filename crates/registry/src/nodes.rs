@@ -240,7 +240,7 @@ impl Registry {
     }
 
     /// No state of the registry could make this attestation good, so no round is needed.
-    fn reject(&mut self, from: IncarnationId, registration: &Registration, refusal: Refusal) {
+    pub fn reject(&mut self, from: IncarnationId, registration: &Registration, refusal: Refusal) {
         let platform = registration.attestation.certificate.unverified();
         self.note_outsider(Outsider {
             node: NodeId::of_platform(&platform.key),

@@ -92,7 +92,7 @@ impl Registry {
             return Err(StartError::WrongRoot);
         }
         let me = Fellow::verify(&config.attestation, &id, &trust)?;
-        let mut log_file = LogFile::new(&root, &config.sealing_key);
+        let mut log_file = LogFile::new(trust.charter.format, &root, &config.sealing_key);
         let place = kedge_consensus::Config {
             slots: trust.replicas.len().try_into().unwrap_or(u8::MAX),
             slot: me.slot,
@@ -210,6 +210,7 @@ impl Registry {
             }
             (Body::WantVolume(name), Some(_)) => self.lend_volume(from, name),
             (Body::Volume(name, file), Some(_)) => self.take_volume(name, &file),
+            (Body::Roots(change), Some(_)) => self.propose_roots(change),
             (Body::Gossip(gossip), Some(_)) => self.hear(from, gossip),
             (Body::Errand(errand), Some(_)) => self.lead(|leader, cx| leader.run(cx, errand)),
         }

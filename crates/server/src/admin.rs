@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use crate::{
     ask::{STAGGER, ask_each},
     replica::STRANGER_MESSAGE_BYTES,
+    vetting::Vetting,
 };
 
 /// A replica answers within a second, and each other one that is asked would repeat its work.
@@ -40,6 +41,7 @@ struct Links {
     registry: PublicKey,
     key: SigningKey,
     successions: Vec<Succession>,
+    vetting: Option<Arc<Vetting>>,
     /// By address. A handshake costs far more than an order.
     idle: Mutex<BTreeMap<String, Vec<Link>>>,
     /// The slot that last gave a conclusive answer.
@@ -71,10 +73,18 @@ impl Admin {
             registry: root.registry,
             key: key.clone(),
             successions,
+            vetting: None,
             idle: Mutex::default(),
             best: Mutex::default(),
         });
         Self { replicas, links }
+    }
+
+    /// With this, the registry's root alone does not make a process a replica.
+    pub fn vetting(mut self, vetting: Vetting) -> Self {
+        let links = Arc::get_mut(&mut self.links).expect("it has made no call yet");
+        links.vetting = Some(Arc::new(vetting));
+        self
     }
 
     /// Asks the replicas in turn. [`Answer::Pending`], or a status that is not confirmed, means that none knew better.
@@ -148,7 +158,10 @@ impl Links {
 
     async fn open(&self, address: &str) -> Result<Link> {
         let key = BootKey::generate();
-        let endpoint = Endpoint::new(&key, Badge::Admin, self.cluster, self.registry);
+        let mut endpoint = Endpoint::new(&key, Badge::Admin, self.cluster, self.registry);
+        if let Some(vetting) = &self.vetting {
+            endpoint = vetting.guard(endpoint);
+        }
         Ok(Link {
             connection: Connection::open(&endpoint, address).await?,
             session: Session::new(&self.key, &self.cluster, key.id(), self.successions.clone()),

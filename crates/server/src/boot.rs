@@ -17,6 +17,8 @@ use crate::{
     ask::ask_each,
     authority::{MESSAGE_BYTES, Ruling},
     files::{self, Stored},
+    genesis::Memory,
+    vetting::{self, Vetting},
 };
 
 const FIRST_RETRY: Duration = Duration::from_millis(25);
@@ -53,6 +55,28 @@ impl Boot {
             self.root.cluster(),
             self.root.registry,
         )
+    }
+
+    pub(crate) fn vetting(&self, memory: &Memory) -> Vetting {
+        let mut own = self.evidence(Nonce::default());
+        let longest = own.successions_mut().into_iter().max_by_key(|it| it.len());
+        Vetting::new(
+            self.root.clone(),
+            longest.cloned().unwrap_or_default(),
+            memory,
+        )
+    }
+
+    /// For links with other servers, each of which shows its evidence.
+    pub(crate) fn vetted_endpoint(&self, badge: Badge, vetting: &Arc<Vetting>) -> Endpoint {
+        let (root, shown) = (&self.root, vetting::show(self.evidence(Nonce::default())));
+        vetting.guard(Endpoint::showing(
+            &self.tls_key,
+            badge,
+            Some(shown),
+            root.cluster(),
+            root.registry,
+        ))
     }
 
     /// Asks all the authorities at once, since a far one takes three long round trips, until one attests this boot.

@@ -1,11 +1,22 @@
 //! The file `genesis-CLUSTER.pem`, by which a server's or an admin's folder remembers the master secret's hash.
 //!
-//! It is outside the data folder, so it is still there when that is wiped or restored.
+//! `replicas-CLUSTER.pem` beside it remembers who the registry is. Both are outside the data folder, so
+//! they are still there when that is wiped or restored.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::Result;
-use kedge_core::{format::Format, genesis::Genesis, ids::Hash, trust::TrustRoot, view::View};
+use kedge_core::{
+    format::Format,
+    genesis::Genesis,
+    ids::{Hash, NodeId},
+    roots::Roots,
+    trust::{Succession, TrustRoot},
+    view::View,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::files::Stored;
@@ -21,9 +32,24 @@ impl Stored for Memo {
     const KIND: &'static str = "genesis";
 }
 
+/// From the newest view of format 3 that was seen.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegistryMemo {
+    epoch: u64,
+    pub successions: Vec<Succession>,
+    pub replicas: Vec<NodeId>,
+    pub roots: Roots,
+}
+
+impl Stored for RegistryMemo {
+    const KIND: &'static str = "registry memo";
+}
+
 pub struct Memory {
     folder: PathBuf,
     name: String,
+    registry_name: String,
+    registry: Option<Arc<RegistryMemo>>,
     /// The format at which the cluster began.
     first: Format,
     memo: Option<Memo>,
@@ -35,8 +61,16 @@ impl Memory {
         let name = format!("genesis-{:.8}.pem", root.cluster());
         let path = folder.join(&name);
         let memo = path.exists().then(|| Memo::read(&path)).transpose()?;
+        let registry_name = format!("replicas-{:.8}.pem", root.cluster());
+        let path = folder.join(&registry_name);
+        let registry = path
+            .exists()
+            .then(|| RegistryMemo::read(&path))
+            .transpose()?;
         Ok(Self {
             folder: folder.into(),
+            registry_name,
+            registry: registry.map(Arc::new),
             name,
             first: root.charter.format,
             memo,
@@ -45,6 +79,16 @@ impl Memory {
 
     pub fn memo(&self) -> Option<Memo> {
         self.memo
+    }
+
+    pub fn registry(&self) -> Option<&Arc<RegistryMemo>> {
+        self.registry.as_ref()
+    }
+
+    /// The highest seen.
+    pub fn format(&self) -> Format {
+        let noted = self.memo.map_or(self.first, |it| it.format);
+        noted.max(self.registry.as_ref().map_or(self.first, |_| Format::V3))
     }
 
     pub fn genesis(&self) -> Genesis {
@@ -56,27 +100,61 @@ impl Memory {
         }
     }
 
-    /// Only the first secret is noted. A folder that can't be written goes without.
+    /// A folder that can't be written goes without.
     pub fn note(&mut self, view: &View) {
-        let Some(secret) = view.secret.anchored_hash() else {
-            return;
-        };
-        if (self.memo).is_some_and(|it| it.secret != secret || it.format >= view.format) {
-            return;
+        if (self.note_secret(view) | self.note_registry(view))
+            && let Err(error) = self.copy_to(&self.folder)
+        {
+            tracing::warn!(
+                "cannot note the master secret's hash, and who the registry is: {error:#}"
+            );
         }
-        self.memo = Some(Memo {
-            secret,
-            format: view.format,
+    }
+
+    /// Only the first secret is noted. Returns whether it is news.
+    fn note_secret(&mut self, view: &View) -> bool {
+        let format = view.format;
+        let seen = view
+            .secret
+            .anchored_hash()
+            .map(|secret| Memo { secret, format });
+        let news = seen.filter(|new| {
+            (self.memo).is_none_or(|it| it.secret == new.secret && it.format < format)
         });
-        if let Err(error) = self.copy_to(&self.folder) {
-            tracing::warn!("cannot note the master secret's hash: {error:#}");
+        self.memo = news.or(self.memo);
+        news.is_some()
+    }
+
+    fn note_registry(&mut self, view: &View) -> bool {
+        let (policy, old) = (&view.policy, self.registry.as_deref());
+        if view.format < Format::V3 || old.is_some_and(|it| it.epoch >= view.epoch) {
+            return false;
         }
+        let mut new = RegistryMemo {
+            epoch: old.map_or(0, |it| it.epoch),
+            successions: policy.successions.clone(),
+            replicas: policy.replicas.clone(),
+            roots: policy.custody.roots.clone(),
+        };
+        // A registry that was rolled back counts its epochs up again.
+        if let Some(old) = old {
+            new.roots.keep(&old.roots);
+            if old.successions.len() > new.successions.len() {
+                new.successions.clone_from(&old.successions);
+            }
+        }
+        let is_news = old != Some(&new);
+        if is_news {
+            new.epoch = view.epoch;
+            self.registry = Some(Arc::new(new));
+        }
+        is_news
     }
 
     /// Hands it on to a new machine's or issuer's folder.
     pub fn copy_to(&self, folder: &Path) -> Result<()> {
-        self.memo
-            .map_or(Ok(()), |it| it.write(&folder.join(&self.name)))
+        (self.memo).map_or(Ok(()), |it| it.write(&folder.join(&self.name)))?;
+        (self.registry.as_ref()).map_or(Ok(()), |it| it.write(&folder.join(&self.registry_name)))
     }
 }
 

@@ -14,6 +14,7 @@ mod data;
 pub mod errand;
 pub mod files;
 pub mod genesis;
+pub mod keyring;
 pub mod memory;
 mod metrics;
 pub mod node;
@@ -22,6 +23,7 @@ pub mod overview;
 mod process;
 pub mod replica;
 mod request;
+pub mod vetting;
 pub mod x509;
 
 pub use process::raise_open_files_limit;

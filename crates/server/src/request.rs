@@ -18,6 +18,8 @@ pub struct Certified {
     pub grant: ClientGrant,
     pub key: ClientKey,
     pub serial: Vec<u8>,
+    /// Of a renewable one from the registry.
+    pub certifier: Option<kedge_core::ids::PublicKey>,
 }
 
 impl Certified {
@@ -56,6 +58,8 @@ impl Certified {
                     .any(|it| it.as_str() == Ok(RENEWABLE)),
             },
             serial: certificate.serial.to_bytes_be(),
+            certifier: (certificate.subject().iter_locality())
+                .find_map(|it| it.as_str().ok()?.parse().ok()),
             key: ClientKey::new(certificate.public_key())?,
         })
     }

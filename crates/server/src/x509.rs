@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use kedge_core::{
     crypto::SecretKey,
-    ids::{AppName, Hash},
+    ids::{AppName, Hash, PublicKey},
     login::{BACKDATE, RENEWABLE},
     policy::{Access, RoleName, bind_uri},
     trust::RegistryRoot,
@@ -54,6 +54,7 @@ pub struct Online {
     pub key: ClientKey,
     pub grounds: Grounds,
     pub serial: Option<Vec<u8>>,
+    pub certifier: Option<PublicKey>,
     pub lifetime: Duration,
 }
 
@@ -118,7 +119,9 @@ impl Ca {
         };
         let key = SubjectPublicKeyInfo::from_der(&order.key).context("the key is not valid")?;
         let from = OffsetDateTime::from_unix_timestamp(order.from_s.try_into()?)?;
-        Ok(self.sign(&grant.params(from.into())?, &key)?.pem())
+        let mut params = grant.params(from.into())?;
+        name_certifier(&mut params, order.is_renewable.then_some(order.certifier));
+        Ok(self.sign(&params, &key)?.pem())
     }
 
     /// In DER. It starts at `time_ms`.
@@ -132,6 +135,7 @@ impl Ca {
         params
             .distinguished_name
             .push(DnType::OrganizationalUnitName, unit);
+        name_certifier(&mut params, online.certifier);
         params.serial_number = online.serial.clone().map(Into::into);
         Ok(self.sign(&params, &online.key.0)?.der().to_vec())
     }
@@ -202,6 +206,13 @@ fn client(
         .context("the certificate's lifetime is too long")?;
     params.not_before = OffsetDateTime::from(now) - BACKDATE;
     Ok(params)
+}
+
+/// As the subject's locality, which nothing else uses.
+fn name_certifier(params: &mut CertificateParams, certifier: Option<PublicKey>) {
+    if let Some(key) = certifier {
+        (params.distinguished_name).push(DnType::LocalityName, key.to_string());
+    }
 }
 
 /// A DER certificate as PEM.

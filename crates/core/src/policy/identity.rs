@@ -40,6 +40,9 @@ pub struct Chain {
     /// Which of a named CA's anchors vouches for it. For any other CA, it marks a renewal.
     #[serde(with = "since_3")]
     pub anchor: Option<ClientId>,
+    /// Which of the registry's roots signed it, after a login or a renewal.
+    #[serde(with = "since_3")]
+    pub root: Option<u32>,
     /// The CA as it was at the handshake. While it is the same, no mapping is matched again.
     #[serde(skip)]
     admitted_by: Aside<Option<Arc<ClientCa>>>,

@@ -81,6 +81,9 @@ impl Policy {
                 self.apply(PolicyChange::Fate(name.clone(), Fate::Destroyed));
             }
         }
+        if self.custody.roots != other.custody.roots {
+            self.custody.edit().roots.keep(&other.custody.roots);
+        }
         for (subject, &standing) in other.standings.iter() {
             // † The later word wins, so a recovery undoes neither a revocation nor a restoration.
             if self.standings.get(subject) < Some(&standing) {

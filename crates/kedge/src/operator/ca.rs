@@ -109,12 +109,14 @@ impl Command {
             Self::Profile(profile) => profile.run(operator),
             Self::Renewals { are_allowed } => {
                 let status = Registry::connect(operator)?.status(operator)?;
-                let cas = status.view.policy.client_cas.values();
-                let own = cas
-                    .into_iter()
-                    .find(|it| it.der == operator.trust().client_ca);
+                let (policy, trust) = (&status.view.policy, operator.trust());
+                let own = policy.client_cas.get(&policy.own_ca(trust));
                 let mut ca = ClientCa::clone(own.context("the cluster's own CA is revoked")?);
-                ca.renewers = Vec::from_iter(are_allowed.then(|| operator.trust().node_ca.clone()));
+                if ca.renews() != are_allowed {
+                    let newest = policy.custody.roots.node_cas(trust.ca_for_clients()).last();
+                    ca.renewers =
+                        Vec::from_iter(newest.filter(|_| are_allowed).map(|it| it.1.into()));
+                }
                 issuers::order(operator, ca, &status)
             }
             Self::Revoke { id, only } => {

@@ -81,7 +81,7 @@ impl Can {
                 let refused = |why| format!("the nodes refuse this certificate: {why}");
                 let algorithms = aws_lc_rs::default_provider().signature_verification_algorithms;
                 identify(
-                    (policy, &operator.trust().node_ca),
+                    (policy, operator.trust().ca_for_clients()),
                     &chain[0],
                     &chain[1..],
                     now_ms,
@@ -101,7 +101,10 @@ impl Can {
                     instance: instance.unwrap_or_default().into(),
                     may_write: *access == Access::Write,
                     role: access.role(),
-                    ca: Hash::of_bytes(&operator.trust().client_ca),
+                    ca: match operator.client_ca_key()? {
+                        Some(_) => Hash::of_bytes(&operator.trust().client_ca),
+                        None => policy.own_ca(operator.trust()),
+                    },
                     expires_ms: u64::MAX,
                     secret: None,
                     chain: Chain::default(),

@@ -13,8 +13,7 @@ use super::{Operator, Registry};
 
 /// Returns PEM.
 pub fn certify(operator: &Operator, grant: &ClientGrant, key: &ClientKey) -> Result<String> {
-    if let Some(path) = &operator.settings.client_ca {
-        let path = operator.resolve(path);
+    if let Some(path) = operator.client_ca_key()? {
         kedge_client::files::check_private(&path)?;
         return Ca::for_clients(&ClientCaKey::read(&path)?.0).issue_client_for_key(grant, key);
     }
@@ -31,6 +30,7 @@ pub fn certify(operator: &Operator, grant: &ClientGrant, key: &ClientKey) -> Res
         from_s: SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs(),
         lifetime_s: grant.lifetime.as_secs(),
         is_renewable: grant.is_renewable,
+        certifier: operator.key()?.signer().public(),
         key: key.spki(),
     });
     let registry = Registry::connect(operator)?;

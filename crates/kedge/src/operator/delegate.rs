@@ -76,8 +76,8 @@ impl Command {
             }
             Self::Add { key, duties } => {
                 ensure!(
-                    duties.certify.is_empty() || operator.settings.client_ca.is_none(),
-                    "this cluster's clients are certified with its client-ca.key, and not by the registry; see docs/trust-model.md"
+                    duties.certify.is_empty() || operator.client_ca_key()?.is_none(),
+                    "this cluster's clients are certified with its client-ca.key, and not by the registry; run `kedge root replace`, and delete that file"
                 );
                 let flags = [
                     duties.backup.then_some(Duty::Backup),

@@ -29,6 +29,7 @@ mod repoint;
 pub mod restore;
 mod revocation;
 mod roles;
+mod root;
 mod secret;
 mod status;
 mod time;
@@ -68,6 +69,9 @@ pub enum Command {
     /// Replace a registry machine
     #[command(subcommand)]
     Registry(replica::Command),
+    /// Replace the registry's root, and retire the earlier ones
+    #[command(subcommand)]
+    Root(root::Command),
     /// Replace admin keys, and see what admins have done
     #[command(subcommand)]
     Admin(admins::Command),
@@ -112,6 +116,7 @@ impl Command {
             Self::Format(command) => command.run(&mut operator()?),
             Self::Platform(command) => command.run(&mut operator()?),
             Self::Registry(command) => command.run(&mut operator()?),
+            Self::Root(command) => command.run(&mut operator()?),
             Self::Admin(command) => command.run(&mut operator()?),
             Self::Audit(command) => command.run(&mut operator()?),
             Self::Time(command) => command.run(&mut operator()?),

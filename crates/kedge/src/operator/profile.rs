@@ -162,10 +162,21 @@ impl Operator {
         issuer.context("cannot use the profile's issuer credential")
     }
 
+    /// The file that certifies clients on no record. Once the root is replaced, the registry can take its place.
+    pub fn client_ca_key(&self) -> Result<Option<PathBuf>> {
+        let memory = self.memory()?;
+        let roots = memory
+            .registry()
+            .map(|it| &it.roots)
+            .filter(|it| it.newest() > 0);
+        let path = self.settings.client_ca.as_ref().map(|it| self.resolve(it));
+        Ok(path.filter(|path| roots.is_none_or(|it| it.retired_below == 0 && path.exists())))
+    }
+
     /// Whoever made a machine's key could run that machine, and so would need no other admin again.
     pub fn check_may_make_keys(&self, successions: &[Succession]) -> Result<()> {
         ensure!(
-            self.settings.client_ca.is_some() || self.admins(successions).threshold == 1,
+            self.client_ca_key()?.is_some() || self.admins(successions).threshold == 1,
             "in this cluster each machine makes its own key: run `kedge key new` there, and add --key"
         );
         Ok(())

@@ -14,6 +14,7 @@ use kedge_core::{
     format::Format,
     ids::{NodeId, Nonce},
     policy::Caller,
+    roots::Roots,
     trust::Endorsed,
 };
 use kedge_registry::admin::{
@@ -23,6 +24,7 @@ use kedge_registry::admin::{
 use kedge_server::{
     admin::Admin,
     errand::{Errand, Pieces},
+    vetting::Vetting,
 };
 use tokio::runtime::{self, Runtime};
 
@@ -53,7 +55,13 @@ impl Registry {
             let _inside = runtime.enter();
             let replicas = operator.settings.registry.clone();
             let key = operator.key()?.signer();
-            Admin::new(operator.trust(), replicas, &key, operator.successions()?)
+            let (trust, successions) = (operator.trust(), operator.successions()?);
+            let vetting = Vetting::new(
+                trust.clone().into(),
+                successions.clone(),
+                &operator.memory()?,
+            );
+            Admin::new(trust, replicas, &key, successions).vetting(vetting)
         };
         Ok(Self { admin, runtime })
     }
@@ -100,6 +108,20 @@ impl Registry {
             Answer::Members(members) => Ok(members),
             other => Err(unexpected(other)),
         }
+    }
+
+    /// Asks once, and else goes by what the profile's folder remembers.
+    pub fn roots(operator: &Operator) -> Result<Roots> {
+        let memory = operator.memory()?;
+        if memory.format() >= Format::V3
+            && let Ok(Answer::Members(members)) = Self::connect(operator)?.call(None, Call::Members)
+        {
+            return Ok(members.roots);
+        }
+        Ok(memory
+            .registry()
+            .map(|it| it.roots.clone())
+            .unwrap_or_default())
     }
 
     /// An order that the profile's key signs alone, as a delegate can.

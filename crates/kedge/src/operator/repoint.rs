@@ -1,4 +1,4 @@
-//! `kedge repoint`: moves clients' profiles to a cluster that was restored from a backup.
+//! `kedge repoint`: moves clients' profiles to a cluster that was restored from a backup, or to its newest root.
 
 use std::path::PathBuf;
 
@@ -13,7 +13,7 @@ use crate::report::{Report, count};
 
 #[derive(Args)]
 pub struct Repoint {
-    /// Each gets this cluster's trust root and addresses, and keeps its credential
+    /// Each gets this cluster's trust root, CAs and addresses, and keeps its credential
     #[arg(required = true, value_name = "PROFILE")]
     profiles: Vec<PathBuf>,
 }
@@ -30,9 +30,12 @@ impl Repoint {
             );
             profiles.push((path.canonicalize()?, profile));
         }
-        let new = issue::blank_profile(operator)?;
+        let (new, cas) = (issue::blank_profile(operator)?, issue::later_cas(operator)?);
         for (path, mut profile) in profiles {
-            (profile.seeds, profile.trust_root) = (new.seeds.clone(), new.trust_root.clone());
+            if profile.trust_root != new.trust_root {
+                (profile.seeds, profile.trust_root) = (new.seeds.clone(), new.trust_root.clone());
+            }
+            profile.node_cas.clone_from(&cas);
             files::write_private(&path, profile.to_toml().as_bytes())?;
         }
         let (moved, cluster) = (self.profiles.len(), operator.trust().cluster());

@@ -94,7 +94,7 @@ async fn log_in(
     let mut json = json!({
         "expires": expires,
         "renew_in_seconds": renew_in.as_secs_f64(),
-        "ca": certificate_pem(&profile.trust_root.node_ca),
+        "ca": profile.ca_pem(),
         "nodes": profile.seeds,
     });
     let Some(out) = out else {

@@ -1,6 +1,7 @@
 //! What the tests on real processes share: a development cluster, the command and curl.
 #![allow(dead_code, unused_imports, reason = "each test program uses a part")]
 
+pub mod archive;
 mod cluster;
 mod http;
 mod load;

@@ -33,6 +33,8 @@ pub(crate) struct Enrolment {
     replica: Option<(u8, Option<Duration>)>,
     next_try: Duration,
     admitted_at: Duration,
+    /// The newest root that has certified it.
+    certified_by: u32,
     /// One for each generation.
     disk_keys: Vec<SecretKey>,
 }
@@ -45,6 +47,7 @@ impl Enrolment {
             replica: None,
             next_try: Duration::ZERO,
             admitted_at: Duration::ZERO,
+            certified_by: 0,
             disk_keys: Vec::new(),
         }
     }
@@ -75,8 +78,11 @@ impl Enrolment {
             .extend(new_keys.map(|key| disk_key(&setup.sealing_key, key)));
         let audit_keys = AuditKey::all(&admission.node_keys).collect();
         cx.gate.audit_keys.store(Arc::new(audit_keys));
-        cx.outputs
-            .push_back(Output::Certificate(admission.certificate));
+        self.certified_by = admission.later.last().map_or(0, |it| it.0);
+        let certificates = [(0, admission.certificate)]
+            .into_iter()
+            .chain(admission.later);
+        (cx.outputs).extend(certificates.map(|(root, der)| Output::Certificate(root, der)));
     }
 
     pub fn on_denied(&mut self, refusal: Refusal) {
@@ -96,7 +102,8 @@ impl Enrolment {
     pub fn advance(&mut self, setup: &Setup, replicas: &mut Replicas, cx: &mut Context) {
         let has_keys = self.disk_keys.len() > cx.view.key_generation as usize;
         let is_stale = cx.view.format >= Format::V3 && cx.now >= self.admitted_at + RENEWAL;
-        if self.refusal.is_none() && has_keys && !is_stale {
+        let is_certified = self.certified_by >= cx.view.policy.custody.roots.newest();
+        if self.refusal.is_none() && has_keys && is_certified && !is_stale {
             self.replica = None;
             return;
         }

@@ -95,6 +95,7 @@ fn a_disk_that_needs_newer_keys_than_a_restored_registry_gave_is_read_once_they_
     let admit = |script: &mut Script| {
         let (node_keys, certificate) = (vec![key(6), key(7)], Vec::new());
         script.tell(ToNode::Admitted(Admission {
+            later: Vec::new(),
             node_keys,
             certificate,
         }));

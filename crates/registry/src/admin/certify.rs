@@ -3,7 +3,7 @@
 use std::fmt;
 
 use kedge_core::{
-    ids::{AppName, Hash},
+    ids::{AppName, Hash, PublicKey},
     policy::RoleName,
 };
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,8 @@ pub struct Certify {
     pub from_s: u64,
     pub lifetime_s: u64,
     pub is_renewable: bool,
+    /// Who asks. A renewable certificate names it, and is not renewed once it is dismissed.
+    pub certifier: PublicKey,
     /// The SubjectPublicKeyInfo to certify.
     pub key: Vec<u8>,
 }

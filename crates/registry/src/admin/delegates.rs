@@ -3,6 +3,7 @@
 use kedge_core::{
     format::Format,
     ids::{NodeId, Nonce},
+    roots::Roots,
     view::Incarnation,
 };
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,7 @@ pub struct Members {
     pub actions: u64,
     /// The master secret's newest.
     pub generation: u32,
+    pub roots: Roots,
     pub nodes: Vec<Member>,
 }
 

@@ -4,13 +4,13 @@ use kedge_core::{
     attest::{Platform, Role},
     crypto::Sealed,
     custody::Duty,
-    ids::{IncarnationId, NodeId},
+    ids::{IncarnationId, NodeId, PublicKey},
     trust::Endorsed,
 };
 
 use crate::{
     Registry,
-    admin::{Call, Member, Members, Session},
+    admin::{Answer, Call, Member, Members, Session},
 };
 
 impl Registry {
@@ -30,19 +30,37 @@ impl Registry {
         is_its_duty && session.is_for(from, &self.trust.cluster())
     }
 
-    /// So that no admin need hold it.
-    pub(super) fn root_for(&mut self, endorsed: &Endorsed<Platform>) -> Result<Sealed, String> {
+    /// † A root can certify clients, so it goes only where the threshold has sent it.
+    pub(super) fn check_replica(&self, endorsed: &Endorsed<Platform>) -> Result<PublicKey, String> {
         let (policy, platform) = (&self.state().view.policy, &endorsed.statement);
-        // † The root can sign as the registry, so it goes only where the threshold has sent it.
+        let id = NodeId::of_platform(&platform.key);
         let is_replica = endorsed.verify(&self.trust) == Ok(&policy.admins)
             && matches!(platform.role, Role::Replica { .. })
-            && !(policy.banned_platforms).contains(&NodeId::of_platform(&platform.key));
-        if !is_replica {
-            return Err("the present admins have not certified that platform as a replica".into());
-        }
-        let sealed =
-            (platform.key.seal_key()).and_then(|key| self.root.seal_to(&key, &mut self.rng));
-        sealed.map_err(|_| format!("{} is not a public key: copy it again", platform.key))
+            && !policy.banned_platforms.contains(&id)
+            && !policy.custody.roots.former_replicas.contains(&id);
+        let why = "the present admins have not certified that platform as a replica, or it has been one before";
+        is_replica.then_some(platform.key).ok_or(why.into())
+    }
+
+    /// The first root, so that no admin need hold it. `None` until the view has the platform's copies of the later ones.
+    pub(super) fn root_for(&mut self, endorsed: &Endorsed<Platform>) -> Option<Answer> {
+        let sealed = self
+            .check_replica(endorsed)
+            .and_then(|key| self.seal_root_to(&key));
+        let platform = NodeId::of_platform(&endorsed.statement.key);
+        let newest = self.state().view.policy.custody.roots.later.last();
+        let has_copies = newest.is_none_or(|it| it.copies.contains_key(&platform));
+        sealed.map_or_else(
+            |why| Some(Answer::Refused(why)),
+            |it| has_copies.then_some(Answer::Root(it)),
+        )
+    }
+
+    fn seal_root_to(&mut self, key: &PublicKey) -> Result<Sealed, String> {
+        let sealed = key
+            .seal_key()
+            .and_then(|key| self.root.seal_to(&key, &mut self.rng));
+        sealed.map_err(|_| format!("{key} is not a public key: copy it again"))
     }
 
     pub(super) fn members(&self) -> Members {
@@ -66,6 +84,7 @@ impl Registry {
             time_ms: stamp.time_ms,
             actions: status.actions,
             generation: view.policy.generations.newest(),
+            roots: view.policy.custody.roots.clone(),
             nodes: nodes.collect(),
         }
     }

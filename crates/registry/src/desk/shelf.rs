@@ -167,7 +167,7 @@ impl Registry {
         }
     }
 
-    fn tell_fellow(&mut self, to: IncarnationId, body: Body) {
+    pub(crate) fn tell_fellow(&mut self, to: IncarnationId, body: Body) {
         (self.outputs).push_back(Output::ToReplica(to, PeerMessage(body)));
     }
 }

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use kedge_core::{
     custody::{CustodyChange, Duty},
+    format::Format,
     ids::PublicKey,
     log::Head,
     policy::{Policy, PolicyChange},
-    trust::TrustRoot,
+    trust::{AdminSet, TrustRoot},
     view::View,
 };
 
@@ -62,6 +63,18 @@ impl State {
         }
     }
 
+    /// An admin who is not among `next` takes no duty along.
+    pub(super) fn see_off(&mut self, next: &AdminSet) {
+        let mut leavers = self.view.policy.admins.keys.clone();
+        leavers.retain(|key| self.view.format >= Format::V3 && !next.keys.contains(key));
+        if !leavers.is_empty() {
+            self.order_root();
+        }
+        for key in leavers {
+            self.set(PolicyChange::Custody(CustodyChange::Dismiss(key)));
+        }
+    }
+
     /// `endorsers` have signed the escrow itself.
     pub(super) fn change_custody(
         &mut self,
@@ -100,6 +113,7 @@ impl State {
                 custody.delegates.contains_key(key),
                 format!("key {key} has no duty: see `kedge delegate list`"),
             )?,
+            CustodyChange::Roots(change) => self.obey_on_roots(change)?,
             // Or one wrong note would silence the warning for years.
             CustodyChange::BackedUp(note) => note.time_ms = note.time_ms.min(self.time_ms),
         }

@@ -18,6 +18,7 @@ mod records;
 mod recovery;
 mod revocations;
 mod roles;
+mod roots;
 mod rotation;
 mod slots;
 mod time;
@@ -125,6 +126,7 @@ pub(crate) enum Command {
     Publish(Box<kedge_core::login::Publication>),
     /// Anchors the generation that is being made.
     Generation(u32, Hash),
+    Roots(Box<kedge_core::roots::RootChange>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -237,6 +239,7 @@ impl State {
             Command::Claim(from, hash) => self.claim(from, hash),
             Command::DropClaim(hash) => self.drop_claim(hash),
             Command::Generation(number, hash) => self.anchor_generation(number, hash),
+            Command::Roots(change) => self.change_roots(*change),
             Command::Genesis(hash) => self.anchor_secret(hash),
             Command::Publish(publication) => self.publish(&publication),
             Command::Time(time_ms) => self.move_time(time_ms),

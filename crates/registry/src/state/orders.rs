@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_core::{
     crypto::Statement,
-    custody::CustodyChange,
+    custody::{CustodyChange, Duty},
     format::{Format, since_2},
     ids::{AppName, ClusterId, Hash, NodeId, PublicKey},
     policy::{Policy, PolicyChange, Quota, ReleaseState, Subject},
@@ -217,10 +217,12 @@ impl State {
                 if policy.is_revoked(&subject) {
                     self.pronounce(subject, false);
                 }
+                self.match_renewals(&ca);
                 self.set(PolicyChange::AddClientCa(ca));
             }
             Action::ReplaceAdmins(succession) => {
                 check_succession(&succession, &signed.appointers, &policy)?;
+                self.see_off(&succession.admins);
                 self.set(PolicyChange::Admins(succession));
             }
             Action::ReplaceReplica { slot, platform } => {
@@ -234,6 +236,7 @@ impl State {
                     "that platform is revoked or has a registry slot: issue a new one",
                 )?;
                 self.set(PolicyChange::Replica { slot, platform });
+                self.see_off_replica(policy.replicas[usize::from(slot)]);
             }
             Action::SetMinNodes(count) => {
                 require(count > 0, "min_nodes must be at least 1")?;
@@ -257,7 +260,11 @@ impl State {
                 )?;
                 // A node may have rebooted into an older release since a replica checked.
                 check_nodes(&self.view, format, &signed.readers)?;
+                let had_admins_the_root = self.view.format < Format::V3;
                 self.change(Change::Format(format));
+                if had_admins_the_root {
+                    self.order_root();
+                }
             }
             Action::Revoke(revocation) => self.revoke(revocation)?,
             Action::Restore(revocation) => self.restore_standing(revocation)?,
@@ -270,7 +277,16 @@ impl State {
             }
             Action::Withdraw(order) => self.withdraw(order, &signed.signers)?,
             Action::Prune { clock_ms } => self.lapse_clients(clock_ms),
-            Action::Certify(Certify { app, .. }) => {
+            Action::Certify(Certify { app, certifier, .. }) => {
+                // † Or a certifier could name one who outlasts it.
+                let may_name = |key| {
+                    policy.admins.keys.contains(key)
+                        || policy.custody.has(key, &Duty::Certify(app.clone()))
+                };
+                require(
+                    signed.signers.contains(&certifier) && may_name(&certifier),
+                    "its certifier must sign it",
+                )?;
                 require(
                     !app_is_revoked(&policy, &app)?,
                     format!("app {app} is revoked"),

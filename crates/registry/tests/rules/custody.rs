@@ -2,7 +2,8 @@ use kedge_core::{
     attest::{Platform, Role},
     crypto::UnsealKey,
     custody::{BackupNote, CustodyChange, Duty, Escrow},
-    ids::{Hash, Nonce},
+    ids::{Hash, NodeId, Nonce},
+    roots::{Root, RootChange},
     trust::RegistryRoot,
 };
 use kedge_registry::admin::*;
@@ -130,4 +131,81 @@ fn an_admin_who_leaves_keeps_no_duty() {
     }
     crate::orders::replace_admins(&mut world);
     assert!(world.view().policy.custody.delegates.keys().eq(&keys[1..]));
+}
+
+#[test]
+fn a_root_is_made_by_and_for_the_replicas_that_have_a_slot() {
+    let mut world = World::with_replicas(3);
+    let offer = |world: &mut World, number, copies| {
+        let leader = world.leader().unwrap();
+        let sealed = world.keys.root.clone().seal_to(
+            &key("any", 0).public().seal_key().unwrap(),
+            &mut rand::rng(),
+        );
+        let (sealed, registry) = (sealed.unwrap(), world.process(leader).unwrap());
+        let present = registry.keepers().present.into_iter().take(copies);
+        let copies = present
+            .map(|key| (NodeId::of_platform(&key), sealed.clone()))
+            .collect();
+        let root = Root {
+            number,
+            node_ca: vec![number as u8],
+            client_ca: vec![0, number as u8],
+            copies,
+        };
+        registry.change_roots(RootChange::Add(root));
+        world.run(500);
+        world.view().policy.custody.roots.later.last().cloned()
+    };
+    let order = |change| Action::Custody(CustodyChange::Roots(change));
+    world.must(order(RootChange::Order));
+    let departed = (0..2).find(|&it| Some(it) != world.leader()).unwrap();
+    let platform = NodeId::of_platform(&key("new replica", 0).public());
+    world.must(Action::ReplaceReplica {
+        slot: departed as u8,
+        platform,
+    });
+    world.run(500);
+    assert_eq!(offer(&mut world, 1, 3), None);
+    assert_eq!(offer(&mut world, 2, 1), None);
+    let root = offer(&mut world, 2, 3).unwrap();
+    assert_eq!(root.copies.len(), 2);
+    world.must_refuse(order(RootChange::Add(root)), "only the registry");
+    world.must_refuse(order(RootChange::Retire(1, [].into())), "has been replaced");
+
+    let mut alone = World::with_replicas(1);
+    alone.must(order(RootChange::Order));
+    assert!(alone.process(0).unwrap().keepers().may_make);
+    alone.must(Action::ReplaceReplica { slot: 0, platform });
+    assert!(!alone.process(0).unwrap().keepers().may_make);
+}
+
+#[test]
+fn a_certifier_cannot_name_another() {
+    let mut world = World::with_replicas(3);
+    world.must(create(&["a"]));
+    let (job, app) = (
+        key("job", 0),
+        "a".parse::<kedge_core::ids::AppName>().unwrap(),
+    );
+    world.must(Action::Custody(CustodyChange::Grant(
+        job.public(),
+        [Duty::Certify(app.clone())].into(),
+    )));
+    let is_certified = [world.keys.admins[0].public(), job.public()].map(|certifier| {
+        let order = world.draft(Action::Certify(Certify {
+            app: app.clone(),
+            instance: "i".into(),
+            may_write: false,
+            role: None,
+            from_s: 0,
+            lifetime_s: 1,
+            is_renewable: true,
+            certifier,
+            key: Vec::new(),
+        }));
+        let order = world.keys.sign(order, std::slice::from_ref(&job));
+        matches!(world.submit(&order, 5), Answer::MayCertify(..))
+    });
+    assert_eq!(is_certified, [false, true]);
 }

@@ -12,9 +12,9 @@ use tokio::{
     sync::{mpsc, watch},
 };
 
-use super::{log::StandingLog, vetting::Vetting};
+use super::log::StandingLog;
 use crate::genesis::Memory;
-use crate::{errand::desk::Desk, metrics, process::Timer};
+use crate::{errand::desk::Desk, metrics, process::Timer, vetting::Vetting};
 
 /// Events between two polls. Those in one batch share a confirm or a block.
 const BATCH: usize = 1024;
@@ -100,6 +100,7 @@ impl Driver {
         {
             self.outlets.know(view);
             self.memory.note(view);
+            self.outlets.vetting.note(&self.memory);
         }
         self.log.note(standing.refusal(), now);
     }
@@ -129,7 +130,7 @@ impl Outlets {
             }
             Output::Attest(nonce) => _ = self.nonce.send(nonce),
             Output::Job(job) => self.start(job),
-            Output::Certificate(der) => self.front.certificate(der),
+            Output::Certificate(root, der) => self.front.certificate(root, der),
             Output::Disconnect(peer) => self.network.close(peer),
             Output::Reply(reply) => self.front.reply(reply),
             Output::Skipped(header) => self.front.skipped(&header),
@@ -149,7 +150,6 @@ impl Outlets {
     }
 
     fn know(&self, view: &View) {
-        self.vetting.note(view);
         let incarnations = view
             .slots
             .values()
@@ -159,7 +159,11 @@ impl Outlets {
     }
 }
 
-pub(super) struct Events(pub mpsc::Sender<(Event, Charge)>, pub Arc<Desk>);
+pub(super) struct Events(
+    pub mpsc::Sender<(Event, Charge)>,
+    pub Arc<Desk>,
+    pub Arc<Vetting>,
+);
 
 impl Inbox for Events {
     /// Room for one forwarded write from a member that is newer than this node's view.
@@ -169,6 +173,9 @@ impl Inbox for Events {
         let event = match role {
             Role::Node => {
                 wire::decode_sharing(message).map(|envelope| Event::Peer { from: id, envelope })
+            }
+            Role::Replica { .. } if !self.2.still_admits(&Peer { id, role }) => {
+                return self.1.network.get().map_or((), |it| it.close(id));
             }
             Role::Replica { slot } => {
                 wire::decode(message).map(|message| Event::Registry { slot, message })

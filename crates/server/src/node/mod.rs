@@ -11,7 +11,6 @@
 
 mod driver;
 mod log;
-pub mod vetting;
 
 use std::{net::SocketAddr, num::NonZeroUsize, path::Path, sync::Arc, time::Duration};
 
@@ -27,10 +26,7 @@ use kedge_node::{Event, Node, Setup};
 use kedge_store::FsDisk;
 use tokio::sync::{mpsc, watch};
 
-use self::{
-    driver::{Driver, Events, Outlets},
-    vetting::Vetting,
-};
+use self::driver::{Driver, Events, Outlets};
 use crate::{
     boot::{Boot, fresh_seed},
     config::{ConfigFile, NodeConfig, check_slots},
@@ -91,24 +87,16 @@ async fn serve(config: NodeConfig) -> Result<()> {
         threads.get().div_ceil(4),
         threads.get().max(2),
     )?;
-    let (root, mut evidence) = (boot.root.clone(), boot.evidence(Nonce::default()));
-    let vetting = Vetting::new(root.clone(), &mut evidence, memory.memo());
-    let (shown, vet) = (Some(vetting::show(evidence)), vetting.clone());
-    let endpoint = Endpoint::showing(
-        &boot.tls_key,
-        Badge::Node,
-        shown,
-        root.cluster(),
-        root.registry,
-    )
-    .vetting(move |peer, evidence| vet.check(peer, evidence))
-    .dialling_from(config.peer.listen.ip());
+    let (root, vetting) = (boot.root.clone(), Arc::new(boot.vetting(&memory)));
+    let endpoint = boot
+        .vetted_endpoint(Badge::Node, &vetting)
+        .dialling_from(config.peer.listen.ip());
     let (from_links, link_queue) = mpsc::channel(LINK_QUEUE);
     let desk = Desk::new(node.gate(), root, config.data.join("audit"));
     let network = Network::start(
         endpoint.clone(),
         peers,
-        Events(from_links, desk.clone()),
+        Events(from_links, desk.clone(), vetting.clone()),
         background.clone(),
     )
     .with_senders(process::threads(

@@ -6,7 +6,7 @@ pub mod anchors;
 pub mod tokens;
 mod workers;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     crypto::{Signed, UnsealKey},
@@ -25,7 +25,10 @@ use rustls::{
 };
 pub(crate) use workers::{Counts, Workers};
 
-use crate::x509::{Ca, Certified, ClientKey, Online};
+use crate::{
+    keyring::{Keyring, LACKS_ROOT},
+    x509::{Certified, ClientKey, Online},
+};
 
 const MAX_CHAIN: usize = 8;
 const MAX_REASON_CHARS: usize = 400;
@@ -33,7 +36,7 @@ const MAX_REASON_CHARS: usize = 400;
 const MAX_LEAD_MS: u64 = 300_000;
 
 pub struct Notary {
-    ca: Ca,
+    keyring: Arc<Keyring>,
     ca_certificate: Vec<u8>,
     key: UnsealKey,
     public: Signed<PetitionKey>,
@@ -59,11 +62,16 @@ impl Notary {
         let (cluster, key) = (trust.cluster(), root.petition_key());
         Self {
             public: (root.signing_key()).sign(&cluster, PetitionKey(key.public())),
-            ca: Ca::for_nodes(root),
-            ca_certificate: trust.node_ca.clone(),
+            keyring: Keyring::new(root, None),
+            ca_certificate: trust.ca_for_clients().into(),
             key,
             algorithms: aws_lc_rs::default_provider().signature_verification_algorithms,
         }
+    }
+
+    /// With which it can open the later roots too.
+    pub(crate) fn with(self, keyring: Arc<Keyring>) -> Self {
+        Self { keyring, ..self }
     }
 
     pub fn rule(&self, petition: &Petition, facts: Facts<'_>) -> (Ruling, Outcome) {
@@ -130,8 +138,11 @@ impl Notary {
                 }
             }
         };
-        let certificate = self
-            .ca
+        let roots = &facts.view.policy.custody.roots;
+        let may_certify = roots.newest() > 0 || !self.ca_certificate.is_empty();
+        let root = self.keyring.newest(roots).filter(|_| may_certify);
+        let root = root.ok_or_else(|| Error::new(Code::Unavailable, LACKS_ROOT))?;
+        let certificate = (root.nodes)
             .issue_online(&online, facts.time_ms)
             .map_err(invalid)?;
         let minute = Minute::Certified {
@@ -199,6 +210,7 @@ fn log_in(
         key: ClientKey::from_der(key).map_err(invalid)?,
         grounds: Grounds::Token(hash, anchor),
         serial: None,
+        certifier: None,
         lifetime: Duration::from_secs(terms.lifetime_seconds.into()),
     };
     Ok((online, caller))
@@ -217,6 +229,13 @@ fn renewal(caller: &Caller, certificate: &[u8], view: &View) -> Result<Online, E
     let old = old.ok_or_else(|| {
         forbid("only a certificate from `kedge app issue --renewable` can renew itself")
     })?;
+    // † Or a certifier could leave with a certificate that never ends.
+    if let Some(key) = (old.certifier).filter(|it| !view.policy.custody.stands_by(it, &caller.app))
+    {
+        return Err(forbid(format!(
+            "key {key}, which certified this client, has been dismissed; ask for a new certificate"
+        )));
+    }
     Ok(Online {
         app: old.grant.app.clone(),
         uri: old.grant.uri(),
@@ -224,6 +243,7 @@ fn renewal(caller: &Caller, certificate: &[u8], view: &View) -> Result<Online, E
         grounds: Grounds::Renewal(caller.ca),
         // Or a revocation by serial number would end at the next renewal.
         serial: Some(old.serial),
+        certifier: old.certifier,
         lifetime: old.grant.lifetime,
     })
 }

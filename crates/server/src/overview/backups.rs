@@ -28,6 +28,12 @@ pub fn findings(status: &Status) -> Vec<Finding> {
             "run `kedge backup escrow KEY... --threshold M`",
         );
     }
+    if custody.roots.retired_below < custody.roots.newest() {
+        note(
+            "the registry's root has been replaced, and client certificates from before still count",
+            "see \"Replace the root\" in docs/custody.md, which ends with `kedge root retire`",
+        );
+    }
     let newest = policy.generations.newest();
     let take_one = "run `kedge backup --out FILE`, and schedule it";
     match custody.last_backup.map(|_| age_ms(status) / HOUR_MS) {

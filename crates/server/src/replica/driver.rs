@@ -6,6 +6,7 @@ use anyhow::Result;
 use kedge_core::{
     format::Format,
     ids::IncarnationId,
+    roots::Roots,
     session::{Admission, ToNode},
     status::Refusal,
     wire,
@@ -22,12 +23,20 @@ use super::{
     shelf::Shelf,
 };
 use crate::{
-    ask::PATIENCE, boot::Question, config::host_of, genesis::Memory, notary::Workers,
-    overview::page, process::Timer, x509::Ca,
+    ask::PATIENCE,
+    boot::Question,
+    config::host_of,
+    genesis::Memory,
+    keyring::{Held, Keyring, LACKS_ROOT},
+    notary::Workers,
+    overview::page,
+    process::Timer,
+    vetting::Vetting,
 };
 
 /// A key node renews its certificate every hour.
 const CERTIFICATE_LIFETIME_MS: u64 = 30 * 24 * 3_600_000;
+const ROOTS_CHECK: Duration = Duration::from_millis(100);
 const LINK_CHECK: Duration = Duration::from_millis(100);
 const AUTHORITY_CHECK: Duration = Duration::from_secs(1);
 
@@ -36,8 +45,7 @@ pub(super) struct Driver {
     network: Network,
     log: log::Writer,
     shelf: Shelf,
-    ca: Ca,
-    client_ca: Ca,
+    keyring: Arc<Keyring>,
     notary: Workers,
     health: Arc<Health>,
     /// Linked nodes whose attestation the registry has accepted.
@@ -52,7 +60,7 @@ impl Driver {
         network: Network,
         log: log::Writer,
         shelf: Shelf,
-        [ca, client_ca]: [Ca; 2],
+        keyring: Arc<Keyring>,
         notary: Workers,
         health: Arc<Health>,
     ) -> Self {
@@ -61,8 +69,7 @@ impl Driver {
             network,
             log,
             shelf,
-            ca,
-            client_ca,
+            keyring,
             notary,
             health,
             attested: HashSet::new(),
@@ -75,9 +82,10 @@ impl Driver {
         mut self,
         mut queue: mpsc::Receiver<Input>,
         mut memory: Memory,
+        vetting: Arc<Vetting>,
     ) -> anyhow::Error {
         let (mut timer, mut batch) = (Timer::new(), Vec::new());
-        let mut status_due = Duration::ZERO;
+        let (mut status_due, mut roots_due, mut noted) = (Duration::ZERO, Duration::ZERO, None);
         loop {
             let clock = timer.now();
             if let Err(error) = batch
@@ -90,10 +98,19 @@ impl Driver {
                 self.act(output);
             }
             self.report();
+            let view = self.registry.view();
+            if noted.replace(view.epoch) != Some(view.epoch) {
+                memory.note(view);
+                vetting.note(&memory);
+            }
+            if clock.since_boot >= roots_due {
+                roots_due = clock.since_boot + ROOTS_CHECK;
+                self.tend_roots();
+            }
             if clock.since_boot >= status_due {
                 status_due = clock.since_boot + page::REFRESH;
                 let status = self.registry.status();
-                memory.note(&status.view);
+
                 // Clients go by their own clocks, so one that is held back here must not shorten them.
                 let end_ms = status
                     .stamp
@@ -114,6 +131,14 @@ impl Driver {
     fn feed(&mut self, clock: Clock, input: Input) -> Result<()> {
         match input {
             Input::Node(from, message, _charge) => self.registry.receive_node(clock, from, message),
+            // It shows its evidence again on its next link.
+            Input::Unvouched(from, _) if self.registry.view().seat_of(&from).is_some() => {
+                self.network.close(from)
+            }
+            Input::Unvouched(from, registration) => {
+                let why = "its release can't read this cluster's format, or its link is another platform's: run a newer one";
+                (self.registry).reject(from, &registration, Refusal::Rejected(why.into()));
+            }
             Input::Replica(from, message) => self.registry.receive_replica(clock, from, message),
             Input::Admin(from, request, _charge) => {
                 self.registry.receive_admin(clock, from, request)
@@ -140,6 +165,17 @@ impl Driver {
         Ok(())
     }
 
+    fn tend_roots(&mut self) {
+        match self.keyring.changes(self.roots(), &self.registry.keepers()) {
+            Ok(changes) => (changes.into_iter()).for_each(|it| self.registry.change_roots(it)),
+            Err(error) => tracing::error!("cannot make or copy a root: {error:#}"),
+        }
+    }
+
+    fn roots(&self) -> &Roots {
+        &self.registry.view().policy.custody.roots
+    }
+
     fn act(&mut self, output: Output) {
         match output {
             Output::ToNode(to, message) => self.tell_node(to, &message),
@@ -154,9 +190,12 @@ impl Driver {
             Output::ToReplica(to, message) => self.send(to, &message),
             Output::ToAdmin(to, mut reply) => {
                 if let admin::Answer::MayCertify(order, secret) = &reply.answer {
-                    reply.answer = match self.client_ca.obey(order, *secret) {
-                        Ok(pem) => admin::Answer::Certificate(pem),
-                        Err(error) => admin::Answer::Refused(format!("{error:#}")),
+                    let issued = (self.keyring.newest(self.roots()))
+                        .map(|it| it.clients.obey(order, *secret));
+                    reply.answer = match issued {
+                        Some(Ok(pem)) => admin::Answer::Certificate(pem),
+                        Some(Err(error)) => admin::Answer::Refused(format!("{error:#}")),
+                        None => admin::Answer::Pending(LACKS_ROOT.into()),
                     };
                 }
                 self.send(to, &reply);
@@ -169,10 +208,15 @@ impl Driver {
     fn certify(&self, admit: Admit) -> Result<Admission> {
         let mut names = admit.names;
         names.insert(0, host_of(&admit.client_address)?.to_owned());
+        let issue =
+            |root: &Held| (root.nodes).issue_node(&admit.tls_key, &names, self.certificates_end_ms);
+        let later = self.roots().later.iter();
+        let later = later.filter_map(|root| Some((root.number, self.keyring.open(root)?)));
         Ok(Admission {
-            certificate: self
-                .ca
-                .issue_node(&admit.tls_key, &names, self.certificates_end_ms)?,
+            certificate: issue(self.keyring.first())?,
+            later: later
+                .map(|(number, root)| Ok((number, issue(&root)?)))
+                .collect::<Result<_>>()?,
             node_keys: admit.node_keys,
         })
     }

@@ -1,18 +1,21 @@
 //! What reaches a replica's one thread.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use bytes::Bytes;
 use kedge_core::{
     ids::{Hash, IncarnationId},
     login::Publication,
-    session::ToRegistry,
+    session::{Registration, ToRegistry},
     wire,
 };
 use kedge_net::{Charge, Inbox, Peer, Role};
 use kedge_registry::{Bearing, PeerMessage, Ticket, admin};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::metrics;
+use super::health::Health;
+use crate::{metrics, vetting::Vetting};
 
 /// The largest message from an admin, or from a node that the registry has not yet answered.
 pub(crate) const STRANGER_MESSAGE_BYTES: usize = 1 << 20;
@@ -22,26 +25,45 @@ pub(super) const QUEUE: usize = 256;
 
 pub(super) enum Input {
     Node(IncarnationId, ToRegistry, Charge),
+    /// From a link that has not shown that platform's evidence.
+    Unvouched(IncarnationId, Box<Registration>),
     Replica(IncarnationId, PeerMessage),
     Admin(IncarnationId, admin::Request, Charge),
     ReplicaLinked(IncarnationId),
     Unlinked(IncarnationId),
     Stored(Result<Ticket>),
     Shelved(Hash, Option<Vec<u8>>),
-    Authority { address: String, attests: bool },
+    Authority {
+        address: String,
+        attests: bool,
+    },
     Bearing(oneshot::Sender<Bearing>),
     Publish(Box<Publication>),
     HandOver,
 }
 
-pub(super) struct Inputs(pub mpsc::Sender<Input>);
+pub(super) struct Inputs(pub mpsc::Sender<Input>, pub Arc<Vetting>, pub Arc<Health>);
+
+impl Inputs {
+    fn of_node(&self, from: IncarnationId, message: ToRegistry, charge: Charge) -> Input {
+        match message {
+            ToRegistry::Register(it) if !self.1.may_register(&from, &it.attestation) => {
+                Input::Unvouched(from, it)
+            }
+            message => Input::Node(from, message, charge),
+        }
+    }
+}
 
 impl Inbox for Inputs {
     const STRANGER_MESSAGE_BYTES: usize = STRANGER_MESSAGE_BYTES;
 
     async fn deliver(&self, Peer { id, role }: Peer, message: &Bytes, charge: Charge) {
         let input = match role {
-            Role::Node => wire::decode(message).map(|message| Input::Node(id, message, charge)),
+            Role::Node => wire::decode(message).map(|message| self.of_node(id, message, charge)),
+            Role::Replica { .. } if !self.1.still_admits(&Peer { id, role }) => {
+                return self.2.network.get().map_or((), |it| it.close(id));
+            }
             Role::Replica { .. } => {
                 wire::decode(message).map(|message| Input::Replica(id, message))
             }

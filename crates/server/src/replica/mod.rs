@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use kedge_core::{
     attest::{Enclave, Role},
     format::Format,
-    ids::Nonce,
+    ids::{NodeId, Nonce},
     trust::RegistryRoot,
 };
 use kedge_net::{Badge, Network};
@@ -32,10 +32,10 @@ use crate::{
     data::{self, DataLock},
     files::{SealedRoot, Stored},
     genesis::Memory,
+    keyring::Keyring,
     metrics,
     notary::{Notary, Workers},
     process::{self, StopSignals},
-    x509::Ca,
 };
 
 pub(crate) use input::STRANGER_MESSAGE_BYTES;
@@ -82,11 +82,12 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
         () = signals.next() => return Ok(()),
     };
     let question = boot.question(&endpoint, Nonce::default());
-    let ca = [
-        Ca::for_nodes(&root),
-        Ca::for_clients(&root.client_ca_seed()),
-    ];
-    let notary = Notary::new(&root, &boot.root);
+    let [_, keeper] = boot.enclave.keeper_keys();
+    let keyring = Keyring::new(
+        &root,
+        Some((NodeId::of_platform(&boot.platform.key), keeper)),
+    );
+    let notary = Notary::new(&root, &boot.root).with(keyring.clone());
     let setup = Config {
         trust: (*boot.root).clone(),
         root,
@@ -98,8 +99,9 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
     let memory = Memory::of(crate::files::folder_of(&config.trust_root), &boot.root)?;
     let registry = Registry::new(setup, &stored)?.knowing(memory.genesis());
 
+    let vetting = Arc::new(boot.vetting(&memory).for_replica());
     let endpoint = boot
-        .endpoint(Badge::Replica(registry.pass().clone()))
+        .vetted_endpoint(Badge::Replica(registry.pass().clone()), &vetting)
         .dialling_from(config.listen.ip());
     let (inputs, queue) = mpsc::channel(QUEUE);
     for address in config.authorities {
@@ -110,7 +112,8 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
         ));
     }
     background.spawn(beacon::serve(beacon, boot.root.cluster(), inputs.clone()));
-    let network = Network::start(endpoint, listener, Inputs(inputs.clone()), background);
+    let inbox = Inputs(inputs.clone(), vetting.clone(), health.clone());
+    let network = Network::start(endpoint, listener, inbox, background);
     let _ = health.network.set(network.clone());
     tokio::spawn(driver::keep_links(network.clone(), slot, config.registry));
     let shelf = shelf::Shelf::start(&config.data, inputs.clone())?;
@@ -123,11 +126,11 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
         network.clone(),
         log,
         shelf,
-        ca,
+        keyring,
         notary,
         health.clone(),
     );
-    let driver = tokio::spawn(driver.run(queue, memory));
+    let driver = tokio::spawn(driver.run(queue, memory, vetting));
 
     let stop = async {
         signals.next().await;

@@ -13,7 +13,7 @@ use kedge_core::wire;
 use kedge_net::{BootKey, Connection, Endpoint};
 use kedge_server::config::{AuthorityConfig, ConfigFile, NodeConfig};
 use kedge_server::files::{self, AuthorityKey, Stored};
-use kedge_server::node::vetting;
+use kedge_server::vetting;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::CONFIG;

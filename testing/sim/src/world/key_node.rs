@@ -209,7 +209,7 @@ impl World {
             Output::Flush => {}
             Output::Stopped => self.end(pid, Ending::Kill),
             // A host can hold back what is already queued, so closing a link may not matter.
-            Output::Disconnect(_) | Output::Certificate(_) => {}
+            Output::Disconnect(_) | Output::Certificate(..) => {}
         }
         Ok(())
     }

@@ -157,6 +157,7 @@ impl World {
             Output::Hear(_) => {}
             Output::Admit(to, admit) => {
                 let admitted = ToNode::Admitted(Admission {
+                    later: Vec::new(),
                     node_keys: admit.node_keys,
                     certificate: Vec::new(),
                 });

@@ -16,7 +16,7 @@ use kedge_core::{
     audit::Verb,
     error::Code,
     format::Format,
-    ids::{ClusterId, NodeId, Nonce},
+    ids::{ClusterId, Hash, NodeId, Nonce},
 };
 use kedge_registry::admin::{Member, Members, Trail};
 use kedge_server::{errand::Errand, files};
@@ -43,8 +43,9 @@ pub struct Export {
 #[serde(deny_unknown_fields)]
 struct Cursor {
     cluster: ClusterId,
-    /// The number of the last admin action.
+    /// The number of the last admin action, and its hash.
     actions: u64,
+    action: Hash,
     trails: BTreeMap<NodeId, Seen>,
     /// The last record of each chain whose loss has been reported.
     cut: BTreeMap<Nonce, u64>,
@@ -132,8 +133,20 @@ fn fetch(
 
 impl Run {
     fn actions(&mut self, registry: &Registry) -> Result<()> {
-        for record in admins::actions_from(registry, self.cursor.actions + 1, Format::V3)? {
-            self.cursor.actions = record.number;
+        let last = self.cursor.actions;
+        let mut records = admins::actions_from(registry, last, Format::V3)?;
+        if records
+            .first()
+            .is_some_and(|it| it.hash() == self.cursor.action)
+        {
+            records.remove(0);
+        } else if last > 0 {
+            // A recovery gives the numbers of lost actions to new ones.
+            self.gap(json!({"detail": format!("the admin log has lost action {last}, and is shown again from its start")}))?;
+            (records, self.cursor.actions) = (admins::actions_from(registry, 1, Format::V3)?, 0);
+        }
+        for record in records {
+            (self.cursor.actions, self.cursor.action) = (record.number, record.hash());
             if record.time_ms >= self.since_ms {
                 self.line(&json!({
                     "time": timestamp(record.time_ms),

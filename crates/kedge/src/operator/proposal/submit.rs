@@ -8,9 +8,11 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use kedge_core::{
+    custody::CustodyChange,
     error::{Code, Error},
     format::Format,
     ids::{Hash, NodeId},
+    roots::RootChange,
     trust::Endorsed,
     wire,
 };
@@ -36,6 +38,10 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
     let epoch = registry.carry_out(order)?;
     if let Action::Rotate = action {
         return await_rotation(&registry, operator, order.statement.hash());
+    }
+    if let Action::Custody(CustodyChange::Roots(_)) = action {
+        // So that `app issue` knows that `client-ca.key` is retired.
+        registry.status(operator)?;
     }
     if let Action::Remove(nodes) = action {
         await_removal(&registry, operator, nodes)?;
@@ -194,7 +200,9 @@ fn next_step(action: &Action) -> Option<String> {
             "Nothing is gone yet. After the wait, which `kedge status` shows, run \
              `kedge app destroy {app} --confirm`.\nAny admin can call it off with --cancel."
         )),
-        Action::Restore(Revocation::Node(_) | Revocation::Issuer(_) | Revocation::Release(_)) => {
+        Action::Custody(CustodyChange::Roots(RootChange::Order)) | Action::ReplaceAdmins(_) | Action::RaiseFormat(_) => Some(
+ "Client certificates from before a new root count until `kedge root retire`: see docs/custody.md.".into()),
+Action::Restore(Revocation::Node(_) | Revocation::Issuer(_) | Revocation::Release(_)) => {
             Some("Restart the nodes that were cut off.".into())
         }
         _ => None,

@@ -440,6 +440,7 @@ impl World {
             Output::Hear(_) => return,
             Output::Admit(to, admit) => {
                 let admission = Admission {
+                    later: Vec::new(),
                     node_keys: admit.node_keys,
                     certificate: Vec::new(),
                 };

@@ -1,0 +1,110 @@
+//! The roots that follow the registry's first. Each has a CA for key nodes and one for clients.
+//!
+//! The first root can't be forgotten by those who had it, so it is made worthless instead: servers know
+//! a replica by its platform, and clients' certificates come from later roots. The registry makes each
+//! of those itself, and it exists only sealed to replicas' platforms, here in the view. So it is as
+//! durable as the view, and a recovery finds it on the key nodes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    crypto::Sealed,
+    ids::{Hash, NodeId},
+};
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roots {
+    /// Oldest first. The trust root's is number 0.
+    pub later: Vec<Root>,
+    /// How many have been asked for. The next to be made gets this number.
+    pub ordered: u32,
+    /// No client's certificate from a root below this counts.
+    pub retired_below: u32,
+    /// Platforms that have lost their registry slot.
+    pub former_replicas: BTreeSet<NodeId>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Root {
+    pub number: u32,
+    /// Both in DER.
+    pub node_ca: Vec<u8>,
+    pub client_ca: Vec<u8>,
+    pub copies: BTreeMap<NodeId, Sealed>,
+}
+
+/// Admins order the first two. The rest are the registry's own.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RootChange {
+    Order,
+    /// The roots below this number, and these client CAs with them.
+    Retire(u32, BTreeSet<Hash>),
+    Add(Root),
+    Copy(u32, NodeId, Sealed),
+    Depart(NodeId),
+}
+
+impl Roots {
+    pub fn newest(&self) -> u32 {
+        self.later.last().map_or(0, |it| it.number)
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.ordered > self.newest()
+    }
+
+    /// The numbers and node CAs of those that are not retired, oldest first. `first` is the trust root's.
+    pub fn node_cas<'a>(&'a self, first: &'a [u8]) -> impl Iterator<Item = (u32, &'a [u8])> {
+        let later = self.later.iter().map(|it| (it.number, &it.node_ca[..]));
+        ([(0, first)].into_iter().chain(later)).filter(|it| it.0 >= self.retired_below)
+    }
+
+    /// † A recovery brings back neither a retired root nor a former replica.
+    pub fn keep(&mut self, other: &Self) {
+        if other.newest() > self.newest() {
+            self.later.clone_from(&other.later);
+        }
+        self.ordered = self.ordered.max(other.ordered);
+        self.retired_below = self.retired_below.max(other.retired_below);
+        self.former_replicas.extend(&other.former_replicas);
+    }
+
+    pub fn apply(&mut self, change: RootChange) {
+        match change {
+            RootChange::Order => self.ordered += 1,
+            RootChange::Retire(below, _) => self.retired_below = below,
+            RootChange::Add(root) => self.later.push(root),
+            RootChange::Copy(number, platform, sealed) => {
+                if let Some(root) = self.later.iter_mut().find(|it| it.number == number) {
+                    root.copies.insert(platform, sealed);
+                }
+            }
+            RootChange::Depart(platform) => {
+                self.former_replicas.insert(platform);
+                for root in &mut self.later {
+                    root.copies.remove(&platform);
+                }
+            }
+        }
+    }
+}
+
+impl fmt::Display for RootChange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Order => f.write_str("replace the registry's root"),
+            Self::Retire(below, cas) => {
+                write!(f, "retire the registry's roots before number {below}")?;
+                (cas.iter()).try_for_each(|ca| write!(f, ", revoke client CA {ca}"))
+            }
+            Self::Add(_) | Self::Copy(..) | Self::Depart(_) => {
+                f.write_str("do what only the registry may do with its roots")
+            }
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! `kedge root`: replaces the registry's root, and retires the earlier ones.
+
+use std::{
+    collections::BTreeSet,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use clap::Subcommand;
+use kedge_core::{
+    custody::CustodyChange,
+    policy::UriScheme,
+    roots::{RootChange, Roots},
+};
+use kedge_registry::admin::Action;
+use kedge_server::x509::certificate_pem;
+use serde_json::json;
+
+use super::{Operator, Registry, proposal};
+use crate::report::{Report, table};
+
+const PATIENCE: Duration = Duration::from_secs(5);
+const PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// List the roots, and which of them still count
+    List,
+    /// Print the CAs that plain HTTP clients should trust, as ca.pem
+    Ca,
+    /// Have the registry make a new root. It does so unasked when an admin or a replica leaves
+    Replace,
+    /// Refuse every client certificate that an earlier root, or client-ca.key, has signed
+    Retire,
+}
+
+impl Command {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        let (registry, deadline) = (Registry::connect(operator)?, Instant::now() + PATIENCE);
+        let mut status = registry.status(operator)?;
+        while status.view.policy.custody.roots.is_due() && Instant::now() < deadline {
+            thread::sleep(PAUSE);
+            status = registry.status(operator)?;
+        }
+        let (policy, trust) = (&status.view.policy, operator.trust());
+        let roots = &policy.custody.roots;
+        let change = match self {
+            Self::List => return Ok(list(roots, &policy.replicas)),
+            Self::Ca => {
+                let cas = roots.node_cas(&trust.node_ca);
+                let pem: String = cas.map(|it| certificate_pem(it.1)).collect();
+                return Ok(Report::new(pem.trim_end(), json!({"ca": pem})));
+            }
+            Self::Replace => RootChange::Order,
+            Self::Retire => {
+                ensure!(
+                    roots.newest() > 0,
+                    "there is only one root; run `kedge root replace` first"
+                );
+                let newest = roots.later.last().map(|it| &it.client_ca);
+                let mut own = policy.client_cas.clone();
+                own.retain(|_, it| it.uris == UriScheme::Native || it.der == trust.client_ca);
+                own.retain(|_, it| Some(&it.der) != newest);
+                RootChange::Retire(roots.newest(), BTreeSet::from_iter(own.into_keys()))
+            }
+        };
+        proposal::order_at(
+            operator,
+            Action::Custody(CustodyChange::Roots(change)),
+            &status,
+        )
+    }
+}
+
+fn list(roots: &Roots, replicas: &[kedge_core::ids::NodeId]) -> Report {
+    let later = roots.later.iter().map(|root| {
+        let holders = replicas.iter().filter(|it| root.copies.contains_key(it));
+        (root.number, holders.count())
+    });
+    let all = Vec::from_iter([(0, replicas.len())].into_iter().chain(later));
+    let state = |number| match number {
+        _ if number == roots.newest() => "newest",
+        _ if number < roots.retired_below => "retired",
+        _ => "counts",
+    };
+    let rows = (all.iter()).map(|&(number, holders)| {
+        [
+            number.to_string(),
+            state(number).into(),
+            format!("{holders} of {}", replicas.len()),
+        ]
+    });
+    let json = (all.iter()).map(
+        |&(number, holders)| json!({"number": number, "state": state(number), "replicas": holders}),
+    );
+    let text = table(["ROOT", "STATE", "REPLICAS"], rows);
+    Report::new(
+        text,
+        json!({"roots": Vec::from_iter(json), "is_due": roots.is_due()}),
+    )
+}

@@ -1,0 +1,430 @@
+//! Replacing the registry's root on running clusters, and what is left to those who had an earlier one.
+
+mod common;
+
+use std::{fs, path::Path, process::Command, sync::mpsc, thread, time::Duration};
+
+use common::{Cluster, Curl, KEDGE, Load, Ran, Run, Running, Server, archive, kedge, wait_until};
+use kedge_client::Profile;
+use kedge_core::{
+    attest::{
+        Attestation, BootKeys, Enclave, PlatformCertificate, PlatformCredential, StandIn, Verdict,
+        keeper_key,
+    },
+    crypto::{SecretKey, SigningKey},
+    ids::{Hash, Nonce},
+    session::{Registration, ToRegistry},
+    trust::{Endorsed, RegistryRoot, ReplicaPass, TrustRoot},
+    wire,
+};
+use kedge_front::identity::Grounds;
+use kedge_net::{Badge, BootKey, Connection, Endpoint};
+use kedge_server::{
+    config::{ConfigFile, NodeConfig, ReplicaConfig},
+    files::{self, SealedRoot, Stored},
+    vetting,
+    x509::{Ca, ClientKey, Online, certificate_pem},
+};
+use rustix::process::Signal;
+use serde_json::json;
+
+fn admin(cluster: &Cluster, line: &str) -> Ran {
+    cluster.admin(&Vec::from_iter(line.split(' ')))
+}
+
+fn derive(cluster: &Cluster, profile: &str) -> Ran {
+    kedge(cluster.path(profile)).args(["derive", "k"]).run()
+}
+
+#[track_caller]
+fn await_root(cluster: &Cluster, number: u32) {
+    wait_until("every replica to have the root", || {
+        let roots = admin(cluster, "root list --json").json()["roots"].take();
+        let roots = roots.as_array().unwrap();
+        roots.last().unwrap()["number"] == number && roots.iter().all(|it| it["replicas"] == 3)
+    });
+}
+
+fn config(server: &Server) -> std::path::PathBuf {
+    server.data.with_file_name("server.toml")
+}
+
+/// What a copy of a replica's folder gives, while its platform's key is in it.
+#[derive(Clone)]
+struct Loot {
+    trust: TrustRoot,
+    root: RegistryRoot,
+    credential: PlatformCredential,
+    release: Endorsed<kedge_core::attest::Release>,
+}
+
+impl Loot {
+    fn of(replica: &Server) -> Self {
+        let config = ReplicaConfig::load(&config(replica)).unwrap();
+        let credential = files::read_credential(&config.credential, &config.releases).unwrap();
+        let sealed = SealedRoot::read(&config.sealed_root).unwrap().0;
+        let release =
+            files::release_path(&config.releases, &files::measure(KEDGE.as_ref()).unwrap());
+        Self {
+            trust: TrustRoot::read(&config.trust_root).unwrap(),
+            root: RegistryRoot::unseal(&sealed, &keeper_key(&credential.seed)).unwrap(),
+            release: Endorsed::read(&release).unwrap(),
+            credential,
+        }
+    }
+
+    /// Links as the replica of slot 0, and says true each time that the link is still up, and then false.
+    fn link(&self, address: String, shows_platform: bool) -> mpsc::Receiver<bool> {
+        self.link_as(address, shows_platform, None)
+    }
+
+    /// With a certificate it links as a key node, and asks to register as that platform.
+    fn link_as(
+        &self,
+        address: String,
+        shows_platform: bool,
+        node: Option<PlatformCertificate>,
+    ) -> mpsc::Receiver<bool> {
+        let (key, cluster) = (BootKey::generate(), self.trust.cluster());
+        let (incarnation, seal_key) = (key.id(), Default::default());
+        let pass = (self.root.signing_key()).sign(
+            &cluster,
+            ReplicaPass {
+                slot: 0,
+                incarnation,
+            },
+        );
+        let Self {
+            trust,
+            credential,
+            release,
+            ..
+        } = self.clone();
+        let platform = StandIn::launch(credential, release.statement.measurement, release, &trust);
+        let evidence = platform.unwrap().evidence(
+            BootKeys {
+                incarnation,
+                seal_key,
+            },
+            Nonce::default(),
+        );
+        let (badge, message) = match node {
+            None => (Badge::Replica(pass), b"nothing".to_vec()),
+            Some(certificate) => {
+                let verdict = (self.root.signing_key())
+                    .sign(&cluster, Verdict(evidence.claims.unverified().clone()));
+                let registration = Registration {
+                    attestation: Attestation {
+                        verdict,
+                        certificate,
+                        release: evidence.release.clone(),
+                        claims: None,
+                    },
+                    tls_key: key.spki(),
+                    peer_address: String::new(),
+                    client_address: String::new(),
+                    names: Vec::new(),
+                };
+                (
+                    Badge::Node,
+                    wire::encode(&ToRegistry::Register(registration.into())),
+                )
+            }
+        };
+        let shown = shows_platform.then(|| vetting::show(evidence));
+        let endpoint = Endpoint::showing(&key, badge, shown, cluster, trust.registry);
+        let (tell, news) = mpsc::channel();
+        let talk = async move {
+            let mut link = Connection::open(&endpoint, &address).await.unwrap();
+            // A server that has taken the link pings it, and one that has not hangs up.
+            loop {
+                let sent = link.send(message.clone().into()).await;
+                let heard = tokio::time::timeout(Duration::from_millis(100), link.receive(1 << 20));
+                let is_up = sent.is_ok()
+                    && match heard.await {
+                        Ok(Ok(answer)) => {
+                            !String::from_utf8_lossy(&answer).contains("another platform's")
+                        }
+                        Ok(Err(_)) => false,
+                        Err(_) => true,
+                    };
+                if tell.send(is_up).is_err() || !is_up {
+                    return;
+                }
+            }
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .unwrap();
+        thread::spawn(move || runtime.block_on(talk));
+        news
+    }
+
+    fn is_taken_by(&self, address: &str, shows_platform: bool) -> bool {
+        self.link(address.into(), shows_platform)
+            .iter()
+            .take(15)
+            .all(|it| it)
+    }
+
+    /// Writes what the registry would give a client of `demo` that renews a certificate from `ca`.
+    fn certify(&self, ca: &[u8], out: &Path) {
+        let (key, private) = ClientKey::generate().unwrap();
+        let online = Online {
+            app: "demo".parse().unwrap(),
+            uri: "kedge://demo/own/read".into(),
+            key,
+            grounds: Grounds::Renewal(Hash::of_bytes(ca)),
+            serial: None,
+            certifier: None,
+            lifetime: Duration::from_hours(1),
+        };
+        let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let der = Ca::for_nodes(&self.root)
+            .issue_online(&online, now_ms)
+            .unwrap();
+        files::write_private(out, (certificate_pem(&der) + &private).as_bytes()).unwrap();
+    }
+}
+
+/// Of a key node and of a replica that stay.
+fn peer_ports(cluster: &Cluster) -> [String; 2] {
+    let node = NodeConfig::load(&config(&cluster.manifest.nodes[0])).unwrap();
+    [node.peer.listen.to_string(), node.registry[1].clone()]
+}
+
+#[test]
+fn the_raise_from_0_2_0_leaves_its_admins_root_worthless() {
+    let cluster = archive::open(&archive::archives().join("0.2.0.tar.gz"));
+    let (loot, [node, replica]) = (
+        Loot::of(&cluster.manifest.registry[0]),
+        peer_ports(&cluster),
+    );
+    assert!(loot.is_taken_by(&node, false) && loot.is_taken_by(&replica, false));
+    let early = loot.link(node.clone(), false);
+    assert!(early.iter().take(3).all(|it| it));
+
+    admin(&cluster, "format raise").ok();
+    await_root(&cluster, 1);
+    wait_until("the earlier link to end", || {
+        early.try_iter().any(|is_up| !is_up)
+    });
+    assert!(!loot.is_taken_by(&node, false) && !loot.is_taken_by(&replica, false));
+
+    let [own, other] = [0, 1].map(|node| {
+        let config = NodeConfig::load(&config(&cluster.manifest.nodes[node])).unwrap();
+        files::read_credential(&config.credential, &config.releases).unwrap()
+    });
+    let as_node = Loot {
+        credential: own.clone(),
+        ..loot.clone()
+    };
+    let is_heard = [own, other].map(|it| {
+        let link = as_node.link_as(replica.clone(), true, Some(it.certificate));
+        link.iter().take(15).all(|is_up| is_up)
+    });
+    assert_eq!(is_heard, [true, false]);
+
+    admin(&cluster, "ca renewals on").ok();
+    admin(&cluster, "app issue demo --renewable --out true.toml").ok();
+    kedge(cluster.path("true.toml")).arg("renew").run().ok();
+    let status = |pem| cluster.curl_with(&cluster.path(pem), 0).derive("k").status;
+    wait_until("the node to hear", || status("true.pem") == 200);
+    loot.certify(&loot.trust.client_ca, &cluster.path("own.pem"));
+    assert_eq!(status("own.pem"), 0);
+}
+
+#[test]
+fn a_root_is_replaced_and_retired_with_no_failed_request() {
+    let cluster = Cluster::start();
+    let (loot, key) = (
+        Loot::of(&cluster.manifest.registry[0]),
+        derive(&cluster, "dev/apps/demo.toml").ok(),
+    );
+    admin(&cluster, "ca renewals on").ok();
+    admin(&cluster, "root retire").fails(1, "only one root");
+    loot.certify(&loot.trust.client_ca, &cluster.path("own.pem"));
+    let status = |ca: &str, pem: &str| {
+        let url = &cluster.manifest.nodes[0].url;
+        Curl::new(&cluster.path(ca), &cluster.path(pem), url)
+            .derive("k")
+            .status
+    };
+    wait_until("the first root to count", || {
+        status("dev/cluster/ca.pem", "own.pem") == 200
+    });
+
+    let load = Load::start(&cluster.manifest.apps["other"].profile);
+    load.await_progress();
+    admin(&cluster, "root replace").ok();
+    await_root(&cluster, 1);
+    load.await_progress();
+    assert_eq!(load.finish(), Vec::<String>::new());
+    assert!(
+        admin(&cluster, "status")
+            .text()
+            .contains("kedge root retire")
+    );
+
+    fs::remove_file(cluster.path("dev/cluster/client-ca.key")).unwrap();
+    admin(
+        &cluster,
+        "app issue demo --write --renewable --out new.toml",
+    )
+    .ok();
+    assert!(admin(&cluster, "admin log").ok().contains("certify key"));
+    fs::write(cluster.path("both.pem"), admin(&cluster, "root ca").ok()).unwrap();
+    assert_eq!(status("both.pem", "new.pem"), 200);
+    // As a library of an earlier release has it.
+    let mut unpinned = Profile::load(cluster.path("new.toml")).unwrap();
+    assert_eq!(std::mem::take(&mut unpinned.node_cas).len(), 2);
+    files::write_private(
+        &cluster.path("unpinned.toml"),
+        unpinned.to_toml().as_bytes(),
+    )
+    .unwrap();
+
+    let load = Load::start(&cluster.path("new.toml"));
+    load.await_progress();
+    admin(&cluster, "root retire").ok();
+    load.await_progress();
+    assert_eq!(load.finish(), Vec::<String>::new());
+    fs::write(cluster.path("newest.pem"), admin(&cluster, "root ca").ok()).unwrap();
+    wait_until("the node to hear", || {
+        status("newest.pem", "new.pem") == 200
+    });
+    assert_eq!(status("dev/cluster/ca.pem", "new.pem"), 0);
+    assert_eq!(derive(&cluster, "unpinned.toml").ok(), key);
+    kedge(cluster.path("new.toml")).arg("renew").run().ok();
+    assert_eq!(derive(&cluster, "new.toml").ok(), key);
+
+    assert!(!admin(&cluster, "status").text().contains("root"));
+    assert_eq!(
+        ["own.pem", "dev/apps/demo.pem"].map(|it| status("both.pem", it)),
+        [0, 0]
+    );
+
+    // A profile trusts only the last of its CAs, so none but the newest root can pose as a node to it.
+    let other = Ca::for_nodes(&RegistryRoot::random(&mut rand::rng()));
+    unpinned.node_cas = vec![loot.trust.node_ca.clone(), other.certificate().unwrap()];
+    files::write_private(&cluster.path("other.toml"), unpinned.to_toml().as_bytes()).unwrap();
+    assert_ne!(derive(&cluster, "other.toml").code, Some(0));
+    admin(&cluster, "repoint other.toml").ok();
+    assert_eq!(derive(&cluster, "other.toml").ok(), key);
+}
+
+#[test]
+fn a_new_root_outlasts_crashes_a_rollback_and_the_loss_of_the_registrys_disks() {
+    let mut cluster = Cluster::start();
+    let key = derive(&cluster, "dev/apps/demo.toml").ok();
+    let replicas = |cluster: &Cluster| cluster.manifest.registry.clone();
+    let copy = |from: &Path, to: &Path| Command::new("cp").arg("-a").args([from, to]).run().ok();
+    let absent = replicas(&cluster).remove(2);
+    cluster.stop(&absent, Signal::TERM);
+    copy(&absent.data, &cluster.path("old"));
+
+    // The order is in the log, and its root may not be.
+    admin(&cluster, "root replace").ok();
+    for replica in &replicas(&cluster)[..2] {
+        cluster.kill(replica);
+    }
+    for replica in replicas(&cluster) {
+        cluster.restart(&replica);
+    }
+    await_root(&cluster, 1);
+    admin(&cluster, "repoint dev/apps/demo.toml").ok();
+    let serves = |cluster: &Cluster, profile| {
+        wait_until("the same key", || derive(cluster, profile).text() == key);
+    };
+    serves(&cluster, "dev/apps/demo.toml");
+
+    cluster.kill(&replicas(&cluster)[2]);
+    fs::remove_dir_all(&absent.data).unwrap();
+    copy(&cluster.path("old"), &absent.data);
+    cluster.restart(&absent);
+    admin(&cluster, "root retire").ok();
+    admin(&cluster, "app issue demo --write --out new.toml").ok();
+    cluster.await_safe();
+    kedge(cluster.path("new.toml"))
+        .args(["put", "x"])
+        .feed(b"x")
+        .ok();
+
+    let export = |cluster: &Cluster| admin(cluster, "audit export --cursor cursor").text();
+    export(&cluster);
+    let all = [replicas(&cluster), cluster.manifest.nodes.clone()].concat();
+    all.iter().for_each(|it| cluster.kill(it));
+    for replica in replicas(&cluster) {
+        fs::remove_dir_all(replica.data).unwrap();
+    }
+    all.iter().for_each(|it| cluster.restart(it));
+    wait_until("a recovery", || {
+        admin(&cluster, "recover --accept-empty").code == Some(0)
+    });
+    serves(&cluster, "new.toml");
+    assert_ne!(derive(&cluster, "dev/apps/demo.toml").code, Some(0));
+    let lines = export(&cluster);
+    assert!(
+        lines.contains("has lost action") && lines.contains("recover ("),
+        "{lines}"
+    );
+    let roots = admin(&cluster, "root list --json").json();
+    assert_eq!(
+        roots["roots"][1],
+        json!({"number": 1, "state": "newest", "replicas": 3})
+    );
+}
+
+#[test]
+fn neither_a_former_replicas_key_nor_a_former_admins_makes_a_replica() {
+    let mut cluster = Cluster::start();
+    let (old, ports) = (cluster.manifest.registry[0].clone(), peer_ports(&cluster));
+    let (loot, mut forged) = (Loot::of(&old), Loot::of(&old));
+    let profile = Profile::load(&cluster.manifest.admin)
+        .unwrap()
+        .admin
+        .unwrap();
+    let first_admin = pem::parse(profile["key"].as_str().unwrap()).unwrap();
+    let first_admin: SecretKey = wire::decode(first_admin.contents()).unwrap();
+    let mut platform = loot.credential.certificate.unverified().clone();
+    forged.credential.seed = SecretKey::random(&mut rand::rng());
+    platform.key = SigningKey::from_seed(&forged.credential.seed).public();
+    let endorsed = Endorsed::unsigned(platform, Vec::new());
+    let endorsed = endorsed.signed_by(&SigningKey::from_seed(&first_admin), &loot.trust.cluster());
+    forged.credential.certificate = PlatformCertificate::ByAdmins(endorsed);
+    assert!(loot.is_taken_by(&ports[0], true) && forged.is_taken_by(&ports[0], true));
+    let shut_out = |loot: &Loot| {
+        wait_until("a refusal", || {
+            ports.iter().all(|it| !loot.is_taken_by(it, true))
+        });
+    };
+
+    let load = Load::start(&cluster.manifest.apps["other"].profile);
+    cluster.stop(&old, Signal::TERM);
+    admin(&cluster, "registry replace 0 --region a --out next").ok();
+    let _next = Running::serve("registry", &cluster.path("next"));
+    await_root(&cluster, 1);
+    shut_out(&loot);
+
+    let next = admin(&cluster, "admin new --out next.toml --json").json()["key"].take();
+    admin(
+        &cluster,
+        &format!("admin set {} --threshold 1", next.as_str().unwrap()),
+    )
+    .ok();
+    cluster.manifest.admin = cluster.path("next.toml");
+    await_root(&cluster, 2);
+    shut_out(&forged);
+    assert_eq!(load.finish(), Vec::<String>::new());
+
+    // With no replica to tell it, a node that boots has only its folder.
+    let mut rest = cluster.manifest.registry[1..].to_vec();
+    rest.push(cluster.manifest.nodes[0].clone());
+    rest.iter().for_each(|it| cluster.kill(it));
+    cluster.restart(&rest[2]);
+    wait_until("the node to listen", || {
+        std::net::TcpStream::connect(&ports[0]).is_ok()
+    });
+    assert!(!loot.is_taken_by(&ports[0], true) && !forged.is_taken_by(&ports[0], true));
+}

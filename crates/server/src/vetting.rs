@@ -1,0 +1,170 @@
+//! A process's own check of the servers at the other ends of its links, back to the admins' signatures.
+//!
+//! The registry's word, or its root, is needed too, and is not enough. What is known here only grows
+//! stricter, and outlasts a boot in the folder's [`Memory`].
+
+use std::{collections::HashMap, sync::Arc};
+
+use kedge_core::{
+    attest::{self, Attestation, Evidence},
+    format::Format,
+    ids::{IncarnationId, NodeId},
+    trust::{AdminSet, Succession, TrustRoot},
+    wire,
+};
+use kedge_net::{Endpoint, Peer, Role};
+use parking_lot::Mutex;
+
+use crate::genesis::{Memory, RegistryMemo};
+
+/// For each of two chains of successions, in a handshake of 64 KiB.
+const SHOWN_BYTES: usize = 12 << 10;
+/// Beyond this all are forgotten, and each must link again.
+const MAX_PROCESSES: usize = 1 << 16;
+
+pub struct Vetting {
+    trust: Arc<TrustRoot>,
+    /// Whether it is a replica's.
+    registers_nodes: bool,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    /// It never falls, whatever the registry says later.
+    format: Format,
+    /// The longest seen, for evidence that had no room for all of its own.
+    successions: Vec<Succession>,
+    registry: Option<Arc<RegistryMemo>>,
+    /// With the admin sets through which each platform is certified.
+    processes: HashMap<IncarnationId, (NodeId, Vec<AdminSet>)>,
+}
+
+/// For a link's certificate. Successions for which it has no room are only counted.
+pub fn show(mut evidence: Evidence) -> Vec<u8> {
+    let left_out = evidence.successions_mut().map(|chain| {
+        let fits = |from: &usize| wire::encode(&chain[*from..]).len() <= SHOWN_BYTES;
+        let from = (0..chain.len()).find(fits).unwrap_or(chain.len());
+        chain.drain(..from).count()
+    });
+    wire::encode(&(evidence, left_out))
+}
+
+impl Vetting {
+    /// `successions` are those that this process has from its own papers.
+    pub fn new(trust: Arc<TrustRoot>, successions: Vec<Succession>, memory: &Memory) -> Self {
+        let known = Mutex::new(Known {
+            format: trust.charter.format,
+            successions,
+            ..Known::default()
+        });
+        let vetting = Self {
+            trust,
+            registers_nodes: false,
+            known,
+        };
+        vetting.note(memory);
+        vetting
+    }
+
+    pub(crate) fn for_replica(self) -> Self {
+        Self {
+            registers_nodes: true,
+            ..self
+        }
+    }
+
+    pub(crate) fn guard(self: &Arc<Self>, endpoint: Endpoint) -> Endpoint {
+        let vetting = self.clone();
+        endpoint.vetting(move |peer, shown| vetting.check(peer, shown))
+    }
+
+    pub(crate) fn note(&self, memory: &Memory) {
+        let mut known = self.known.lock();
+        known.format = known.format.max(memory.format());
+        known.registry = memory.registry().cloned();
+        if let Some(memo) = memory.registry()
+            && memo.successions.len() >= known.successions.len()
+        {
+            known.successions.clone_from(&memo.successions);
+        }
+    }
+
+    /// † Asked at each message, since a link may be older than the raise, or than its replica's departure.
+    pub(crate) fn still_admits(&self, peer: &Peer) -> bool {
+        self.known.lock().judge(peer).is_ok()
+    }
+
+    /// † Before format 3 the authority's key alone could attest a process as any platform's.
+    pub(crate) fn may_register(&self, process: &IncarnationId, attestation: &Attestation) -> bool {
+        let platform = NodeId::of_platform(&attestation.certificate.unverified().key);
+        let known = self.known.lock();
+        self.trust.charter.format >= Format::V3
+            || known.format < Format::V3
+            || (known.processes.get(process)).is_some_and(|it| it.0 == platform)
+    }
+
+    /// `shown` is from the certificate of the link's key.
+    fn check(&self, peer: &Peer, shown: Option<&[u8]>) -> Result<(), String> {
+        let role = match peer.role {
+            Role::Replica { slot } => attest::Role::Replica { slot },
+            // Its attestation has the same evidence.
+            _ if self.registers_nodes && self.trust.charter.format >= Format::V3 => return Ok(()),
+            _ => attest::Role::Node,
+        };
+        let known = self.known.lock();
+        let Some(shown) = shown else {
+            // † Whoever has the registry's root can put any key in the view. Older releases show nothing.
+            // A replica tells such a node why it can't register.
+            let is_excused =
+                known.format < Format::V3 || (self.registers_nodes && role == attest::Role::Node);
+            return is_excused
+                .then_some(())
+                .ok_or("it shows no evidence".into());
+        };
+        let (mut evidence, left_out): (Evidence, [usize; 2]) =
+            wire::decode(shown).map_err(|why| why.to_string())?;
+        for (chain, count) in evidence.successions_mut().into_iter().zip(left_out) {
+            let earlier = known.successions.get(..count);
+            let earlier = earlier.ok_or("its admins are newer than this process knows")?;
+            chain.splice(..0, earlier.iter().cloned());
+        }
+        drop(known);
+        let platform = evidence.verify_peer(&self.trust, &peer.id, role);
+        let platform = platform.map_err(|why| why.to_string())?;
+        let mut known = self.known.lock();
+        if known.processes.len() >= MAX_PROCESSES {
+            known.processes.clear();
+        }
+        if role != attest::Role::Node || self.registers_nodes {
+            let [chain, _] = evidence.successions_mut();
+            let admins = chain.drain(..).map(|it| it.admins).collect();
+            known.processes.insert(peer.id, (platform, admins));
+        }
+        Ok(known.judge(peer)?)
+    }
+}
+
+impl Known {
+    /// A replica that took its slot while this process was away is known only by its certificate.
+    fn judge(&self, peer: &Peer) -> Result<(), &'static str> {
+        let (Role::Replica { slot }, true) = (peer.role, self.format >= Format::V3) else {
+            return Ok(());
+        };
+        let (platform, admins) = (self.processes.get(&peer.id)).ok_or("it shows no evidence")?;
+        let Some(memo) = &self.registry else {
+            return Ok(());
+        };
+        let present = memo.successions.last().map(|it| &it.admins);
+        match memo.replicas.get(usize::from(slot)) == Some(platform) {
+            true => Ok(()),
+            // † It has the root, and so has whoever has its platform's key.
+            _ if memo.roots.former_replicas.contains(platform) => Err("it has lost its slot"),
+            // † Whoever ran `init` may have had all of the first admins' keys.
+            _ if present.is_some_and(|it| !admins.contains(it)) => {
+                Err("it has no slot, and former admins certified it")
+            }
+            _ => Ok(()),
+        }
+    }
+}
