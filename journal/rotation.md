@@ -27,3 +27,9 @@ The model has a counterexample for each of the last three, and must reach the fi
 ## Telling the client
 The frames had no room for a generation in the answer. A request for the newest is one that no old client makes, so its answer simply has four more bytes, and the
 leased path stays as it was. A number that a node's view lacks goes to a confirm before it is refused, since another node may just have told the client of it.
+
+## Two restores of one backup
+Both began at the backup's era plus 64, and so both called their next generation 64001. Named keys were worse: a rotation after any restore or loss took the next number, whatever had had it.
+Restores share nothing but the file, so no rule can part them. A clock would, except for a drill and a real restore that one script rotates in the same second. A random era would take versions past
+the 2^53 that JSON holds exactly. So each restore adds a random offset to the numbers alone, from a quarter of the room left below 2^31. Named keys leap by the same floor, a new key too, since a
+lost creation would give version 1 two seeds.

@@ -2,21 +2,23 @@
 //!
 //! A generation's seed is a record in the data log, so it is stored, copied, repaired and backed up
 //! as a write is, and reaches only those who get that write. The view anchors its hash.
-//! A number is given out in one era only, and so never stands for two seeds.
+//! A number is given out in one era only, and each restore goes on from a place of its own, so no
+//! number stands for two seeds. Named keys number their versions in the same way.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     error::{Code, Error},
     ids::{AppId, AppName, Hash},
-    log::Key,
+    log::{ERA_SHIFT, Key, Record},
 };
 
 /// As a request's generation, it asks for the newest, and to be told which that is.
 pub const NEWEST: u32 = u32::MAX;
-/// Era `e` gives out the numbers above `e` times this.
+/// Each era begins this many numbers after the one before.
 pub const PER_ERA: u32 = 1000;
 /// Under which the seeds are stored. No app has it.
 pub const OWNER: AppId = AppId([0; 8]);
@@ -28,6 +30,8 @@ pub struct Generations {
     /// The last that the admins asked for.
     pub ordered: Option<Rotation>,
     pub retired: BTreeMap<AppName, BTreeSet<u32>>,
+    /// Added to every number that is given out. Each restore raises it.
+    pub offset: u32,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,18 +77,45 @@ impl Generations {
         self.anchored.keys().next_back().copied().unwrap_or(0)
     }
 
+    /// The era gives out the numbers above this.
+    pub fn floor(&self, era: u32) -> u64 {
+        u64::from(self.offset) + u64::from(era) * u64::from(PER_ERA)
+    }
+
+    /// In which the number was given out, or an earlier one if that was before a restore.
+    pub fn era_of(&self, number: u32) -> u32 {
+        number.saturating_sub(self.offset) / PER_ERA
+    }
+
+    /// † Restores of one backup know nothing of each other, so only chance can part their numbers.
+    pub fn branch(&mut self, rng: &mut impl Rng) {
+        let room = (i32::MAX as u32).saturating_sub(self.offset);
+        self.offset += rng.random_range(0..=room / 4);
+    }
+
+    /// The number for a named key's new seed, which is written as `version` of the log.
+    pub fn next_version(&self, key: &Record, version: u64) -> u64 {
+        let era = version >> ERA_SHIFT;
+        let last = key.revisions.last().map_or(0, |it| {
+            let made_in = it.value.map_or(era, |seed| seed.version >> ERA_SHIFT);
+            it.number + era.saturating_sub(made_in) * u64::from(PER_ERA)
+        });
+        // † An earlier era, or another restore, may have given the next number to a seed that is lost here.
+        last.max(self.floor(era as u32)) + 1
+    }
+
     /// The rotation that is under way.
     pub fn pending(&self, era: u32) -> Option<Rotation> {
         // † An earlier era may have anchored this number, with a seed that is lost.
-        let is_of_this_era = |it: &Rotation| it.number / PER_ERA == era;
+        let is_of_this_era = |it: &Rotation| self.era_of(it.number) == era;
         (self.ordered.filter(is_of_this_era)).filter(|it| !self.anchored.contains_key(&it.number))
     }
 
     /// `None` once there have been too many.
     pub fn next(&self, era: u32) -> Option<u32> {
         let last = self.ordered.map_or(0, |it| it.number);
-        let number = last.max(era.checked_mul(PER_ERA)?).checked_add(1)?;
-        (number / PER_ERA == era && number < NEWEST).then_some(number)
+        let number = u32::try_from(self.floor(era).max(last.into()) + 1).ok()?;
+        (self.era_of(number) == era && number < NEWEST).then_some(number)
     }
 
     /// Whether a derive that names it needs no newer view than this.

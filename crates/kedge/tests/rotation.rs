@@ -102,24 +102,44 @@ fn a_rotation_changes_no_key_and_its_own_last_through_restarts_joins_and_restore
         assert_eq!(answer.json(), second);
     }
 
+    cluster
+        .kedge("demo")
+        .args(["keys", "create", "old"])
+        .run()
+        .ok();
     admin(&cluster, "backup --out after --after before").ok();
-    admin(&cluster, "restore before after --dev clone").ok();
-    let mut dev = Command::new(KEDGE);
-    let mut dev = Running::start(
-        dev.args(["dev", "--dir"]).arg(cluster.path("clone")),
-        &cluster.path("clone.log"),
-    );
-    wait_until("the clone to serve", || {
-        cluster.path("clone/cluster.json").exists()
+    // The first cluster goes on, and so do two restores of its backup.
+    let go_on = |folder: &str| {
+        let run = |profile: &str, line: &str| {
+            let mut command = kedge(cluster.path(&format!("{folder}/{profile}.toml")));
+            command.args(line.split(' ')).arg("--json").run().json()
+        };
+        let demo = || kedge(cluster.path(&format!("{folder}/apps/demo.toml")));
+        assert_eq!(by_library(demo(), "newest").json(), second);
+        let numbers = [
+            run("cluster/admin", "secret rotate")["generation"].as_u64(),
+            run("apps/demo", "keys rotate old")["version"].as_u64(),
+            run("apps/demo", "keys create new")["version"].as_u64(),
+        ];
+        assert_eq!(by_library(demo(), "1").json(), second);
+        numbers.map(Option::unwrap)
+    };
+    let restored = ["one", "two"].map(|folder| {
+        admin(&cluster, &format!("restore before after --dev {folder}")).ok();
+        let mut dev = Command::new(KEDGE);
+        let mut dev = Running::start(
+            dev.args(["dev", "--dir"]).arg(cluster.path(folder)),
+            &cluster.path(&format!("{folder}.log")),
+        );
+        wait_until("the clone to serve", || {
+            cluster.path(folder).join("cluster.json").exists()
+        });
+        let numbers = go_on(folder);
+        dev.stop(Signal::TERM);
+        numbers
     });
-    let clone = || kedge(cluster.path("clone/apps/demo.toml"));
-    assert_eq!(by_library(clone(), "newest").json(), second);
-    // The first cluster may have gone on to generation 2.
-    let mut rotate = kedge(cluster.path("clone/cluster/admin.toml"));
-    assert_eq!(
-        rotate.args(["secret", "rotate", "--json"]).run().json()["generation"],
-        64_001
-    );
-    assert_eq!(by_library(clone(), "1").json(), second);
-    dev.stop(Signal::TERM);
+    assert_eq!(go_on("dev"), [2, 2, 1]);
+    for (one, two) in restored[0].into_iter().zip(restored[1]) {
+        assert!(one != two && one.min(two) > 64_000, "{restored:?}");
+    }
 }

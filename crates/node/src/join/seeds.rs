@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use kedge_core::{
     crypto::SecretKey,
     derive::{LaterSecrets, MasterSecret},
-    generations::{self, PER_ERA, Rotation},
+    generations::{self, Rotation},
     ids::Hash,
     log::Record,
     view::View,
@@ -45,7 +45,9 @@ impl Seeds {
             // † Only the seed that the registry has anchored.
             Some(anchored) => anchored.hash == seed.secret.hash(),
             // A recovery may have lost the view that had it, and its keys may be in use.
-            None => seed.rotation.number / PER_ERA < view.era && self.era == Some(view.era),
+            None => {
+                generations.era_of(seed.rotation.number) < view.era && self.era == Some(view.era)
+            }
         };
         let usable = Vec::from_iter(self.held.iter().filter(may_use));
         let hashes = BTreeMap::from_iter(

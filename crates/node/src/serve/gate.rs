@@ -19,7 +19,7 @@ use kedge_core::{
     derive::{DeriveRequest, Deriver},
     error::{Code, Error},
     format::Format,
-    generations::{NEWEST, PER_ERA},
+    generations::NEWEST,
     ids::{AppId, AppName, NodeId},
     lease::{Lease, Roster},
     log::DigestKey,
@@ -332,7 +332,8 @@ impl Keys<'_> {
         let generations = &view.policy.generations;
         let generation = generations.resolve(self.app, request.generation)?;
         // After a recovery, only the data may tell of a generation.
-        let may_be_stored = generation / PER_ERA < view.era && self.standing.refusal().is_some();
+        let may_be_stored =
+            generations.era_of(generation) < view.era && self.standing.refusal().is_some();
         if !deriver.has(generation) && (generations.knows(generation) || may_be_stored) {
             let why = format!("this node does not have generation {generation}; try another node");
             return Err(Error::new(Code::Unavailable, why));

@@ -53,7 +53,7 @@ impl State {
             ),
         )?;
         require(
-            policy.generations.knows(number) || number / PER_ERA < self.view.era,
+            policy.generations.knows(number) || policy.generations.era_of(number) < self.view.era,
             format!("there is no generation {number}: see `kedge secret list`"),
         )?;
         self.change_generations(GenerationChange::Retire(app, number, is_retired));

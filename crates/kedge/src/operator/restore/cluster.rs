@@ -141,6 +141,8 @@ fn inherit(view: &mut View, old: &Policy, registry_ca: &[u8]) {
         Arc::make_mut(ca).renewers.push(registry_ca.into());
     }
     policy.client_cas.extend(new.client_cas);
+    policy.generations.edit().branch(&mut rand::rng());
+    policy.custody.edit().dismissed = old.custody.dismissed.clone();
     // Those that were allowed need the new admins' signatures, and a revocation stays.
     (policy.releases).retain(|_, state| *state == kedge_core::policy::ReleaseState::Revoked);
     view.policy = Arc::new(policy);

@@ -5,6 +5,7 @@ use kedge_core::{
     log::{ERA_SHIFT, Key},
     named::{KeyInfo, KeyRefusal, KeyState, KeyUse, KeyVersion, Seed, Unlocked},
     policy::{Caller, Right},
+    revise::MAX_KEPT,
 };
 use kedge_store::{ReadError, Reader};
 
@@ -109,8 +110,11 @@ impl Judge<'_> {
         let find = |version: u32| {
             let number = if version == 0 { newest } else { version.into() };
             seed(&seeds, number).ok_or_else(|| {
-                let why = match number > newest {
-                    true => format!("this key has no version {number}; is this another key's?"),
+                let oldest = record.revisions.first().map_or(0, |it| it.number);
+ let is_listed = record.revisions.iter().any(|it| it.number == number);
+ let was_dropped = number < oldest && record.revisions.len() == MAX_KEPT as usize;
+ let why = match !is_listed && !was_dropped {
+                    true => format!("this key has no version {number}; is this another key's, or was it lost in a restore or a recovery?"),
                     false => format!("version {number} of this key is retired"),
                 };
                 Error::new(Code::Invalid, why)

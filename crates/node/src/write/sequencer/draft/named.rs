@@ -43,7 +43,7 @@ impl Draft {
             value = Bytes::copy_from_slice(seed.expose());
             let (len, hash) = (value.len() as u32, self.digest_key.value_hash(&value));
             record.revisions.push(Revision {
-                number: record.revisions.last().map_or(1, |it| it.number + 1),
+                number: facts.policy.generations.next_version(&record, version),
                 created_s: now_s,
                 ..Revision::plain(ValueRef { version, len, hash }.shortened())
             });
