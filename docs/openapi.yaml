@@ -445,6 +445,7 @@ paths:
                 properties:
                   node: {type: string}
                   state: {enum: [serving, refusing]}
+                  app: {type: string}
                   reason: {type: [string, "null"]}
                   remedy: {type: [string, "null"]}
                   epoch: {type: integer}

@@ -102,18 +102,24 @@ impl<R: Read> Contents<R> {
     /// `files` is a full backup, and then any increments, each following the one before.
     /// Every error, here and later, is an [`Error::InFile`].
     pub fn open(files: Vec<File<R>>, shares: &[Share]) -> Result<Self, Error> {
-        let mut contents: Option<Self> = None;
-        for (place, file) in files.into_iter().enumerate() {
-            let (label, earlier) = (file.label.clone(), contents.as_ref().map(|it| &it.label));
-            let opened = match (label.base, earlier) {
+        // First, since it takes no share to see that a file is missing, or out of its place.
+        let mut earlier: Option<&Label> = None;
+        for (place, File { label, .. }) in files.iter().enumerate() {
+            let follows = match (label.base, earlier) {
                 (None, Some(_)) => Err(Error::NotAnIncrement),
                 (Some(base), _) if earlier.is_none_or(|it| it.id != base) => {
                     Err(Error::NoBase(base))
                 }
                 _ if earlier.is_some_and(|it| it.secret != label.secret) => Err(Error::Altered),
-                _ => file.unseal(shares),
+                _ => Ok(()),
             };
-            let (items, secret, policy) = opened.map_err(in_file(place))?;
+            follows.map_err(in_file(place))?;
+            earlier = Some(label);
+        }
+        let mut contents: Option<Self> = None;
+        for (place, file) in files.into_iter().enumerate() {
+            let label = file.label.clone();
+            let (items, secret, policy) = file.unseal(shares).map_err(in_file(place))?;
             let mut files = contents.map_or(Vec::new(), |it| it.files);
             files.push(items);
             contents = Some(Self {

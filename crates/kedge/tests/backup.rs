@@ -76,6 +76,11 @@ fn every_machine_is_lost_and_two_of_three_holders_bring_the_cluster_back() {
     let more = as_job("backup --out more --after full --json").json();
     assert!(more["after"].is_string(), "{more}");
     let lost = old.curl("demo", 0).put("lost", "after the backup").json()["version"].as_u64();
+    as_job("backup --out last --after more").ok();
+    run(&old.path(""), None, "backup verify full last").fails(1, "backup last: it is an increment");
+    let base = fs::read(old.path("last")).unwrap();
+    fs::write(old.path("last"), &base[..base.len() - 1]).unwrap();
+    as_job("backup --out third --after last").fails(1, "backup last: it is cut short");
     admin(&old, &format!("delegate remove {job}")).ok();
     as_job("backup --out third").fails(1, "not one of the cluster's admins");
 

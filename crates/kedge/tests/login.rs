@@ -386,3 +386,23 @@ fn a_restored_cluster_takes_logins_and_renewed_certificates() {
     run(&cluster, "a.toml", "renew").ok();
     assert_eq!(derive("a.toml"), key);
 }
+
+#[test]
+fn a_login_profile_puts_back_its_own_apps_secrets_and_no_others() {
+    let (cluster, _) = with_issuer(&format!("{MAP},write").replace(",write,write", ",write"));
+    let plain = cluster.curl("demo", 0);
+    plain.put("db", "good").ok();
+    admin(&cluster, "backup --out all").ok();
+    admin(&cluster, "backup share all --out share").ok();
+    plain.put("db", "bad").ok();
+    let restore = |app| {
+        run(
+            &cluster,
+            "ci.toml",
+            &format!("restore all --share share --app {app}"),
+        )
+    };
+    restore("other").fails(1, "does not name app other");
+    restore("demo").ok();
+    assert_eq!(plain.get("db").ok(), "good");
+}

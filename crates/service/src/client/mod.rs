@@ -190,6 +190,7 @@ impl Client {
         let view = view_for(gate, &self.caller)?;
         Ok(json!({
             "node": gate.node,
+        "app": self.caller.app,
             "state": if refusal.is_none() { "serving" } else { "refusing" },
             "reason": refusal.as_ref().map(Refusal::to_string),
             "remedy": refusal.as_ref().map(Refusal::remedy),

@@ -52,7 +52,7 @@ pub(super) async fn answer(
             Some(("wrapped", name)) => uses::run(client, KeyOp::DataKey, name, fields, false).await,
             _ => Err(unknown()),
         },
-        ("POST", "hmac" | "sign" | "verify") if hashed.contains("/sha") => {
+        ("POST", "hmac" | "sign" | "verify") if names_a_hash(hashed) => {
             Err(unsupported("hashes other than sha2-256"))
         }
         ("POST", "hmac") => run(KeyOp::Hmac, hashed).await,
@@ -64,6 +64,19 @@ pub(super) async fn answer(
     }
 }
 
+/// A key's name may have slashes, so only Vault's own names for hashes are taken for one.
+fn names_a_hash(path: &str) -> bool {
+    path.rsplit_once('/').is_some_and(|(_, last)| {
+        last == "sha1" || last.starts_with("sha2-") || last.starts_with("sha3-")
+    })
+}
+
 fn unknown() -> super::Failure {
     unsupported("this request; keys are never imported, exported or trimmed")
+}
+
+#[test]
+fn a_keys_name_is_not_taken_for_a_hash() {
+    let paths = ["team/shared", "sha2-512", "key/sha2-512", "team/key/sha1"];
+    assert_eq!(paths.map(names_a_hash), [false, false, true, true]);
 }

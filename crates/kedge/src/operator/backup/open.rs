@@ -61,6 +61,13 @@ pub fn file(path: &Path) -> Result<File<fs::File>> {
     open().with_context(|| refusal(path))
 }
 
+/// Reads it all against its checksums.
+pub fn checked(path: &Path) -> Result<Label> {
+    let file = file(path)?;
+    let label = file.label.clone();
+    file.check().with_context(|| refusal(path)).map(|()| label)
+}
+
 fn refusal(path: &Path) -> String {
     format!("cannot use the backup {}", path.display())
 }
@@ -115,7 +122,7 @@ impl Files {
             Err(error) => return Err(error),
         };
         for path in self.files.iter().filter(|_| secrets.is_none()) {
-            file(path)?.check().with_context(|| refusal(path))?;
+            checked(path)?;
         }
         let (texts, backups): (Vec<_>, Vec<_>) = labels.iter().map(describe).unzip();
         let verdict = match secrets {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use kedge_backup::{Base, File};
+use kedge_backup::Base;
 use kedge_core::{
     custody::{BackupNote, CustodyChange},
     error::{Code, Error},
@@ -74,8 +74,9 @@ pub fn take(operator: &Operator, out: &Path, after: Option<&Path>) -> Result<Rep
     Ok(Report::new(text, json))
 }
 
+/// An increment is worth nothing without its base, so that must be whole.
 fn base_in(operator: &Operator, path: &Path) -> Result<Base> {
-    let File { label, .. } = open::file(path)?;
+    let label = open::checked(path)?;
     ensure!(
         label.cluster == operator.trust().cluster(),
         "{} is a backup of another cluster; take a full one of this cluster first",

@@ -9,12 +9,12 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Args;
 use futures_util::{StreamExt, stream};
-use kedge_client::{Client, Code, Condition, Error, Profile, files::read_text};
+use kedge_client::{Client, Code, Condition, Error, Profile, patiently};
 use kedge_core::{
     ids::AppName,
     write::{Action, Write},
 };
-use kedge_server::{files, x509::Certified};
+
 use serde_json::json;
 
 use crate::{
@@ -90,7 +90,10 @@ impl Selection {
         }
         let folder = tempfile::tempdir()?;
         let profile = writer_of(app, profile, folder.path())?;
-        let fates = with_client(&profile, async |client| self.write(&client, &wanted).await)?;
+        let fates = with_client(&profile, async |client| {
+            check_app(app, &client).await?;
+            self.write(&client, &wanted).await
+        })?;
         let [created, replaced, unchanged, expired, deleted, newer] = {
             use Fate::*;
             [Created, Replaced, Unchanged, Expired, Deleted, Newer]
@@ -194,21 +197,20 @@ fn seconds_until(unix_ms: u64) -> u32 {
     left.as_secs().try_into().unwrap_or(u32::MAX)
 }
 
+/// Or one app's secrets would be written into another. Only the cluster knows a login's app, or a mapped one.
+async fn check_app(app: &AppName, client: &Client) -> Result<()> {
+    let status = patiently(|| client.status()).await?;
+    let status: serde_json::Value = serde_json::from_str(&status.json)?;
+    ensure!(
+        status["app"] == app.as_str(),
+        "this profile does not name app {app}; use one of that app that may write, or an admin's"
+    );
+    Ok(())
+}
+
 /// An app's own profile, or one that an admin's issues for the purpose.
 fn writer_of(app: &AppName, profile: Profile, folder: &std::path::Path) -> Result<Profile> {
     if profile.admin.is_none() {
-        let source = profile.credential.as_deref().unwrap_or_default();
-        let path = files::folder_of(profile.path.as_deref().unwrap_or(folder)).join(source);
-        let pem = match source.contains("-----BEGIN") {
-            true => source.to_owned(),
-            false => read_text(&path)?.to_string(),
-        };
-        // Or one app's secrets would be written into another.
-        let named = Certified::from_pem(&pem).map(|it| it.grant.app);
-        ensure!(
-            named.is_ok_and(|it| it == *app),
-            "this profile's certificate does not name app {app}; use one from `kedge app issue {app} --write`, or an admin's"
-        );
         return Ok(profile);
     }
     let out = folder.join("restore.toml");
