@@ -131,6 +131,10 @@ async def destroy_a_key_and_an_app_and_roll_back(hosts: Hosts) -> None:
     await sleep(ordered + REVOCATION + 2 - monotonic())
     await cluster.wait_safe()
     asking.cancel()
+    # A use that is still under way could meet the new key.
+    await sleep(0.1)
+    while any(route.busy for route in routes):
+        await sleep(0.1)
     await change(action="create", kind="ed25519")
     same = signatures & set(await gather(*map(signature, plain)))
     hosts.measured("destroyed", "a new key's old signatures", len(same), most=0)
