@@ -26,7 +26,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::{
     Disk, File,
     frame::{Frame, Unsealed},
-    index::{Place, Slot},
+    index::{Place, Placed},
 };
 
 pub const TAG_BYTES: usize = Cipher::TAG_BYTES;
@@ -270,16 +270,16 @@ impl DataFile {
         Some(self.cipher.open(offset, &binding(value), sealed)?.into())
     }
 
-    /// Opens each item's value into `out`, at the offset that comes with its slot. They are in the
+    /// Opens each item's value into `out`, at the offset that comes with it. They are in the
     /// file's order, and neighbours share a read. Returns those that it could not read, whose bytes are zeros.
     pub fn read_each<'a, T>(
         &self,
         mut items: &'a [T],
-        slot: impl Fn(&T) -> (Slot, usize),
+        placed: impl Fn(&T) -> (Placed, usize),
         out: &mut [u8],
     ) -> Vec<&'a T> {
         let range = |item: &T| {
-            let (Slot { value, place }, _) = slot(item);
+            let (Placed { value, place }, _) = placed(item);
             place.offset as usize..place.offset as usize + value.len as usize + TAG_BYTES
         };
         let durable = self.durable() as usize;
@@ -300,7 +300,7 @@ impl DataFile {
                 continue;
             }
             for item in group {
-                let (at, (Slot { value, .. }, offset)) = (range(item), slot(item));
+                let (at, (Placed { value, .. }, offset)) = (range(item), placed(item));
                 let sealed = &room[at.start - start..at.end - start];
                 let plain = &mut out[offset..][..value.len as usize];
                 if !(self.cipher).open_into(at.start as u64, &binding(&value), sealed, plain) {

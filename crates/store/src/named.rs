@@ -38,8 +38,9 @@ impl Reader {
         };
         let revisions = entry.held.revisions.iter().rev().enumerate();
         let wanted = revisions.filter(|(age, it)| wants(it, *age == 0));
-        let locate =
-            |(_, it): (_, &Revision)| Some((it.number, state.locate(entry.slot(it.readable()?)?)));
+        let locate = |(_, it): (_, &Revision)| {
+            Some((it.number, state.locate(entry.placed(it.readable()?)?)))
+        };
         let located = Vec::from_iter(wanted.filter_map(locate));
         drop(state);
         if self.2 == Source::Cache && located.len() > QUICK_SEEDS {

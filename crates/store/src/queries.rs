@@ -89,7 +89,7 @@ impl Reader {
         picked.sort_by(|a, b| a.name.cmp(&b.name));
         let mut bytes = 0;
         let fitting = picked.iter().take(most).take_while(|it| {
-            bytes += it.located.slot.value.secret_len();
+            bytes += it.located.placed.value.secret_len();
             bytes <= MAX_ANSWER_BYTES
         });
         let fitting = fitting.count();
@@ -139,9 +139,9 @@ impl Reader {
         for (part, is_prefix) in parts(wanted) {
             let mut visit = |key: &[u8], entry: Entry| {
                 let current = entry.held.current();
-                match current.and_then(|it| Some((it.version, entry.slot(it.readable()?)?))) {
-                    Some((version, slot)) => {
-                        let len = slot.value.secret_len();
+                match current.and_then(|it| Some((it.version, entry.placed(it.readable()?)?))) {
+                    Some((version, placed)) => {
+                        let len = placed.value.secret_len();
                         is_full = picked.len() == full || len > room;
                         if is_full {
                             return false;
@@ -151,7 +151,7 @@ impl Reader {
                             name: sight.name(&key[NAME_START..]),
                             version,
                             key: key.to_vec(),
-                            located: state.locate(slot),
+                            located: state.locate(placed),
                         });
                     }
                     None => hidden += 1,
@@ -182,7 +182,7 @@ impl Reader {
             return Ok(None);
         };
         let (record, details) = (&entry.held, entry.held.details.as_deref());
-        let locate = |value: ValueRef| Some(state.locate(entry.slot(value)?));
+        let locate = |value: ValueRef| Some(state.locate(entry.placed(value)?));
         let labels = details.and_then(|details| locate(details.labels?));
         let (newest, for_writers) = (record.revisions.last(), values == Values::Writers);
         if for_writers && self.2 == Source::Cache && record.revisions.len() > QUICK_READS / 4 {

@@ -57,7 +57,7 @@ impl Reader {
             Source::Cache => located.read_from(Source::Cache).ok_or(ReadError::NotCached),
             Source::Disk => self.0.read(key, located).ok_or(ReadError::Damaged),
         };
-        Ok(located.slot.value.split(stored?))
+        Ok(located.placed.value.split(stored?))
     }
 
     pub(crate) fn as_seen(&self, mut entry: Entry) -> Entry {
@@ -81,12 +81,12 @@ impl Reader {
                 Which::Version(version) => version,
                 _ => revision.version,
             };
-            Some((version, entry.slot(revision.readable()?)?))
+            Some((version, entry.placed(revision.readable()?)?))
         });
-        let Some((version, slot)) = found else {
+        let Some((version, placed)) = found else {
             return Ok(None);
         };
-        let located = state.locate(slot);
+        let located = state.locate(placed);
         drop(state);
         let (value, _) = self.value(&key, &located)?;
         Ok(Some((version, value)))

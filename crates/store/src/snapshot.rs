@@ -98,7 +98,10 @@ impl Snapshot {
                 end = key.to_vec();
                 return false;
             }
-            bytes += entry.slots().map(|it| it.value.len as usize).sum::<usize>();
+            bytes += entry
+                .placed_values()
+                .map(|it| it.value.len as usize)
+                .sum::<usize>();
             page.insert(key.to_vec(), Some(Held::of(key, &entry, &state)));
             true
         });

@@ -12,7 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::{
     Disk, Tuning,
     file::{DataFile, Source},
-    index::{Entry, Index, PackedKey, Place, Slot, pack},
+    index::{Entry, Index, PackedKey, Place, Placed, pack},
 };
 
 /// Reports beyond this are dropped: the next read or the scrub finds that damage again.
@@ -37,7 +37,7 @@ pub struct State {
 
 /// Leave to read one value without the lock. It holds good even if the segment is removed meanwhile.
 pub struct Located {
-    pub slot: Slot,
+    pub placed: Placed,
     segment: Option<Arc<DataFile>>,
 }
 
@@ -45,10 +45,10 @@ impl Shared {
     /// Reads a value, or reports it for repair.
     pub fn read(&self, key: &[u8], located: &Located) -> Option<Bytes> {
         let value = located.read();
-        if value.is_none() && !located.slot.is_missing() {
+        if value.is_none() && !located.placed.is_missing() {
             let mut damaged = self.damaged.lock();
             if damaged.len() < MAX_DAMAGE_REPORTS {
-                damaged.push((key.to_vec(), located.slot.place));
+                damaged.push((key.to_vec(), located.placed.place));
             }
         }
         value
@@ -73,10 +73,10 @@ impl State {
         self.index.totals().digest == self.applied.digest
     }
 
-    pub fn locate(&self, slot: Slot) -> Located {
+    pub fn locate(&self, placed: Placed) -> Located {
         Located {
-            slot,
-            segment: self.segments.get(&slot.place.segment).cloned(),
+            placed,
+            segment: self.segments.get(&placed.place.segment).cloned(),
         }
     }
 }
@@ -87,9 +87,11 @@ impl Located {
     }
 
     pub fn read_from(&self, source: Source) -> Option<Bytes> {
-        self.segment
-            .as_ref()?
-            .read_value(self.slot.place.offset.into(), &self.slot.value, source)
+        self.segment.as_ref()?.read_value(
+            self.placed.place.offset.into(),
+            &self.placed.value,
+            source,
+        )
     }
 }
 
@@ -128,7 +130,10 @@ impl Held {
     pub fn of(key: &[u8], entry: &Entry, state: &State) -> Self {
         Self {
             record: entry.record(key),
-            values: entry.slots().map(|slot| state.locate(slot)).collect(),
+            values: entry
+                .placed_values()
+                .map(|placed| state.locate(placed))
+                .collect(),
         }
     }
 }

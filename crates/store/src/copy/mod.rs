@@ -279,9 +279,9 @@ impl Store {
                 self.copy.next_value = Some(key.to_vec());
                 return false;
             }
-            for slot in entry.slots().filter(|slot| slot.is_missing()) {
-                room.take(1, key.len() + slot.value.len as usize);
-                wanted.push((key.to_vec(), slot.value));
+            for placed in entry.placed_values().filter(|placed| placed.is_missing()) {
+                room.take(1, key.len() + placed.value.len as usize);
+                wanted.push((key.to_vec(), placed.value));
             }
             true
         });

@@ -122,7 +122,7 @@ impl Shared {
     /// Reads a value from where it is now, if the key still has it.
     pub(super) fn read_current(&self, key: &[u8], value: ValueRef) -> Option<Bytes> {
         let state = self.state.read();
-        let located = state.locate(state.index.get(key)?.slot(value)?);
+        let located = state.locate(state.index.get(key)?.placed(value)?);
         drop(state);
         self.read(key, &located)
     }

@@ -5,7 +5,7 @@ use parking_lot::RwLockReadGuard;
 
 use super::messages::{Question, RECORD_BYTES, Span};
 use crate::{
-    index::{Slot, pack},
+    index::{Placed, pack},
     state::{Shared, State},
     tuning::Room,
 };
@@ -15,7 +15,7 @@ const CHUNK: usize = 512;
 
 /// A value to read: where it is, whose it is, and where it goes in the reply.
 struct Wanted {
-    slot: Slot,
+    placed: Placed,
     record: usize,
     position: u32,
     offset: usize,
@@ -44,14 +44,14 @@ pub(super) fn read<'a>(
             visited += 1;
             if above == 0 || entry.held.version > above {
                 let before = len;
-                for slot in entry.slots().filter(|it| it.value.version > above) {
+                for placed in entry.placed_values().filter(|it| it.value.version > above) {
                     wanted.push(Wanted {
-                        slot,
+                        placed,
                         record: records.len(),
                         position: wanted.len() as u32,
                         offset: len,
                     });
-                    len += slot.value.len as usize;
+                    len += placed.value.len as usize;
                 }
                 room.take(1, key.len() + RECORD_BYTES + len - before);
                 records.push(entry.record(key));
@@ -76,22 +76,22 @@ fn read_values(
     mut wanted: Vec<Wanted>,
     out: &mut [u8],
 ) -> Vec<u32> {
-    wanted.sort_unstable_by_key(|it| (it.slot.place.segment, it.slot.place.offset));
+    wanted.sort_unstable_by_key(|it| (it.placed.place.segment, it.placed.place.offset));
     let mut lacking = Vec::new();
-    for group in wanted.chunk_by(|a, b| a.slot.place.segment == b.slot.place.segment) {
+    for group in wanted.chunk_by(|a, b| a.placed.place.segment == b.placed.place.segment) {
         let segment = shared
             .state
             .read()
             .segments
-            .get(&group[0].slot.place.segment)
+            .get(&group[0].placed.place.segment)
             .cloned();
         let unread = match segment {
-            Some(segment) => segment.read_each(group, |it| (it.slot, it.offset), out),
+            Some(segment) => segment.read_each(group, |it| (it.placed, it.offset), out),
             None => group.iter().collect(),
         };
         // Each may have moved since, be in memory, or be damaged, which a single read reports.
         for it in unread {
-            match shared.read_current(&pack(&records[it.record].key), it.slot.value) {
+            match shared.read_current(&pack(&records[it.record].key), it.placed.value) {
                 Some(value) => out[it.offset..][..value.len()].copy_from_slice(&value),
                 None => lacking.push(it.position),
             }

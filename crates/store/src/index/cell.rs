@@ -4,7 +4,7 @@ use kedge_core::log::{self, Details, NOTHING_MORE, Puts, Record, Revision, Steps
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::entry::{Entry, Place, Slot};
+use super::entry::{Entry, Place, Placed};
 
 pub struct Cell<'a> {
     /// What is left of the key without the ends that the whole leaf shares.
@@ -17,8 +17,8 @@ pub struct Cell<'a> {
 enum Body<'a> {
     /// After the variant's byte, these are format 1's bytes.
     Plain {
-        current: Slot,
-        previous: Option<Slot>,
+        current: Placed,
+        previous: Option<Placed>,
         expires_ms: Option<u64>,
     },
     PutOnce(Put),
@@ -168,10 +168,10 @@ fn push_number(number: usize, out: &mut Vec<u8>) {
 impl<'a> From<&'a Entry> for Body<'a> {
     fn from(Entry { held, places }: &'a Entry) -> Self {
         if let Some((current, previous)) = held.as_plain() {
-            let slot = |value, place| Slot { value, place };
+            let placed = |value, place| Placed { value, place };
             return Self::Plain {
-                current: slot(current, places[places.len() - 1]),
-                previous: previous.map(|value| slot(value, places[0])),
+                current: placed(current, places[places.len() - 1]),
+                previous: previous.map(|value| placed(value, places[0])),
                 expires_ms: held.expires_ms,
             };
         }
@@ -241,8 +241,8 @@ impl From<Body<'_>> for Entry {
                 previous,
                 expires_ms,
             } => {
-                let slots = previous.into_iter().chain([current]);
-                slots.for_each(|slot| add(Revision::plain(slot.value), slot.place));
+                let placed_values = previous.into_iter().chain([current]);
+                placed_values.for_each(|placed| add(Revision::plain(placed.value), placed.place));
                 entry.held.expires_ms = expires_ms;
             }
             Body::PutOnce(only) => add(only.revision(1, 0), only.place),

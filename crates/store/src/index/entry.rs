@@ -89,12 +89,12 @@ pub mod places {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Slot {
+pub struct Placed {
     pub value: ValueRef,
     pub place: Place,
 }
 
-impl Slot {
+impl Placed {
     pub fn is_missing(&self) -> bool {
         self.place == Place::MISSING
     }
@@ -139,12 +139,12 @@ impl Entry {
     }
 
     fn places_of<K>(record: &Record<K>, place: Place, old: Option<&Entry>) -> SmallVec<[Place; 2]> {
-        let known = || old.into_iter().flat_map(Entry::slots);
+        let known = || old.into_iter().flat_map(Entry::placed_values);
         let mut places = SmallVec::with_capacity(record.revisions.len());
         // Values keep their order, so each search starts where the last one ended.
         let mut later = known();
         record.values().for_each(|value| {
-            let is_it = |slot: &Slot| slot.value == value;
+            let is_it = |placed: &Placed| placed.value == value;
             if value.version == record.version && place != Place::MISSING {
                 return places.push(place);
             }
@@ -152,7 +152,7 @@ impl Entry {
                 later = known();
                 later.find(is_it)
             });
-            places.push(found.map_or(Place::MISSING, |slot| slot.place));
+            places.push(found.map_or(Place::MISSING, |placed| placed.place));
         });
         places
     }
@@ -161,13 +161,13 @@ impl Entry {
         self.held.with_key(unpack(key))
     }
 
-    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+    pub fn placed_values(&self) -> impl Iterator<Item = Placed> {
         let places = self.held.values().zip(&self.places);
-        places.map(|(value, &place)| Slot { value, place })
+        places.map(|(value, &place)| Placed { value, place })
     }
 
-    pub fn slot(&self, value: ValueRef) -> Option<Slot> {
-        self.slots().find(|slot| slot.value == value)
+    pub fn placed(&self, value: ValueRef) -> Option<Placed> {
+        self.placed_values().find(|placed| placed.value == value)
     }
 
     pub fn missing(&self) -> u32 {

@@ -19,7 +19,7 @@ use std::{
 
 use ends::Ends;
 pub use ends::Queue;
-pub use entry::{END, Entry, NAME_START, PackedKey, Place, Slot, pack, pack_parts};
+pub use entry::{END, Entry, NAME_START, PackedKey, Place, Placed, pack, pack_parts};
 use kedge_core::log::{Digest, DigestKey, Key, Record, ValueRef};
 use leaf::Leaf;
 pub use leaf::SavedLeaf;
@@ -84,13 +84,13 @@ impl Index {
     /// Notes a copy of a value, if the key still has that value.
     pub fn place(&mut self, key: &[u8], value: ValueRef, place: Place) {
         if place != Place::MISSING {
-            self.move_slot(key, place, |slot| slot.value == value);
+            self.move_slot(key, place, |placed| placed.value == value);
         }
     }
 
     /// Notes that a value can't be read, unless it has moved since.
     pub fn forget(&mut self, key: &[u8], place: Place) {
-        self.move_slot(key, Place::MISSING, |slot| slot.place == place);
+        self.move_slot(key, Place::MISSING, |placed| placed.place == place);
     }
 
     /// Visits the entries from `start` on, for as long as `visit` returns true.
@@ -174,14 +174,14 @@ impl Index {
     }
 
     /// Takes in a saved leaf, forgetting the places of values that no longer `exist`.
-    pub fn load(&mut self, saved: &SavedLeaf, exists: impl Fn(Slot) -> bool) {
+    pub fn load(&mut self, saved: &SavedLeaf, exists: impl Fn(Placed) -> bool) {
         let mut gone = Vec::new();
         let leaf = Leaf::load(saved, |key, entry| {
             self.totals.count(key, entry, 1);
             let lost = entry
-                .slots()
-                .filter(|slot| !slot.is_missing() && !exists(*slot));
-            gone.extend(lost.map(|slot| (key.to_vec(), slot.place)));
+                .placed_values()
+                .filter(|placed| !placed.is_missing() && !exists(*placed));
+            gone.extend(lost.map(|placed| (key.to_vec(), placed.place)));
         });
         self.totals.digest ^= leaf.digest;
         self.insert_leaf(saved.bound.as_slice().into(), leaf);
@@ -189,11 +189,15 @@ impl Index {
             .for_each(|(key, place)| self.forget(&key, place));
     }
 
-    fn move_slot(&mut self, key: &[u8], place: Place, is_meant: impl Fn(&Slot) -> bool) {
+    fn move_slot(&mut self, key: &[u8], place: Place, is_meant: impl Fn(&Placed) -> bool) {
         self.update(key, Some(Digest::default()), |old| {
             let mut entry = old?.clone();
-            for (slot, new) in old?.slots().zip(&mut entry.places) {
-                *new = if is_meant(&slot) { place } else { slot.place };
+            for (placed, new) in old?.placed_values().zip(&mut entry.places) {
+                *new = if is_meant(&placed) {
+                    place
+                } else {
+                    placed.place
+                };
             }
             Some(entry)
         });

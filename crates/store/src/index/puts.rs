@@ -8,7 +8,7 @@ use kedge_core::{
 };
 use smallvec::SmallVec;
 
-use super::{Entry, Index, Place, Slot, cell};
+use super::{Entry, Index, Place, Placed, cell};
 
 impl Index {
     /// `None` if the secret has a record that [`Puts`] can't hold.
@@ -60,7 +60,7 @@ impl Index {
         let (new, (old, places)) = (record.puts, cell.puts()?);
         let dropped = new.dropped_from(&old)?;
         let (gone, kept) = places.split_at(old.count() + 1 - new.count());
-        let slot = |(value, place): (_, &_)| Slot {
+        let placed = |(value, place): (_, &_)| Placed {
             value,
             place: Place::from_bytes(*place),
         };
@@ -68,8 +68,8 @@ impl Index {
         (self.totals).count_put(
             key,
             [old, new],
-            Slot { value, place },
-            dropped.zip(gone).map(slot),
+            Placed { value, place },
+            dropped.zip(gone).map(placed),
         );
         room.clear();
         cell::write_puts(cell.middle, new, (kept, place), room);

@@ -5,7 +5,7 @@ use std::ops::Bound::{Excluded, Included};
 use kedge_core::log::{Digest, DigestKey};
 
 use super::{
-    Bound, Entry, Index, PackedKey, Place, SavedLeaf, Slot, Totals, cell, leaf, leaf::Leaf,
+    Bound, Entry, Index, PackedKey, Place, Placed, SavedLeaf, Totals, cell, leaf, leaf::Leaf,
 };
 
 /// Leaves room in a leaf for its keys' next writes.
@@ -69,7 +69,7 @@ impl Index {
         &mut self,
         range: (&[u8], &[u8]),
         leaves: &[SavedLeaf],
-        exists: impl Fn(Slot) -> bool,
+        exists: impl Fn(Placed) -> bool,
     ) {
         self.cut_out(range);
         leaves.iter().for_each(|leaf| self.load(leaf, &exists));
@@ -96,9 +96,9 @@ impl Index {
     pub fn put_back(&mut self, key: &[u8], mut entry: Entry) {
         self.update(key, None, |other| {
             for (value, place) in entry.held.values().zip(&mut entry.places) {
-                let slot = other.and_then(|it| it.slot(value));
-                if let Some(slot) = slot.filter(|_| *place == Place::MISSING) {
-                    *place = slot.place;
+                let placed = other.and_then(|it| it.placed(value));
+                if let Some(placed) = placed.filter(|_| *place == Place::MISSING) {
+                    *place = placed.place;
                 }
             }
             Some(entry)

@@ -7,7 +7,7 @@ use kedge_core::{
 };
 use rustc_hash::FxHashMap;
 
-use super::entry::{self, Entry, Place, Slot};
+use super::entry::{self, Entry, Place, Placed};
 use crate::Usage;
 
 /// The most that a moved value takes besides its key and its bytes. Counting less would make small
@@ -40,16 +40,16 @@ impl Totals {
         add(&mut self.secrets, (space == Space::Secret).into());
         // Values that follow each other often lie in one segment.
         let mut run = (Place::MISSING.segment, 0);
-        for slot in entry.slots() {
-            add(&mut self.value_bytes, slot.value.len.into());
-            if slot.is_missing() {
+        for placed in entry.placed_values() {
+            add(&mut self.value_bytes, placed.value.len.into());
+            if placed.is_missing() {
                 add(&mut self.missing_values, 1);
                 continue;
             }
-            if run.0 != slot.place.segment {
-                self.use_segment(std::mem::replace(&mut run, (slot.place.segment, 0)), sign);
+            if run.0 != placed.place.segment {
+                self.use_segment(std::mem::replace(&mut run, (placed.place.segment, 0)), sign);
             }
-            run.1 += disk_bytes(key, slot.value);
+            run.1 += disk_bytes(key, placed.value);
         }
         self.use_segment(run, sign);
     }
@@ -59,14 +59,14 @@ impl Totals {
         &mut self,
         key: &[u8],
         [old, new]: [Puts<'_>; 2],
-        added: Slot,
-        dropped: impl Iterator<Item = Slot>,
+        added: Placed,
+        dropped: impl Iterator<Item = Placed>,
     ) {
         let usage = self.by_app.entry(entry::owner(key).0).or_default();
         usage.count_put(old, new);
         self.value_bytes = self.value_bytes + new.stored_bytes() - old.stored_bytes();
         self.use_segment((added.place.segment, disk_bytes(key, added.value)), 1);
-        for Slot { value, place } in dropped {
+        for Placed { value, place } in dropped {
             self.use_segment((place.segment, disk_bytes(key, value)), -1);
         }
     }

@@ -176,12 +176,12 @@ pub(crate) fn sweep(
                 return false;
             }
             visited += 1;
-            for slot in entry
-                .slots()
-                .filter(|slot| !slot.is_missing() && wanted(slot.place))
+            for placed in entry
+                .placed_values()
+                .filter(|placed| !placed.is_missing() && wanted(placed.place))
             {
-                room.take(1, slot.value.len as usize);
-                found.push((key.to_vec(), state.locate(slot)));
+                room.take(1, placed.value.len as usize);
+                found.push((key.to_vec(), state.locate(placed)));
             }
             true
         });
@@ -189,10 +189,10 @@ pub(crate) fn sweep(
         for (key, located) in found {
             match located.read() {
                 Some(value) => {
-                    sweep.read.push((key, located.slot.value));
+                    sweep.read.push((key, located.placed.value));
                     sweep.values.push(value);
                 }
-                None => sweep.damaged.push((key, located.slot.place)),
+                None => sweep.damaged.push((key, located.placed.place)),
             }
         }
     }

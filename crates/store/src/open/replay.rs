@@ -14,7 +14,7 @@ use crate::{
     chain::{Chain, Extent},
     file::{DataFile, Found, Stretch, TAG_BYTES},
     frame::{self, Change, Frame},
-    index::{Index, PackedKey, Parts, Place, Slot, pack},
+    index::{Index, PackedKey, Parts, Place, Placed, pack},
     log::Replay,
     state::State,
 };
@@ -108,7 +108,7 @@ impl Recovery<'_> {
             let stretch = file.read_stretch(range, |found| match found.frame {
                 Frame::Start { applied, history } => start = Some((applied, history)),
                 Frame::Leaves(leaves) => {
-                    let exists = |slot| exists(&self.lengths, slot);
+                    let exists = |placed| exists(&self.lengths, placed);
                     leaves.iter().for_each(|leaf| index.load(leaf, exists));
                 }
                 _ => {}
@@ -184,7 +184,7 @@ impl Recovery<'_> {
             // Its range may cross parts.
             Frame::Spliced { start, end, leaves } => {
                 self.take_steps();
-                let exists = |slot| exists(&self.lengths, slot);
+                let exists = |placed| exists(&self.lengths, placed);
                 self.parts
                     .join()
                     .load_range((&start, &end), &leaves, exists);
@@ -244,9 +244,9 @@ fn read_piece(
     (file, frames, stretch)
 }
 
-fn exists(lengths: &FxHashMap<u32, u64>, slot: Slot) -> bool {
-    let end = u64::from(slot.place.offset) + u64::from(slot.value.len) + TAG_BYTES as u64;
+fn exists(lengths: &FxHashMap<u32, u64>, placed: Placed) -> bool {
+    let end = u64::from(placed.place.offset) + u64::from(placed.value.len) + TAG_BYTES as u64;
     lengths
-        .get(&slot.place.segment)
+        .get(&placed.place.segment)
         .is_some_and(|len| end <= *len)
 }
