@@ -7,8 +7,9 @@ mod delegates;
 mod loss;
 mod outlook;
 mod revocations;
+mod status;
 
-use std::{collections::BTreeSet, fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt};
 
 pub use certify::Certify;
 pub use delegates::{Member, Members};
@@ -21,16 +22,16 @@ use kedge_core::{
     ids::{AppName, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::{Caller, ClientCa, Quota, Rates, Role, RoleName},
     roots::RootChange,
-    session::Stamp,
-    status::{Refusal, Report},
     trust::{Endorsed, Succession},
-    view::View,
 };
 pub use loss::Loss;
 pub use outlook::Outlook;
 pub(crate) use revocations::Target;
 pub use revocations::{Destruction, Instances, Revocation};
 use serde::{Deserialize, Serialize};
+pub use status::{
+    AuthorityStatus, Margin, NodeStatus, Outsider, Removal, ReplicaProcess, ReplicaStatus, Status,
+};
 
 /// What an order is pending for when [`Call::Insist`] can help.
 pub const NOT_TAKEN_UP: &str = "the sequencer has not yet taken it up";
@@ -345,111 +346,6 @@ impl ActionRecord {
     pub fn hash(&self) -> Hash {
         Hash::of("kedge admin action", self)
     }
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Status {
-    /// False if the replica reached no quorum, so that all of this may be stale.
-    pub confirmed: bool,
-    /// The slot of the replica that answers.
-    pub replica: u8,
-    /// For a [`Recover`] sent to that replica.
-    pub challenge: Nonce,
-    /// How many admin actions there have been.
-    pub actions: u64,
-    pub view: Arc<View>,
-    pub stamp: Stamp,
-    pub sequencer: Option<NodeId>,
-    /// Since this replica last saw the head move.
-    pub anchor_age_ms: Option<u64>,
-    pub leader: Option<u8>,
-    /// One for each registry slot.
-    pub replicas: Vec<ReplicaStatus>,
-    /// Why the registry can't form a group, with the next step.
-    pub blocked: Option<String>,
-    /// One for each slot of the view.
-    pub nodes: Vec<NodeStatus>,
-    /// Nodes that asked lately and have no slot: waiting, or turned away.
-    pub outsiders: Vec<Outsider>,
-    pub margin: Margin,
-    pub removal: Option<Removal>,
-    /// What a recovery under way waits for.
-    pub recovery: Option<String>,
-    /// Those that this replica is configured with, and has tried.
-    pub authorities: Vec<AuthorityStatus>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AuthorityStatus {
-    pub address: String,
-    /// Whether it attested the replica at the last try.
-    pub attests: bool,
-    /// Since that try ended.
-    pub age_ms: u64,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReplicaStatus {
-    pub slot: u8,
-    pub platform: NodeId,
-    /// None if it is silent, and several if it is cloned.
-    pub processes: Vec<ReplicaProcess>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReplicaProcess {
-    pub incarnation: IncarnationId,
-    pub region: String,
-    pub release: Hash,
-    /// `leader`, `voter`, `learner` or `outside`.
-    pub role: String,
-    pub applied: u64,
-    pub round_trip_ms: Option<u64>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeStatus {
-    /// The rest is in its slot of the view.
-    pub node: NodeId,
-    /// Whether its current process was heard from in the last few seconds.
-    pub live: bool,
-    pub age_ms: Option<u64>,
-    pub report: Option<Report>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Outsider {
-    /// Only a claim if its attestation is what failed.
-    pub node: NodeId,
-    pub region: String,
-    pub address: String,
-    pub refusal: Refusal,
-    pub age_ms: u64,
-}
-
-/// How close the key nodes are to losing their majority.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Margin {
-    pub slots: u32,
-    pub members: u32,
-    /// Members that are live and hold a verified state.
-    pub members_storing: u32,
-    /// How many more of those can fail. Negative if that many must come back.
-    pub spare: i32,
-    /// Regions whose loss would stop writes.
-    pub critical_regions: Vec<String>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Removal {
-    pub leaving: Vec<NodeId>,
-    /// How many of the remaining members must hold the head.
-    pub needed: u32,
-    /// Remaining members that are silent or hold no verified state.
-    pub missing: Vec<NodeId>,
-    /// The highest height that a remaining member reports. If it stays below the head's, the
-    /// blocks in between are only on the nodes that leave.
-    pub best_height: Option<u64>,
 }
 
 impl fmt::Display for Action {
