@@ -17,6 +17,7 @@ from urllib.parse import quote, urlencode, urlsplit
 from ._errors import Invalid
 from ._keys import Keys
 from ._login import Login
+from ._pages import ahead
 from ._tls import FilePath, tls_context
 from ._transport import Transport, UnixConnection
 
@@ -212,6 +213,16 @@ class Client:
         request = {"names": [*names], "prefixes": [] if prefix is None else [prefix]}
         page = self._json("POST", "/v1/read", request)
         read = Secrets({}, [], page["version"])
+
+        def read_after(name: str, may_wait: bool = False) -> Any:
+            return self._json("POST", "/v1/read", request | {"after": name}, may_wait)
+
+        def list_after(name: str, limit: int) -> list[str]:
+            query = _query(prefix=prefix, after=name, limit=limit)
+            listed = self._json("GET", "/v1/secrets" + query)["secrets"]
+            return [secret["name"] for secret in listed]
+
+        guessed = iter(()) if prefix is None else ahead(page, read_after, list_after)
         while True:
             for secret in page["secrets"]:
                 value = base64.b64decode(secret["value"])
@@ -219,8 +230,7 @@ class Client:
             read.missing.extend(page["missing"])
             if page["next"] is None:
                 return read
-            rest = {**request, "after": page["next"]}
-            page = self._json("POST", "/v1/read", rest, is_later_page=True)
+            page = next(guessed, None) or read_after(page["next"], may_wait=True)
 
     def put(
         self,
