@@ -5,7 +5,7 @@ use std::{
     collections::HashMap,
     net::IpAddr,
     sync::{
-        Arc, OnceLock, Weak,
+        Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -49,8 +49,11 @@ pub(crate) struct App {
     pub sessions: Share,
     pub line: Arc<Line>,
     pub parser: Arc<Semaphore>,
-    relay: OnceLock<(watch::Receiver<()>, Task<()>)>,
+    /// For itself, and each app that shares with it.
+    relays: Mutex<HashMap<AppId, Relay>>,
 }
+
+type Relay = (watch::Receiver<()>, Task<()>);
 
 impl Lane {
     /// How often [`Self::tick`] must be called.
@@ -134,7 +137,7 @@ impl Lane {
                 sessions: self.meters.sessions.0.share(),
                 line: self.meters.turns.line(),
                 parser: Arc::new(Semaphore::new(1)),
-                relay: OnceLock::new(),
+                relays: Mutex::default(),
             });
             *known = Arc::downgrade(&app);
             app
@@ -143,10 +146,11 @@ impl Lane {
 }
 
 impl App {
-    /// Tells of changes to the app's secrets. The node's thread wakes one task on this lane, which
-    /// wakes the watches in the app's own time.
+    /// Tells of changes to the secrets of app `id`. The node's thread wakes one task on this lane, which
+    /// wakes the watches in this app's own time.
     pub fn changes(&self, service: &Service, id: AppId) -> watch::Receiver<()> {
-        let (changes, _) = self.relay.get_or_init(|| {
+        let mut relays = self.relays.lock();
+        let (changes, _) = relays.entry(id).or_insert_with(|| {
             let (mut from_node, (tell, changes)) =
                 (service.history.subscribe(id), watch::channel(()));
             let relay = async move {

@@ -63,10 +63,7 @@ impl Watch {
         service.history.since(app, name, after)?;
         client.record(Event::Watch { prefix: &prefix });
         Ok(Self {
-            changed: match mount_bytes {
-                0 => client.app.changes(service, app),
-                _ => service.history.subscribe(app),
-            },
+            changed: client.app.changes(service, app),
             mount_bytes,
             client,
             app,
