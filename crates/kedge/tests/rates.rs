@@ -131,3 +131,59 @@ fn a_read_of_many_pages_has_every_secret_once_however_their_sizes_vary() {
     let expected = (0..3600).map(|it| (format!("p/{it:04}"), size(it).div_ceil(3) * 4));
     assert!(found.map(|it| (it[0].to_owned(), it[2].len())).eq(expected));
 }
+
+#[test]
+fn a_tight_loop_on_429_gains_nothing_loses_nothing_and_stores_only_what_was_taken() {
+    const RATE: u64 = 5;
+    let cluster = Cluster::start();
+    (cluster.admin(&[
+        "app",
+        "rates",
+        "demo",
+        "--writes",
+        &RATE.to_string(),
+        "--derives",
+        "1",
+    ]))
+    .ok();
+    wait_until("the rates", || {
+        cluster.curl("demo", 0).derive("a").status == 429
+    });
+    let (began, mut statuses) = (Instant::now(), Vec::new());
+    // Refusals add no debt, so the loop gets in again by itself.
+    wait_until("a write passes after refusals", || {
+        let (manifest, first) = (&cluster.manifest, statuses.len());
+        let mut curl = std::process::Command::new("curl");
+        curl.args([
+            "-s",
+            "--noproxy",
+            "*",
+            "-X",
+            "PUT",
+            "-d",
+            "v",
+            "-w",
+            "\n%{http_code}\n",
+        ]);
+        curl.arg("--cacert").arg(&manifest.ca);
+        curl.arg("--cert").arg(&manifest.apps["demo"].pem);
+        curl.args(["--parallel", "--parallel-max", "32"]);
+        curl.arg(format!(
+            "{}/v1/secrets/n[{first}-{}]",
+            manifest.nodes[0].url,
+            first + 299
+        ));
+        let said = curl.run().ok();
+        statuses.extend(said.lines().filter_map(|line| line.parse::<u16>().ok()));
+        assert_eq!(statuses.len(), first + 300);
+        statuses[..first].contains(&429) && statuses[first..].contains(&200)
+    });
+    let taken = statuses.iter().filter(|it| **it == 200).count();
+    assert!(statuses.iter().all(|it| [200, 429].contains(it)));
+    assert!(
+        taken as u64 <= RATE * (began.elapsed().as_secs() + 2) + 1,
+        "{taken}"
+    );
+    let stored = cluster.kedge("demo").arg("list").run().ok();
+    assert_eq!(stored.lines().count(), taken);
+}

@@ -6,7 +6,7 @@ use kedge_core::timing::OTHER_ON_TIME;
 use rand::seq::IndexedRandom;
 
 use crate::{
-    clients::{Kind, Load},
+    clients::{Kind, Load, Operation},
     cuts::settled,
     violation::Checked,
     world::{Ending, Pid, World},
@@ -77,6 +77,11 @@ fn leaves_the_others_their_speed(flooded_nodes: usize) -> Checked {
         "the other instance waits behind the flood"
     );
     assert!(written > 1500, "the flood has under 10 MB a second");
+    let is_told = |it: &Operation| it.client == FLOODER && it.refused > 0;
+    assert!(
+        world.clients.operations.iter().any(is_told),
+        "the flood is never told to slow down"
+    );
     Ok(())
 }
 
