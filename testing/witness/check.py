@@ -297,7 +297,9 @@ def _trails(record: Record, history: History, verdict: Verdict) -> None:
                 has = answer, "has in", trail.command
                 verdict.require("audit", shown in due, *has, "the record", shown)
                 # An agent may repeat a write unseen, and each node records what it told.
-                if not any(c.via.startswith("agent") for c in write.attempts):
+                is_plain = not any(c.via.startswith("agent") for c in write.attempts)
+                # After a crash, 0.2.0 records its last blocks' writes again.
+                if is_plain and write.asked.sent >= record.raised:
                     verdict.require("audit", count <= len(due), *has, count, "records")
 
 
