@@ -25,13 +25,14 @@ pub struct Job(pub(crate) Work);
 pub struct Done(pub(crate) Finished);
 
 pub(crate) enum Work {
-    /// Makes sure that a small sealed file holds these bytes.
+    /// Makes sure that a sealed file holds the right bytes.
     Keep {
         disk: Arc<dyn Disk>,
         name: &'static str,
         /// Newest last.
         keys: Vec<SecretKey>,
-        bytes: Zeroizing<Vec<u8>>,
+        /// A view with a million revoked clients would hold up the protocol's thread.
+        encode: Box<dyn FnOnce() -> Vec<u8> + Send>,
         /// If not, the right bytes may be only in the cache, after a crash or a failed sync.
         was_durable: bool,
         seed: SecretKey,
@@ -90,10 +91,11 @@ impl Job {
                 disk,
                 name,
                 keys,
-                bytes,
+                encode,
                 was_durable,
                 seed,
             } => {
+                let bytes = Zeroizing::new(encode());
                 let stored = read_sealed(&*disk, name, &keys[keys.len() - 1..]).map(Zeroizing::new);
                 let result = match stored.as_ref() == Some(&bytes) {
                     true if was_durable => Ok(()),
@@ -173,7 +175,7 @@ mod tests {
             disk: disk.clone(),
             name: "secret",
             keys: vec![key.clone()],
-            bytes: b"kept".to_vec().into(),
+            encode: Box::new(|| b"kept".to_vec()),
             was_durable: false,
             seed: key.clone(),
         };

@@ -1,11 +1,10 @@
-//! A small sealed file that is put back when the host changes it.
+//! A sealed file that is put back when the host changes it.
 
 use std::{sync::Arc, time::Duration};
 
 use kedge_core::{crypto::SecretKey, wire};
 use kedge_store::{Disk, DiskError};
 use serde::{Serialize, de::DeserializeOwned};
-use zeroize::Zeroizing;
 
 use crate::{context::Context, job::Work, sealed_files::read};
 
@@ -17,7 +16,7 @@ pub(crate) struct KeptFile<T> {
     disk: Arc<dyn Disk>,
     /// All under which this node may have sealed it, newest last.
     keys: Vec<SecretKey>,
-    value: Option<T>,
+    value: Option<Arc<T>>,
     /// Whether `value` has changed since the last job started.
     changed: bool,
     running: bool,
@@ -26,13 +25,13 @@ pub(crate) struct KeptFile<T> {
     next_check: Duration,
 }
 
-impl<T: Serialize + DeserializeOwned> KeptFile<T> {
+impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
     pub fn open(name: &'static str, disk: &Arc<dyn Disk>, keys: &[SecretKey]) -> Self {
         Self {
             name,
             disk: disk.clone(),
             keys: keys.to_vec(),
-            value: read(&**disk, name, keys),
+            value: read(&**disk, name, keys).map(Arc::new),
             changed: false,
             running: false,
             durable: false,
@@ -51,11 +50,11 @@ impl<T: Serialize + DeserializeOwned> KeptFile<T> {
     }
 
     pub fn get(&self) -> Option<&T> {
-        self.value.as_ref()
+        self.value.as_deref()
     }
 
     pub fn set(&mut self, value: Option<T>) {
-        (self.value, self.changed, self.durable) = (value, true, false);
+        (self.value, self.changed, self.durable) = (value.map(Arc::new), true, false);
     }
 
     pub fn is_durable(&self) -> bool {
@@ -91,12 +90,12 @@ impl<T: Serialize + DeserializeOwned> KeptFile<T> {
         {
             self.keys.push(key.clone());
         }
-        let (bytes, seed) = (Zeroizing::new(wire::encode(&self.value)), cx.fresh_seed());
+        let (value, seed) = (self.value.clone(), cx.fresh_seed());
         cx.start(Work::Keep {
             disk: self.disk.clone(),
             name: self.name,
             keys: self.keys.clone(),
-            bytes,
+            encode: Box::new(move || wire::encode(&value.as_deref())),
             was_durable: self.durable,
             seed,
         });
