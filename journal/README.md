@@ -70,6 +70,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Plain derives without hyper's server](plain-derives-without-hyper.md)
 - [The cost of a derive through the agent](the-cost-of-the-agent.md)
 - [HTTP/2's late bodies, the agent's wake-ups, and long reads](wake-ups-and-late-bodies.md)
+- [A lease for plain clients](a-lease-for-plain-clients.md)
 - [One caller through each interface](one-caller-through-each-interface.md)
 
 ## Identity and rights

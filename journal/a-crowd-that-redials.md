@@ -31,3 +31,6 @@ classical group, the cheapest that it lists, beside the hybrid.
 Recovery within a second is missed, by about one. Some 2,600 clients need a new handshake, the steady load takes 0.45 of the one
 core, and the core is full for about 1.2 s. Not built: resumed sessions, which these clients don't use; and keeping waiting sockets
 out of epoll, which would make a dead one cheaper, but hide who is patient.
+
+On a quiet machine, with certificates' signatures remembered, two runs gave 0, 55, 99 and 2, 35, 99 percent. This crowd's OpenSSL offers P-384 first, so the node's handshakes with it are the dear kind. In a
+profile of the first 1.3 s, on a busy machine, cryptography was only about a fifth. Most of the rest was the kernel taking in and closing callers who had given up.

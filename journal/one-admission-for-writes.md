@@ -70,3 +70,16 @@ So the flood now pays with its own wait, where it used to pay with refusals. The
 ## What it does not do
 The sequencer sees only writes, so a flood beside apps that only *read* is held to half again the quiet wait, plus 30 ms, and not to the idle size. A burst of more than
 the node's idle part, 17 KB for one app on 60 nodes, waits one more round trip for its credit.
+
+## What a second reading found
+| Fault | Now |
+|---|---|
+| In a fail-over no credit comes back, so after 600 ms a node refused all but about 14 writes as too many | That time counts only while the node's writes are being answered. Otherwise a write waits 3 s, as a confirm does, and gets 503 |
+| The hold and then the patience for a receipt came to more than a request's deadline | The patience counts from the write's arrival |
+| Four floods of large values, at a quarter each, filled a node | A reserve lies beyond the room, for apps that hold nothing back. Making each write leave its own size free would have starved a modest app's large write beside two floods |
+| Sixty large writes, one from each node, filled the *sequencer's* window | A window that one app has filled takes the others' writes, up to half as much again. Their longest wait on 60 simulated nodes went from 238 to 157 ms, against 90, and on nine from 165 to 125 |
+
+For the last I first let any app with few small writes pass, which gave the same figures. But it scans the apps for each write, and with thousands of busy apps the largest could starve.
+
+The cap on one app's flood stays. After a heavy load's writes had come down to two round trips I tried without it, on nine simulated nodes: the flood got 2.2 to 2.8 times as much, and the other app's longest
+wait rose from 109 and 124 ms to 266 and 357, against 87. An app is so held to 14 MB a second or three times the others' writes, whichever is more, and 50,000 writes a second are out of reach for a mix that is more lopsided.

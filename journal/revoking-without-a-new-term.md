@@ -74,3 +74,17 @@ its 800 KB share the links with confirms. The next design to try is to carry it 
   the next replica. The next fault was at work too.
 - **Reusing links then gave a median of 1 ms across three regions**, which is impossible. A replica addresses a reply to a key, and
   all of one admin's links had the same key, so calls at once got each other's "done". Each link now has its own, and the median is 365 ms.
+
+## A long list, in pieces
+On 60 machines one order of 100,000 raised the others' write p99 from 114 to 1,368 ms. It is 800 KB on Raft's links, where carried blocks wait behind it, and then on each node's link to its replica.
+
+| Option | |
+|---|---|
+| Make applying it cheaper | Argued. The bytes on the links remain, and across an ocean they take several round trips |
+| The registry takes one order and applies it bit by bit | Argued. It still crosses the log whole, and a half-applied order is a new state for recovery to know |
+| **The command sends orders of 2,048, forty a second** | Built. Revoking needs one admin and can be repeated, so nothing rests on its being one order |
+
+The hashes are sorted first, so each piece copies and hashes only its own fiftieth of the table. Nine nodes on one machine, one run each: the others' write p99 was 391 ms against 99 when quiet, and is now 121 against 112 on a busy
+machine and 97 against 96 on a quiet one. Restoring a long list needs the threshold's signatures, and is still one order.
+
+Filling the table to a million showed a cost that no order causes. Every 5 s a node checks its file of the view, and it encoded those 16 MB on the protocol's thread. The job does that now.

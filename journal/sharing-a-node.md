@@ -67,3 +67,11 @@ A quiet 32-core machine, three alternating runs, thousands per CPU-second. The n
 The derives' loss was not the scheduler's. A decoded frame is large, and was copied into the connection's future and out again.
 Without that, the busy machine gave 1,273, 1,060 and 1,249 against 1,212, 1,181 and 1,197. In a profile of writes, the audit threads
 have under 2% of the servers' time, and client threads no more than in 0.1.0; the rest of that loss is on the protocol's threads.
+
+## Six more abuses
+Apps have since come to share datagrams, named keys, histories, idempotency keys and the audit trail, so `abuse.toml` has 23 abuses. On nine nodes of one 32-core machine, at a quarter of the rates and with all the writes, none of the others'
+requests was late. Their read and write p99 stayed within twice its quiet 96 ms, except for writes beside watches, at 227, in a run whose host was short of CPU. With 19,000 watches in a run of their own it was 102.
+
+Their *derive* p99, 4 ms when quiet, was over twice that under 11 abuses, and at worst 72 ms. There each node's traffic passes through one proxy thread, so that machine can't say whose delay it is.
+
+Reading for more of the kind found one: watches of a *shared* prefix were each woken by the node's own thread. They now have the relay that an app's own watches had.
