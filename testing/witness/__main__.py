@@ -18,6 +18,7 @@ from . import (  # noqa: F401 (they add their faults)
     logins,
     revocations,
     rights,
+    roots,
     rotations,
     shocks,
     undoing,
