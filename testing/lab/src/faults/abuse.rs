@@ -1,7 +1,7 @@
 //! One app that overuses something which all apps share, as fast as it can and whatever it is told.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -41,8 +41,12 @@ struct Lane {
     source: Option<std::net::IpAddr>,
     /// For HTTP/1.1 and HTTP/2.
     tls: [Arc<ClientConfig>; 2],
+    /// Of a batch. Thousands of streams must not each make their own.
+    body: Bytes,
     outcomes: Outcomes,
 }
+
+static LARGE: LazyLock<Bytes> = LazyLock::new(|| vec![b'v'; value::MAX_BYTES as usize].into());
 
 const STREAMS: usize = 64;
 const INSTANCES: usize = 32;
@@ -88,6 +92,10 @@ impl Abuser {
                     Ok(([http1?, http2?], it.source))
                 });
                 let tls = tls.collect::<Result<Vec<_>>>()?;
+                let body = Bytes::from(match abuse {
+                    Abuse::Signatures | Abuse::AuditRecords => uses(abuse),
+                    _ => batch(),
+                });
                 for (&node, (tls, source)) in
                     nodes.iter().cycle().zip(tls.iter().cycle()).take(amount)
                 {
@@ -97,6 +105,7 @@ impl Abuser {
                             address: cluster.key_node(node)?.site.address.clone(),
                             source: *source,
                             tls: tls.clone(),
+                            body: body.clone(),
                             outcomes: outcomes.clone(),
                         })
                         .run(),
@@ -179,18 +188,14 @@ impl Lane {
     }
 
     async fn keep_asking(self: Arc<Self>, mut connection: Connection, stream: usize) -> Result<()> {
-        let (batch, large) = (
-            Bytes::from(batch()),
-            Bytes::from(vec![b'v'; value::MAX_BYTES as usize]),
-        );
-        let uses = Bytes::from(uses(self.abuse));
+        let (body, large) = (&self.body, &*LARGE);
         let mut has_written = stream > 0;
         loop {
             let (name, small) = (rand::random::<u64>(), large.slice(..100));
             let put = |query: &str| Request::put(format!("/v1/secrets/n{name:x}{query}"));
             let get = |target: &str| Request::get(target).body(Bytes::new());
             let request = match self.abuse {
-                Abuse::Batches => Request::post("/v1/derive/batch").body(batch.clone()),
+                Abuse::Batches => Request::post("/v1/derive/batch").body(body.clone()),
                 Abuse::Reads if !has_written => {
                     Request::put("/v1/secrets/large").body(large.clone())
                 }
@@ -203,7 +208,7 @@ impl Lane {
                 Abuse::Expiries => put("?ttl=1").body(small),
                 Abuse::Signatures if !has_written => change_key("signer", CREATE_KEY),
                 Abuse::Signatures | Abuse::AuditRecords => {
-                    Request::post("/v1/use/batch").body(uses.clone())
+                    Request::post("/v1/use/batch").body(body.clone())
                 }
                 Abuse::KeyChanges => {
                     let change = if name % 8 == 0 {
