@@ -48,7 +48,7 @@ So a put is not constant in its history: it still walks the steps once for each 
 The list of recent changes for watches also made a string for each write on each node. Its names now share one buffer.
 
 ## Shards
-The plan's fourth step was to split deciding, and the index, by key. SHARDS builds it, and UNSHARDS removes it.
+The plan's fourth step was to split deciding, and the index, by key. beb453f builds it, and f2e9086 removes it.
 
 - **Deciding.** A batch is dealt to four threads by the hash of each name. Each authorizes, looks up, checks the condition and makes the new record, on the
   assumption that all earlier writes are granted, which gives it its version. The protocol's thread then takes the plans in order, and checks only retries and quotas.
