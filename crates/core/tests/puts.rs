@@ -17,7 +17,13 @@ const APP: AppId = AppId([7; 8]);
 fn put() -> impl Strategy<Value = (u64, u32, u32, String, u32)> {
     let gap = prop_oneof![1..200u64, 1..1u64 << 50];
     let kept = prop_oneof![20 => Just(200u32), 1 => 2..12u32];
-    (gap, 0..100_000u32, 0..300u32, ".{1,9}", kept)
+    (
+        gap,
+        prop_oneof![0..2u32, 0..100_000u32],
+        prop_oneof![0..2u32, 0..300u32],
+        ".{1,9}",
+        kept,
+    )
 }
 
 proptest! {

@@ -6,7 +6,7 @@
 use super::{
     Key, Record, Revision, Revisions, ValueRef,
     record::charged_bytes,
-    steps::{Base, PUT, push_number, read_number},
+    steps::{Base, OTHER, push_number, read_number},
 };
 use crate::ids::AppId;
 
@@ -28,8 +28,7 @@ pub struct Puts<'a> {
 struct Sums {
     count: u32,
     newest: Base,
-    newest_len: u32,
-    newest_hash: [u8; 8],
+    newest_hash: [u8; ValueRef::SHORT_HASH_BYTES],
     /// Of the secret before the newest.
     previous_len: u32,
     secret_bytes: u64,
@@ -55,27 +54,22 @@ pub struct PutsRecord<'a> {
 
 impl Sums {
     #[inline]
-    fn add(&mut self, revision: &Revision, value: ValueRef) {
+    fn add(&mut self, (base, hash): Put) {
         self.previous_len = self.newest_value().secret_len() as u32;
-        (self.newest, self.newest_len) = (Base::of(revision), value.len);
-        self.newest_hash = value.hash.as_chunks().0[0];
+        (self.newest, self.newest_hash) = (base, hash);
         self.count += 1;
-        self.secret_bytes += value.secret_len() as u64;
-        self.stored_bytes += u64::from(value.len);
+        self.secret_bytes += self.newest_value().secret_len() as u64;
+        self.stored_bytes += u64::from(self.newest_value().len);
     }
 
     #[inline]
     fn newest_value(&self) -> ValueRef {
-        ValueRef {
-            version: self.newest.1,
-            len: self.newest_len,
-            hash: u128::from(u64::from_le_bytes(self.newest_hash)).to_le_bytes(),
-        }
+        self.newest.value(self.newest_hash)
     }
 
     /// Otherwise the record has an older format's layout.
     fn is_stepped(&self) -> bool {
-        self.newest_value().writer_len() > 0 && self.newest.2 > 0
+        self.newest_value().writer_len() > 0 && self.newest.created_s > 0
     }
 }
 
@@ -87,8 +81,8 @@ impl<'a> Puts<'a> {
         let mut steps = bytes.split_off(..len)?;
         let (count, mut sums) = (read_number(&mut steps)?, Sums::default());
         let mut walk = Walk(steps, Base::default());
-        for (revision, value) in &mut walk {
-            sums.add(&revision, value);
+        for put in &mut walk {
+            sums.add(put);
         }
         (walk.0.is_empty() && count == sums.count.into() && sums.is_stepped())
             .then_some(Self { steps, sums })
@@ -115,20 +109,21 @@ impl<'a> Puts<'a> {
     /// `None` unless format 3 made the revision.
     pub fn then<'b>(&self, new: &Revision, kept: u32, room: &'b mut Vec<u8>) -> Option<Puts<'b>> {
         let (mut sums, mut walk) = (self.sums, self.walk());
-        for (_, value) in (&mut walk).take((sums.count + 1).saturating_sub(kept) as usize) {
+        for (base, hash) in (&mut walk).take((sums.count + 1).saturating_sub(kept) as usize) {
+            let value = base.value(hash);
             sums.count -= 1;
             sums.secret_bytes -= value.secret_len() as u64;
             sums.stored_bytes -= u64::from(value.len);
         }
         room.clear();
-        if let Some((oldest, _)) = walk.next() {
-            Base::default().push(&oldest, room);
+        if let Some((oldest, hash)) = walk.next() {
+            Base::default().push(&oldest.revision(hash), room);
         }
         room.extend_from_slice(walk.0);
         let last = room.len();
         sums.newest.push(new, room);
-        sums.add(new, new.value?);
-        (room[last] == PUT && sums.is_stepped()).then_some(Puts { steps: room, sums })
+        sums.add((Base::of(new), *new.value?.hash.first_chunk()?));
+        (room[last] != OTHER && sums.is_stepped()).then_some(Puts { steps: room, sums })
     }
 
     /// The values that `old` has lost, if [`Self::then`] could have made these of it.
@@ -136,7 +131,11 @@ impl<'a> Puts<'a> {
         let dropped = (old.count() + 1).checked_sub(self.count())?;
         let (mut before, mut after) = (old.walk(), self.walk());
         let follows = before.nth(dropped)? == after.next()? && after.0.starts_with(before.0);
-        follows.then(|| old.walk().take(dropped).map(|(_, value)| value))
+        follows.then(|| {
+            old.walk()
+                .take(dropped)
+                .map(|(base, hash)| base.value(hash))
+        })
     }
 
     pub fn count(&self) -> usize {
@@ -144,12 +143,7 @@ impl<'a> Puts<'a> {
     }
 
     pub fn newest(&self) -> Option<Revision> {
-        let Base(number, _, created_s) = self.sums.newest;
-        (self.count() > 0).then(|| Revision {
-            number,
-            created_s,
-            ..Revision::plain(self.sums.newest_value())
-        })
+        (self.count() > 0).then(|| self.sums.newest.revision(self.sums.newest_hash))
     }
 
     /// As [`Record::charged_bytes`].
@@ -165,9 +159,9 @@ impl<'a> Puts<'a> {
 
     pub fn decode<K>(&self, key: K) -> Record<K> {
         let mut revisions = Revisions::with_capacity(self.count());
-        revisions.extend(self.walk().map(|(revision, _)| revision));
+        revisions.extend(self.walk().map(|(base, hash)| base.revision(hash)));
         Record {
-            version: self.sums.newest.1,
+            version: self.sums.newest.version,
             revisions,
             ..Record::empty(key)
         }
@@ -187,18 +181,20 @@ impl PutsAt {
     }
 }
 
+type Put = (Base, [u8; ValueRef::SHORT_HASH_BYTES]);
+
 /// The steps that are left, and the revision before them. It stops before a step that is no put.
 struct Walk<'a>(&'a [u8], Base);
 
 impl Iterator for Walk<'_> {
-    type Item = (Revision, ValueRef);
+    type Item = Put;
 
     #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
-        let mut rest = self.0.strip_prefix(&[PUT])?;
-        let revision = self.1.read_put(&mut rest)?;
-        *self = Self(rest, Base::of(&revision));
-        Some((revision, revision.value?))
+        let mut rest = self.0;
+        let (base, hash) = self.1.read_put(&mut rest)?;
+        *self = Self(rest, base);
+        Some((base, hash))
     }
 }
 
@@ -229,7 +225,7 @@ impl<'a> PutsRecord<'a> {
     }
 
     pub fn version(&self) -> u64 {
-        self.puts.sums.newest.1
+        self.puts.sums.newest.version
     }
 
     /// As [`Record::brought`].

@@ -1,11 +1,11 @@
-//! Format 3's bytes for a record's revisions. Each counts from the one before, so a put takes about
-//! 13 bytes where format 2 takes 34. Every write carries, and every node hashes, all that are kept.
+//! Format 3's bytes for a record's revisions. Each counts from the one before, so a put takes from
+//! 6 to about 15 bytes where format 2 takes 34. Every write carries all that are kept.
 //!
 //! They are one string of bytes, with a count and then each step. Serde would take several times as long for them.
 //!
 //! | Step | Bytes |
 //! |---|---|
-//! | A put to which nothing has happened | 0; how far its number, version and time are from those before, and its length; 5 bytes of its hash |
+//! | A put to which nothing has happened | Flags; how far its version is from the one before; each flagged field; 4 bytes of its hash |
 //! | Any other | 1, then the revision as postcard |
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
@@ -13,9 +13,15 @@ use smallvec::SmallVec;
 
 use super::{Revision, Revisions, ValueRef};
 
-pub(super) const PUT: u8 = 0;
-const OTHER: u8 = 1;
-const HASH_BYTES: usize = ValueRef::SHORT_HASH_BYTES + 1;
+pub(super) const OTHER: u8 = 1;
+/// Its number is not the next, and how far it is follows.
+const NUMBER: u8 = 2;
+/// So for a later second.
+const TIME: u8 = 4;
+/// These two differ from those before, and follow whole.
+const LEN: u8 = 8;
+const WRITER_LEN: u8 = 16;
+const HASH_BYTES: usize = ValueRef::SHORT_HASH_BYTES;
 const MIN_STEP_BYTES: usize = 6;
 const MAX_STEP_BYTES: usize = 72;
 
@@ -24,9 +30,15 @@ pub enum Steps<'a> {
     Read(Revisions),
 }
 
-/// The number, version and time of the revision before.
-#[derive(Default, Clone, Copy)]
-pub(super) struct Base(pub u64, pub u64, pub u32);
+/// What a step counts from: the revision before.
+#[derive(Default, Clone, Copy, PartialEq)]
+pub(super) struct Base {
+    pub number: u64,
+    pub version: u64,
+    pub created_s: u32,
+    len: u32,
+    writer_len: u8,
+}
 
 impl Steps<'_> {
     pub fn into_revisions(self) -> Revisions {
@@ -40,7 +52,35 @@ impl Steps<'_> {
 impl Base {
     #[inline]
     pub fn of(revision: &Revision) -> Self {
-        Self(revision.number, revision.version, revision.created_s)
+        Self {
+            number: revision.number,
+            version: revision.version,
+            created_s: revision.created_s,
+            len: revision.value.map_or(0, |it| it.len),
+            writer_len: revision.value.map_or(0, |it| it.hash[HASH_BYTES]),
+        }
+    }
+
+    /// Of the put that it stands for.
+    #[inline]
+    pub fn value(&self, hash: [u8; HASH_BYTES]) -> ValueRef {
+        // Made in a register, since the processor stalls when it reads what several narrow stores wrote.
+        let hash = u128::from(u32::from_le_bytes(hash)) | u128::from(self.writer_len) << 32;
+        ValueRef {
+            version: self.version,
+            len: self.len,
+            hash: hash.to_le_bytes(),
+        }
+    }
+
+    /// The put that it stands for.
+    #[inline]
+    pub fn revision(&self, hash: [u8; HASH_BYTES]) -> Revision {
+        Revision {
+            number: self.number,
+            created_s: self.created_s,
+            ..Revision::plain(self.value(hash))
+        }
     }
 
     pub fn push(self, revision: &Revision, out: &mut Vec<u8>) {
@@ -56,30 +96,47 @@ impl Base {
             let step = postcard::to_slice(&(OTHER, revision), &mut out[at..]);
             return at + step.expect("a step has room").len();
         };
-        out[at] = PUT;
-        at = write_number(revision.number.wrapping_sub(self.0), out, at + 1);
-        at = write_number(revision.version.wrapping_sub(self.1), out, at);
-        at = write_number(revision.created_s.wrapping_sub(self.2).into(), out, at);
-        at = write_number(value.len.into(), out, at);
+        let (start, next) = (at, Self::of(revision));
+        (out[start], at) = (
+            0,
+            write_number(next.version.wrapping_sub(self.version), out, at + 1),
+        );
+        for (flag, field, usual) in [
+            (NUMBER, next.number.wrapping_sub(self.number), 1),
+            (TIME, next.created_s.wrapping_sub(self.created_s).into(), 0),
+            (LEN, next.len.into(), self.len.into()),
+            (WRITER_LEN, next.writer_len.into(), self.writer_len.into()),
+        ] {
+            if field != usual {
+                out[start] |= flag;
+                at = write_number(field, out, at);
+            }
+        }
         out[at..at + HASH_BYTES].copy_from_slice(&value.hash[..HASH_BYTES]);
         at + HASH_BYTES
     }
 
+    /// The next base and the put's hash. `None` if the step is no put.
     #[inline(always)]
-    pub fn read_put(self, bytes: &mut &[u8]) -> Option<Revision> {
-        let number = self.0.wrapping_add(read_number(bytes)?);
-        let version = self.1.wrapping_add(read_number(bytes)?);
-        let created_s = self.2.wrapping_add(read_number(bytes)?.try_into().ok()?);
-        let len = read_number(bytes)?.try_into().ok()?;
-        let (&[a, b, c, d, e], rest) = bytes.split_first_chunk::<HASH_BYTES>()?;
-        // Made in a register, since the processor stalls when it reads what several narrow stores wrote.
-        let hash = u128::from(u64::from_le_bytes([a, b, c, d, e, 0, 0, 0])).to_le_bytes();
-        *bytes = rest;
-        Some(Revision {
-            number,
-            created_s,
-            ..Revision::plain(ValueRef { version, len, hash })
-        })
+    pub fn read_put(self, bytes: &mut &[u8]) -> Option<(Self, [u8; HASH_BYTES])> {
+        let flags = *bytes
+            .split_off_first()
+            .filter(|it| *it & !(NUMBER | TIME | LEN | WRITER_LEN) == 0)?;
+        let version = self.version.wrapping_add(read_number(bytes)?);
+        let mut field = |flag: u8, usual: u64| match flags & flag {
+            0 => Some(usual),
+            _ => read_number(bytes),
+        };
+        let next = Self {
+            version,
+            number: self.number.wrapping_add(field(NUMBER, 1)?),
+            created_s: self
+                .created_s
+                .wrapping_add(field(TIME, 0)?.try_into().ok()?),
+            len: field(LEN, self.len.into())?.try_into().ok()?,
+            writer_len: field(WRITER_LEN, self.writer_len.into())?.try_into().ok()?,
+        };
+        Some((next, *bytes.split_off(..HASH_BYTES)?.first_chunk()?))
     }
 }
 
@@ -131,19 +188,18 @@ fn read_all(mut bytes: &[u8]) -> Option<Revisions> {
     let count = count.filter(|count| *count <= bytes.len() / MIN_STEP_BYTES)?;
     let (mut revisions, mut base) = (Vec::with_capacity(count), Base::default());
     for _ in 0..count {
-        match *bytes.split_off_first()? {
-            PUT => {
-                let put = base.read_put(&mut bytes)?;
-                base = Base::of(&put);
-                revisions.push(put);
+        let revision = match bytes.strip_prefix(&[OTHER]) {
+            Some(rest) => {
+                let other;
+                (other, bytes) = postcard::take_from_bytes(rest).ok()?;
+                other
             }
-            OTHER => {
-                let (other, rest) = postcard::take_from_bytes(bytes).ok()?;
-                (base, bytes) = (Base::of(&other), rest);
-                revisions.push(other);
-            }
-            _ => return None,
-        }
+            None => base
+                .read_put(&mut bytes)
+                .map(|(it, hash)| it.revision(hash))?,
+        };
+        base = Base::of(&revision);
+        revisions.push(revision);
     }
     bytes.is_empty().then(|| revisions.into())
 }
