@@ -40,6 +40,8 @@ const EVIDENCE_OID: &[u64] = &[2, 25, 0x6b_6564_6765, 1];
 pub(crate) type Stream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
 /// Rustls would ask the kernel for 4 KiB at a time.
 const READ_BYTES: usize = 32 << 10;
+/// It would hand over 64 KiB at a time, and each call wakes the receiver. Only a backlog takes this memory.
+const WRITE_BYTES: usize = 256 << 10;
 
 /// The P-256 key that a process makes when it boots, and never stores.
 pub struct BootKey(KeyPair);
@@ -220,7 +222,9 @@ impl Endpoint {
         };
         let name = socket.peer_addr()?.ip().into();
         let socket = BufReader::with_capacity(READ_BYTES, socket);
-        let stream = Stream::from(connector.connect(name, socket).await?);
+        let mut stream = connector.connect(name, socket).await?;
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
+        let stream = Stream::from(stream);
         let (peer, _) = self.identify(stream.get_ref().1)?;
         Ok((stream, peer))
     }
@@ -231,7 +235,9 @@ impl Endpoint {
     ) -> Result<(Stream, Peer, Lane), LinkError> {
         socket.set_nodelay(true)?;
         let socket = BufReader::with_capacity(READ_BYTES, socket);
-        let stream = Stream::from(self.acceptor.accept(socket).await?);
+        let mut stream = self.acceptor.accept(socket).await?;
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
+        let stream = Stream::from(stream);
         let (peer, lane) = self.identify(stream.get_ref().1)?;
         avoid_bbr(stream.get_ref().0.get_ref(), lane);
         Ok((stream, peer, lane))
