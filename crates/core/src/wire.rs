@@ -39,6 +39,11 @@ pub fn encode_around<T: Serialize + ?Sized>(value: &T, lent: &Bytes) -> [Bytes; 
     }
 }
 
+/// Appends the first and the last of [`encode_around`]'s parts.
+pub fn encode_without<T: Serialize + ?Sized>(value: &T, lent: &[u8], buffer: &mut Vec<u8>) {
+    format::write_around(value, lent, buffer);
+}
+
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     match decode_prefix(bytes)? {
         (value, []) => Ok(value),

@@ -4,7 +4,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use kedge_core::{
     error::{Code, Error},
     format::Format,
@@ -74,10 +73,13 @@ impl HashedWrite {
             let room = Vec::with_capacity(self.write.weight());
             return key.value_hash(&wire::encode_onto(&self.write, room));
         }
-        let value = self.write.action.value();
-        let [before, _, after] = wire::encode_around(&self.write, value.unwrap_or(&Bytes::new()));
+        let mut bytes = Vec::with_capacity(128 + self.write.name.len());
         // No encoding starts with a zero.
-        key.value_hash(&[&[0], &self.value_hash[..], &before, &after].concat())
+        bytes.push(0);
+        bytes.extend_from_slice(&self.value_hash);
+        let value = self.write.action.value().map_or(&[][..], |it| it);
+        wire::encode_without(&self.write, value, &mut bytes);
+        key.value_hash(&bytes)
     }
 }
 
