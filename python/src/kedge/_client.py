@@ -3,7 +3,6 @@
 import base64
 import json
 import os
-import time
 import uuid
 from collections.abc import Generator, Iterable, Sequence
 from dataclasses import dataclass, field
@@ -321,10 +320,8 @@ class Client:
         is_later_page: bool = False,
     ) -> Any:
         body = None if request is None else json.dumps(request).encode()
-        stamp = {"Kedge-Time": str(int(time.time()))}
-        headers = stamp if target.startswith("/v1/derive") else None
         return json.loads(
-            self._transport.request(method, target, body, headers, is_later_page)[1]
+            self._transport.request(method, target, body, None, is_later_page)[1]
         )
 
 

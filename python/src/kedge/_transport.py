@@ -195,9 +195,11 @@ class Transport:
             connection = self._servers.take(server) or self._dial(server, patience)
             try:
                 connection.sock.settimeout(patience)
-                connection.request(
-                    method, target, body, {**self._headers, **(headers or {})}
-                )
+                headers = {**self._headers, **(headers or {})}
+                # Each attempt's own time, or a revoked node could answer a late retry.
+                if target.startswith("/v1/derive"):
+                    headers["Kedge-Time"] = str(int(time.time()))
+                connection.request(method, target, body, headers)
                 response = connection.getresponse()
                 content = response.read()
             except (OSError, HTTPException) as error:
