@@ -13,6 +13,7 @@ import hvac
 import kedge
 import pytest
 from conftest import KEDGE, PATIENCE, agent_for
+from kedge._login import Login
 
 PLAN = """
 provider "vault" {}
@@ -93,6 +94,17 @@ def test_a_client_renews_its_certificate(cluster, tmp_path):
         while time.monotonic() < end:
             assert client.derive("k") == key
             time.sleep(0.05)
+
+
+def test_connections_outlast_a_login_that_gives_the_same_certificate(cluster, tmp_path):
+    profile = tmp_path / "web.toml"
+    for line in ("ca renewals on", f"app issue demo --renewable --out {profile}"):
+        command = [KEDGE, "--profile", cluster["admin"], *line.split()]
+        subprocess.run(command, check=True)
+    login = Login(profile, KEDGE)
+    before = login.current()
+    login._log_in()
+    assert login.current() is before
 
 
 @pytest.mark.parametrize("method", ["kubernetes", "jwt", "approle"])

@@ -1,6 +1,7 @@
 """A certificate that is kept good by logging in. The `kedge` executable does each login, since
 Python's own library can neither make a key nor seal a token."""
 
+import hashlib
 import json
 import os
 import random
@@ -36,6 +37,7 @@ class Login:
             "login",
         ]
         self._connections: weakref.WeakSet[_Connection] = weakref.WeakSet()
+        self._digest = b""
         self._log_in()
         self._process, self._lock = 0, threading.Lock()
 
@@ -74,11 +76,10 @@ class Login:
             raise _ERRORS.get(answer["code"], Invalid)(
                 f"cannot log in: {answer['message']}"
             )
-        with tempfile.TemporaryDirectory(dir=_memory()) as folder:
-            for name in ("ca", "credential"):
-                with open(f"{folder}/{name}", "w") as file:
-                    file.write(answer[name])
-            self._tls = tls_context(f"{folder}/ca", f"{folder}/credential", None)
+        # While renewals fail the certificate stays the same, and so should the connections.
+        digest = hashlib.sha256((answer["ca"] + answer["credential"]).encode()).digest()
+        if digest != self._digest:
+            self._tls, self._digest = _context_of(answer), digest
         self.urls = [f"https://{address}" for address in answer["nodes"]]
         self._period: float = answer["renew_in_seconds"]
         self._renew_at = time.time() + self._period
@@ -120,6 +121,14 @@ class _Connection(HTTPSConnection):
         if self._context is not tls and (sock := self.sock):
             with suppress(OSError):
                 socket.socket.shutdown(sock, socket.SHUT_RDWR)
+
+
+def _context_of(answer: dict[str, str]) -> ssl.SSLContext:
+    with tempfile.TemporaryDirectory(dir=_memory()) as folder:
+        for name in ("ca", "credential"):
+            with open(f"{folder}/{name}", "w") as file:
+                file.write(answer[name])
+        return tls_context(f"{folder}/ca", f"{folder}/credential", None)
 
 
 def _keep(reference: "weakref.ref[Login]") -> None:
