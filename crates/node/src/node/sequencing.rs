@@ -125,7 +125,7 @@ impl Node {
 
     fn begin_term(&mut self) {
         let stamp = self.knowledge.stamp;
-        // † Revoking a client begins a term, so no write is judged by a view from before it.
+        // † Revoking a client begins a term at format 1, so no write is judged by a view from before it.
         if self.cx.view.epoch < self.knowledge.term_epoch {
             return;
         }

@@ -165,13 +165,13 @@ impl Gate {
         self.standing.load()
     }
 
-    /// Cluster time.
     /// Goes with the node's reports, to `kedge status`.
     pub fn set_served(&self, served: Served) {
         let is_idle = served == Served::default();
         self.served.store((!is_idle).then(|| Arc::new(served)));
     }
 
+    /// Cluster time.
     pub fn time_ms(&self) -> u64 {
         self.time_ms.load(SeqCst)
     }
