@@ -50,3 +50,11 @@ since a forged one would move too.
 
 ## What stays
 An old disk, an old executable and an old root together are the old cluster, and no later order reaches them.
+
+I first wrote that later data was safe from this. It is not: a hostile host can delete the file that says who the registry is, and the first root still gives the keys to today's disk. Taking
+disk keys from later roots would close that. But a node keeps its view a moment after it acts on it, so the loss of the registry's disks in that moment would lose the root that its data
+had just been written under. That needs a third step, in which a majority has kept the root before any disk uses it. It is not built.
+
+## A run by the manual
+A cluster of 0.2.0 with three admins was upgraded, and given new admins, three new replicas and three new nodes. Five roots later the earlier ones were retired. A client of 0.2.0 derived throughout: 595 requests, none failed.
+The tests had found two mistakes first. `app issue` went on using `client-ca.key` just after its retirement. And a replica that hung up on nodes without evidence left an old release with no word of why.

@@ -113,11 +113,12 @@ impl Registry {
     /// Asks once, and else goes by what the profile's folder remembers.
     pub fn roots(operator: &Operator) -> Result<Roots> {
         let memory = operator.memory()?;
-        if memory.format() >= Format::V3
-            && let Ok(Answer::Members(members)) = Self::connect(operator)?.call(None, Call::Members)
-        {
-            return Ok(members.roots);
-        }
+        if memory.format() >= Format::V3 {
+ match Self::connect(operator)?.call(None, Call::Members) {
+  Ok(Answer::Members(members)) => return Ok(members.roots),
+  _ => eprintln!("kedge: the registry did not answer, so this uses the newest root that the profile's folder knows"),
+ }
+}
         Ok(memory
             .registry()
             .map(|it| it.roots.clone())
