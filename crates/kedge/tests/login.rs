@@ -389,7 +389,7 @@ fn a_restored_cluster_takes_logins_and_renewed_certificates() {
 
 #[test]
 fn a_login_profile_puts_back_its_own_apps_secrets_and_no_others() {
-    let (cluster, _) = with_issuer(&format!("{MAP},write").replace(",write,write", ",write"));
+    let (cluster, _) = with_issuer(MAP);
     let plain = cluster.curl("demo", 0);
     plain.put("db", "good").ok();
     admin(&cluster, "backup --out all").ok();
@@ -405,4 +405,27 @@ fn a_login_profile_puts_back_its_own_apps_secrets_and_no_others() {
     restore("other").fails(1, "does not name app other");
     restore("demo").ok();
     assert_eq!(plain.get("db").ok(), "good");
+}
+
+#[test]
+fn logins_follow_the_root_and_a_retired_ones_certificates_end() {
+    let (cluster, _) = with_issuer(MAP);
+    let key = run(&cluster, "ci.toml", "derive k").ok();
+    run(&cluster, "ci.toml", "login --out old.pem").ok();
+    admin(&cluster, "root replace").ok();
+    fs::write(cluster.path("both.pem"), admin(&cluster, "root ca").ok()).unwrap();
+    admin(&cluster, "repoint ci.toml").ok();
+    run(&cluster, "ci.toml", "login --out new.pem").ok();
+    let statuses = || {
+        ["old.pem", "new.pem"].map(|pem| {
+            let url = &cluster.manifest.nodes[0].url;
+            common::Curl::new(&cluster.path("both.pem"), &cluster.path(pem), url)
+                .derive("k")
+                .status
+        })
+    };
+    wait_until("both to be served", || statuses() == [200, 200]);
+    admin(&cluster, "root retire").ok();
+    wait_until("the old one to end", || statuses() == [0, 200]);
+    assert_eq!(run(&cluster, "ci.toml", "derive k").ok(), key);
 }

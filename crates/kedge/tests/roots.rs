@@ -4,6 +4,7 @@ mod common;
 
 use std::{fs, path::Path, process::Command, sync::mpsc, thread, time::Duration};
 
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use common::{Cluster, Curl, KEDGE, Load, Ran, Run, Running, Server, archive, kedge, wait_until};
 use kedge_client::Profile;
 use kedge_core::{
@@ -168,14 +169,16 @@ impl Loot {
             .all(|it| it)
     }
 
-    /// Writes what the registry would give a client of `demo` that renews a certificate from `ca`.
-    fn certify(&self, ca: &[u8], out: &Path) {
+    /// Writes what the registry would give a client of `demo` that renews a certificate, or logs in.
+    fn certify(&self, login: Option<Grounds>, out: &Path) {
         let (key, private) = ClientKey::generate().unwrap();
         let online = Online {
             app: "demo".parse().unwrap(),
-            uri: "kedge://demo/own/read".into(),
+            uri: login
+                .map_or("kedge://demo/own/read", |_| "oidc://ci/own")
+                .into(),
             key,
-            grounds: Grounds::Renewal(Hash::of_bytes(ca)),
+            grounds: login.unwrap_or(Grounds::Renewal(Hash::of_bytes(&self.trust.client_ca))),
             serial: None,
             certifier: None,
             lifetime: Duration::from_hours(1),
@@ -192,6 +195,18 @@ impl Loot {
 fn peer_ports(cluster: &Cluster) -> [String; 2] {
     let node = NodeConfig::load(&config(&cluster.manifest.nodes[0])).unwrap();
     [node.peer.listen.to_string(), node.registry[1].clone()]
+}
+
+/// Returns what the registry writes in the certificates of its clients.
+fn trust_an_issuer(cluster: &Cluster) -> Grounds {
+    let key = BASE64_URL_SAFE_NO_PAD.encode(files::OwnKey::generate().signer().public().0);
+    let keys = json!({"keys": [{"kty": "OKP", "crv": "Ed25519", "x": key}]}).to_string();
+    fs::write(cluster.path("keys.json"), &keys).unwrap();
+    admin(cluster, "ca add-issuer ci --issuer https://ci --keys keys.json --claim sub --map oidc://ci/*,app=demo").ok();
+    let listed = admin(cluster, "ca list").ok();
+    let line = listed.lines().find(|it| it.contains("oidc://ci")).unwrap();
+    let anchors = kedge_server::notary::anchors::of_issuer(&keys).unwrap();
+    Grounds::Token(line[..64].parse().unwrap(), *anchors.keys().next().unwrap())
 }
 
 #[test]
@@ -226,13 +241,16 @@ fn the_raise_from_0_2_0_leaves_its_admins_root_worthless() {
     });
     assert_eq!(is_heard, [true, false]);
 
+    let login = trust_an_issuer(&cluster);
     admin(&cluster, "ca renewals on").ok();
     admin(&cluster, "app issue demo --renewable --out true.toml").ok();
     kedge(cluster.path("true.toml")).arg("renew").run().ok();
     let status = |pem| cluster.curl_with(&cluster.path(pem), 0).derive("k").status;
     wait_until("the node to hear", || status("true.pem") == 200);
-    loot.certify(&loot.trust.client_ca, &cluster.path("own.pem"));
-    assert_eq!(status("own.pem"), 0);
+    for login in [None, Some(login)] {
+        loot.certify(login, &cluster.path("own.pem"));
+        assert_eq!(status("own.pem"), 0);
+    }
 }
 
 #[test]
@@ -244,7 +262,7 @@ fn a_root_is_replaced_and_retired_with_no_failed_request() {
     );
     admin(&cluster, "ca renewals on").ok();
     admin(&cluster, "root retire").fails(1, "only one root");
-    loot.certify(&loot.trust.client_ca, &cluster.path("own.pem"));
+    loot.certify(None, &cluster.path("own.pem"));
     let status = |ca: &str, pem: &str| {
         let url = &cluster.manifest.nodes[0].url;
         Curl::new(&cluster.path(ca), &cluster.path(pem), url)

@@ -114,11 +114,13 @@ impl Registry {
     pub fn roots(operator: &Operator) -> Result<Roots> {
         let memory = operator.memory()?;
         if memory.format() >= Format::V3 {
- match Self::connect(operator)?.call(None, Call::Members) {
-  Ok(Answer::Members(members)) => return Ok(members.roots),
-  _ => eprintln!("kedge: the registry did not answer, so this uses the newest root that the profile's folder knows"),
- }
-}
+            match Self::connect(operator)?.call(None, Call::Members) {
+                Ok(Answer::Members(members)) => return Ok(members.roots),
+                _ => eprintln!(
+                    "kedge: the registry did not answer, so this uses the newest root that the profile's folder knows"
+                ),
+            }
+        }
         Ok(memory
             .registry()
             .map(|it| it.roots.clone())
