@@ -50,8 +50,7 @@ impl Command {
         let report = match self {
             Self::Login { out } => log_in(profile, &notary, out, json).await?,
             Self::Renew => {
-                let renewed = notary.renew(&profile.config()?.credential).await?;
-                profile.save_renewed(&renewed)?;
+                let renewed = renew(profile, &notary, &profile.config()?.credential).await?;
                 let expires = end_of(&renewed);
                 Report::new(
                     format!("Renewed until {expires}."),
@@ -138,19 +137,14 @@ impl Good {
         let mut renew_in = term.renewal_after().saturating_sub(since(term.issued_ms));
         if renew_in.is_zero() {
             renew_in = term.renewal_after();
-            match notary.renew(&credential).await {
-                Ok(renewed) => {
-                    profile.save_renewed(&renewed)?;
-                    credential = renewed;
-                }
+            match renew(profile, notary, &credential).await {
+                Ok(renewed) => credential = renewed,
                 Err(error) if since(term.ends_ms).is_zero() => {
-                    eprintln!(
-                        "kedge: cannot renew: {}",
-                        report::one_line(&error.to_string())
-                    );
+                    let why = report::one_line(&format!("{error:#}"));
+                    eprintln!("kedge: cannot renew: {why}");
                     renew_in = RETRY_PAUSE.min(renew_in / 8);
                 }
-                Err(error) => return Err(error.into()),
+                Err(error) => return Err(error),
             }
         }
         Ok(Self {
@@ -198,6 +192,12 @@ impl Publish {
             tokio::time::sleep(failure.map_or(FOLLOW_INTERVAL, |_| RETRY_PAUSE)).await;
         }
     }
+}
+
+async fn renew(profile: &Profile, notary: &Notary, old: &Credential) -> Result<Credential> {
+    let renewed = notary.renew(old).await?;
+    profile.save_renewed(&renewed)?;
+    Ok(renewed)
 }
 
 fn end_of(credential: &Credential) -> String {
