@@ -2,7 +2,7 @@
 //!
 //! A caller that gives up dials again. Served oldest first, each would have gone by its turn, and the
 //! crowd would never get in. So addresses take turns, and once there is a line, the newest go first.
-//! A caller that can do without the connection does not join a long line.
+//! A caller that can do without the connection does not join a long line, and lets the others go first.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -38,11 +38,11 @@ struct Waiting {
 
 #[derive(Default)]
 struct Callers {
-    by_arrival: BTreeMap<u64, (Instant, oneshot::Sender<()>)>,
+    by_arrival: BTreeMap<(Need, u64), (Instant, oneshot::Sender<()>)>,
     admitted: u64,
 }
 
-struct Place<'a>(&'a Door, IpAddr, u64);
+struct Place<'a>(&'a Door, IpAddr, (Need, u64));
 
 impl Door {
     /// Returns whether the caller got in. Dropping the future gives up the place.
@@ -51,7 +51,7 @@ impl Door {
         let Some(arrival) = self.0.lock().add(from, need, Instant::now(), go) else {
             return false;
         };
-        let _place = Place(self, from, arrival);
+        let _place = Place(self, from, (need, arrival));
         turn.await.is_ok()
     }
 
@@ -98,7 +98,7 @@ impl Waiting {
             self.turns.push_back(from);
             Callers::default()
         });
-        callers.by_arrival.insert(self.arrivals, (now, go));
+        callers.by_arrival.insert((need, self.arrivals), (now, go));
         if let Some(keeper) = self.keeper.take() {
             keeper.wake();
         }
@@ -120,14 +120,15 @@ impl Waiting {
 
 impl Callers {
     fn next(&mut self, now: Instant) -> Option<oneshot::Sender<()>> {
-        let waited = now - self.by_arrival.first_key_value()?.1.0;
+        let (&oldest, (arrived, _)) = self.by_arrival.first_key_value()?;
+        let waited = now - *arrived;
         self.admitted += 1;
         let is_owed = waited >= PATIENT_WAIT && self.admitted.is_multiple_of(PATIENT_EVERY);
-        let (_, (_, go)) = match waited < SHORT_WAIT || is_owed {
-            true => self.by_arrival.pop_first()?,
-            false => self.by_arrival.pop_last()?,
+        let next = match waited < SHORT_WAIT || is_owed {
+            true => oldest,
+            false => *self.by_arrival.range(..(oldest.0, u64::MAX)).next_back()?.0,
         };
-        Some(go)
+        self.by_arrival.remove(&next).map(|(_, go)| go)
     }
 }
 
@@ -168,6 +169,18 @@ mod tests {
         assert_eq!(order(&[1; 5], SHORT_WAIT), [4, 3, 2, 1, 0]);
         assert_eq!(order(&[1; 5], PATIENT_WAIT), [4, 3, 2, 0, 1]);
         assert_eq!(order(&[1, 2, 1, 1], SHORT_WAIT), [3, 1, 2, 0]);
+    }
+
+    #[test]
+    fn newer_spares_do_not_bury_a_caller_that_has_no_other_way_in() {
+        let (mut waiting, now) = (Waiting::default(), Instant::now());
+        let [_, mut only, _] = [Need::Spare, Need::Only, Need::Spare].map(|need| {
+            let (go, turn) = oneshot::channel();
+            waiting.add([127, 0, 0, 1].into(), need, now, go);
+            turn
+        });
+        let _ = waiting.next(now + SHORT_WAIT).unwrap().send(());
+        assert!(only.try_recv().is_ok());
     }
 
     #[test]
