@@ -14,7 +14,6 @@ mod http;
 mod http1;
 mod http2;
 pub mod identity;
-mod listener;
 mod login;
 mod port;
 mod socket;
