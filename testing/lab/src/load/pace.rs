@@ -12,7 +12,14 @@ use tokio::io::unix::AsyncFd;
 
 use crate::record::{self, Micros};
 
-pub struct Pacer(AsyncFd<OwnedFd>);
+/// The schedule runs ahead of the clients' own tasks, so this often it goes to the back of their queue.
+/// Otherwise a thread that is seconds behind with answers would still send on time, and blame the cluster.
+const QUEUES_EVERY: Micros = 10_000;
+
+pub struct Pacer {
+    timer: AsyncFd<OwnedFd>,
+    queued: Micros,
+}
 
 impl Pacer {
     #[expect(
@@ -21,13 +28,15 @@ impl Pacer {
     )]
     pub fn new() -> io::Result<Self> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
-        Ok(Self(AsyncFd::new(timerfd_create(
-            TimerfdClockId::Realtime,
-            flags,
-        )?)?))
+        let timer = AsyncFd::new(timerfd_create(TimerfdClockId::Realtime, flags)?)?;
+        Ok(Self { timer, queued: 0 })
     }
 
-    pub async fn sleep_until(&self, time: Micros) -> io::Result<()> {
+    pub async fn sleep_until(&mut self, time: Micros) -> io::Result<()> {
+        if record::now() >= self.queued + QUEUES_EVERY {
+            tokio::spawn(async {}).await?;
+            self.queued = record::now();
+        }
         if record::now() >= time {
             // Lets requests that were started run, however far behind the schedule is.
             tokio::task::coop::consume_budget().await;
@@ -39,9 +48,9 @@ impl Pacer {
                 .try_into()
                 .map_err(io::Error::other)?,
         };
-        timerfd_settime(&self.0, TimerfdTimerFlags::ABSTIME, &alarm)?;
+        timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &alarm)?;
         while record::now() < time {
-            self.0.readable().await?.clear_ready();
+            self.timer.readable().await?.clear_ready();
         }
         Ok(())
     }

@@ -165,7 +165,7 @@ impl Worker {
         let Setup {
             workload, shard, ..
         } = &self.setup;
-        let (pacer, mut requests) = (Pacer::new()?, JoinSet::new());
+        let (mut pacer, mut requests) = (Pacer::new()?, JoinSet::new());
         let send = async {
             for scheduled in Traffic::new(workload, &self.population, *shard) {
                 let due = start + scheduled.at.as_micros() as Micros;
