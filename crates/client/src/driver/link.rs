@@ -24,6 +24,8 @@ const STALL: Duration = Duration::from_secs(10);
 pub(super) const LOST: Duration = Duration::from_secs(1);
 /// A node whose queue takes this long is short of CPU, and a copy or a handshake would add to that.
 const BUSY: Duration = Duration::from_millis(10);
+/// Against distance. All then leave for a region 80 ms away before their node would begin to ignore some.
+const QUEUE_WEIGHTS: (f32, f32) = (1.5, 4.0);
 /// What a node has said of its queue counts half as much after this.
 const QUEUE_HALF_LIFE: Duration = Duration::from_secs(1);
 /// No node can talk a client into waiting for longer than four times this.
@@ -205,9 +207,15 @@ impl Link {
     pub fn preference(&self, pace: Pace, now: Instant) -> impl Ord + use<> {
         let stalled = matches!(pace, Pace::Read | Pace::Write) && now < self.stalled_until;
         let rank = self.member.map_or((Duration::MAX, 0), |member| member.rank);
-        // At half its weight, so that a queue sends nobody abroad until it is about to make them late.
+        // Each client gives it its own weight, so that as a queue grows, a few at a time go abroad.
+        let weight =
+            QUEUE_WEIGHTS.0 + (QUEUE_WEIGHTS.1 - QUEUE_WEIGHTS.0) * f32::from(rank.1 as u8) / 255.0;
         let queue = Some(self.queue(now)).filter(|&queue| queue >= BUSY);
-        let rank = (rank.0.saturating_add(queue.unwrap_or_default() / 2), rank.1);
+        let rank = (
+            rank.0
+                .saturating_add(queue.unwrap_or_default().mul_f32(weight)),
+            rank.1,
+        );
         let refuses = self.health >= Health::Refusing;
         (
             pace == Pace::Lease && self.offered.is_none(),
@@ -261,6 +269,7 @@ impl Link {
             let timed = meter.timing.take_if(|(timed, _)| *timed == id);
             if let Some((_, sent)) = timed.filter(|_| served) {
                 meter.record(now - sent);
+                meter.last = Some((now - sent, now));
                 if index != Pace::Instant.meter() {
                     self.stalled_until = now;
                 }
@@ -290,6 +299,13 @@ impl Link {
 
     pub fn is_busy(&self, now: Instant) -> bool {
         self.queue(now) >= BUSY
+    }
+
+    /// Or its last answer in a datagram was as slow. A node does not see what queues in its machine's network.
+    pub fn seems_busy(&self, now: Instant) -> bool {
+        let lag = self.meters[Pace::Instant.meter()].last;
+        let lag = lag.filter(|(_, at)| self.connection.is_resting() && now - *at < LOST);
+        self.is_busy(now) || lag.is_some_and(|(wait, _)| wait.saturating_sub(self.quickest) >= BUSY)
     }
 
     /// How much longer than usual an answer may take, by the node's own account, without anything being wrong.
@@ -331,6 +347,8 @@ struct Meter {
     /// When the node last showed that it serves such requests.
     served: Option<Instant>,
     estimate: Option<(Duration, Duration)>,
+    /// The last wait, and when it ended.
+    last: Option<(Duration, Instant)>,
 }
 
 impl Meter {

@@ -30,7 +30,13 @@ impl Pool {
         } else if self.may_dial_spare(now) {
             self.warm_up(&wanted, now);
             self.survey(now);
-            if self.refuge_at <= now {
+            // A fleet that has started together is about to double its handshakes, so it goes by how its nodes fare.
+            if self.refuge_at <= now
+                && !self
+                    .links
+                    .iter()
+                    .any(|link| link.is_home() && link.seems_busy(now))
+            {
                 self.dial_refuge(Need::Spare, now);
             }
         }
