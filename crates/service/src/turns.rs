@@ -209,6 +209,12 @@ impl Line {
         task
     }
 
+    /// How long its next task has waited.
+    pub fn wait(&self, now: Instant) -> Duration {
+        let woken = self.state.lock().tasks.front().map(|(_, woken)| *woken);
+        now.saturating_duration_since(woken.unwrap_or(now))
+    }
+
     /// The thread's time that it has had since the last call.
     pub fn take_busy(&self) -> Duration {
         Duration::from_nanos(self.busy_ns.swap(0, Relaxed))

@@ -6,6 +6,7 @@
 //! Invariants: nothing is charged to an app, or recorded, for a datagram that is forged or replayed.
 //! An address that has not shown that it hears gets no more bytes than came from it.
 
+mod apps;
 mod beat;
 mod reader;
 mod sessions;
@@ -22,7 +23,7 @@ use futures_util::StreamExt as _;
 use kedge_core::{
     crypto::SecretKey,
     error::{Code, Error},
-    frames::datagram::{self, Message, SessionId, Unopened, sieve::Sieve},
+    frames::datagram::{self, Message, SessionId, Unopened},
     frames::{self, Reply, ReplyFrame},
 };
 use kedge_service::{Call, Client, Held, Lane, Op, Order, turns};
@@ -33,6 +34,7 @@ use tokio::{sync::Notify, time::sleep};
 pub use self::sessions::Sessions;
 use self::{
     beat::Beats,
+    reader::Sieves,
     sessions::{Remote, SHARDS},
     socket::{Batch, Route, Socket},
 };
@@ -116,16 +118,23 @@ impl Datagrams {
         self.lane.strangers.spawn(tell).detach();
     }
 
-    fn take_all(&self, batch: &mut Batch, sieve: &Sieve) {
+    fn take_all(&self, batch: &mut Batch, sieves: &mut Sieves) {
         for (datagram, arrival, waited) in batch.datagrams() {
             // The kernel may have let it in before the sieve narrowed.
-            if sieve.passes(datagram) && self.take(datagram, arrival, waited).is_none() {
+            if sieves.all.passes(datagram) && self.take(datagram, arrival, waited, sieves).is_none()
+            {
                 self.lane.meters.datagrams_refused.fetch_add(1, Relaxed);
             }
         }
     }
 
-    fn take(&self, datagram: &mut [u8], arrival: &RecvMeta, waited: Duration) -> Option<()> {
+    fn take(
+        &self,
+        datagram: &mut [u8],
+        arrival: &RecvMeta,
+        waited: Duration,
+        sieves: &mut Sieves,
+    ) -> Option<()> {
         let (id, datagram_bytes) = (datagram::session_of(datagram)?, datagram.len());
         let route = Route {
             socket: self.port.socket.clone(),
@@ -140,6 +149,9 @@ impl Datagrams {
             return None;
         };
         let mut remote = shared.lock();
+        if !(sieves.apps).passes(&remote.client, datagram, &sieves.all, sieves.now) {
+            return Some(());
+        }
         let message = match remote.session.open(datagram) {
             Ok(message) => Some(message),
             Err(Unopened::Unfinished) => None,

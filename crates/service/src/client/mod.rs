@@ -136,6 +136,11 @@ impl Client {
         self.app.line.spawn(work)
     }
 
+    /// How long its app's work waits for the thread.
+    pub fn line_wait(&self) -> std::time::Duration {
+        self.app.line.wait(Step::current().began)
+    }
+
     /// Takes memory for a request and its `bytes` from the app's share.
     pub fn hold(&self, bytes: usize) -> Result<Held, Error> {
         let held = self.app.memory.hold(REQUEST_BYTES + bytes);

@@ -95,7 +95,8 @@ impl Sieve {
 
     fn adjust(&mut self, queue: Duration, aim: Duration) {
         let before = std::mem::replace(&mut self.queue, queue);
-        if self.is_open() && before.min(queue) <= aim {
+        // Until then all are still on time, and may be moving to other nodes by themselves.
+        if self.is_open() && before.min(queue) <= 2 * aim {
             return;
         }
         // With no queue there is no telling how much room there is, so the steps grow.
@@ -162,7 +163,7 @@ mod tests {
                     waited = self.now - arrived;
                     useful += u32::from(waited <= super::super::STALE);
                 }
-                let aim = QUEUE.min(MS * self.buffer / CAPACITY / 2);
+                let aim = QUEUE.min(MS * self.buffer / CAPACITY / 3);
                 self.sieve.note(self.now, waited, aim);
                 least = least.min(self.sieve.share());
             }
