@@ -27,6 +27,8 @@ const SLICE: Duration = Duration::from_micros(100);
 const HEAD_START: Duration = Duration::from_millis(1);
 /// A longer step is the machine's doing, not the app's.
 const MOST_CHARGED: Duration = Duration::from_millis(5);
+/// A longer wait between two tasks is a stall, and no guide to the next.
+const LONGEST_GAP: Duration = Duration::from_millis(30);
 /// So that lines take turns on a frozen clock too.
 const LEAST_CHARGED: Duration = Duration::from_nanos(500);
 /// A task that pauses goes on before the others of its line, this many times in a row.
@@ -80,6 +82,9 @@ struct LineState {
     /// Whether it is among the ready lines, or running.
     is_active: bool,
     resumes: u32,
+    /// When its last task began, and the moving mean of the time from one to the next while it has any.
+    began: Option<Instant>,
+    pace: Duration,
 }
 
 /// One poll of one task.
@@ -209,10 +214,10 @@ impl Line {
         task
     }
 
-    /// How long its next task has waited.
-    pub fn wait(&self, now: Instant) -> Duration {
-        let woken = self.state.lock().tasks.front().map(|(_, woken)| *woken);
-        now.saturating_duration_since(woken.unwrap_or(now))
+    /// About how long a new task would wait.
+    pub fn wait(&self) -> Duration {
+        let state = self.state.lock();
+        state.pace * state.tasks.len() as u32
     }
 
     /// The thread's time that it has had since the last call.
@@ -237,6 +242,12 @@ impl Line {
             && let Some((task, woken)) = state.tasks.pop_front()
         {
             let (began, is_alone) = (*now, state.tasks.is_empty());
+            let since = state
+                .began
+                .replace(began)
+                .map_or(woken, |last| last.max(woken));
+            let gap = began.saturating_duration_since(since).min(LONGEST_GAP);
+            state.pace = (state.pace * 255 + gap) / 256;
             drop(state);
             self.turns.waiting.fetch_sub(1, Relaxed);
             let own = usize::from(self.kind == Kind::App);

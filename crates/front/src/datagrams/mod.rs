@@ -6,7 +6,6 @@
 //! Invariants: nothing is charged to an app, or recorded, for a datagram that is forged or replayed.
 //! An address that has not shown that it hears gets no more bytes than came from it.
 
-mod apps;
 mod beat;
 mod reader;
 mod sessions;
@@ -23,7 +22,7 @@ use futures_util::StreamExt as _;
 use kedge_core::{
     crypto::SecretKey,
     error::{Code, Error},
-    frames::datagram::{self, Message, SessionId, Unopened},
+    frames::datagram::{self, Message, SessionId, Unopened, sieve::Sieve},
     frames::{self, Reply, ReplyFrame},
 };
 use kedge_service::{Call, Client, Held, Lane, Op, Order, turns};
@@ -34,7 +33,6 @@ use tokio::{sync::Notify, time::sleep};
 pub use self::sessions::Sessions;
 use self::{
     beat::Beats,
-    reader::Sieves,
     sessions::{Remote, SHARDS},
     socket::{Batch, Route, Socket},
 };
@@ -118,11 +116,10 @@ impl Datagrams {
         self.lane.strangers.spawn(tell).detach();
     }
 
-    fn take_all(&self, batch: &mut Batch, sieves: &mut Sieves) {
+    fn take_all(&self, batch: &mut Batch, sieve: &Sieve) {
         for (datagram, arrival, waited) in batch.datagrams() {
             // The kernel may have let it in before the sieve narrowed.
-            if sieves.all.passes(datagram) && self.take(datagram, arrival, waited, sieves).is_none()
-            {
+            if sieve.passes(datagram) && self.take(datagram, arrival, waited, sieve).is_none() {
                 self.lane.meters.datagrams_refused.fetch_add(1, Relaxed);
             }
         }
@@ -133,7 +130,7 @@ impl Datagrams {
         datagram: &mut [u8],
         arrival: &RecvMeta,
         waited: Duration,
-        sieves: &mut Sieves,
+        sieve: &Sieve,
     ) -> Option<()> {
         let (id, datagram_bytes) = (datagram::session_of(datagram)?, datagram.len());
         let route = Route {
@@ -149,7 +146,11 @@ impl Datagrams {
             return None;
         };
         let mut remote = shared.lock();
-        if !(sieves.apps).passes(&remote.client, datagram, &sieves.all, sieves.now) {
+        if !sieve.passes_for_app(datagram, remote.client.line_wait()) {
+            let dropped = Error::new(Code::Unavailable, "");
+            remote
+                .client
+                .answered(Op::Other, Call::new(0), Some(&dropped));
             return Some(());
         }
         let message = match remote.session.open(datagram) {

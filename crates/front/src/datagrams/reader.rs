@@ -12,7 +12,6 @@ use tokio::{io::Interest, time::Instant};
 
 use super::{
     Datagrams,
-    apps::Apps,
     socket::{Batch, Socket},
 };
 
@@ -33,16 +32,8 @@ struct Traffic {
     rate: f32,
     needed_at: Instant,
     began: Instant,
-    sieves: Sieves,
-}
-
-pub struct Sieves {
-    pub all: Sieve,
-    pub apps: Apps,
-    /// On their clock.
-    pub now: Duration,
+    sieve: Sieve,
     kernels_limit: u32,
-    backlog: Duration,
 }
 
 impl Datagrams {
@@ -79,7 +70,7 @@ impl Datagrams {
             }
             // A backlog must be seen to end, even if nothing more comes or passes.
             let is_steady = traffic.rate >= STEADY_RATE && super::beat::is_crowd(&self.lane);
-            watched = match is_steady || traffic.sieves.backlog >= BEHIND {
+            watched = match is_steady || traffic.sieve.backlog() >= BEHIND {
                 true => None,
                 false => watched.or_else(|| socket.watch().ok()),
             };
@@ -99,26 +90,24 @@ impl Datagrams {
             self.port.is_behind.notify_one();
         }
         self.sift(socket, batch.waited(), traffic);
-        self.take_all(batch, &mut traffic.sieves);
+        self.take_all(batch, &traffic.sieve);
         is_empty
     }
 
+    /// Only the kernel's queue counts here, since it alone holds up all apps.
     fn sift(&self, socket: &Socket, waited: Duration, traffic: &mut Traffic) {
-        let sieves = &mut traffic.sieves;
-        sieves.now = Step::current().began - traffic.began;
+        let (sieve, now) = (&mut traffic.sieve, Step::current().began - traffic.began);
         let third_full = socket.holds as f32 / 3.0 / traffic.rate.max(1.0);
         let aim = sieve::QUEUE.min(Duration::from_secs_f32(third_full));
-        if !sieves.all.note(sieves.now, waited, aim) {
+        if !sieve.note(now, waited, aim) {
             return;
         }
-        if sieves.all.limit() != sieves.kernels_limit && socket.sift(&sieves.all).is_ok() {
-            sieves.kernels_limit = sieves.all.limit();
+        self.lane.strangers.turns().set_backlog(sieve.backlog());
+        if sieve.limit() != traffic.kernels_limit && socket.sift(sieve).is_ok() {
+            traffic.kernels_limit = sieve.limit();
+            let ignored = (100.0 * (1.0 - sieve.share())).ceil() as u64;
+            self.lane.meters.ignored_percent.store(ignored, Relaxed);
         }
-        let each = sieves.apps.narrowed(sieves.now).chain([&sieves.all]);
-        sieves.backlog = each.clone().map(Sieve::backlog).max().unwrap_or_default();
-        self.lane.strangers.turns().set_backlog(sieves.backlog);
-        let ignored = 100.0 * (1.0 - each.map(Sieve::share).fold(1.0, f32::min));
-        (self.lane.meters.ignored_percent).store(ignored.ceil() as u64, Relaxed);
     }
 }
 
@@ -132,13 +121,8 @@ impl Traffic {
             rate: 0.0,
             needed_at: now,
             began: now,
-            sieves: Sieves {
-                all: Sieve::new(rand::random()),
-                apps: Apps::default(),
-                now: Duration::ZERO,
-                kernels_limit: u32::MAX,
-                backlog: Duration::ZERO,
-            },
+            sieve: Sieve::new(rand::random()),
+            kernels_limit: u32::MAX,
         }
     }
 

@@ -136,9 +136,9 @@ impl Client {
         self.app.line.spawn(work)
     }
 
-    /// How long its app's work waits for the thread.
+    /// About how long more work for its app would wait for the thread.
     pub fn line_wait(&self) -> std::time::Duration {
-        self.app.line.wait(Step::current().began)
+        self.app.line.wait()
     }
 
     /// Takes memory for a request and its `bytes` from the app's share.

@@ -62,10 +62,21 @@ impl Sieve {
     }
 
     pub fn passes(&self, datagram: &[u8]) -> bool {
+        self.rank(datagram) <= self.limit()
+    }
+
+    /// An app that makes most of the load has its queue in its own line, and not in the kernel. The longer
+    /// that would take, the fewer of that app's sessions pass.
+    pub fn passes_for_app(&self, datagram: &[u8], line_wait: Duration) -> bool {
+        let halvings = line_wait.saturating_sub(QUEUE).div_duration_f32(QUEUE / 3);
+        halvings == 0.0 || self.rank(datagram) <= (self.limit() as f32 / halvings.exp2()) as u32
+    }
+
+    fn rank(&self, datagram: &[u8]) -> u32 {
         let word = datagram
             .first_chunk()
             .map_or(0, |it| u32::from_be_bytes(*it));
-        (word ^ self.key.0).wrapping_mul(self.key.1) <= self.limit()
+        (word ^ self.key.0).wrapping_mul(self.key.1)
     }
 
     /// How long datagrams wait, or would if none were kept out.
@@ -186,6 +197,22 @@ mod tests {
             node.run(1000, 0.5);
             assert!(node.sieve.is_open(), "{case}");
         }
+    }
+
+    #[test]
+    fn a_longer_line_passes_ever_fewer_of_the_same_sessions() {
+        let sieve = Node::new(0).sieve;
+        let passing = |wait| -> Vec<u32> {
+            (0..1000_u32)
+                .filter(|id| sieve.passes_for_app(&id.to_be_bytes(), wait))
+                .collect()
+        };
+        let [all, some, few] = [QUEUE, QUEUE * 4 / 3, 2 * QUEUE].map(passing);
+        assert_eq!(
+            [all.len(), (some.len() + 12) / 25, (few.len() + 12) / 25],
+            [1000, 20, 5]
+        );
+        assert!(few.iter().all(|id| some.contains(id)));
     }
 
     #[test]
