@@ -143,9 +143,17 @@ impl Pool {
                 Ok(connection) => self.add_link(dial, connection, epoch, now),
                 Err(Undialled { error, miss }) => {
                     self.failed(error, now);
+                    let has_session = |link: &Link| {
+                        dial.target
+                            .is_some_and(|(node, _)| link.is_current_to(node))
+                    };
                     match miss {
                         Miss::Absent => self.dial_budget.refund(),
                         Miss::TurnedAway => self.dial_budget.turned_away(dial.need, now),
+                        // It lives, but has no time for this client in either way. More dials would pile up there.
+                        Miss::Failed if self.links.iter().any(has_session) => {
+                            self.dial_budget.turned_away(dial.need, now);
+                        }
                         Miss::Failed => {}
                     }
                 }
