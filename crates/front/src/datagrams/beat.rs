@@ -12,15 +12,19 @@ use rustix::time::{
 };
 use tokio::{io::unix::AsyncFd, sync::Notify};
 
+use crate::framed::Answers;
+
 /// With fewer sessions there is little to share, and nobody waits.
 const CROWD: usize = 256;
+/// With fewer only renewals wait, which no caller notices.
+const THRONG: usize = 3000;
 
 pub struct Beats {
     /// For a look at the socket.
     pub glance: Arc<Beat>,
-    pub reads: Arc<Beat>,
+    reads: Arc<Beat>,
     /// For writes and renewals. A block costs every server a sync, and a lease the registry a signature.
-    pub slow: Arc<Beat>,
+    slow: Arc<Beat>,
 }
 
 #[derive(Default)]
@@ -40,6 +44,16 @@ impl Beats {
             reads: Beat::start(4)?,
             slow: Beat::start(16)?,
         })
+    }
+
+    /// The one at which its requests for the registry should leave, if any.
+    pub fn of(&self, answers: &Answers<'_>, lane: &Lane) -> Option<&Beat> {
+        let (beat, fewest) = match (answers.has_read, answers.has_write) {
+            (true, _) => (&self.reads, THRONG),
+            (false, true) => (&self.slow, THRONG),
+            (false, false) => (&self.slow, CROWD),
+        };
+        (!answers.pending.is_empty() && lane.service.sessions() >= fewest).then_some(beat)
     }
 }
 
@@ -72,9 +86,10 @@ impl Beat {
                 it_interval: Timespec::default(),
                 it_value: Timespec { tv_sec: 0, tv_nsec },
             };
-            if timerfd_settime(&timer, TimerfdTimerFlags::empty(), &alarm).is_ok()
-                && let Ok(mut rung) = timer.readable().await
-            {
+            // Setting it also clears its last expiry, so it is never read.
+            timerfd_settime(&timer, TimerfdTimerFlags::empty(), &alarm)
+                .expect("it is under a second");
+            if let Ok(mut rung) = timer.readable().await {
                 rung.clear_ready();
             }
             self.struck.notify_waiters();

@@ -281,12 +281,7 @@ async fn answer(
     }
     drop((frames, held));
     send(&mut answers);
-    if !answers.pending.is_empty() && beat::is_crowd(&client.lane) {
-        let beat = if answers.has_read {
-            &beats.reads
-        } else {
-            &beats.slow
-        };
+    if let Some(beat) = beats.of(&answers, &client.lane) {
         beat.next().await;
     }
     while let Some(done) = answers.pending.next().await {

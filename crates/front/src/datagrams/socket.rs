@@ -177,7 +177,7 @@ mod tests {
     fn the_kernel_drops_just_what_the_sieve_would() {
         let (mut sieve, second) = (Sieve::new(rand::random()), Duration::from_secs(1));
         for step in 0.. {
-            sieve.note(second * step / 20, second / 10, second / 20);
+            sieve.note(second * step / 20, second / 10, second / 40);
             if sieve.share() < 0.5 {
                 break;
             }

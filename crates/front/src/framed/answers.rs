@@ -34,8 +34,9 @@ pub struct Answers<'a> {
     /// Set by anything but a ping.
     pub was_used: bool,
     pub stated_ms: u16,
-    /// Whether it has had to wait for anything but writes and leases.
+    /// Whether such requests have had to wait. Leases are neither.
     pub has_read: bool,
+    pub has_write: bool,
     takes_watches: bool,
     client: &'a Arc<Client>,
     watches: HashMap<u64, AbortHandle>,
@@ -93,6 +94,7 @@ impl<'a> Answers<'a> {
             was_used: false,
             stated_ms: 0,
             has_read: false,
+            has_write: false,
             takes_watches: true,
             client,
             watches: HashMap::new(),
@@ -331,6 +333,7 @@ impl<'a> Answers<'a> {
 
     fn defer(&mut self, asked: Asked, request: Request<'_>, bytes: &[u8], held: Held) {
         let (client, call) = (self.client, asked.call);
+        self.has_write |= matches!(request, Request::Write { .. });
         self.has_read |= !matches!(request, Request::Write { .. } | Request::Lease { .. });
         let boxed = |reply| Later::Reply(Box::new(reply));
         match request {

@@ -160,6 +160,11 @@ fn a_crowd_is_served_in_datagrams_by_a_node_whose_clock_freezes() -> Result<()> 
         cluster[node].shim().set_clock_rate(rate)?;
         cluster.block_on(futures_util::future::try_join_all(crowd.iter().map(ask)))?;
     }
+    let renewals = || total(&cluster, "kedge_requests_total{op=\"lease\",result=\"ok\"");
+    let before = renewals()?;
+    wait::until("all have renewed", || {
+        renewals().is_ok_and(|it| it > before + 300)
+    })?;
     assert_eq!(total(&cluster, "kedge_connections")?, 0);
     Ok(())
 }
