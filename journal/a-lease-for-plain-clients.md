@@ -78,3 +78,4 @@ A balancer that passes TLS through can't keep a connection warm. The agent or th
 
 ## The widest gap between interfaces
 Reading 50,000 secrets took the command 148 ms and Python 358 to 421, in 50 round trips, which across regions is over 3 s. Python now asks for eight pages at once, as the library does.
+On loopback, where its own parsing is the limit, that gave 255 ms through the agent and no gain directly, in one run each. I did not time it across regions.
