@@ -88,3 +88,7 @@ The hashes are sorted first, so each piece copies and hashes only its own fiftie
 machine and 97 against 96 on a quiet one. Restoring a long list needs the threshold's signatures, and is still one order.
 
 Filling the table to a million showed a cost that no order causes. Every 5 s a node checks its file of the view, and it encoded those 16 MB on the protocol's thread. The job does that now.
+
+One cost of a full table remains. With 1,000 writes a second on nine nodes and no proxies, 100,000 more revocations on top of a million left the others' write p99 at 104 ms against 106. But in three single seconds, 22 and 26 s
+apart, it was 226 to 311. That is the period of the registry's snapshots, which a replica encodes, copies twice and seals on its protocol thread, and whose write its acks wait for. Rarer snapshots would make the log too long
+for a cold start's messages. The snapshot would have to be written beside the log, and I did not build that.
