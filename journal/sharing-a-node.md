@@ -72,6 +72,9 @@ have under 2% of the servers' time, and client threads no more than in 0.1.0; th
 Apps have since come to share datagrams, named keys, histories, idempotency keys and the audit trail, so `abuse.toml` has 23 abuses. On nine nodes of one 32-core machine, at a quarter of the rates and with all the writes, none of the others'
 requests was late. Their read and write p99 stayed within twice its quiet 96 ms, except for writes beside watches, at 227, in a run whose host was short of CPU. With 19,000 watches in a run of their own it was 102.
 
-Their *derive* p99, 4 ms when quiet, was over twice that under 11 abuses, and at worst 72 ms. There each node's traffic passes through one proxy thread, so that machine can't say whose delay it is.
+Their *derive* p99, 4 ms when quiet, was over twice that under 11 abuses, and at worst 72 ms. There each node's traffic passes through one proxy thread. On 60 machines no p99 rose above 1.43 times its quiet value, and none of 38.8 million requests was late.
+
+But my new abuses had weakened the old in both runs: each of 15,000 streams first built 300 KB of bodies, so the two cores of the abuser's machine sent only 2,300 writes in 8 s. With that mended, and without proxies, I ran seven abuses on a busy machine,
+with floods of up to 32,000 writes a second. The others' derive p99 stayed within twice, and their write p99 was 118 to 225 ms against 108, the worst beside expiries.
 
 Reading for more of the kind found one: watches of a *shared* prefix were each woken by the node's own thread. They now have the relay that an app's own watches had.
