@@ -147,11 +147,7 @@ impl Datagrams {
         };
         let mut remote = shared.lock();
         if !sieve.passes_for_app(datagram, remote.client.line_wait()) {
-            let dropped = Error::new(Code::Unavailable, "");
-            remote
-                .client
-                .answered(Op::Other, Call::new(0), Some(&dropped));
-            return Some(());
+            return None;
         }
         let message = match remote.session.open(datagram) {
             Ok(message) => Some(message),
