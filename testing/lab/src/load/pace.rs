@@ -33,7 +33,8 @@ impl Pacer {
     }
 
     pub async fn sleep_until(&mut self, time: Micros) -> io::Result<()> {
-        if record::now() >= self.queued + QUEUES_EVERY {
+        // All that fell due meanwhile goes at once, so the lag is no longer than that queue.
+        if time >= self.queued + QUEUES_EVERY {
             tokio::spawn(async {}).await?;
             self.queued = record::now();
         }
