@@ -18,7 +18,7 @@ use bytes::Bytes;
 use kedge_core::{
     crypto::{Cipher, SecretKey},
     ids,
-    log::ValueRef,
+    log::{Block, ValueRef},
     wire,
 };
 use parking_lot::{Mutex, RwLock};
@@ -313,6 +313,32 @@ impl DataFile {
     }
 
     pub fn read_frame(&self, offset: u64) -> Option<Found> {
+        let (frame, values) = self.open_frame(offset)?;
+        Some(Found {
+            frame: wire::decode(&frame).ok()?,
+            offset,
+            values_start: values.start,
+            end: values.end,
+        })
+    }
+
+    /// In the bytes that it came in. `None` if any of them is damaged.
+    pub fn read_block(&self, offset: u64) -> Option<Block> {
+        let (frame, values) = self.open_frame(offset)?;
+        let (header, body) = Unsealed::listing_in(&frame)?;
+        let mut sealed = self.read(values.start, (values.end - values.start) as usize)?;
+        let (mut at, mut rest) = (values.start, &mut sealed[..]);
+        Block::from_listing(&header, body, rest.len(), |value, out| {
+            let len = value.len as usize + TAG_BYTES;
+            let sealed = rest.split_off_mut(..len)?;
+            out.extend_from_slice(self.cipher.open_in_place(at, &binding(&value), sealed)?);
+            at += len as u64;
+            Some(())
+        })
+    }
+
+    /// An encoded frame that verifies, and where its values lie.
+    fn open_frame(&self, offset: u64) -> Option<(Vec<u8>, Range<u64>)> {
         let header = self.read(offset, HEADER_BYTES)?;
         let (lengths, _) = header.strip_prefix(&self.marker)?.as_chunks();
         let [frame_len, values_len] =
@@ -323,13 +349,8 @@ impl DataFile {
             return None;
         }
         let sealed = self.read(start, frame_len as usize)?;
-        let frame = wire::decode(&self.cipher.open(start, &header, sealed)?).ok()?;
-        Some(Found {
-            frame,
-            offset,
-            values_start,
-            end: values_start + values_len,
-        })
+        let frame = self.cipher.open(start, &header, sealed)?;
+        Some((frame, values_start..values_start + values_len))
     }
 
     /// Gives `visit` each value that follows a frame, or `None` for one that is damaged or cut off.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use kedge_core::{
     format::{since_2, since_3},
-    log::{Block, Effect, Entry, Header, Key, Notes, Record, ValueRef},
+    log::{Block, Entry, Header, Key, Record, ValueRef},
     wire,
     write::Receipt,
 };
@@ -47,6 +47,9 @@ pub enum Frame {
     Loose(Vec<ValueRef>),
 }
 
+/// The variant's number.
+const BLOCK: u8 = 0;
+
 /// An effect without its value.
 #[derive(Serialize, Deserialize)]
 pub enum Change {
@@ -69,15 +72,21 @@ pub enum Unsealed {
 impl Unsealed {
     /// The encoded frame, in pieces.
     pub fn frame(&self) -> [&[u8]; 4] {
-        const VARIANT: &[u8] = &[0];
         match self {
             Self::Other { frame, .. } => [frame, &[], &[], &[]],
             // Each of the two starts with its format, and a header is the same in all.
             Self::Block(block) => {
                 let [header, body] = block.listing();
-                [&body[..1], VARIANT, &header[1..], &body[1..]]
+                [&body[..1], &[BLOCK], &header[1..], &body[1..]]
             }
         }
+    }
+
+    /// The reverse of [`Self::frame`] for a block: its header, and its body up to its values.
+    pub fn listing_in(frame: &[u8]) -> Option<(Header, [&[u8]; 2])> {
+        let (format, rest) = frame.split_at_checked(1)?;
+        let (header, body) = postcard::take_from_bytes(rest.strip_prefix(&[BLOCK])?).ok()?;
+        Some((header, [format, body]))
     }
 
     pub fn for_each_value(&self, mut visit: impl FnMut(ValueRef, &[u8])) {
@@ -107,41 +116,6 @@ impl Frame {
 
     pub fn alone(&self) -> Unsealed {
         self.with_values([].into_iter())
-    }
-
-    pub fn into_block(self, values: Vec<Bytes>) -> Option<Block> {
-        let Self::Block {
-            header,
-            changes,
-            receipts,
-            audit,
-            shifts,
-        } = self
-        else {
-            return None;
-        };
-        let mut values = values.into_iter();
-        let effect = |change| match change {
-            Change::Put(record) => Some(Effect::Put {
-                value: record
-                    .brought()
-                    .map_or(Some(Bytes::new()), |_| values.next())?,
-                record,
-            }),
-            Change::Delete(key, version) => Some(Effect::Delete { key, version }),
-            Change::Erase(key, version) => Some(Effect::Erase { key, version }),
-        };
-        let effects = changes
-            .into_iter()
-            .map(effect)
-            .collect::<Option<Vec<_>>>()?;
-        let head = header.head();
-        let notes = Notes {
-            receipts,
-            audit,
-            shifts,
-        };
-        Some(Block::of(header, &effects, notes)).filter(|block| block.head() == head)
     }
 
     /// The values that follow this frame, in order.

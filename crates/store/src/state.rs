@@ -56,14 +56,7 @@ impl Shared {
 
     pub fn read_block(&self, place: Place) -> Option<Block> {
         let segment = self.state.read().segments.get(&place.segment)?.clone();
-        let found = segment.read_frame(place.offset.into())?;
-        let mut values = Vec::new();
-        segment.read_values(&found, |_, value| {
-            values.push(value.map(Bytes::copy_from_slice))
-        });
-        found
-            .frame
-            .into_block(values.into_iter().collect::<Option<_>>()?)
+        segment.read_block(place.offset.into())
     }
 }
 

@@ -151,6 +151,24 @@ impl Block {
         Ok(Self::assemble(header, body, bytes))
     }
 
+    /// The reverse of [`Self::listing`], whose body comes in pieces. `fill` appends the bytes of each value in turn.
+    pub fn from_listing(
+        header: &Header,
+        body: [&[u8]; 2],
+        value_bytes: usize,
+        mut fill: impl FnMut(ValueRef, &mut Vec<u8>) -> Option<()>,
+    ) -> Option<Self> {
+        let mut bytes = wire::encode(header);
+        let body_start = bytes.len();
+        bytes.reserve_exact(body[0].len() + body[1].len() + value_bytes);
+        body.iter().for_each(|it| bytes.extend_from_slice(it));
+        let (entries, _) = Entries::decode(&bytes, body_start + 1)?;
+        for value in Vec::from_iter(entries.iter(&bytes).filter_map(|it| it.brought())) {
+            fill(value, &mut bytes)?;
+        }
+        Self::decode(bytes.into()).ok()
+    }
+
     fn assemble(header: Header, body: Body, bytes: Bytes) -> Self {
         Self(Arc::new(Parsed {
             head: header.head(),

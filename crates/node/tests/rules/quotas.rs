@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kedge_core::{
     ids::{Hash, Nonce},
     limits::MIN_IDEMPOTENCY_KEYS,
-    log::Effect,
+    log::{Effect, Entry},
     policy::{Caller, PolicyChange, Quota},
     revise::{Revise, SettingsChange},
     seats::Seat,
@@ -122,6 +122,50 @@ fn settings_that_were_refused_drop_no_revision() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(kept), [6]);
+}
+
+#[test]
+fn a_put_that_leaves_its_record_encoded_heeds_its_condition_the_quota_and_the_disks() {
+    let mut script = Script::sequencing();
+    script.stamp.time_ms = 5000;
+    let quota = Quota {
+        bytes: 100_000,
+        ..Quota::default()
+    };
+    script.change_policy(PolicyChange::App(caller().app, quota));
+    let put = |name, len, condition| Write::new(name, Action::put(vec![0; len]), condition);
+    let mut puts = vec![put("a", 100, Condition::Always); 2];
+    puts.extend([
+        put("a", 100, Condition::Version(2)),
+        put("b", 60_000, Condition::Absent),
+    ]);
+    decide(&mut script, caller(), puts);
+    let mut entries = script.outputs.iter().flat_map(|output| match output {
+        Output::Applied(block) => block.entries().collect(),
+        _ => Vec::new(),
+    });
+    assert!(entries.all(|it| matches!(it, Entry::Puts(_))));
+    drop(entries);
+
+    let refused = vec![
+        put("a", 100, Condition::Version(2)),
+        put("a", 50_000, Condition::Always),
+    ];
+    let stale = Outcome::VersionMismatch { current: Some(3) };
+    assert_eq!(
+        decide(&mut script, caller(), refused),
+        [stale, Outcome::QuotaExceeded]
+    );
+    for seat in [OTHER, SEQUENCER] {
+        script.hear(script.process(seat), Message::Room(1000));
+    }
+    script.pass(11 * MOMENT);
+    let outcomes = decide(
+        &mut script,
+        caller(),
+        vec![put("a", 100, Condition::Always)],
+    );
+    assert_eq!(outcomes, [Outcome::DisksFull]);
 }
 
 /// One delete under each key.

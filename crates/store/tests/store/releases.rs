@@ -31,7 +31,12 @@ fn the_files_of_every_release_open_whole() {
         }
         assert!(!node.files("index").is_empty());
         node.reopen();
-        node.assert_holds(&truth());
+        let truth = truth();
+        node.assert_holds(&truth);
+        for block in truth.blocks.iter().rev().take(3) {
+            let stored = node.store.applied_block(block.head().height).unwrap();
+            assert_eq!(stored.bytes(), block.bytes());
+        }
     }
 }
 

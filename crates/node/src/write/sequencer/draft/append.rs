@@ -66,6 +66,7 @@ impl Draft {
         let (puts, mut after) = (old.then(&revision, kept, room)?, before);
         after.count_put(old, puts);
         let is_no_larger = puts.stored_bytes() <= old.stored_bytes();
+        // † The quick way grants no put that the usual one would refuse.
         let is_granted = write.condition.holds(newest.map(|it| it.version))
             && allows(spare(quota), before, after)
             && self.is_within_share(app, is_no_larger, facts);
