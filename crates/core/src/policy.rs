@@ -307,7 +307,7 @@ impl Policy {
     /// Returns the caller's app if it may ask at all at cluster time `time_ms`. [`Self::allow`] says what for.
     pub fn authorize(&self, caller: &Caller, time_ms: u64) -> Result<&App, Error> {
         let forbid = |why: &str| Err(Error::new(Code::Forbidden, why));
-        let Some(app) = self.apps.get(&caller.app) else {
+        let Some(app) = self.apps.get_often(&caller.app) else {
             return forbid(
                 "this certificate's app does not exist; an admin can run `kedge app create`",
             );

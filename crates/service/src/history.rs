@@ -152,6 +152,21 @@ impl History {
 }
 
 impl AppChanges {
+    /// Forgets the oldest changes. Returns the bytes that they had.
+    fn cut_to(&mut self, bytes: usize) -> usize {
+        let (before, mut name_bytes) = (self.bytes, 0);
+        while let Some(change) = self.changes.pop_front_if(|_| self.bytes > bytes) {
+            self.bytes -= weight(&change);
+            self.floor = change.version;
+            name_bytes += u32::from(change.name_len);
+        }
+        self.names.drain(..name_bytes as usize);
+        self.names_start = self.names_start.wrapping_add(name_bytes);
+        self.names.shrink_to(2 * self.names.len());
+        self.changes.shrink_to(2 * self.changes.len());
+        before - self.bytes
+    }
+
     fn name(&self, change: &Noted) -> impl Iterator<Item = &u8> {
         let start = change.name_start.wrapping_sub(self.names_start) as usize;
         self.names
@@ -177,21 +192,14 @@ impl Recent {
         }
     }
 
+    /// Each pass cuts all of the largest apps, since a search of thousands for each would cost more than the writes.
     fn trim(&mut self) {
-        while self.bytes > MAX_BYTES
-            && let Some(largest) = self.apps.values_mut().max_by_key(|app| app.bytes)
-        {
-            let mut name_bytes = 0;
-            for change in largest.changes.drain(..largest.changes.len().div_ceil(16)) {
-                self.bytes -= weight(&change);
-                largest.bytes -= weight(&change);
-                largest.floor = change.version;
-                name_bytes += u32::from(change.name_len);
+        while self.bytes > MAX_BYTES {
+            let most = self.apps.values().map(|app| app.bytes).max().unwrap_or(0);
+            let level = most - most.div_ceil(16);
+            for app in self.apps.values_mut().filter(|app| app.bytes > level) {
+                self.bytes -= app.cut_to(level);
             }
-            largest.names.drain(..name_bytes as usize);
-            largest.names_start = largest.names_start.wrapping_add(name_bytes);
-            largest.names.shrink_to(2 * largest.names.len());
-            largest.changes.shrink_to(2 * largest.changes.len());
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::{
     borrow::Borrow,
-    collections::BTreeMap,
+    collections::{BTreeMap, HashMap},
     ops::{Bound, Index},
     sync::{Arc, OnceLock},
 };
@@ -37,6 +37,9 @@ struct Leaf {
     apps: Shared<BTreeMap<AppName, App>>,
     #[serde(skip)]
     rights_bytes: Aside<OnceLock<usize>>,
+    /// A copy of `apps`. A search of the tree follows a pointer for each of a dozen names.
+    #[serde(skip)]
+    by_hash: Aside<Arc<OnceLock<HashMap<AppName, App>>>>,
 }
 
 struct AsMap<'a>(&'a Apps);
@@ -45,6 +48,13 @@ impl Apps {
     pub fn get<Name: Borrow<str> + ?Sized>(&self, name: &Name) -> Option<&App> {
         let name = name.borrow();
         self.leaves.get(self.leaf_of(name))?.apps.get(name)
+    }
+
+    /// [`Self::get`] for each request. The first call after a change copies the app's leaf.
+    pub(super) fn get_often(&self, name: &AppName) -> Option<&App> {
+        let leaf = self.leaves.get(self.leaf_of(name.as_str()))?;
+        let copy = || HashMap::from_iter(BTreeMap::clone(&leaf.apps));
+        leaf.by_hash.0.get_or_init(copy).get(name)
     }
 
     pub fn contains_key(&self, name: &AppName) -> bool {
@@ -121,6 +131,8 @@ impl Apps {
         let leaves = self.leaves.edit();
         leaves.resize_with(leaves.len().max(1), Leaf::default);
         leaves[at].rights_bytes = Aside::default();
+        // † Requests are judged by the copy, so it must not outlive a revocation.
+        leaves[at].by_hash = Aside::default();
         leaves[at].apps.edit()
     }
 

@@ -196,8 +196,9 @@ impl Draft {
             return Some(Outcome::Forbidden);
         };
         let (request, clock_ms) = (job.hashed.request_hash, job.id.clock_ms());
+        let usage = *self.usage(app.id, facts);
         self.lifetimes
-            .on_write(app.id, app.quota, clock_ms, facts.time_ms);
+            .on_write(app.id, (app.quota, usage), clock_ms, facts.time_ms);
         let Some(name) = &job.hashed.write.idempotency_key else {
             return self.write(app.id, app.quota, job, facts);
         };

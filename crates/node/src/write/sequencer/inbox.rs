@@ -1,7 +1,8 @@
 //! Forwarded writes that wait for the sequencer, taken from each app in turn.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
+use hashbrown::HashMap;
 use kedge_core::ids::AppName;
 
 use crate::message::Forwarded;
@@ -14,7 +15,7 @@ const FEW: usize = 4;
 #[derive(Default)]
 pub(crate) struct Inbox {
     term: u64,
-    queues: BTreeMap<Option<AppName>, VecDeque<Forwarded>>,
+    queues: HashMap<Option<AppName>, VecDeque<Forwarded>>,
     turns: VecDeque<Option<AppName>>,
     bytes: usize,
 }

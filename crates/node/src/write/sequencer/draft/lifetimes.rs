@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use hashbrown::HashMap;
 use kedge_core::{
     format::Format,
     ids::AppId,
@@ -16,7 +17,7 @@ use kedge_core::{
     session::MAX_LIFETIME_LAG_MS,
     write::{Action, Write},
 };
-use kedge_store::Queue;
+use kedge_store::{Queue, Usage};
 
 use super::{Draft, Facts};
 
@@ -37,7 +38,7 @@ pub(super) struct Lifetimes {
     /// From the apps that have written since they last had nothing to erase.
     leave: BTreeMap<AppId, Leave>,
     /// For each app, a writer's clock and cluster time at one moment.
-    marks: BTreeMap<AppId, (u64, u64)>,
+    marks: HashMap<AppId, (u64, u64)>,
     /// The earliest time on which a decision in this block rests.
     rests_on_ms: Option<u64>,
 }
@@ -54,8 +55,18 @@ struct Leave {
 }
 
 impl Lifetimes {
-    pub fn on_write(&mut self, app: AppId, quota: Quota, clock_ms: Option<u64>, time_ms: u64) {
-        let leave = self.leave.entry(app).or_default();
+    pub fn on_write(
+        &mut self,
+        app: AppId,
+        (quota, usage): (Quota, Usage),
+        clock_ms: Option<u64>,
+        time_ms: u64,
+    ) {
+        // Most apps have nothing that could be erased, and each sweep would look at all that have written.
+        let leave = match usage.idempotency_keys + usage.expired {
+            0 => &mut Leave::default(),
+            _ => self.leave.entry(app).or_default(),
+        };
         if let Some(clock_ms) = clock_ms {
             let window_ms = IDEMPOTENCY_WINDOW.as_millis() as u64;
             let mark = self.marks.entry(app).or_insert((clock_ms, time_ms));
