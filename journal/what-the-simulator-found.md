@@ -151,3 +151,11 @@ With both narrowed, 2,500 seeds passed, and none overruled a doubt.
 - **563: a secret was not marked expired within 2 s of its end.** The product was wrong, though no read gave the secret. I had guessed at a fail-over, since the registry ended the term
   19 ms before the check. In fact the sequencer's clock had jumped back, so its timers stood still, while writes kept its term alive for 3 s. Lifetimes end in cluster time, yet the
   sweep waited for the sequencer's own clock. It now also runs whenever cluster time moves. Any change to the product moves a seed's run, so the proof is a scripted test with a frozen clock.
+
+## A slow replica and a dead one
+With three replicas, one host ran its clock slow and another was down. Cluster time is the highest that a majority of votes reach, so it followed the slow one, and a lifetime
+that began then ended 4 s early. The oracle and the manual both said that a minority of wrong clocks changes nothing.
+
+Two votes that differ can't say which is wrong. Letting the key nodes' clocks decide between them would let a fast replica and hostile key-node hosts push time ahead, which is the worse direction.
+Holding writes with lifetimes until the third is back would stop idempotent writes for as long as a replica is down, after one suspended machine. So the product stays, and the manual says it.
+The oracle excuses being behind only while a misled replica runs and the rest that run are no majority, and only until time has caught up. A scripted test pins both ends.

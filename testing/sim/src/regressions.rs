@@ -15,7 +15,7 @@ use crate::{
     disasters::{copy_disks, order_recovery, restart_from, revoke_a_client},
     progress::PATIENCE,
     violation::Checked,
-    world::{Ending, Layout, World, keys::measurement, network::Cut},
+    world::{Ending, Layout, World, clock::true_wall_ms, keys::measurement, network::Cut},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -228,4 +228,20 @@ fn a_secret_expires_though_the_sequencers_clock_stands_still() -> Checked {
     world.run_for(7 * SECOND / 2)?;
     assert_eq!(world.sequencer(), Some(sequencer));
     world.lifetimes_end()
+}
+
+#[test]
+fn a_slow_replica_holds_time_back_only_while_the_right_ones_are_no_majority() -> Checked {
+    let mut world = cluster(3, 0)?;
+    let lag_ms = |world: &World| true_wall_ms(world.now) - world.stamp().unwrap().time_ms;
+    world.machines[0].clock.set_rate(world.now, 20);
+    world.run_for(6 * SECOND)?;
+    assert!(lag_ms(&world) < 1000);
+    world.end_all(2, Ending::Kill);
+    world.run_for(8 * SECOND)?;
+    assert!(lag_ms(&world) > 3000, "{}", lag_ms(&world));
+    world.boot(2);
+    world.run_for(3 * SECOND)?;
+    assert!(lag_ms(&world) < 1000);
+    Ok(())
 }

@@ -35,7 +35,8 @@ pub(crate) struct Times {
     are_early_ends_undone: bool,
     /// By more than erasure allows for, which is a documented limit.
     was_held_back: bool,
-    /// When the time was last behind because half of the key nodes' clocks kept it from catching up.
+    /// When the time was last behind because half of the key nodes' clocks kept it from catching up, or
+    /// a misled replica did while the others that ran were no majority.
     /// That excuses only being behind, and only until it has caught up.
     vetoed_at: Option<Duration>,
     is_vetoed: bool,
@@ -71,6 +72,16 @@ impl World {
                 .map(|it| it.clock.unix_ms(self.now));
             let behind = clocks.filter(|&it| is_behind(it)).count();
             self.oracle.times.is_vetoed |= 2 * behind >= self.nodes().len();
+        }
+        if time_ms > 0 && time_ms + CAUGHT_UP_MS < true_wall_ms(self.now) {
+            let (stopped, running): (Vec<_>, Vec<_>) =
+                (self.replicas()).partition(|&it| self.machines[it].running.is_empty());
+            let misled = running
+                .iter()
+                .filter(|it| self.oracle.times.misled.contains(it));
+            let misled = misled.count();
+            self.oracle.times.is_vetoed |=
+                misled > 0 && 2 * (misled + stopped.len()) >= self.layout.replicas;
         }
         let times = &mut self.oracle.times;
         if times.is_vetoed {
