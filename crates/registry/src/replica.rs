@@ -305,7 +305,10 @@ impl Registry {
             self.handle(event);
         }
         self.follow_view();
+        // Writers wait for these notices, and nobody for the followers to hear of a commit.
+        let queued = self.outputs.len();
         self.notify_nodes();
+        self.outputs.rotate_left(queued);
         let (applied, epoch) = (self.group.applied(), self.state().view.epoch);
         // The head comes from the round. Only the view has to be here already.
         let knows = |outcome: &Outcome| {

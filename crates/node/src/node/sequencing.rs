@@ -110,6 +110,8 @@ impl Node {
             let Some(spread) = sequencer.next_spread(inbox, &facts, &mut self.cx) else {
                 break;
             };
+            // The way through the registry has more hops than the tree, so it starts first.
+            sequencer.carry(&stamp, &mut self.cx);
             self.on_spread(None, spread);
         }
     }

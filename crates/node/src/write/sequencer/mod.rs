@@ -269,7 +269,7 @@ impl Sequencer {
             .is_none_or(|at| underway < 3 && cx.due(at + period));
         let mut spacing = SPACING_PER_NODE * cx.view.slots.len() as u32;
         if inbox.bytes() >= QUICK_BLOCK_BYTES {
-            spacing = spacing.min(BUSY_SPACING);
+            spacing = spacing.min(BUSY_SPACING.max(spacing / 3));
         }
         let height = self.draft.height();
         if height > self.anchoring.stored + 1 {
@@ -357,12 +357,15 @@ impl Sequencer {
     pub fn tell_registry(&mut self, stamp: &Stamp, replicas: &Replicas, cx: &mut Context) {
         self.anchoring
             .anchor(&self.flight, &mut self.tally, stamp, replicas, cx);
-        if !self.weight.is_heavy {
-            self.anchoring
-                .carry(&self.flight, &self.tally, stamp.leader, cx);
-        }
+        self.carry(stamp, cx);
         if self.has_news() {
             cx.wake = cx.now;
+        }
+    }
+
+    pub fn carry(&mut self, stamp: &Stamp, cx: &mut Context) {
+        if !self.weight.is_heavy {
+            (self.anchoring).carry(&self.flight, &self.tally, stamp.leader, cx);
         }
     }
 }
