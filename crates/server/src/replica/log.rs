@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File, OpenOptions},
     io::{self, Read, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     thread,
 };
@@ -43,7 +43,7 @@ impl Writer {
         let (stores, mut queue) = mpsc::unbounded_channel::<Store>();
         let start = own.map_or_else(Vec::new, |log| start_of(&log));
         thread::Builder::new().name("log".into()).spawn(move || {
-            let mut log = Log { data, file: None, start };
+            let mut log = Log::new(data, start);
             while let Some(store) = queue.blocking_recv() {
                 let written = log.write(store.replace, &store.bytes).with_context(|| {
                     let data = log.data.display();
@@ -63,29 +63,53 @@ impl Writer {
 struct Log {
     data: PathBuf,
     file: Option<File>,
+    /// Where the records end, and where the zeros after them do.
+    end: u64,
+    size: u64,
     /// The first bytes of the last file that this process opened or began.
     start: Vec<u8>,
 }
 
 /// Enough to take in the salt, which no two files share.
 const START_BYTES: usize = 64;
+/// A sync takes one more turn at the disk if the file has grown, so small records overwrite zeros.
+/// To a reader, those end the log as a torn record would.
+const SPARE_BYTES: usize = 256 << 10;
+const SMALL_BYTES: usize = SPARE_BYTES / 32;
 
 fn start_of(log: &[u8]) -> Vec<u8> {
     log[..log.len().min(START_BYTES)].to_vec()
 }
 
 impl Log {
+    fn new(data: PathBuf, start: Vec<u8>) -> Self {
+        Self {
+            data,
+            file: None,
+            end: 0,
+            size: 0,
+            start,
+        }
+    }
+
     fn write(&mut self, replace: bool, bytes: &[u8]) -> io::Result<()> {
         if replace {
             self.file = Some(self.replace(bytes)?);
             self.start = start_of(bytes);
+            (self.end, self.size) = (bytes.len() as u64, 0);
             return Ok(());
         }
         let file = self
             .file
             .as_mut()
             .expect("a process's first write replaces");
-        file.write_all(bytes)?;
+        file.write_all_at(bytes, self.end)?;
+        self.end += bytes.len() as u64;
+        if self.end > self.size && bytes.len() <= SMALL_BYTES {
+            // A disk that is too full for these may still have room for records.
+            let _ = file.write_all_at(&vec![0; SPARE_BYTES], self.end);
+            self.size = self.end + SPARE_BYTES as u64;
+        }
         file.sync_data()
     }
 
@@ -135,30 +159,24 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let data = folder.path().join("missing/data");
         assert_eq!(read(&data).unwrap(), b"");
-        let mut log = Log {
-            data: data.clone(),
-            file: None,
-            start: Vec::new(),
-        };
+        let mut log = Log::new(data.clone(), Vec::new());
         log.write(true, b"first").unwrap();
         log.write(false, b"+1").unwrap();
-        assert_eq!(read(&data).unwrap(), b"first+1");
+        log.write(false, b"+2").unwrap();
+        let padded = |records: &[u8], zeros| [records, &vec![0; zeros]].concat();
+        assert_eq!(read(&data).unwrap(), padded(b"first+1+2", SPARE_BYTES - 2));
 
         fs::write(log_path(&data).with_extension("new"), b"a long, torn draft").unwrap();
         log.write(true, b"second").unwrap();
         log.write(false, b"+2").unwrap();
-        assert_eq!(read(&data).unwrap(), b"second+2");
+        assert_eq!(read(&data).unwrap(), padded(b"second+2", SPARE_BYTES));
         assert_eq!(fs::read_dir(&data).unwrap().count(), 1);
     }
 
     #[test]
     fn a_log_that_this_process_neither_opened_nor_wrote_is_kept() {
         let folder = tempfile::tempdir().unwrap();
-        let mut log = Log {
-            data: folder.path().into(),
-            file: None,
-            start: Vec::new(),
-        };
+        let mut log = Log::new(folder.path().into(), Vec::new());
         for strange in ["at the start", "while it runs"] {
             fs::write(log_path(folder.path()), strange).unwrap();
             log.write(true, b"ours").unwrap();
