@@ -119,12 +119,17 @@ impl Node {
             .sequencer
             .filter(|_| stamp.term == term && hops < MAX_HOPS)
         {
-            let way = Uplink {
+            let mut way = Uplink {
                 term,
                 sequencer,
                 carrier: self.relay.way_up(),
                 hops,
             };
+            // Among cuts, the tree's way up may be broken where this node's own link is not.
+            if way.is_detour(&self.cx) {
+                way.send(writes.clone(), &mut self.inbox, &mut self.cx);
+                way.carrier = None;
+            }
             way.send(writes, &mut self.inbox, &mut self.cx);
         }
     }

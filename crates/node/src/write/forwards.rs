@@ -14,7 +14,7 @@ use kedge_core::{
     timing::{RESEND_WRITE_AFTER, WRITE_PATIENCE},
     write::{Outcome, WriteId},
 };
-use rand::Rng;
+use rand::{Rng, seq::IteratorRandom};
 
 use crate::{
     Reply,
@@ -40,6 +40,8 @@ const QUEUED_STALL: Duration = Duration::from_secs(3);
 const SUSPICION_PAUSE: Duration = Duration::from_secs(2);
 const SUSPICION_FANOUT: usize = 6;
 const SWEEP_PERIOD: Duration = Duration::from_millis(50);
+/// At a time, through other peers than the carrier. More than this go unanswered for load, which copies would add to.
+const MAX_SCATTERED: usize = 8;
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// A message costs the sequencer more than a write does. So new forwards gather until they are this share of
 /// all that wait, which adds about as large a share to their wait, and nothing to a lone write's.
@@ -344,7 +346,7 @@ impl Forwards {
                 .filter(|_| is_cold && relay.term() == stamp.term)),
             hops: 0,
         };
-        let (mut writes, mut bytes) = (Vec::new(), 0);
+        let (mut writes, mut bytes, mut repeated) = (Vec::new(), 0, Vec::new());
         self.unsent.retain(|&ticket| {
             let Some(waiting) = self
                 .waiting
@@ -357,6 +359,7 @@ impl Forwards {
             if waiting.floor > cx.view.epoch {
                 return true;
             }
+            let is_repeated = waiting.sent.is_some();
             let first = waiting.sent.map_or(cx.now, |(first, _)| first);
             waiting.sent = Some((first, Some(cx.now + RESEND_WRITE_AFTER)));
             waiting.ever_sent = true;
@@ -365,6 +368,9 @@ impl Forwards {
                 job: waiting.client.as_ref().map(|client| client.job.clone()),
             };
             bytes += write.weight();
+            if is_repeated && self.carrier.is_some() && repeated.len() < MAX_SCATTERED {
+                repeated.push(write.clone());
+            }
             writes.push(write);
             if bytes >= MAX_MESSAGE_BYTES {
                 way.send(std::mem::take(&mut writes), inbox, cx);
@@ -374,6 +380,14 @@ impl Forwards {
         });
         if !writes.is_empty() {
             way.send(writes, inbox, cx);
+        }
+        if !repeated.is_empty() {
+            // A carrier may lose them every time, although it passes on acks.
+            let contacts = relay.contacts.warm(cx);
+            for seat in contacts.iter().sample(&mut cx.rng, 2) {
+                let carrier = cx.view.incarnation(seat).map(|it| it.id);
+                Uplink { carrier, ..way }.send(repeated.clone(), inbox, cx);
+            }
         }
     }
 

@@ -46,10 +46,14 @@ impl Contacts {
             let leaver = turn.and_then(|turn| self.peers.keys().nth(turn).copied());
             self.peers.retain(|id, _| Some(*id) != leaver);
         }
-        if self.peers.len() < COUNT {
+        // Replacing the silent takes so long that a node with bad luck would think its region cut off.
+        let is_far = |seat| cx.view.slots[&seat].region != cx.region;
+        let is_lonely = explores && !self.answered(Duration::ZERO, cx).iter().any(is_far);
+        let count = if is_lonely { 2 * COUNT } else { COUNT };
+        if self.peers.len() < count {
             let order = order(cx);
             for _ in 0..order.len() {
-                if self.peers.len() < COUNT {
+                if self.peers.len() < count {
                     self.peers
                         .entry(order[self.taken % order.len()])
                         .or_default();

@@ -202,6 +202,10 @@ pub(crate) struct Uplink {
 }
 
 impl Uplink {
+    pub fn is_detour(&self, cx: &Context) -> bool {
+        self.sequencer != cx.me && self.carrier.is_some_and(|it| it != self.sequencer)
+    }
+
     pub fn send(&self, writes: Vec<Forwarded>, inbox: &mut Inbox, cx: &mut Context) {
         let (term, hops) = (self.term, self.hops + 1);
         match self.carrier.as_ref().filter(|it| **it != self.sequencer) {

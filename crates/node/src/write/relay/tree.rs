@@ -78,11 +78,9 @@ pub(crate) fn split(route: &Route, warm: &Seats, region: &str, view: &View) -> V
         room.min(late.len())
     };
     for (index, &seat) in rest.iter().chain(&late[direct..]).enumerate() {
-        // After trouble, a seat that comes or goes must not move the others onto links that may be cut.
+        // A seat that comes or goes must not move the others onto links that may be cut.
         let nearest = || (0..relays.len()).min_by_key(|&it| rank(seat, relays[it].into()));
-        let branch = (route.shuffle > 0 && route.stripe == 0)
-            .then(nearest)
-            .flatten();
+        let branch = (route.stripe == 0).then(nearest).flatten();
         branches[branch.unwrap_or(index % relays.len())]
             .1
             .insert(seat);

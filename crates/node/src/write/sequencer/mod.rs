@@ -194,7 +194,7 @@ impl Sequencer {
             self.window.on_landed(block.bytes().len(), cx.now);
             self.stirred_at = cx.now;
         }
-        self.tally.review(landed, cx.now);
+        self.tally.review(landed, &cx.view, cx.now);
         let mut block = self.next_block(cx);
         if let Some(inbox) = inbox.filter(|_| block.is_none()) {
             self.decide(inbox, facts, cx);

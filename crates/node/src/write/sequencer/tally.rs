@@ -29,6 +29,8 @@ const SHUFFLE_PAUSE: Duration = Duration::from_secs(2);
 const UNAIDED_PATIENCE: Duration = Duration::from_millis(550);
 /// How long a seat that was late goes last as a relay.
 const SHAKY_FOR: Duration = Duration::from_secs(30);
+/// In each region: enough for the top of its tree.
+const MIN_STEADY_SEATS: usize = 3;
 const REVIEW_PERIOD: Duration = Duration::from_millis(20);
 
 pub(super) struct Tally {
@@ -146,7 +148,7 @@ impl Tally {
     }
 
     /// Makes leaves of the seats that have fallen behind, and relays of those that have caught up.
-    pub fn review(&mut self, anchored: u64, now: Duration) {
+    pub fn review(&mut self, anchored: u64, view: &View, now: Duration) {
         if now < self.reviewed_at + REVIEW_PERIOD {
             return;
         }
@@ -168,9 +170,12 @@ impl Tally {
                 .map(|index| self.sent[index].0.height)
         };
         // When all are slow, the best quarter still relay for a while: a star would only be slower.
-        let mut heights: Vec<_> = self.in_tree.values().copied().collect();
+        // Acks through fosters count here, or a tree that reaches few would pass for a slow one.
+        let mut heights: Vec<_> = self.acks.values().map(|ack| ack.head.height).collect();
         heights.sort_unstable_by(|a, b| b.cmp(a));
-        let best_quarter = heights.get(self.route.below.len() / 4).copied();
+        let is_cut = self.acks.len() > self.in_tree.len();
+        let best_quarter = heights.get(self.route.below.len() / 4);
+        let best_quarter = best_quarter.or(heights.last().filter(|_| is_cut)).copied();
         let owed = owed_after(self.lateness())
             .min(best_quarter)
             .max(owed_after(MAX_LATENESS));
@@ -183,21 +188,8 @@ impl Tally {
             Some(_) => in_time.collect(),
             None => in_time.chain(self.route.prompt.iter()).collect(),
         };
-        // Behind random cuts, a seat is prompt as one relay's leaf, and would be lost with its subtree in the next place.
         if self.heard_at.is_some() {
-            let late = self
-                .route
-                .below
-                .iter()
-                .filter(|&seat| !prompt.contains(seat));
-            self.late_at.extend(late.map(|seat| (seat, now)));
-            self.late_at.retain(|_, at| now < *at + SHAKY_FOR);
-            self.route.shaky = self
-                .late_at
-                .keys()
-                .copied()
-                .filter(|&seat| prompt.contains(seat))
-                .collect();
+            self.review_shaky(&prompt, view, now);
         }
         if prompt != self.route.prompt {
             // A relay that acks but holds back others' blocks is soon given another place.
@@ -208,6 +200,26 @@ impl Tally {
             }
             (self.route.prompt, self.changed) = (prompt, true);
         }
+    }
+
+    /// Behind random cuts, a seat is prompt as one relay's leaf, and would be lost with its subtree in the next place.
+    fn review_shaky(&mut self, prompt: &Seats, view: &View, now: Duration) {
+        let late = (self.route.below.iter()).filter(|&seat| !prompt.contains(seat));
+        self.late_at.extend(late.map(|seat| (seat, now)));
+        self.late_at.retain(|_, at| now < *at + SHAKY_FOR);
+        // Where all have been late, those that came back first must not lose their places to those that follow.
+        let mut longest_first = Vec::from_iter(prompt.iter());
+        longest_first.sort_by_key(|seat| self.late_at.get(seat));
+        let mut counts = BTreeMap::<&str, usize>::new();
+        for (seat, slot) in (longest_first.iter()).filter_map(|it| view.slots.get_key_value(it)) {
+            let count = counts.entry(&slot.region).or_default();
+            *count += 1;
+            if *count <= MIN_STEADY_SEATS {
+                self.late_at.remove(seat);
+            }
+        }
+        let shaky = self.late_at.keys().copied();
+        self.route.shaky = shaky.filter(|&seat| prompt.contains(seat)).collect();
     }
 
     fn review_heard(&mut self, now: Duration) {
