@@ -331,7 +331,8 @@ impl Sequencer {
         self.window.on_sent(block.bytes().len(), cx.now);
         let may_stripe = cx.view.format >= Format::V2 && is_far(&self.tally, cx);
         let round_trip = may_stripe.then(|| self.tally.quorum_wait());
-        (self.weight).on_block(block.bytes().len(), round_trip, cx.now);
+        let is_held = self.window.is_holding_back();
+        (self.weight).on_block(block.bytes().len(), is_held, round_trip, cx.now);
         self.flight.push_back(block.clone());
         self.awaited
             .extend((!block.is_empty()).then_some(block.head().height));

@@ -16,6 +16,8 @@ use crate::write::relay::STRIPES;
 
 /// A load stays heavy down to this share of the rate at which it became so.
 const STAYS_HEAVY: f64 = 0.8;
+/// Or this while nodes hold writes back. A write's second round trip halves what the window lets through, until that has grown.
+const STAYS_HEAVY_IF_HELD: f64 = 0.5;
 /// The rate forgets at this pace.
 const MEMORY: Duration = Duration::from_millis(250);
 /// Enough to open the new connections' windows for that rate. With the handshakes, it takes this many round trips.
@@ -43,12 +45,22 @@ impl Weight {
     }
 
     /// Counts a block. Without a `round_trip` to another region, no load is heavy.
-    pub fn on_block(&mut self, bytes: usize, round_trip: Option<Duration>, now: Duration) {
+    pub fn on_block(
+        &mut self,
+        bytes: usize,
+        is_held: bool,
+        round_trip: Option<Duration>,
+        now: Duration,
+    ) {
         let gap = now - std::mem::replace(&mut self.counted_at, now);
         self.rate += bytes as f64 / MEMORY.as_secs_f64();
         self.rate *= MEMORY.div_duration_f64(MEMORY + gap);
-        let limit = self.heavy_rate * if self.is_heavy { STAYS_HEAVY } else { 1.0 };
-        self.is_heavy = self.rate >= limit && round_trip.is_some();
+        let share = match (self.is_heavy, is_held) {
+            (false, _) => 1.0,
+            (true, false) => STAYS_HEAVY,
+            (true, true) => STAYS_HEAVY_IF_HELD,
+        };
+        self.is_heavy = self.rate >= share * self.heavy_rate && round_trip.is_some();
         let wait = MAX_WARMING.min(WARMING_TRIPS * round_trip.unwrap_or_default());
         let (ready_at, to_copy) = self.warming.unwrap_or((now + wait, WARMING_BYTES));
         if now >= ready_at {

@@ -82,6 +82,10 @@ impl Window {
         filler.filter(|_| self.is_full())
     }
 
+    pub fn is_holding_back(&self) -> bool {
+        self.is_full() || !self.wanting.is_empty()
+    }
+
     pub fn block_bytes(&self) -> usize {
         (self.size / 16).clamp(MIN_BYTES / 4, MAX_BLOCK_BYTES)
     }
