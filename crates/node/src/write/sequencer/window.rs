@@ -17,6 +17,8 @@ pub(crate) const MAX_FLIGHT_BYTES: usize = 48 << 20;
 /// So little makes no queue worth the name, and still carries 1,000 writes a second over cold links.
 const MIN_BYTES: usize = 1 << 20;
 const IDLE_BYTES: usize = 2 << 20;
+/// Times what is in use. An app has half of its node's part, and not all nodes are equally busy.
+const HEADROOM: usize = 4;
 /// A term's first window holds the backlog of the pause before it.
 const FIRST_BYTES: usize = 4 << 20;
 /// For this long, a term's waits come from its cold links, and say nothing of the load.
@@ -135,13 +137,14 @@ impl Window {
             self.quiet_wait += (wait - self.quiet_wait) / 4;
         }
         let target = MAX_BLOCK_WAIT.min(self.quiet_wait * 3 / 2 + SLACK);
-        let is_wanted = !self.wanting.is_empty() || 2 * round.most_used > self.size;
         let least = if sent_at < self.warm_at { 1.0 } else { 0.7 };
         // What is not in use shrinks, or the next flood would take it all at once. Nor does one app's flood
         // get more beside other apps, whose writes would then be too many for the registry to carry.
-        let most = match is_wanted && !round.is_flooded() {
-            true => 1.5,
-            false => (IDLE_BYTES as f64 / self.size as f64).clamp(least, 1.5),
+        let towards = |bytes: usize| (bytes as f64 / self.size as f64).clamp(least, 1.5);
+        let most = match (round.is_flooded(), self.wanting.is_empty()) {
+            (true, _) => towards(IDLE_BYTES),
+            (false, true) => towards(IDLE_BYTES.max(HEADROOM * round.most_used)),
+            (false, false) => 1.5,
         };
         let factor = target.div_duration_f64(wait).clamp(least, most);
         self.size = ((self.size as f64 * factor) as usize).clamp(MIN_BYTES, MAX_FLIGHT_BYTES);
