@@ -32,6 +32,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Values from the first node](values-from-the-first-node.md)
 - [A put on the record's bytes](a-put-on-the-bytes.md)
 - [Writes at saturation](striping.md)
+- [Two ways for a block](two-ways-for-a-block.md)
 - [Too many writes](too-many-writes.md)
 - [One app's flood of writes](a-flood-of-writes.md)
 - [One admission for writes](one-admission-for-writes.md)

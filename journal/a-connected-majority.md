@@ -53,6 +53,25 @@ its cause was churn: whoever became prompt could be a relay at once. Resigning h
 | A seat that was lately late relays last, a term starts with the better linked half, and the sequencer resigns | 15 | 3 | 2 |
 | **and a node with a short gap asks its foster, although it is no orphan** | 11 | 1 | 0 |
 
+Eighteen runs had hidden a tail again. Traces of the slowest of 48 showed four causes:
+
+- A term's first tree, if it reached under a quarter of the seats, passed for a slow one and was kept for 2 s. Acks through fosters now count for the best quarter.
+- The tree kept its shape only after a shuffle, and fosters in use forbid shuffles. So that rule had never run here.
+- Once all had been late, all were shaky, and each seat that came back could push out a relay that worked. The first three of a region now keep their places.
+- A seat that is prompt in one place and lost in the next flaps every 600 ms, and offers to foster meanwhile. Forwards sent every 700 ms could miss each time.
+
+| 60 nodes, half the links gone | Runs | Over 2 s | Over 3 s, unanswered or refused | Slowest answered |
+|---|---|---|---|---|
+| As above | 48 | 13 | 3 | 4.0 s |
+| The first two mended | 48 | 4 | 2 | 3.1 |
+| and a seat that flaps stays a leaf for 5 s; not kept | 48 | 4 | 2 | 2.9 |
+| or no shaky relay beside a steady one; not kept | 48 | 5 | 3 | 3.4 |
+| or each carrier also tries its own link to the sequencer | 48 | 2 | 0 | 2.8 |
+| and the third mended, and a repeated forward also goes through two contacts | 96 | 5 | 2 | 2.3 |
+| **and a node that hears no far contact pings twelve** | 120 | 2 | 0 | 2.3 |
+
+The two refusals were by nodes whose four far contacts were all cut off, for some 50 ms. The slowest runs that remain give the term to a badly linked node, which takes 1.4 s to lose it.
+
 ## Wrong guesses
 - **"Prompt" shows that the sequencer hears a node.** A new sequencer inherits that set as a guess, so a node that could only
   listen was vouched for by each new term. The route now names who was heard.
