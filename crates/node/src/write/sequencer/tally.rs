@@ -21,6 +21,8 @@ use crate::{
 /// A seat is late when its ack takes this long, or three times as long as a quorum's if that is more.
 const MIN_LATENESS: Duration = Duration::from_millis(250);
 const MAX_LATENESS: Duration = Duration::from_secs(2);
+/// For a term's first ack from a region. Its link is slow at first, and any other way there would start colder.
+const FIRST_PATIENCE: Duration = Duration::from_millis(900);
 /// How long after an anchor that should promote a joiner another may wait for it.
 const PROMOTION_PAUSE: Duration = Duration::from_secs(1);
 /// A new tree's cold links make seats late by themselves, so it gets this long before the next.
@@ -55,6 +57,7 @@ pub(super) struct Tally {
     heard_at: Option<BTreeMap<Seat, Duration>>,
     /// Whether an ack has come through a foster since the last review.
     is_fostering: bool,
+    began_at: Duration,
     reviewed_at: Duration,
     pub changed: bool,
     pub route: Route,
@@ -78,6 +81,7 @@ impl Tally {
             untold: Seats::default(),
             heard_at: (cx.view.format >= Format::V2).then(BTreeMap::new),
             is_fostering: false,
+            began_at: cx.now,
             reviewed_at: cx.now,
             changed: false,
             route: Route {
@@ -184,8 +188,13 @@ impl Tally {
             .iter()
             .filter(|(_, height)| Some(**height) >= owed)
             .map(|(&seat, _)| seat);
+        let region = |seat: Seat| view.slots.get(&seat).map(|it| &it.region);
+        let is_awaited = |&seat: &Seat| {
+            now < self.began_at + FIRST_PATIENCE
+                && !self.acks.keys().any(|&it| region(it) == region(seat))
+        };
         let prompt: Seats = match owed {
-            Some(_) => in_time.collect(),
+            Some(_) => (in_time.chain(self.route.prompt.iter().filter(is_awaited))).collect(),
             None => in_time.chain(self.route.prompt.iter()).collect(),
         };
         if self.heard_at.is_some() {
@@ -210,11 +219,15 @@ impl Tally {
         // Where all have been late, those that came back first must not lose their places to those that follow.
         let mut longest_first = Vec::from_iter(prompt.iter());
         longest_first.sort_by_key(|seat| self.late_at.get(seat));
-        let mut counts = BTreeMap::<&str, usize>::new();
+        let mut steady = BTreeMap::<&str, Vec<_>>::new();
         for (seat, slot) in (longest_first.iter()).filter_map(|it| view.slots.get_key_value(it)) {
-            let count = counts.entry(&slot.region).or_default();
-            *count += 1;
-            if *count <= MIN_STEADY_SEATS {
+            let (times, at) = (
+                steady.entry(&slot.region).or_default(),
+                self.late_at.get(seat).copied(),
+            );
+            // Of those that came back together, any may be the relay whose link is warm.
+            if times.len() < MIN_STEADY_SEATS || times.last() == Some(&at) {
+                times.push(at);
                 self.late_at.remove(seat);
             }
         }
