@@ -39,6 +39,12 @@ The gain at 10,000 is from smaller blocks, since each relay has a block whole be
 - **A slow first second was the warming's fault.** Five or nine round trips, and half the copies, changed nothing. The window shrank under a steady load until nodes held writes back,
   grew, and shrank again, so a rise met it at any size from 2 to 10 MB. It now stops at four times what is in use.
 
+## A term's first second
+On 60 machines, losing the leader's region paused writes for 1.4 s, twice the simulator's figure. With cold connections the simulator agreed, and showed a second stall. The backlog
+takes about five round trips of 140 ms to cross a connection that has been idle. Meanwhile the far region turned late, and then changed relays twice, each time onto a new connection.
+A region now keeps its first relay for 900 ms, or until any ack comes from it. At 1,000 writes a second the backlog is gone 2.0 s after the cut, where it took 2.5 to 3.
+The first pause is unchanged. Starting a term with blocks of 8 KB that grow did not shorten it, and was not kept.
+
 ## On one machine
 A trace of system calls shows a lone write's way: two wake-ups to the node's protocol, one to the sequencer, the registry's leader, a follower and its log's thread, a sync,
 and six back. The sync is about a third. Each message is a system call of some 30 µs, and both the block for the registry and the registry's notice left fifth. They now leave first.

@@ -115,7 +115,9 @@ fn a_heavy_load_is_shared_among_the_relays() -> Checked {
 fn a_heavy_load_takes_one_more_round_trip_from_every_region_and_no_change_stalls_it() -> Checked {
     let ramp = Ramp {
         nodes: 9,
-        rates: vec![3000, 10_000, 22_000, 22_000, 10_000, 10_000],
+        // 4, 12 and 27 MB of blocks a second.
+        rates: vec![900, 2900, 6400, 6400, 2900, 2900],
+        value_bytes: 4096,
         seconds: 1,
         seed: 0,
     };

@@ -1,4 +1,4 @@
-//! Writes of 1 KB at rising rates: how many are answered, and how long they and reads wait in each region.
+//! Writes at rising rates: how many are answered, and how long they and reads wait in each region.
 
 use std::{fmt, time::Duration};
 
@@ -27,6 +27,8 @@ pub struct Ramp {
     /// At each rate
     #[arg(long, default_value_t = 3)]
     pub seconds: u32,
+    #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u16).range(16..))]
+    pub value_bytes: u16,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
 }
@@ -53,14 +55,19 @@ pub fn ramp(ramp: &Ramp, mut report: impl FnMut(Second)) -> Result<(), Violation
     let mut open = Vec::new();
     for &rate in &ramp.rates {
         for _ in 0..ramp.seconds {
-            report(world.offer(rate, &mut open)?);
+            report(world.offer(rate, ramp.value_bytes.into(), &mut open)?);
         }
     }
     Ok(())
 }
 
 impl World {
-    fn offer(&mut self, rate: u32, open: &mut Vec<(usize, usize)>) -> Checked<Second> {
+    fn offer(
+        &mut self,
+        rate: u32,
+        bytes: usize,
+        open: &mut Vec<(usize, usize)>,
+    ) -> Checked<Second> {
         let nodes: [Vec<Pid>; 3] = std::array::from_fn(|region| {
             let is_near = |it: &Pid| self.machines[self.processes[*it].machine].region == region;
             self.in_service().filter(is_near).collect()
@@ -74,7 +81,7 @@ impl World {
             for turn in 0..due(rate) + due(READS_A_SECOND) {
                 let number = self.clients.operations.len();
                 let kind = match turn < due(rate) {
-                    true => Kind::Write(self.put(format!("ramp/{number}"), 1024)),
+                    true => Kind::Write(self.put(format!("ramp/{number}"), bytes)),
                     false => Kind::Get("ramp/0".into()),
                 };
                 let region = number % 3;
