@@ -32,6 +32,19 @@ Inside one region the way is the same, with no hub and a smaller limit on what i
 Those are the last second of one or two at each rate, one seed. On 15 nodes the old code recovered, to 155, 223 and 237 ms at 50,000.
 The gain at 10,000 is from smaller blocks, since each relay has a block whole before it passes it on.
 
+## On 60 machines
+Three cores each, with tunnels whose cost is for each packet; one run of each build. At 10,000 writes a second the median was 123 ms, against 234 for 0.2.0 on the same machines. The limit is the
+sequencer's protocol thread, at about 33 µs a write with 2,000 apps, so 50,000 a second is out of reach there whatever the trees do. Fewer messages under a heavy load helped a little:
+
+| Under a heavy load | Thousands written, at 35, 50 and 70 thousand offered |
+|---|---|
+| A block every 2 ms, and forwards at once | 22 to 30 |
+| **Every 6 ms, and forwards gather for 10** | 34, 28, 34 |
+| Every 18 ms, and for 20 | 29, 22, 30 |
+
+In the simulator, which counts no CPU time, that raises the median at 50,000 a second from 160 to 200 ms. Under a light load a write took 15 ms more than a read: six more hops of
+1.3 ms inside the regions, a sync, and 3 ms for its block. A wider tree for verdicts would save two of those hops, and make the busiest node's traffic grow with the cluster. Not built.
+
 ## Wrong guesses
 - **A hub may drop the sequencer's verdict once it has given its own.** That verdict also brings the credit. Under stripes nothing else did, so far regions
   kept an old window, and their writes waited over a second.

@@ -46,6 +46,7 @@ const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// A message costs the sequencer more than a write does. So new forwards gather until they are this share of
 /// all that wait, which adds about as large a share to their wait, and nothing to a lone write's.
 const GATHERED_DIVISOR: usize = 32;
+/// Under a heavy load they always gather for this long.
 const MAX_GATHERING: Duration = Duration::from_millis(10);
 
 pub(crate) struct Forwards {
@@ -333,7 +334,8 @@ impl Forwards {
                 return;
             }
         }
-        let is_few = self.unsent.len() < self.waiting.len() / GATHERED_DIVISOR;
+        let is_few = self.unsent.len() < self.waiting.len() / GATHERED_DIVISOR
+            || cx.striped_at.is_some_and(|at| cx.now < at + SWEEP_PERIOD);
         if self.unsent.is_empty() || (is_few && !cx.due(self.sent_at + MAX_GATHERING)) {
             return;
         }

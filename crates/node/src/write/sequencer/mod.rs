@@ -52,6 +52,7 @@ const SPACING_PER_NODE: Duration = Duration::from_micros(100);
 /// With one block being synced and one waiting, a third would only join the second's sync.
 const BUSY_SPACING: Duration = Duration::from_millis(2);
 /// Each relay has a block whole before it passes it on, so a larger one waits longer than it saves.
+/// Under a heavy load the machines' time counts for more.
 const QUICK_BLOCK_BYTES: usize = 16 << 10;
 /// A client's revocation is done only once a block made under it is anchored.
 const NEWS_PERIOD: Duration = Duration::from_millis(10);
@@ -268,7 +269,7 @@ impl Sequencer {
             .made_at
             .is_none_or(|at| underway < 3 && cx.due(at + period));
         let mut spacing = SPACING_PER_NODE * cx.view.slots.len() as u32;
-        if inbox.bytes() >= QUICK_BLOCK_BYTES {
+        if inbox.bytes() >= QUICK_BLOCK_BYTES && !self.weight.is_heavy {
             spacing = spacing.min(BUSY_SPACING.max(spacing / 3));
         }
         let height = self.draft.height();
