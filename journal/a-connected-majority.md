@@ -71,6 +71,8 @@ Eighteen runs had hidden a tail again. Traces of the slowest of 48 showed four c
 | **and a node that hears no far contact pings twelve** | 120 | 2 | 0 | 2.3 |
 
 The two refusals were by nodes whose four far contacts were all cut off, for some 50 ms. The slowest runs that remain give the term to a badly linked node, which takes 1.4 s to lose it.
+After [one more change](two-ways-for-a-block.md#a-terms-first-second), the same 120 seeds gave the same waits, but in one a node refused. It had a gap, so had its foster, and it asked three
+peers behind cuts while its wait doubled. That wait is what ended [a collapse](relay-tree.md), so it stays.
 
 ## Wrong guesses
 - **"Prompt" shows that the sequencer hears a node.** A new sequencer inherits that set as a guess, so a node that could only
