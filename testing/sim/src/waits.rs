@@ -127,7 +127,9 @@ fn a_heavy_load_takes_one_more_round_trip_from_every_region_and_no_change_stalls
     for (second, trips) in seconds[2..].iter().zip([1, 1, 1, 0]) {
         assert!(second.late == 0 && second.written() as u32 > second.offered * 85 / 100);
         for (region, waits) in second.writes.iter().enumerate() {
-            let floor = 2 * (one_way(0, region.max(1)) + trips * one_way(0, 1));
+            // Under a heavy load, forwards also gather for 5 ms on average.
+            let heavy = 2 * one_way(0, 1) + Duration::from_millis(5);
+            let floor = 2 * one_way(0, region.max(1)) + trips * heavy;
             let (median, p99) = (waits[waits.len() / 2], waits[waits.len() * 99 / 100]);
             assert!(median < floor.mul_f64(1.15) && p99 < floor.mul_f64(1.5));
         }
