@@ -50,3 +50,20 @@ columns within a leaf (about 49 bytes), and leaves made of equal chunks. The sec
 Two walks held the index's lock over all its leaves, over a million of them: cutting the whole range into parts for a
 peer, and looking for a damaged value. We found them by reading, and did not time them. Both now go in strides of a few
 thousand leaves, or a few tens of thousands.
+
+A third walk was the asker's: a repair's first answer made the protocol's thread sum every leaf, to compare 16 parts. That is now in the job, and in strides too. It was not timed either.
+
+## With writers and ten versions
+One run on a quiet machine, each secret written once. It stopped at 33 million.
+
+| Secrets, millions | 17.9 | 33.3 |
+|---|---|---|
+| Resident while writing, bytes a key | 49.5 | 48.8 |
+| Thousand puts for each CPU-second in the store | 424 | 391 |
+| Longest call by the clock, ms | 8.8 | 5.6 |
+| Slowest read by the clock, ms | 11.5 | 15.1 |
+| The next open, s, and CPU-seconds | 1.9, 11.4 | 2.6, 15.4 |
+
+**Any history misses the 64 bytes.** At 5 million, on a busy machine, the store held 53 bytes a key with one version and 96 with two. At one million, where the process's fixed needs add about 50,
+it held 103 with one and 320 to 409 with ten. So a further version costs 25 to 35 bytes, of which 13 are its step and 8 its place. Only keeping older revisions on disk would end that. Every put's digest covers
+the whole record, so each put would then wait for a read, on the sequencer's thread. It was not built.

@@ -39,3 +39,28 @@ A dial's longest back-off went from 500 to 250 ms, so that the nodes' links and 
 
 On one busy machine (`outages.toml`, 9 nodes), derives then stayed late for 0.66 and 0.83 s. In the quicker run the leader was there after 0.62 s, the nodes served after 0.66 to 0.73 s,
 and nine in ten of the waiting derives were answered by 0.86 s. So the target of 0.5 s is missed, and what is left is the cold start: three round trips to meet, and three more to form and commit.
+
+## On a quiet machine
+The lab's load had been a part of those figures. With one thread of it, derives stayed late for 4.3 s after a restart of all nodes, while the load ran 1.4 s behind; with four, for 0.8 s.
+These are single runs of `outages.toml` and `shocks/nodes-restart.toml`, with 600 clients and six or eight threads of load.
+
+| After | Derives stayed late for |
+|---|---|
+| 10 s without the registry, 9 nodes | 0.44 s. On a busy machine 0.51 and 0.76 s |
+| A restart of all 9 nodes | 1.67 s. They served after 0.64 to 0.85 s |
+| A restart of all 3 nodes, with 5 million secrets of 1 KB in the page cache | 1.58 s. They read after 1.1 s |
+| A stall of every process for 3 s, and for 10 s (`shocks/stalls.toml`, 9 nodes, a busy machine) | None, and 0.17 s |
+
+Nothing in the cold start was changed. In the logs of one run the leader was there 277 ms after it had met the last replica, which is its three round trips of 80 ms and three syncs.
+
+## Reads that went by the old time
+A process test failed once in 24 runs on a busy machine: after a restart a week later, a read gave a secret that had ended six days before. It was no slow client, as we had guessed.
+The first block was anchored 44 ms after the leader was there, while cluster time waits for the replicas' votes, which may be 250 ms apart, and for the members' reports.
+
+| Way to close it | Why not |
+|---|---|
+| The leader anchors nothing, and finds no majority, until it has counted time | Keys and writes would wait too, and for good if the votes can't come |
+| A node hides what its own clock says has ended | A host's clock would decide an answer |
+| **A node whose clock is far ahead repeats a read's confirm until cluster time moves** | Chosen. A wrong clock costs one wait of half a second |
+
+The test then passed 100 times in 100, on a machine that was about half as busy. A certificate that expired during the outage still gets keys and writes for that moment.

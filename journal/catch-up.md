@@ -92,3 +92,46 @@ The simulator has no CPU limit, so there the last rule only costs time. It is me
 One joiner copying 600,000 secrets (640 MB) took 6 CPU-seconds, 40% of them in the kernel (release build, one busy machine). The largest parts were the check of each value's
 hash at 16%, clearing new pages at 15%, copies in memory at 11%, and AES at 6%. No change to one of them would bring 140 joins from 69 s to the 39 s that is 1.3 times the best
 plain copies, so none was made.
+
+## A cheaper byte
+`testing/time_join.py`: one wiped node on three cores copies a million secrets (1.1 GB) from three others, over loopback, on a quiet machine. Each figure is the median of five,
+with the range. They leave out each cluster's first join, which touches memory that is new to the machine: there both builds' joiners took 7 CPU-seconds a GB, and 3.1 and 3.3 s.
+
+| | Time, s | Joiner, CPU-seconds a GB | Sources |
+|---|---|---|---|
+| Before | 2.17 (2.02 to 2.31) | 5.2 (4.8 to 5.3) | 4.3 (4.0 to 4.3) |
+| After | 1.69 (1.58 to 1.91) | 3.8 (3.6 to 4.3) | 4.0 (4.0 to 4.3) |
+| Plain TCP to the same disk | 0.7 | 0.5 | 0.3 |
+
+- **Hashing in lanes** (72f5f4e). BLAKE3 spreads the chunks of one input over 16 lanes, and a value of 1 KB is one chunk. Now each lane has another value, and hashing
+  fell from 1.35 to 0.5 CPU-seconds a GB. The kernels are public but not promised, so a test compares every length with the library's own answer.
+- **Fewer copies** (the same commit). A value is opened into the reply, leaves without being encoded again, stays in the link's buffer, and is sealed from there. Neighbouring
+  ranges are asked for as one, so that a reply is mostly one span. A link reports its progress once a tick instead of 8,000 times a GB.
+- **Leaves built whole in the job** (b008554). The protocol's thread no longer decodes them. The gain in all was about 5%, near the runs' spread.
+
+The sources barely gained. Their largest cost is one `pread` for each value, 1.4 CPU-seconds a GB, since a log in the order of writes is scattered in the order of keys.
+
+| Design not built | Why not |
+|---|---|
+| Send segments as they are, with their files' keys | It is the only way to plain TCP's cost. But a read checks only the seal, so a revoked source and the joiner's host could forge its values for good. It also copies garbage and destroyed values, from one source alone |
+| Send values in the disk's order | Each then costs a change to the index on the joiner's protocol thread, which was the first design's limit |
+| Map the source's files | It takes unsafe code, and a host that truncates a file would kill the node |
+| Check only a sample of the values | A source's mix-up would be served until the scrub found it |
+
+On loopback a join is still 2.4 times a plain copy. Three such cores now take in about 800 MB/s, though, and plain TCP between the machines above reached 310 MB/s.
+
+## Joiners first
+A joiner's values lie in the order of keys, so it reads them in runs, and it has no clients yet. Yet members were asked as readily, and a joiner that lacked one range was passed
+over for a second. The simulator had limited only what a machine sends, and now limits what a joiner takes in too. `kedge-sim join 9 21 --secrets 200000`, where one copy
+takes 1.7 s on the wire and admission 2.6 to 3.0 s:
+
+| | Seeds | All serve, s | The most that a member sent, MB |
+|---|---|---|---|
+| Before | 0, 1, 2 | 6.7, 7.5, 6.3 | 476, 417, 470 |
+| A quarter of the window for each peer | 0 | 8.0 | 401 |
+| Joiners always first | 0 | 6.0 | 431 |
+| And a miss costs a joiner 125 ms | 0 | 5.9 | 294 |
+| **The same, but a member is asked once each joiner owes two replies** (45f7eab) | 0, 1, 2 | 6.4, 5.8, 6.2 | 377, 373, 358 |
+
+"Always first" spares the members more, but one slow joiner with a full window would then keep its asker from every member. The simulator has no slow CPUs to show that.
+Plain copies from the nine members alone would take 4.0 s, with no admission.
