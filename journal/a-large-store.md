@@ -64,6 +64,9 @@ One run on a quiet machine, each secret written once. It stopped at 33 million.
 | Slowest read by the clock, ms | 11.5 | 15.1 |
 | The next open, s, and CPU-seconds | 1.9, 11.4 | 2.6, 15.4 |
 
+A second run, at the lowest priority on a busy machine, went on to 50 million. It held 48 to 51 bytes a key from 18 million on, and made 302 to 372 thousand puts for each CPU-second. Its longest call took
+7.9 ms of CPU; by the clock it waited far longer for a core. The last open took 6.9 s and 29 CPU-seconds, and peaked at 54.3 bytes a key.
+
 **Any history misses the 64 bytes.** At 5 million, on a busy machine, the store held 53 bytes a key with one version and 96 with two. At one million, where the process's fixed needs add about 50,
 it held 103 with one and 320 to 409 with ten. So a further version costs 25 to 35 bytes, of which 13 are its step and 8 its place. Only keeping older revisions on disk would end that. Every put's digest covers
 the whole record, so each put would then wait for a read, on the sequencer's thread. It was not built.

@@ -64,3 +64,9 @@ The first block was anchored 44 ms after the leader was there, while cluster tim
 | **A node whose clock is far ahead repeats a read's confirm until cluster time moves** | Chosen. A wrong clock costs one wait of half a second |
 
 The test then passed 100 times in 100, on a machine that was about half as busy. A certificate that expired during the outage still gets keys and writes for that moment.
+
+## With the whole fleet
+On 60 machines with 3 cores, 5 million secrets and 40,000 clients (c562d07, one run), derives stayed late for 7.0 s after every key node restarted. That misses the 3 s, and 0.2.0 had taken 5.7 s on other machines.
+The late share in each second was 98, 74, 41, 23, 12, 3 and 0.7%. Stores took 1.2 to 5 s to open, 3 at the median. The two nodes that I looked at had no core to spare for 4 s, and the load's machines had little.
+
+So deriving while the store opens does not help while that open and a whole fleet's handshakes want the same cores. Opening at a lower priority would put keys first and reads later. It has not been tried.
