@@ -158,4 +158,5 @@ that began then ended 4 s early. The oracle and the manual both said that a mino
 
 Two votes that differ can't say which is wrong. Letting the key nodes' clocks decide between them would let a fast replica and hostile key-node hosts push time ahead, which is the worse direction.
 Holding writes with lifetimes until the third is back would stop idempotent writes for as long as a replica is down, after one suspended machine. So the product stays, and the manual says it.
-The oracle excuses being behind only while a misled replica runs and the rest that run are no majority, and only until time has caught up. A scripted test pins both ends.
+My first excuse took any replica that had ever lied, and dropped the lower bound; a reviewer found it too wide. Now a lifetime may end early only by what the
+clock that a majority needs has truly lost, and no more than the lag that was seen. A scripted test pins both ends.

@@ -35,11 +35,12 @@ pub(crate) struct Times {
     are_early_ends_undone: bool,
     /// By more than erasure allows for, which is a documented limit.
     was_held_back: bool,
-    /// When the time was last behind because half of the key nodes' clocks kept it from catching up, or
-    /// a misled replica did while the others that ran were no majority.
+    /// When the time was last behind because half of the key nodes' clocks kept it from catching up.
     /// That excuses only being behind, and only until it has caught up.
     vetoed_at: Option<Duration>,
     is_vetoed: bool,
+    /// By how much a slow replica may lately have held it back, and when it was last behind.
+    slowed: (u64, Duration),
     /// Replicas whose hosts have told a lie that they could not see through.
     misled: BTreeSet<MachineId>,
 }
@@ -48,6 +49,14 @@ impl World {
     /// Whether too few hosts ever lied to move cluster time.
     pub(crate) fn is_time_honest(&self) -> bool {
         2 * self.oracle.times.misled.len() < self.layout.replicas
+    }
+
+    /// The least time lost by the clocks of any majority of the replicas, of those that run.
+    fn majority_clock_lost_ms(&self) -> u64 {
+        let running = (self.machines[self.replicas()].iter()).filter(|it| !it.running.is_empty());
+        let mut lost = Vec::from_iter(running.map(|it| it.clock.lost(self.now)));
+        lost.sort();
+        (lost.get(self.layout.replicas / 2)).map_or(0, |it| it.as_millis() as u64)
     }
 
     /// A replica reads its clocks. It must see through a wrong wall clock, unless it has been away.
@@ -73,15 +82,13 @@ impl World {
             let behind = clocks.filter(|&it| is_behind(it)).count();
             self.oracle.times.is_vetoed |= 2 * behind >= self.nodes().len();
         }
-        if time_ms > 0 && time_ms + CAUGHT_UP_MS < true_wall_ms(self.now) {
-            let (stopped, running): (Vec<_>, Vec<_>) =
-                (self.replicas()).partition(|&it| self.machines[it].running.is_empty());
-            let misled = running
-                .iter()
-                .filter(|it| self.oracle.times.misled.contains(it));
-            let misled = misled.count();
-            self.oracle.times.is_vetoed |=
-                misled > 0 && 2 * (misled + stopped.len()) >= self.layout.replicas;
+        let lag_ms = true_wall_ms(self.now).saturating_sub(time_ms);
+        if time_ms > 0 && lag_ms > CAUGHT_UP_MS {
+            let (last, slowest_ms) = (self.oracle.times.slowed, self.majority_clock_lost_ms());
+            let allowed_ms = last.0.max(slowest_ms.min(lag_ms));
+            self.oracle.times.slowed = (allowed_ms, self.now);
+        } else if self.now > self.oracle.times.slowed.1 + Duration::from_millis(LONGEST_SLACK_MS) {
+            self.oracle.times.slowed.0 = 0;
         }
         let times = &mut self.oracle.times;
         if times.is_vetoed {
@@ -185,7 +192,7 @@ impl World {
         let earliest_ms = if may_end_early {
             0
         } else {
-            true_wall_ms(operation.started_at)
+            true_wall_ms(operation.started_at) - self.oracle.times.slowed.0
         };
         let span = earliest_ms..=true_wall_ms(self.now) + LONGEST_SLACK_MS;
         let is_right = match (ttl_ms, end_ms) {

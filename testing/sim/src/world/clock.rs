@@ -12,6 +12,8 @@ pub(crate) struct HostClock {
     rate: u32,
     /// The highest reading before any change. After a jump back, a process waits for it.
     highest: Duration,
+    /// By running slow or jumping back, up to the last change.
+    lost: Duration,
     pub skew_ms: i64,
     /// Whether the monotonic clock has ever jumped, or run at another rate.
     pub has_lied: bool,
@@ -23,6 +25,7 @@ impl HostClock {
             changed: (Duration::ZERO, Duration::from_secs(3600)),
             rate: TRUE_RATE,
             highest: Duration::ZERO,
+            lost: Duration::ZERO,
             skew_ms: -3_600_000,
             has_lied: false,
         }
@@ -38,6 +41,11 @@ impl HostClock {
 
     pub fn unix_ms(&self, now: Duration) -> u64 {
         (START_MS + self.monotonic(now).as_millis() as i64 + self.skew_ms) as u64
+    }
+
+    pub fn lost(&self, now: Duration) -> Duration {
+        let (at, reading) = self.changed;
+        self.lost + (now - at).saturating_sub(self.monotonic(now) - reading)
     }
 
     /// How long it truly takes this clock to move by `span`.
@@ -62,6 +70,7 @@ impl HostClock {
             self.monotonic(now),
             Duration::from_millis(by_ms.unsigned_abs()),
         );
+        self.lost = self.lost(now) + Duration::from_millis(by_ms.min(0).unsigned_abs());
         self.changed = (
             now,
             if by_ms < 0 {
