@@ -253,6 +253,15 @@ async fn a_small_fleet_is_served_at_once_after_a_stall_that_outlasts_its_leases(
     assert!(share > 0.99, "{share}");
 }
 
+async fn clients_whose_nodes_all_vanish_without_a_word_find_the_last(udp: Udp) {
+    let mut fleet = Fleet::new(udp);
+    fleet.grow(CLIENTS / 12);
+    fleet.run(20, USUAL).await;
+    fleet.stall(|entry| entry.address != "node-5", 100);
+    let share = fleet.recovery(70).await;
+    assert!(share > 0.99, "{share}");
+}
+
 async fn twice_the_requests_that_nodes_can_answer_leave_their_goodput_whole(udp: Udp) {
     const RATE: usize = 5 * USUAL;
     let mut fleet = Fleet::settled(udp).await;
@@ -318,6 +327,7 @@ both_ways! {
     a_fleet_that_starts_at_once_is_served_about_as_soon_as_its_handshakes_allow,
     a_frozen_region_and_a_lost_node_make_next_to_nobody_late,
     a_small_fleet_is_served_at_once_after_a_stall_that_outlasts_its_leases,
+    clients_whose_nodes_all_vanish_without_a_word_find_the_last,
     twice_the_requests_that_nodes_can_answer_leave_their_goodput_whole,
     far_more_clients_than_nodes_can_serve_leave_nothing_behind,
 }

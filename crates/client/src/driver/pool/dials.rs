@@ -137,23 +137,20 @@ impl Pool {
             if let Some((expected, _)) = dial.target.filter(|target| Some(target.0) != found)
                 && !self.rests_on(expected)
             {
-                self.atlas.shun(expected, now);
+                // With one dial in 3 s, a client that hears nobody would meet the same silent nodes for ever.
+                let is_silent = matches!(&result, Err(it) if matches!(it.miss, Miss::Failed));
+                match is_silent && self.links.iter().all(|link| link.silence(now) > SILENCE) {
+                    true => self.atlas.pass_over(expected, now),
+                    false => self.atlas.shun(expected, now),
+                }
             }
             match result {
                 Ok(connection) => self.add_link(dial, connection, epoch, now),
                 Err(Undialled { error, miss }) => {
                     self.failed(error, now);
-                    let has_session = |link: &Link| {
-                        dial.target
-                            .is_some_and(|(node, _)| link.is_current_to(node))
-                    };
                     match miss {
                         Miss::Absent => self.dial_budget.refund(),
                         Miss::TurnedAway => self.dial_budget.turned_away(dial.need, now),
-                        // It lives, but has no time for this client in either way. More dials would pile up there.
-                        Miss::Failed if self.links.iter().any(has_session) => {
-                            self.dial_budget.turned_away(dial.need, now);
-                        }
                         Miss::Failed => {}
                     }
                 }

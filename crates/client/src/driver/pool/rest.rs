@@ -5,7 +5,7 @@ use std::time::Duration;
 use kedge_core::{error::Code, hello::Need, ids::IncarnationId};
 use tokio::time::Instant;
 
-use super::Pool;
+use super::{Pool, SILENCE};
 use crate::{
     Error,
     driver::{
@@ -92,7 +92,8 @@ impl Pool {
         if now < overdue_at {
             return Some(overdue_at);
         }
-        let links = self.links.iter_mut().filter(asked);
+        // After so long it has had a dial, and the rest are needed to look for another node.
+        let links = (self.links.iter_mut().filter(asked)).filter(|it| it.silence(now) <= SILENCE);
         let best = links.min_by_key(|link| link.preference(Pace::Instant, now))?;
         best.connection.wake(Waking::Doubted(now));
         None

@@ -18,6 +18,8 @@ const LINGER: Duration = Duration::from_secs(5);
 const UPKEEP_IDLE: Duration = Duration::from_secs(2);
 const WARM_UP_SPREAD: Duration = Duration::from_secs(2);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(60);
+/// By then a node has dropped a session that it has not heard.
+const FORGOTTEN: Duration = Duration::from_secs(75);
 const WARM_LINKS: usize = 2;
 
 impl Pool {
@@ -77,7 +79,7 @@ impl Pool {
             link.is_owed_renewal = rests && is_kept && now - link.heard > SILENCE;
             // A node past its capacity ignores some sessions, and new ones would cost it a handshake each.
             let allowed = match (rests, now - self.deaf_at) {
-                (true, unexcused) if unexcused <= SILENCE => Duration::MAX,
+                (true, unexcused) if unexcused <= SILENCE => FORGOTTEN,
                 (false, unexcused) if unexcused <= PROBATION => STALL,
                 _ => SILENCE,
             };
