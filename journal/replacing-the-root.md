@@ -58,3 +58,18 @@ had just been written under. That needs a third step, in which a majority has ke
 ## A run by the manual
 A cluster of 0.2.0 with three admins was upgraded, and given new admins, three new replicas and three new nodes. Five roots later the earlier ones were retired. A client of 0.2.0 derived throughout: 595 requests, none failed.
 The tests had found two mistakes first. `app issue` went on using `client-ca.key` just after its retirement. And a replica that hung up on nodes without evidence left an old release with no word of why.
+
+## What a review found
+Three holes were found by reading, and a fourth while mending them. The tests had used only orders that the command drafts.
+
+- **The drafter chose what a retirement revoked.** The order listed the client CAs, because the registry's state does not know the trust root's. With an empty list the others signed
+  "retire the roots", `status` fell silent, and `client-ca.key` still opened every app. The order now has only a number. The replica that checks its signatures adds the first CA's hash, and
+  the registry finds the rest. Refusing a short list would have needed the same code, and the list too. `status` now also looks at the CAs, so it warns again after `ca restore`.
+- **A retired root was nobody's root.** A node looked a certificate's signer up among the roots that count, so a retired one had no number, and passed the check on numbers. Its revoked client CA hid
+  this until `ca restore`. The lookup now covers all roots. A renewer from before a restore counts as root 0, and ends with it.
+- **The drafter chose the renewers too.** The order to allow renewals carries their CAs, and reads only "with renewals". A replica now refuses one that is neither a root's nor on that CA already.
+- **"Nothing without a node's certificate" was true of leases, and I took too much comfort in it.** A revoked node keeps a certificate from every root that it lived under. The manual made its last root before it revoked the old
+  nodes, so an old profile and an old node's folder could pose as a node to clients that had moved. The manual now replaces the root after that, and `node revoke` says to. A root at each
+  revocation would help no client until it is repointed, and would let one admin add roots without end. Signing leases with the newest root would close this without a further root. It is not built.
+
+One gap is left. A restore starts the roots afresh and keeps each revoked CA's renewers. So `ca restore` on a restored cluster revives a root that the old cluster had retired, until the new one retires its first.

@@ -12,10 +12,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    crypto::Sealed,
-    ids::{Hash, NodeId},
-};
+use crate::{crypto::Sealed, ids::NodeId};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roots {
@@ -42,8 +39,8 @@ pub struct Root {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RootChange {
     Order,
-    /// The roots below this number, and these client CAs with them.
-    Retire(u32, BTreeSet<Hash>),
+    /// The roots below this number, and their client CAs with them.
+    Retire(u32),
     Add(Root),
     Copy(u32, NodeId, Sealed),
     Depart(NodeId),
@@ -60,8 +57,13 @@ impl Roots {
 
     /// The numbers and node CAs of those that are not retired, oldest first. `first` is the trust root's.
     pub fn node_cas<'a>(&'a self, first: &'a [u8]) -> impl Iterator<Item = (u32, &'a [u8])> {
+        (self.all_node_cas(first)).filter(|it| it.0 >= self.retired_below)
+    }
+
+    /// Those of the retired ones too.
+    pub fn all_node_cas<'a>(&'a self, first: &'a [u8]) -> impl Iterator<Item = (u32, &'a [u8])> {
         let later = self.later.iter().map(|it| (it.number, &it.node_ca[..]));
-        ([(0, first)].into_iter().chain(later)).filter(|it| it.0 >= self.retired_below)
+        [(0, first)].into_iter().chain(later)
     }
 
     /// † A recovery brings back neither a retired root nor a former replica.
@@ -77,7 +79,7 @@ impl Roots {
     pub fn apply(&mut self, change: RootChange) {
         match change {
             RootChange::Order => self.ordered += 1,
-            RootChange::Retire(below, _) => self.retired_below = below,
+            RootChange::Retire(below) => self.retired_below = below,
             RootChange::Add(root) => self.later.push(root),
             RootChange::Copy(number, platform, sealed) => {
                 if let Some(root) = self.later.iter_mut().find(|it| it.number == number) {
@@ -98,10 +100,10 @@ impl fmt::Display for RootChange {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Order => f.write_str("replace the registry's root"),
-            Self::Retire(below, cas) => {
-                write!(f, "retire the registry's roots before number {below}")?;
-                (cas.iter()).try_for_each(|ca| write!(f, ", revoke client CA {ca}"))
-            }
+            Self::Retire(below) => write!(
+                f,
+                "retire the registry's roots before number {below}, and revoke their client CAs"
+            ),
             Self::Add(_) | Self::Copy(..) | Self::Depart(_) => {
                 f.write_str("do what only the registry may do with its roots")
             }

@@ -174,8 +174,10 @@ pub fn identify(
             .collect();
         caller.chain.serial = Some(ClientId::of(&ClientId::serial_name(leaf.serial())));
         (caller.chain.anchor, caller.expires_ms) = (anchor_id, expires_ms);
-        let mut registry_cas = policy.custody.roots.node_cas(registry_ca);
-        caller.chain.root = registry_cas.find(|it| it.1 == root).map(|it| it.0);
+        // † A CA's renewers include retired roots, and a restored cluster's those from before its first.
+        let mut registry_cas = policy.custody.roots.all_node_cas(registry_ca);
+        let number = registry_cas.find(|it| it.1 == root).map(|it| it.0);
+        caller.chain.root = number.or(ca.renewers.iter().any(|it| it == root).then_some(0));
         if caller.chain.issuers.is_empty() {
             return Ok(caller);
         }

@@ -323,6 +323,23 @@ fn a_root_is_replaced_and_retired_with_no_failed_request() {
         [0, 0]
     );
 
+    // Restoring its client CA does not let the retired root renew again.
+    let first = Hash::of_bytes(&loot.trust.client_ca);
+    admin(&cluster, &format!("ca restore {first}")).ok();
+    wait_until("the node to hear", || {
+        status("both.pem", "dev/apps/demo.pem") == 200
+    });
+    assert_ne!(status("both.pem", "own.pem"), 200);
+    assert!(
+        admin(&cluster, "status")
+            .text()
+            .contains("kedge root retire")
+    );
+    admin(&cluster, "root retire").ok();
+    wait_until("the node to hear", || {
+        status("both.pem", "dev/apps/demo.pem") == 0
+    });
+
     // A profile trusts only the last of its CAs, so none but the newest root can pose as a node to it.
     let other = Ca::for_nodes(&RegistryRoot::random(&mut rand::rng()));
     unpinned.node_cas = vec![loot.trust.node_ca.clone(), other.certificate().unwrap()];
@@ -330,6 +347,11 @@ fn a_root_is_replaced_and_retired_with_no_failed_request() {
     assert_ne!(derive(&cluster, "other.toml").code, Some(0));
     admin(&cluster, "repoint other.toml").ok();
     assert_eq!(derive(&cluster, "other.toml").ok(), key);
+
+    // A revoked node keeps its certificate from the newest root.
+    let nodes = admin(&cluster, "node list --json").json();
+    let revoke = format!("node revoke {}", nodes["nodes"][0]["id"].as_str().unwrap());
+    assert!(admin(&cluster, &revoke).ok().contains("kedge root replace"));
 }
 
 #[test]

@@ -332,7 +332,8 @@ impl Registry {
                 }),
             };
         }
-        let checked = state.check_order(&order.signed);
+        let checked = (state.check_order(&order.signed))
+            .and_then(|()| state.check_renewers(&order.signed.order.action, &self.trust));
         if let Err(why) = checked.and_then(|()| self.check_readers(&mut order.signed)) {
             return Some(Answer::Refused(why));
         }

@@ -135,6 +135,21 @@ impl Policy {
         cas.filter_map(move |(&hash, ca)| Caller::of(hash, ca, uri))
     }
 
+    /// The cluster's own client CAs that are trusted, and older than its newest root.
+    /// `first` is the trust root's, which is needed only if `ca add` has given it mappings.
+    pub fn earlier_own_cas(&self, first: Option<Hash>) -> Vec<Hash> {
+        let Some((newest, earlier)) = self.custody.roots.later.split_last() else {
+            return Vec::new();
+        };
+        let cas = self.client_cas.iter().filter(|&(&hash, ca)| {
+            let is_own = ca.uris == UriScheme::Native
+                || Some(hash) == first
+                || earlier.iter().any(|it| it.client_ca == ca.der);
+            is_own && ca.der != newest.client_ca
+        });
+        cas.map(|(&hash, _)| hash).collect()
+    }
+
     /// What its CA's mappings give the caller now, unless they are those of its handshake.
     pub(super) fn remapped(&self, caller: &Caller) -> Result<Option<Access>, Error> {
         let Some(ca) = self.client_cas.get(&caller.ca) else {

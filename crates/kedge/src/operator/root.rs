@@ -1,7 +1,6 @@
 //! `kedge root`: replaces the registry's root, and retires the earlier ones.
 
 use std::{
-    collections::BTreeSet,
     thread,
     time::{Duration, Instant},
 };
@@ -10,7 +9,6 @@ use anyhow::{Result, ensure};
 use clap::Subcommand;
 use kedge_core::{
     custody::CustodyChange,
-    policy::UriScheme,
     roots::{RootChange, Roots},
 };
 use kedge_registry::admin::Action;
@@ -58,11 +56,7 @@ impl Command {
                     roots.newest() > 0,
                     "there is only one root; run `kedge root replace` first"
                 );
-                let newest = roots.later.last().map(|it| &it.client_ca);
-                let mut own = policy.client_cas.clone();
-                own.retain(|_, it| it.uris == UriScheme::Native || it.der == trust.client_ca);
-                own.retain(|_, it| Some(&it.der) != newest);
-                RootChange::Retire(roots.newest(), BTreeSet::from_iter(own.into_keys()))
+                RootChange::Retire(roots.newest())
             }
         };
         proposal::order_at(

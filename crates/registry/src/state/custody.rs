@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kedge_core::{
     custody::{CustodyChange, Duty},
     format::Format,
-    ids::PublicKey,
+    ids::{Hash, PublicKey},
     log::Head,
     policy::{Policy, PolicyChange},
     trust::{AdminSet, TrustRoot},
@@ -80,6 +80,7 @@ impl State {
         &mut self,
         mut change: CustodyChange,
         endorsers: &[PublicKey],
+        first_ca: Option<Hash>,
     ) -> Result<(), String> {
         let policy: &Policy = &self.view.policy;
         let custody = &policy.custody;
@@ -113,7 +114,7 @@ impl State {
                 custody.delegates.contains_key(key),
                 format!("key {key} has no duty: see `kedge delegate list`"),
             )?,
-            CustodyChange::Roots(change) => self.obey_on_roots(change)?,
+            CustodyChange::Roots(change) => self.obey_on_roots(change, first_ca)?,
             // Or one wrong note would silence the warning for years.
             CustodyChange::BackedUp(note) => note.time_ms = note.time_ms.min(self.time_ms),
         }

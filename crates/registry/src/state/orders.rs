@@ -39,6 +39,9 @@ pub(crate) struct SignedOrder {
     /// For a raise of the format: the releases that are known to read it.
     #[serde(with = "since_2")]
     pub readers: BTreeSet<Hash>,
+    /// For an order about roots: the trust root's client CA.
+    #[serde(with = "kedge_core::format::since_3")]
+    first_ca: Option<Hash>,
 }
 
 impl SignedOrder {
@@ -59,6 +62,8 @@ impl SignedOrder {
                 .then(|| Lineage::of(&endorsed.successions)),
             appointers,
             readers: BTreeSet::new(),
+            first_ca: matches!(order.action, Action::Custody(CustodyChange::Roots(_)))
+                .then(|| Hash::of_bytes(&trust.client_ca)),
         }
     }
 
@@ -294,7 +299,9 @@ impl State {
             }
             Action::Rotate => self.rotate(hash)?,
             Action::Retire(app, number, is_retired) => self.retire(app, number, is_retired)?,
-            Action::Custody(change) => self.change_custody(change, &signed.appointers)?,
+            Action::Custody(change) => {
+                self.change_custody(change, &signed.appointers, signed.first_ca)?
+            }
             Action::Recover(recover) => self.begin_recovery(signed, recover.accept_loss),
         }
         Ok(())

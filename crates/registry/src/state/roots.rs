@@ -1,16 +1,16 @@
 //! When the registry needs a new root, which it takes, and how earlier ones are retired.
 
-use std::collections::BTreeSet;
-
 use kedge_core::{
     custody::CustodyChange,
     format::Format,
     ids::{Hash, NodeId},
     policy::{ClientCa, PolicyChange, Subject, UriScheme},
     roots::{Root, RootChange},
+    trust::TrustRoot,
 };
 
 use super::{State, orders::require};
+use crate::admin::Action;
 
 impl State {
     /// Whoever has just left, or was an admin before format 3, may know the present one.
@@ -27,23 +27,28 @@ impl State {
         self.order_root();
     }
 
-    pub(super) fn obey_on_roots(&mut self, change: &RootChange) -> Result<(), String> {
+    pub(super) fn obey_on_roots(
+        &mut self,
+        change: &RootChange,
+        first_ca: Option<Hash>,
+    ) -> Result<(), String> {
         match change {
             RootChange::Order => Ok(()),
-            RootChange::Retire(below, cas) => self.retire_roots(*below, cas),
+            RootChange::Retire(below) => self.retire_roots(*below, first_ca),
             _ => Err("only the registry makes and copies its roots".into()),
         }
     }
 
-    fn retire_roots(&mut self, below: u32, cas: &BTreeSet<Hash>) -> Result<(), String> {
+    fn retire_roots(&mut self, below: u32, first_ca: Option<Hash>) -> Result<(), String> {
         let policy = self.view.policy.clone();
         let roots = &policy.custody.roots;
         require(
             below > 0 && below == roots.newest() && !roots.is_due(),
             "the root has been replaced since this was made: see `kedge root list`",
         )?;
-        for ca in cas.iter().filter(|it| policy.client_cas.contains_key(it)) {
-            self.pronounce(Subject::ClientCa(*ca), true);
+        // † If the order listed them, its drafter could leave out one whose key it has.
+        for ca in policy.earlier_own_cas(first_ca) {
+            self.pronounce(Subject::ClientCa(ca), true);
         }
         Ok(())
     }
@@ -82,6 +87,23 @@ impl State {
             }
         }
         self.set_roots(change);
+    }
+
+    /// † A renewer can certify any of the CA's clients, and those who sign read only "with renewals".
+    pub fn check_renewers(&self, action: &Action, trust: &TrustRoot) -> Result<(), String> {
+        let Action::AddClientCa(ca) = action else {
+            return Ok(());
+        };
+        let policy = &self.view.policy;
+        let listed = policy.client_cas.get(&Hash::of_bytes(&ca.der));
+        let is_known = |der: &Vec<u8>| {
+            let mut roots = policy.custody.roots.all_node_cas(trust.ca_for_clients());
+            roots.any(|it| it.1 == der) || listed.is_some_and(|it| it.renewers.contains(der))
+        };
+        require(
+            ca.renewers.iter().all(is_known),
+            "only the registry may renew certificates: make this order again",
+        )
     }
 
     /// Renewals are on or off for all of the cluster's own CAs together.

@@ -3,6 +3,7 @@ use kedge_core::{
     crypto::UnsealKey,
     custody::{BackupNote, CustodyChange, Duty, Escrow},
     ids::{Hash, NodeId, Nonce},
+    policy::{ClientCa, UriScheme},
     roots::{Root, RootChange},
     trust::RegistryRoot,
 };
@@ -171,13 +172,38 @@ fn a_root_is_made_by_and_for_the_replicas_that_have_a_slot() {
     let root = offer(&mut world, 2, 3).unwrap();
     assert_eq!(root.copies.len(), 2);
     world.must_refuse(order(RootChange::Add(root)), "only the registry");
-    world.must_refuse(order(RootChange::Retire(1, [].into())), "has been replaced");
+    world.must_refuse(order(RootChange::Retire(1)), "has been replaced");
+
+    // Mappings don't make the first CA someone else's.
+    let mapped = |der| Action::AddClientCa(ClientCa::new(der, UriScheme::Mapped(Vec::new())));
+    world.must(mapped(world.keys.trust.client_ca.clone()));
+    world.must(mapped(vec![9]));
+    world.must(order(RootChange::Order));
+    offer(&mut world, 3, 3);
+    world.must(order(RootChange::Retire(3)));
+    let cas = world.view().policy.client_cas.clone();
+    let mut left = Vec::from_iter(cas.values().map(|it| &it.der[..]));
+    left.sort_unstable();
+    assert_eq!(left, [&[0, 3][..], &[9]]);
 
     let mut alone = World::with_replicas(1);
     alone.must(order(RootChange::Order));
     assert!(alone.process(0).unwrap().keepers().may_make);
     alone.must(Action::ReplaceReplica { slot: 0, platform });
     assert!(!alone.process(0).unwrap().keepers().may_make);
+}
+
+#[test]
+fn only_a_root_of_the_registrys_is_made_a_renewer() {
+    let mut world = World::with_replicas(3);
+    let trust = world.keys.trust.clone();
+    let renewed_by = |der: &[u8]| {
+        let mut ca = ClientCa::new(trust.client_ca.clone(), UriScheme::Native);
+        ca.renewers.push(der.into());
+        Action::AddClientCa(ca)
+    };
+    world.must_refuse(renewed_by(b"the drafter's own"), "only the registry");
+    world.must(renewed_by(trust.ca_for_clients()));
 }
 
 #[test]

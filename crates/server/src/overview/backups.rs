@@ -28,7 +28,9 @@ pub fn findings(status: &Status) -> Vec<Finding> {
             "run `kedge backup escrow KEY... --threshold M`",
         );
     }
-    if custody.roots.retired_below < custody.roots.newest() {
+    if custody.roots.retired_below < custody.roots.newest()
+        || !policy.earlier_own_cas(None).is_empty()
+    {
         note(
             "the registry's root has been replaced, and client certificates from before still count",
             "see \"Replace the root\" in docs/custody.md, which ends with `kedge root retire`",
