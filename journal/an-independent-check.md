@@ -138,7 +138,7 @@ right. Answering the command's question only after the rival's write leaves one 
 It found four things, none a wrong key or value.
 
 - **A write was in the trail twice.** A killed node replayed its blocks before it had a view, took the cluster for format 1, and recorded them as writes that it
-  had answered. No check had counted records; each had only looked for one. Half-upgraded runs still show such repeats, so records are counted only once the format is raised.
+  had answered. No check had counted records; each had only looked for one. Half-upgraded runs still show such repeats, so records are counted only from when the last old node stops. Counting from the raise of the format had excused new nodes too.
 - **A second rollback called a secret lost that the first had restored.** The restoring write had pushed the old version out of the history.
 - **`status` said `SAFE` while a restarted replica's vote was changing hands.** Two other replicas were cut off 0.6 s after the restart, and the registry had no
   quorum. The check's upgrade had skipped the guide's wait for `/readyz`, and now has it.

@@ -299,7 +299,7 @@ def _trails(record: Record, history: History, verdict: Verdict) -> None:
                 # An agent may repeat a write unseen, and each node records what it told.
                 is_plain = not any(c.via.startswith("agent") for c in write.attempts)
                 # After a crash, 0.2.0 records its last blocks' writes again.
-                if is_plain and write.asked.sent >= record.raised:
+                if is_plain and write.asked.sent >= record.old_until:
                     verdict.require("audit", count <= len(due), *has, count, "records")
 
 

@@ -235,9 +235,11 @@ class Record:
     undone: list[Undone] = field(default_factory=list)
     # When an upgraded cluster got format 3.
     raised: float = 0
+    # When its last key node of the earlier release stopped.
+    old_until: float = 0
 
     def save(self, path: Path) -> None:
-        path.write_text(json.dumps({"format": 5, **asdict(self)}))
+        path.write_text(json.dumps({"format": 6, **asdict(self)}))
 
     @staticmethod
     def load(path: Path) -> "Record":
@@ -261,4 +263,5 @@ class Record:
             logins=[Login(**each) for each in saved["logins"]],
             undone=[Undone(**each) for each in saved["undone"]],
             raised=saved["raised"],
+            old_until=saved["old_until"],
         )

@@ -16,6 +16,7 @@ class Upgrade:
         self.hosts, self.cluster = hosts, hosts.cluster
         self.old, self.new = old, hosts.cluster.kedge
         self.cluster.kedge = old
+        self.had_old_nodes = True
 
     async def begin(self) -> None:
         cluster = self.cluster
@@ -33,6 +34,7 @@ class Upgrade:
 
     async def finish(self) -> None:
         cluster = self.cluster
+        self._note_old_nodes()
         for host in (cluster.authority, *cluster.servers):
             if host.kedge == self.old:
                 await self._restart(host, self.new)
@@ -50,9 +52,16 @@ class Upgrade:
         cluster.record.raised = monotonic()
         print(f"{monotonic():.1f} the format is raised", flush=True)
 
+    def _note_old_nodes(self) -> None:
+        """Since the last look, one may have been upgraded, or removed by a fault."""
+        if self.had_old_nodes:
+            self.cluster.record.old_until = monotonic()
+        self.had_old_nodes = any(it.kedge == self.old for it in self.cluster.nodes)
+
     async def _restart(self, host: Host, kedge: Path) -> None:
         await host.stop()
         host.kedge = kedge
+        self._note_old_nodes()
         host.start()
         await asyncio.sleep(0.5)
         await self.cluster.wait_safe()
