@@ -78,3 +78,7 @@ But my new abuses had weakened the old in both runs: each of 15,000 streams firs
 with floods of up to 32,000 writes a second. The others' derive p99 stayed within twice, and their write p99 was 118 to 225 ms against 108, the worst beside expiries.
 
 Reading for more of the kind found one: watches of a *shared* prefix were each woken by the node's own thread. They now have the relay that an app's own watches had.
+
+All 23 then ran without proxies, at a fifth of the rates. None was late, and 22 left every p99 within twice. The other was again `watches`, at 231 ms against 110, and the watches are not the cause: the 48,000 secrets of the abuse before
+expire just then. Apart, watches gave 115 ms and those expiries 154 to 168, against about 90. A sweep puts up to 2,000 records in one block, outside the window, and I take that for the cause. With 500 one noisy run
+showed nothing clear, and expiries would be four times slower, so it is not in. Sweeps that are small and frequent are the next thing to try.
