@@ -89,11 +89,14 @@ pub fn splice(old: &Path, data: &Path, rng: &mut impl Rng) -> Result<()> {
         .try_for_each(|name| copy(&old.join(name), &data.join(name)))
 }
 
+/// The zeros that end a replica's log are left out, since damage there would test nothing.
 fn sized_files(data: &Path) -> Vec<(PathBuf, u64)> {
     let sized = |path: PathBuf| {
-        fs::metadata(&path)
-            .ok()
-            .map(|metadata| (path, metadata.len()))
+        let size = match path.ends_with("registry.log") {
+            true => 1 + fs::read(&path).ok()?.iter().rposition(|it| *it != 0)? as u64,
+            false => fs::metadata(&path).ok()?.len(),
+        };
+        Some((path, size))
     };
     files(data)
         .into_iter()
