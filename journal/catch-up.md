@@ -136,9 +136,15 @@ takes 1.7 s on the wire and admission 2.6 to 3.0 s:
 "Always first" spares the members more, but one slow joiner with a full window would then keep its asker from every member. The simulator has no slow CPUs to show that.
 Plain copies from the nine members alone would take 4.0 s, with no admission.
 
+**It is out again** (45f7eab built it). A reviewer saw that nothing counted misses: with 46 joiners and refusals that take over 3 ms, the last range goes from joiner to joiner for ever, and no member is asked.
+A tenth in the simulator was not worth one more rule, and the run on 200 machines below is without it.
+
 ## On 200 machines
 Commit c562d07, which has the cheaper byte but not "joiners first", one run with 5 million secrets. The first, median and last of 140 joiners served after 40.6, 46.4 and 53.8 s, with no late request. On other machines 0.2.0 had
 taken 33, 40 and 69 s. A lone wiped node took 39.6 s, against 26 and 36. So the tail is shorter, and the rest is no quicker.
 
 The wiped node, and the one joiner that I looked at, used about 0.6 cores in Kedge and 1.7 in the kernel, of 3. So there the limit is the kernel's part, which a cheaper byte in Kedge hardly touches. I have no profile
 that parts its networking from its first touch of pages.
+
+Plain TCP copies of 5.5 GB to the same 140 machines' disks, two or three from each member, with no other load, took 27 to 177 s, and 88 s at the median. So the joins took about half as long as that copy.
+It is a weak baseline: it was a Python loop, and each machine had one source. Against its fastest tenth, 38 s, the median join took 1.2 times as long and the last 1.4.

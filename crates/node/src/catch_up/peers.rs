@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 
 use crate::{
     context::Context,
-    message::{Ask, Message, PIECE_BYTES},
+    message::{Ask, Message},
 };
 
 /// After this long, another peer is asked for the secret or a few blocks too. The first answer still counts.
@@ -24,10 +24,6 @@ const NEAR_TRIES: u32 = 2;
 const MISSING_AFTER: Duration = Duration::from_secs(3);
 /// How long a peer that lacks something gets no bulk question.
 const LACKS_FOR: Duration = Duration::from_secs(1);
-/// The same for a joiner. It refuses at once, and may well have the next range.
-const MISSES_FOR: Duration = Duration::from_millis(125);
-/// A member is asked only once each joiner owes this much. Members have clients, and their values lie scattered.
-const MEMBERS_SPARED_BYTES: usize = 2 * PIECE_BYTES;
 
 /// Each answer waits for its source's confirm, so a busy link needs this much on its way. The window
 /// grows while answers take less than `TIMELY`, and shrinks on a link so slow that they might time out.
@@ -159,7 +155,7 @@ impl Peers {
 
     /// A joiner lacks something, as was likely. Returns how long to pause.
     pub fn on_miss(&mut self, peer: IncarnationId, now: Duration) -> Duration {
-        self.rest(peer, now + MISSES_FOR);
+        self.rest(peer, now + LACKS_FOR);
         self.lacking.iter_mut().for_each(|it| it.1 = now + PAUSE);
         Duration::ZERO
     }
@@ -203,7 +199,7 @@ impl Peers {
 
     /// For a bulk question: the least busy of the best kind of peer. A member that stores new blocks
     /// in time comes first, and then one in this region. `None` while all of that kind are busy enough.
-    /// `is_shared` lets this region's joiners count too, and go first.
+    /// `is_shared` lets this region's joiners count too.
     pub fn pick_for_bulk(
         &mut self,
         is_shared: bool,
@@ -219,9 +215,7 @@ impl Peers {
             (slot.state == SlotState::Member || (is_shared && !is_far)) && !is_passed_over
         };
         let best = choose(cx, |seat, slot, id, is_far| {
-            let spared = usize::from(slot.state == SlotState::Member) * MEMBERS_SPARED_BYTES;
-            let rank = (!self.prompt.contains(seat), is_far, load(id) + spared);
-            is_fit(slot, id, is_far).then_some(rank)
+            is_fit(slot, id, is_far).then(|| (!self.prompt.contains(seat), is_far, load(id)))
         });
         if let Some((_, id)) = &best {
             return best.filter(|_| load(id) < PEER_WINDOW);
