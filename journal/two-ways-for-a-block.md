@@ -32,6 +32,19 @@ Inside one region the way is the same, with no hub and a smaller limit on what i
 Those are the last second of one or two at each rate, one seed. On 15 nodes the old code recovered, to 155, 223 and 237 ms at 50,000.
 The gain at 10,000 is from smaller blocks, since each relay has a block whole before it passes it on.
 
+## On real processes
+Nine nodes in three regions on one busy machine, with their folders in memory, so no sync waits for a disk. `write-saturation.toml` with phases of 4 s, two alternating runs. The new build
+also has a cheaper sequencer and other changes.
+
+| Median from east, west, Europe; p99. In ms | 20,000 a second | 50,000 | 70,000 |
+|---|---|---|---|
+| 74ef6f2 | 142, 207, 223; 236 | 207, 279, 294; 361 | 570, 631, 680; 18,000 late |
+| | 143, 208, 223; 235 | 163, 230, 246; 271 | 301, 368, 383; 602 |
+| 97132fe | 145, 145, 160; 171 | 158, 159, 175; 199 | 190, 191, 208; 288 |
+| | 145, 145, 161; 173 | 173, 176, 192; 233 | 229, 230, 249; 392 |
+
+In three runs of `write-waits.toml` the medians at 3,500 a second were 70 to 71, 70 and 85 to 86 ms, and the p99 was 93 to 94.
+
 ## On 60 machines
 Three cores each, with tunnels whose cost is for each packet; one run of each build. At 10,000 writes a second the median was 123 ms, against 234 for 0.2.0 on the same machines. The limit is the
 sequencer's protocol thread, at about 33 µs a write with 2,000 apps, so 50,000 a second is out of reach there whatever the trees do. Fewer messages under a heavy load helped a little:
