@@ -60,6 +60,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Resumed TLS, which lost](resumed-tls.md)
 - [Datagrams](datagrams.md)
 - [Datagrams past a node's capacity](datagrams-past-capacity.md)
+- [Too many clients](too-many-clients.md)
 - [Clients without the library, when a region is cut off](a-cut-or-an-election.md)
 - [Sharing a node between apps](sharing-a-node.md)
 - [Retry-After, and long jobs under a rate](a-wait-that-is-true.md)
