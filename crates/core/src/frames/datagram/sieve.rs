@@ -68,7 +68,9 @@ impl Sieve {
     /// An app that makes most of the load has its queue in its own line, and not in the kernel. The longer
     /// that would take, the fewer of that app's sessions pass.
     pub fn passes_for_app(&self, datagram: &[u8], line_wait: Duration) -> bool {
-        let halvings = line_wait.saturating_sub(QUEUE).div_duration_f32(QUEUE / 3);
+        let halvings = line_wait
+            .saturating_sub(2 * QUEUE)
+            .div_duration_f32(QUEUE / 4);
         halvings == 0.0 || self.rank(datagram) <= (self.limit() as f32 / halvings.exp2()) as u32
     }
 
@@ -207,7 +209,7 @@ mod tests {
                 .filter(|id| sieve.passes_for_app(&id.to_be_bytes(), wait))
                 .collect()
         };
-        let [all, some, few] = [QUEUE, QUEUE * 4 / 3, 2 * QUEUE].map(passing);
+        let [all, some, few] = [2 * QUEUE, QUEUE * 9 / 4, QUEUE * 11 / 4].map(passing);
         assert_eq!(
             [all.len(), (some.len() + 12) / 25, (few.len() + 12) / 25],
             [1000, 20, 5]
