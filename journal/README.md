@@ -61,6 +61,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Datagrams](datagrams.md)
 - [Datagrams past a node's capacity](datagrams-past-capacity.md)
 - [Too many clients](too-many-clients.md)
+- [A whole Harborline on one machine](a-whole-harborline.md)
 - [Clients without the library, when a region is cut off](a-cut-or-an-election.md)
 - [Sharing a node between apps](sharing-a-node.md)
 - [Retry-After, and long jobs under a rate](a-wait-that-is-true.md)

@@ -41,9 +41,10 @@ With one app the queue forms in its line, and the reader is never behind. Sievin
 |---|---|---|
 | Only the kernel's sieve | 1,000 to 7,800 | 65 to 2,800 |
 | A sieve for each app, steered by its oldest task (928fbab) | 10,000 to 55,000 | 1,100 to 8,700 |
-| No state: the share halves with each 13 ms that a new task would wait | 24,000 to 40,000 | 3,900 to 9,200 |
+| No state: from 40 ms, the share halves with each 13 ms that a new task would wait | 24,000 to 40,000 | 3,900 to 9,200 |
+| The same from 80 ms, with each 10 | 21,000 to 33,000 | 800 to 8,900 |
 
-The second learns of its effect one queue later, and swings. The third was kept. **It is still a miss on one core,** where the reader may spend half the thread on what it then drops.
+The second learns of its effect one queue later, and swings. The third stops requests from gathering: 4,000 clients at twice the requests were 62% on time, against 73 to 81% with no sieve, and 76% with the fourth. So the fourth was kept. **It is still a miss on one core,** where the reader may spend half the thread on what it then drops.
 Untried: handing the cut to the kernel while one app is alone.
 
 ## Handshakes
@@ -66,3 +67,10 @@ A whole Harborline was 99.68% on time with the sieve. The late ones were of two 
 
 - From 4 to 8 s, when every client makes its two dials abroad. The machines were full, and about half of their time was the network's, which a node does not see as its queue. A client now puts those dials off while its own last answer was 10 ms slow.
 - After a node was lost, at the other in its region, while the next region idled. A client went 80 ms abroad only for a queue of 160 ms, which the sieve never allows. Each now has its own threshold, from 20 to 53 ms, and the sieve starts at 80.
+
+## What is left
+Ten Harborlines on 60 machines of three cores were 12% on time, at about 1.3 times their capacity. There the network's own work comes before the node's, and packets are lost before any sieve. Only clients
+that send less could help, and they send more: by my count 7 datagrams a second once their lease has lapsed, against 3.5, besides dials and the beacon. A derive that is lost on the way to a node with no queue is also repeated outside the budget.
+
+A review found that kept sessions could shut a client out. In the simulator, with five of six nodes silent for good, 5% of clients had not found the last after 70 s, on streams too: they met the same dead nodes again
+as their shunning ended. A client that hears nobody now passes over a node whose dial timed out, doubts UDP only in a link's first 3 s of silence, and closes a session after 75 s. All then found it, but the last only after 28 s on streams and 49 s in datagrams.
