@@ -160,3 +160,7 @@ Two votes that differ can't say which is wrong. Letting the key nodes' clocks de
 Holding writes with lifetimes until the third is back would stop idempotent writes for as long as a replica is down, after one suspended machine. So the product stays, and the manual says it.
 My first excuse took any replica that had ever lied, and dropped the lower bound; a reviewer found it too wide. Now a lifetime may end early only by what the
 clock that a majority needs has truly lost, and no more than the lag that was seen. A scripted test pins both ends.
+
+## A step back that seemed right
+Seed 3962 of 20,000, at commit 44e0c8a, ended with cluster time 4.8 s behind. A replica takes a new reading of its wall clock whenever that agrees with cluster time. But cluster time had stood still for 5 s, and
+all clocks were then set back by about as much, for 200 ms. The votes followed, and did not follow the step forward. Cluster time now bears out a step back only if it has moved within the last second.

@@ -27,6 +27,8 @@ pub(crate) struct TimeVote {
     read_at: Option<Duration>,
     /// On the replica's timer, which no jump moves.
     doubts_until: Option<Duration>,
+    /// Cluster time, and when on that timer it last moved.
+    moved: (Duration, Duration),
     /// How many of the admins' corrections it has followed.
     corrections: u32,
 }
@@ -45,7 +47,12 @@ impl TimeVote {
         let cluster = Duration::from_millis(state.time_ms);
         let step =
             (self.read_at.replace(clock.since_boot)).map(|at| clock.since_boot.saturating_sub(at));
-        let agrees = (cluster..=cluster + AGREES_WITHIN).contains(&wall);
+        if cluster != self.moved.0 {
+            self.moved = (cluster, timer);
+        }
+        // Cluster time that stands still, as in an outage, bears out no step back.
+        let agrees = (cluster..=cluster + AGREES_WITHIN).contains(&wall)
+            && (wall >= self.vote || timer < self.moved.1 + AGREES_WITHIN / 2);
         match step {
             // † A running replica follows no step of its wall clock, forward or back.
             Some(step) if step < OUTAGE && !agrees => {
