@@ -120,3 +120,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The comparison, before and at the release](figures-before-the-release.md)
 - [The figures of 0.1.0](figures-of-0.1.0.md)
 - [The figures of 0.2.0](figures-of-0.2.0.md)
+- [The figures midway to 0.3.0](figures-midway-to-0.3.0.md)
