@@ -31,3 +31,19 @@ leaves each node's evidence as it was. One node's success is enough, since the o
 
 The simulator's first test of this altered a checkpoint on every node, and failed after an unrelated change. It was a true loss: an index that
 small is one frame, so all three had lost the same one.
+
+## The last copy was the registry's
+Seed 4772 at 44e0c8a left three nodes refusing for good, with one disk damaged. Two disks were full, so blocks 44 to 57 were on the third and in the
+registry, which anchored and carried them as designed. The third's log was then damaged. It could no longer read those blocks back, and told
+the others to copy. They jumped to block 56, and all three then lacked the same two values. The registry still carried them, but a node asked only for
+blocks above its own. So nothing was lost, the simulator had kept to its budget, and the store had done no wrong.
+
+| Option | Why not |
+|---|---|
+| Don't jump while the registry has the next block | A node that has just restarted can't tell whether its tip is a fork, and one on a fork must jump. It also changes a path that every catch-up takes |
+| **Once data is missing, take it from the carried blocks** | Chosen. It runs only on a node that already refuses, and needs no new message |
+
+This is "fetch the lost blocks" from above, without its danger. Only blocks that lead hash by hash to the applied one are used, and only each key's last effect
+in them, so no deleted key comes back. The digest still has the last word. The price is the 3 s that a node waits before it calls data missing.
+
+The trace also showed a node with a full disk asking a neighbour for the same blocks every 3 ms, and dropping each answer. That is not mended.

@@ -210,6 +210,37 @@ fn an_altered_byte_on_every_disk_heals_by_itself() -> Checked {
     Ok(())
 }
 
+/// The two others are told to copy, and so jump over blocks that only the registry still has.
+/// A wipe soon afterwards takes the source's records too.
+#[test]
+fn what_only_the_registry_carries_outlasts_the_one_disk_that_had_it() -> Checked {
+    for wiped_after_ms in [None, Some(100), Some(200), Some(300), Some(400)] {
+        let mut world = cluster(3, 0)?;
+        let source = world.processes[world.sequencer().expect("a term has begun")].machine;
+        let others = Vec::from_iter(world.nodes().filter(|it| *it != source));
+        let fill = |world: &World, is_full| {
+            (others.iter()).for_each(|it| world.machines[*it].disk.set_full(is_full))
+        };
+        fill(&world, true);
+        world.run_for(SECOND / 2)?;
+        world.set_load(None);
+        world.machines[source].tampered_at = Some(world.now);
+        let disk = world.machines[source].disk.clone();
+        for (name, _) in disk.contents() {
+            if name.starts_with("log-") {
+                disk.truncate(&name, 0);
+            }
+        }
+        world.run_for(Duration::from_millis(wiped_after_ms.unwrap_or(1000)))?;
+        if wiped_after_ms.is_some() {
+            restart_from(&mut world, source, &MemDisk::default());
+        }
+        fill(&world, false);
+        world.demand_progress(PATIENCE)?;
+    }
+    Ok(())
+}
+
 /// Writes keep the term alive, and no timer of the sequencer's fires.
 #[test]
 fn a_secret_expires_though_the_sequencers_clock_stands_still() -> Checked {

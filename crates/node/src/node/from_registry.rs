@@ -154,6 +154,10 @@ impl Node {
     pub(super) fn fetch_carried(&mut self) {
         let (stamp, cx) = (&self.knowledge.stamp, &mut self.cx);
         let applied = self.ledger.as_ref().map(|ledger| ledger.applied().height);
+        // † Until a majority has a block, its only sound copy may be the registry's, even once this node is past it.
+        let needs_refill =
+            self.catch_up.is_data_missing(cx.now) && applied.is_some_and(|it| it > stamp.stored);
+        let applied = applied.map(|it| if needs_refill { stamp.stored } else { it });
         let Some(applied) = applied.filter(|&it| it.max(stamp.stored) < stamp.head.height) else {
             return;
         };
@@ -181,9 +185,12 @@ impl Node {
         let key = secret.carry_key();
         let blocks = carried.iter().filter_map(|block| key.open(block));
         // † As from a peer, a block is not taken under a view older than its floor.
-        blocks
-            .filter(|block| block.header().floor <= self.cx.view.epoch)
-            .for_each(|block| ledger.add(block));
+        let blocks =
+            Vec::from_iter(blocks.filter(|block| block.header().floor <= self.cx.view.epoch));
+        if self.catch_up.is_data_missing(self.cx.now) {
+            ledger.store.refill(&blocks);
+        }
+        blocks.into_iter().for_each(|block| ledger.add(block));
     }
 
     fn on_view(&mut self, view: Arc<View>) {

@@ -249,7 +249,7 @@ impl Store {
         }
     }
 
-    fn merge_values(&mut self, values: Values) {
+    pub(super) fn merge_values(&mut self, values: Values) {
         let (wanted, values): (Vec<_>, Vec<_>) = values.into_iter().unzip();
         if !wanted.is_empty() {
             self.copy.copied_bytes += self.write_values(wanted, &values);

@@ -9,6 +9,7 @@ mod merge;
 mod messages;
 mod pool;
 mod recent;
+mod refill;
 mod serve;
 mod span;
 mod unpack;
