@@ -119,3 +119,23 @@ delete nothing, and end only in an anchor that the remaining members have stored
 - A registry that was restored from before a release's revocation gives out one key too few. A node that had tried its `secret`
   file with those never looked again, and told the next recovery that its disk was empty. It now reads the file whenever more keys come.
 - A revoked member that still ran was waited for as if it were reading its disk, though it would never get the keys.
+
+## A longer chain from an earlier era
+The process test that goes back to a state that was set aside failed once on a loaded machine: the second recovery showed no loss.
+The old chain ended at block 6, and the new era had reached only about 5. The check took the highest block that anyone knew to be anchored,
+by height alone. That was the old chain's own tip, so the chain was "proven" to hold it. Usually empty blocks carry the new era past the old
+height first. Acknowledged writes of the new era could be lost unshown, and a scripted test showed that with every member's disk
+from the old era it did not even take `--accept-loss`.
+
+Now a block that an earlier era's chain has applied, or ends in, does not compete for the highest. Nor does a node of this era vouch for an earlier era's
+chain, which a majority of old disks can make the best one.
+
+## Not mended: a shown loss can name too high a version
+Seed 5112 at 44e0c8a. Block 157, with version 128, is anchored in term 8. Term 9 begins from it, and acknowledges versions 129 and up in
+new blocks from 158. Then every disk goes back to the end of term 8, and the best chain ends in a block 162 with version 132 that was never
+anchored. The admins are shown "every write after version 132", but term 9's acknowledged 129 to 132 go too, and those numbers now mean other writes.
+
+The oracle is right, and stays as it is. No better chain was on any disk, and a second order was needed: what is wrong is the boundary, and the
+count, that the admins sign. The true boundary is the version of the last applied block whenever the registry's head is from a later term than the tip.
+`DiskReport` has that block's height and hash but not its version, so the mend is a new field at format 3, for `require_agreement` to name.
+`Loss` prints its version as being in the kept block, so its wording must change too.

@@ -351,7 +351,7 @@ impl Inquiry {
         let stamps = self.witnesses.values().filter_map(|it| it.stamp);
         let heard = stamps.filter(|it| it.era == view.era);
         let applied = (chains.shown.iter())
-            .filter(|it| it.tip.version >> ERA_SHIFT == u64::from(view.era))
+            .filter(|it| era_of(it.tip) == u64::from(view.era))
             .map(|it| (it.tip.term, it.applied));
         (heard.map(|it| (it.term, it.head)).chain(applied))
             .filter(|(term, head)| {
@@ -429,7 +429,15 @@ impl Inquiry {
         let seen = witnesses().filter_map(|it| it.stamp);
         let seen = seen.map(|stamp| (stamp.head, Some(stamp.term)));
         let disks = || witnesses().filter_map(|it| it.disk.as_ref());
-        let stored = disks().map(|disk| (disk.anchored, None));
+        // † A chain from an earlier era may be the longer, and says nothing of this era's head.
+        let is_outdated = |head: &Head| {
+            disks().any(|disk| {
+                let old = disk.tip.as_ref().filter(|it| era_of(it) < u64::from(era));
+                old.is_some_and(|it| disk.anchored == *head || it.head() == *head)
+            })
+        };
+        let stored = BTreeSet::from_iter(disks().map(|disk| disk.anchored)).into_iter();
+        let stored = stored.filter(|it| !is_outdated(it)).map(|it| (it, None));
         // Each comes with a term that is no lower than its block's, if one is known.
         let anchored: Vec<_> = own.into_iter().chain(seen).chain(stored).collect();
         let highest = anchored.iter().map(|&(head, _)| head).max()?;
@@ -439,7 +447,9 @@ impl Inquiry {
         };
         // A node's own chain goes through its anchored head, and any higher-ranked chain does too.
         let holds = |disk: &DiskReport| {
-            let reaches = |tip: &Header| tip.height > highest.height || tip.head() == highest;
+            let reaches = |own: &Header| {
+                era_of(own) <= era_of(tip) && (own.height > highest.height || own.head() == highest)
+            };
             disk.anchored == highest && disk.tip.as_ref().is_some_and(reaches)
         };
         let is_held = tip.height >= highest.height && disks().any(holds);
@@ -483,8 +493,7 @@ fn require_agreement(
     tip: &Header,
     anchored: Option<u64>,
 ) -> Result<(), Wait> {
-    let stored =
-        (cx.state().stored_version).filter(|it| it >> ERA_SHIFT == tip.version >> ERA_SHIFT);
+    let stored = (cx.state().stored_version).filter(|it| it >> ERA_SHIFT == era_of(tip));
     let loss = Loss {
         keeps: tip.head(),
         version: tip.version,
@@ -503,6 +512,10 @@ fn require_agreement(
         ),
         loss: Some(loss),
     })
+}
+
+fn era_of(block: &Header) -> u64 {
+    block.version >> ERA_SHIFT
 }
 
 fn rank(view: &View) -> (bool, u32, u64) {

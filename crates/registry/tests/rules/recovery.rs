@@ -493,3 +493,33 @@ fn a_revoked_member_counts_as_one_that_has_not_answered() {
     let order = world.recovery(|_| {});
     stays_pending(&mut world, &order, "1 of 3 members have shown their data");
 }
+
+#[test]
+fn a_longer_chain_from_an_earlier_era_does_not_hide_the_loss_of_this_ones() {
+    for one_is_current in [false, true] {
+        let (mut world, base) = at_rest();
+        let order = world.recovery(|_| {});
+        await_done(&mut world, &order);
+        world.script(0..5, |it| it.anchors = true);
+        world.await_anchors(5000);
+        world.script(0..5, |it| it.anchors = false);
+        world.run(1000);
+        let (head, given_up) = (highest_tip(&world), block(base.term, base.height + 1000));
+        assert_eq!(world.stamp().head, head.head());
+        for node in &mut world.nodes {
+            (node.applied, node.tip) = (Some(given_up.head()), Some(given_up.clone()));
+        }
+        if one_is_current {
+            let (mut tip, node) = (block(head.term, head.height + 1), &mut world.nodes[0]);
+            tip.version = 1 << kedge_core::log::ERA_SHIFT;
+            (node.applied, node.tip) = (Some(head.head()), Some(tip));
+        }
+        let order = world.recovery(|_| {});
+        stays_pending(&mut world, &order, "--accept-loss");
+        let loss = accept_named_loss(&mut world);
+        assert_eq!(
+            (loss.keeps, loss.anchored),
+            (given_up.head(), Some(head.height))
+        );
+    }
+}
