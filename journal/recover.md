@@ -130,12 +130,13 @@ from the old era it did not even take `--accept-loss`.
 Now a block that an earlier era's chain has applied, or ends in, does not compete for the highest. Nor does a node of this era vouch for an earlier era's
 chain, which a majority of old disks can make the best one.
 
-## Not mended: a shown loss can name too high a version
+## A shown loss that named too high a version
 Seed 5112 at 44e0c8a. Block 157, with version 128, is anchored in term 8. Term 9 begins from it, and acknowledges versions 129 and up in
 new blocks from 158. Then every disk goes back to the end of term 8, and the best chain ends in a block 162 with version 132 that was never
 anchored. The admins are shown "every write after version 132", but term 9's acknowledged 129 to 132 go too, and those numbers now mean other writes.
 
-The oracle is right, and stays as it is. No better chain was on any disk, and a second order was needed: what is wrong is the boundary, and the
-count, that the admins sign. The true boundary is the version of the last applied block whenever the registry's head is from a later term than the tip.
-`DiskReport` has that block's height and hash but not its version, so the mend is a new field at format 3, for `require_agreement` to name.
-`Loss` prints its version as being in the kept block, so its wording must change too.
+The oracle was right, and is unchanged. No better chain was on any disk: what was wrong was the boundary, and the count, that the admins sign.
+From format 3 a fenced node reports the version of its last applied block. The loss names that, unless the registry's head is of the tip's own term,
+whose blocks are one chain. Resuming from the applied block would make the statement exact, but would throw away blocks that may well have been anchored.
+Older formats have no room for the field, and keep the fault.
+I also reworded the loss, and the compatibility test refused: that text goes into the replicated record of admin actions, so it stays.

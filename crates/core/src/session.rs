@@ -136,6 +136,9 @@ pub struct DiskReport {
     pub tip: Option<Header>,
     /// Of the last few terms before the tip's on its chain, newest first.
     pub term_ends: Vec<TermEnd>,
+    /// The highest version of an applied block. Another chain may have given out those above it too.
+    #[serde(with = "since_3")]
+    pub applied_version: Option<u64>,
 }
 
 /// The last block of a term that a chain has.

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     crypto::SecretKey,
+    format::Format,
     genesis::Genesis,
     ids::{Hash, PublicKey},
     log::{ERA_SHIFT, Head, Header},
@@ -136,6 +137,11 @@ impl Knowledge {
         let signed = self.file.get().filter(|_| now >= self.show_at)?;
         self.show_at = now + pause_after(&signed.view);
         Some(signed.clone())
+    }
+
+    /// That of the newest view, in this boot or an earlier one.
+    pub fn format(&self) -> Format {
+        self.file.get().map_or(Format::V1, |it| it.view.format)
     }
 
     /// The least that the registry can say in a round that starts now.

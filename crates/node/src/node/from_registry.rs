@@ -265,6 +265,8 @@ impl Node {
                     anchored: ledger.applied(),
                     tip: ledger.store.is_whole().then(|| ledger.tip_header().clone()),
                     term_ends: fence.term_ends.get_or_insert_with(read).1.clone(),
+                    applied_version: (self.knowledge.format() >= Format::V3)
+                        .then(|| ledger.store.applied().version),
                 })
             }
             None if self.secret.as_ref().is_some_and(|secret| !secret.is_held()) => {
@@ -272,6 +274,7 @@ impl Node {
                     anchored: self.knowledge.stamp.head,
                     tip: None,
                     term_ends: Vec::new(),
+                    applied_version: None,
                 })
             }
             None => None,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub struct Loss {
     /// The block to resume from.
     pub keeps: Head,
-    /// The highest version that it has.
+    /// It has every acknowledged write up to this version.
     pub version: u64,
     /// The height of the highest anchored block that it may lack. `None` if no record is left.
     pub anchored: Option<u64>,

@@ -202,7 +202,7 @@ impl Inquiry {
         let missing = missing.filter(|head| !lacks_only_empty_blocks(cx, recovery, head, &tip));
         let anchored = skipped.max(missing.map(|head| head.height));
         if anchored.is_some() || is_void {
-            require_agreement(cx, recovery, &tip, anchored)?;
+            require_agreement(cx, recovery, &tip, self.sure_version(cx, &tip), anchored)?;
         }
         let stamps = || self.witnesses.values().filter_map(|it| it.stamp);
         let newest = self.newest.as_ref().map(|(_, view)| view).unwrap_or(view);
@@ -363,6 +363,16 @@ impl Inquiry {
             .max()
     }
 
+    /// † Another term may have given the versions of a tip that was never anchored to other writes.
+    fn sure_version(&self, cx: &Context, tip: &Header) -> u64 {
+        let disks = self.witnesses.values().filter_map(|it| it.disk.as_ref());
+        let on_chain = disks.filter(|it| it.tip.as_ref().is_some_and(|own| own.term == tip.term));
+        match on_chain.filter_map(|it| it.applied_version).max() {
+            Some(applied) if cx.state().head_term != tip.term => applied.min(tip.version),
+            _ => tip.version,
+        }
+    }
+
     fn has_new_revocations(&self, view: &View) -> bool {
         let mut merged = view.clone();
         merged.keep_revocations(&self.revoked);
@@ -491,15 +501,16 @@ fn require_agreement(
     cx: &Context,
     recovery: &Recovery,
     tip: &Header,
+    version: u64,
     anchored: Option<u64>,
 ) -> Result<(), Wait> {
-    let stored = (cx.state().stored_version).filter(|it| it >> ERA_SHIFT == era_of(tip));
+    let stored = (cx.state().stored_version).filter(|it| it >> ERA_SHIFT == version >> ERA_SHIFT);
     let loss = Loss {
         keeps: tip.head(),
-        version: tip.version,
+        version,
         anchored,
         versions: stored
-            .and_then(|it| it.checked_sub(tip.version))
+            .and_then(|it| it.checked_sub(version))
             .filter(|&it| it > 0),
     };
     if cx.state().view.format < Format::V2 || terms(recovery).and_then(|it| it.told) == Some(loss) {

@@ -523,3 +523,24 @@ fn a_longer_chain_from_an_earlier_era_does_not_hide_the_loss_of_this_ones() {
         );
     }
 }
+
+#[test]
+fn a_shown_loss_covers_the_versions_that_a_later_term_gave_out_again() {
+    let (mut world, base) = at_rest();
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    world.script(0..5, |it| it.anchors = true);
+    world.await_anchors(5000);
+    world.script(0..5, |it| it.anchors = false);
+    world.run(1000);
+    let mut never_anchored = block(base.term, base.height + 1);
+    never_anchored.version = base.version + 4;
+    for node in &mut world.nodes {
+        (node.applied, node.tip) = (Some(base.head()), Some(never_anchored.clone()));
+    }
+    let loss = accept_named_loss(&mut world);
+    assert_eq!(
+        (loss.keeps, loss.version),
+        (never_anchored.head(), base.version)
+    );
+}

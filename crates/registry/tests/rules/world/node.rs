@@ -293,6 +293,10 @@ impl Node {
             anchored: (self.applied.or(anchored)).unwrap_or(Header::genesis().head()),
             tip: self.tip.clone(),
             term_ends: self.term_ends.clone(),
+            // Scripted blocks have no writes, unless a test gives some to a tip.
+            applied_version: (self.view.as_ref())
+                .is_some_and(|it| it.view.format >= kedge_core::format::Format::V3)
+                .then_some(0),
         };
         ToRegistry::Fenced(Box::new(Fenced {
             attempt,
