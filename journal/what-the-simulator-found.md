@@ -164,3 +164,14 @@ clock that a majority needs has truly lost, and no more than the lag that was se
 ## A step back that seemed right
 Seed 3962 of 20,000, at commit 44e0c8a, ended with cluster time 4.8 s behind. A replica takes a new reading of its wall clock whenever that agrees with cluster time. But cluster time had stood still for 5 s, and
 all clocks were then set back by about as much, for 200 ms. The votes followed, and did not follow the step forward. Cluster time now bears out a step back only if it has moved within the last second.
+
+## Full disks that seemed empty
+Seed 13332 of the same run lost acknowledged writes in a `recover` without `--accept-loss`. The registry had been made anew, so it had forgotten a release's revocation, and gave each node one key too few. Three nodes
+could not open their disks, and reported them empty. Every member had then answered, and the recovery went on from the three others' older disks, 50 ms before the first of them got its key and said otherwise. The newer data was set aside, not erased.
+
+A node whose own saved view names more keys than it has now reports no disk, and is waited for. **The seed still fails,** though safely: the recovery now asks for `--accept-loss` without need. Since
+[chains of an earlier era](recover.md#a-longer-chain-from-an-earlier-era) are left out, a damaged disk's lower head is the highest that remains, and no whole chain vouches for it.
+
+## Still open, of 20,000 seeds at commit 44e0c8a
+- 5112: [a shown loss can name too high a version](recover.md#not-mended-a-shown-loss-can-name-too-high-a-version).
+- 15696 and 18818: cluster time ends far off. In both, every clock was set wrong in the first 40 ms, before the cluster had any time. They are not traced.

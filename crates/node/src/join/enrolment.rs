@@ -9,6 +9,7 @@ use kedge_core::{
     format::Format,
     session::{Admission, Registration, ToRegistry},
     status::Refusal,
+    view::View,
 };
 
 use crate::{Output, Setup, context::Context, replicas::Replicas};
@@ -65,6 +66,10 @@ impl Enrolment {
         &self.disk_keys
     }
 
+    pub fn has_keys(&self, view: &View) -> bool {
+        self.disk_keys.len() > view.key_generation as usize
+    }
+
     pub fn on_attested(&mut self, attestation: Attestation) {
         self.attestation = Some(attestation);
         self.next_try = Duration::ZERO;
@@ -100,7 +105,7 @@ impl Enrolment {
     }
 
     pub fn advance(&mut self, setup: &Setup, replicas: &mut Replicas, cx: &mut Context) {
-        let has_keys = self.disk_keys.len() > cx.view.key_generation as usize;
+        let has_keys = self.has_keys(&cx.view);
         let is_stale = cx.view.format >= Format::V3 && cx.now >= self.admitted_at + RENEWAL;
         let is_certified = self.certified_by >= cx.view.policy.custody.roots.newest();
         if self.refusal.is_none() && has_keys && is_certified && !is_stale {

@@ -269,7 +269,11 @@ impl Node {
                         .then(|| ledger.store.applied().version),
                 })
             }
-            None if self.secret.as_ref().is_some_and(|secret| !secret.is_held()) => {
+            // A registry that has forgotten a revocation gives too few keys, and a full disk then seems empty.
+            None if self.secret.as_ref().is_some_and(|secret| !secret.is_held())
+                && (self.knowledge.signed_view())
+                    .is_none_or(|it| self.enrolment.has_keys(&it.view)) =>
+            {
                 Some(DiskReport {
                     anchored: self.knowledge.stamp.head,
                     tip: None,

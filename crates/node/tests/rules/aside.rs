@@ -111,3 +111,25 @@ fn a_disk_that_needs_newer_keys_than_a_restored_registry_gave_is_read_once_they_
         Some(script.header.clone())
     );
 }
+
+#[test]
+fn a_node_that_knows_of_keys_it_was_not_given_does_not_call_its_disk_empty() {
+    let mut script = Script::serving();
+    let admit = |script: &mut Script| {
+        script.tell(ToNode::Admitted(Admission {
+            later: Vec::new(),
+            node_keys: vec![key(6), key(7)],
+            certificate: Vec::new(),
+        }));
+    };
+    script.change(Change::RotateKeys);
+    script.confirm();
+    admit(&mut script);
+    script.commit();
+    script.pass(6 * SECOND);
+    script.reboot();
+    assert!(script.fence().disk.is_none());
+    admit(&mut script);
+    let tip = script.fence().disk.unwrap().tip;
+    assert_eq!(tip, Some(script.header.clone()));
+}
