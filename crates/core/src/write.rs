@@ -122,11 +122,13 @@ impl Write {
 
     /// Roughly the memory that it holds, for bounding queues.
     pub fn weight(&self) -> usize {
-        let numbers = match &self.action {
+        let more = match &self.action {
             Action::Revise(revise) => size_of_val(revise.numbers()),
+            // Every node rewrites the key's whole record, with up to 1,000 versions.
+            Action::Key(_) => 4096,
             _ => 0,
         };
-        256 + self.name.len() + self.action.value().map_or(0, Bytes::len) + numbers
+        256 + self.name.len() + self.action.value().map_or(0, Bytes::len) + more
     }
 }
 

@@ -218,6 +218,12 @@ impl Store {
             .due(queue, app, time_ms, limit)
     }
 
+    /// Up to `limit` of them, the very first included, in an order that is far cheaper to find and to change.
+    pub fn due_by_leaf(&self, queue: Queue, app: AppId, time_ms: u64, limit: usize) -> Vec<Key> {
+        let state = self.shared.state.read();
+        state.index.due_by_leaf(queue, app, time_ms, limit)
+    }
+
     /// New files use this key. Old files keep theirs, so [`Self::open`] needs all of them.
     pub fn add_key(&mut self, key: SecretKey) {
         self.log.set_key(key);

@@ -111,15 +111,32 @@ impl Index {
         (due, next.unwrap_or_default())
     }
 
+    pub fn due_by_leaf(&self, queue: Queue, app: AppId, time_ms: u64, limit: usize) -> Vec<Key> {
+        let (mut keys, highest) = (Vec::new(), queue.rank(time_ms));
+        for ((_, owner, first), bound) in self.ends.from(queue, app) {
+            if *owner != app || *first > highest || keys.len() >= limit {
+                break;
+            }
+            let mut found = Vec::new();
+            self.ranks_in(bound, (queue, app), |rank, key| {
+                found.extend((rank <= highest).then(|| (rank, entry::unpack(key))));
+            });
+            found.sort_unstable_by_key(|(rank, _)| *rank);
+            found.truncate(limit - keys.len());
+            // A leaf is counted anew each time that it loses its first, so that goes last.
+            keys.extend(found.into_iter().rev().map(|(_, key)| key));
+        }
+        keys
+    }
+
     pub fn due(&self, queue: Queue, app: AppId, time_ms: u64, limit: usize) -> Vec<Key> {
         let (mut found, mut highest) = (BinaryHeap::new(), Some(queue.rank(time_ms)));
         for ((_, owner, first), bound) in self.ends.from(queue, app) {
             if *owner != app || Some(*first) > highest {
                 break;
             }
-            self.leaves[bound].scan(&[], &mut |key, entry| {
-                let end = ends_of(key, &entry).find(|end| (end.0, end.1) == (queue, app));
-                if let Some((_, _, rank)) = end.filter(|end| Some(end.2) <= highest) {
+            self.ranks_in(bound, (queue, app), |rank, key| {
+                if Some(rank) <= highest {
                     found.push((rank, key.to_vec()));
                     if found.len() > limit {
                         found.pop();
@@ -128,10 +145,18 @@ impl Index {
                         highest = found.peek().and_then(|(rank, _)| rank.checked_sub(1));
                     }
                 }
-                true
             });
         }
         let found = found.into_sorted_vec().into_iter();
         found.map(|(_, key)| entry::unpack(&key)).collect()
+    }
+
+    fn ranks_in(&self, bound: &Bound, line: (Queue, AppId), mut visit: impl FnMut(u64, &[u8])) {
+        self.leaves[bound].scan(&[], &mut |key, entry| {
+            if let Some(end) = ends_of(key, &entry).find(|end| (end.0, end.1) == line) {
+                visit(end.2, key);
+            }
+            true
+        });
     }
 }

@@ -75,6 +75,12 @@ fn expiry_follows_overwrites_deletes_and_restarts() {
     let app = due[0].app;
     due.retain(|key| key.app == app);
     assert_eq!(node.store.due(Queue::Live, app, 99, 5), due[..5]);
+    for limit in [0, 1, 5, 1000] {
+        let some = node.store.due_by_leaf(Queue::Live, app, 99, limit);
+        let found = due.iter().filter(|key| some.contains(key)).count();
+        assert_eq!([some.len(), found], [limit.min(due.len()); 2]);
+        assert_eq!(some.contains(&due[0]), limit > 0);
+    }
 }
 
 #[test]

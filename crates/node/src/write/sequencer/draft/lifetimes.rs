@@ -137,7 +137,7 @@ impl Draft {
             let mut left = SWEEP;
             for (done, &app) in apps.iter().enumerate() {
                 let share = left / (apps.len() - done);
-                let keys = facts.store.due(queue, app, facts.time_ms, share);
+                let keys = facts.store.due_by_leaf(queue, app, facts.time_ms, share);
                 left -= keys.len();
                 keys.iter().for_each(|key| self.review(key, facts));
             }
