@@ -27,8 +27,6 @@ const SLACK_MS: u64 = MAX_LIFETIME_LAG_MS + 1000;
 const HELD_BACK_MS: u64 = 3_600_000;
 /// The most records that one sweep changes in each queue, and the most apps that it looks at.
 const SWEEP: usize = 2000;
-/// And for one app. Every node's thread stands still for a sweep's records, so all apps wait for them.
-const APP_SWEEP: usize = SWEEP / 4;
 /// Apps whose writers tell no time share this many keys, and as many expired secrets.
 const SPARE_RECORDS: u64 = 1_000_000;
 const MIN_SPARE_RECORDS: u64 = 100;
@@ -138,7 +136,7 @@ impl Draft {
             (apps, *next) = facts.store.apps_due(queue, facts.time_ms, *next, SWEEP);
             let mut left = SWEEP;
             for (done, &app) in apps.iter().enumerate() {
-                let share = APP_SWEEP.min(left / (apps.len() - done));
+                let share = left / (apps.len() - done);
                 let keys = facts.store.due_by_leaf(queue, app, facts.time_ms, share);
                 left -= keys.len();
                 keys.iter().for_each(|key| self.review(key, facts));
