@@ -173,5 +173,6 @@ A node whose own saved view names more keys than it has now reports no disk, and
 [chains of an earlier era](recover.md#a-longer-chain-from-an-earlier-era) are left out, a damaged disk's lower head is the highest that remains, and no whole chain vouches for it.
 
 ## Still open, of 20,000 seeds at commit 44e0c8a
-- 5112: [a shown loss can name too high a version](recover.md#not-mended-a-shown-loss-can-name-too-high-a-version).
 - 15696 and 18818: cluster time ends far off. In both, every clock was set wrong in the first 40 ms, before the cluster had any time. They are not traced.
+
+Seeds 4772 and 5112 of that run were faults of the product, and are mended: see [damaged stores](pooling-damaged-stores.md) and [recovery](recover.md).
