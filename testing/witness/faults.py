@@ -224,7 +224,14 @@ async def roll_back_every_node(hosts: Hosts) -> None:
         await node.restore_disk("old")
     for node in nodes:
         node.mend()
-    await hosts.silent("P2", "every node is rolled back:", nodes, 5)
+    # Keys need no data, so a node derives until it finds the data missing.
+    start, why = monotonic(), "every node is rolled back:"
+    await sleep(8)
+    await hosts.silent("P4", why, nodes, 3)
+    vias = [node.name for node in nodes]
+    hosts.record.silences.append(
+        Silence("P2", why, start, monotonic(), vias, spared_ops=["derive"])
+    )
     for node in hosts.rng.sample(nodes, len(nodes) // 2 + 1):
         node.kill()
         await node.restore_disk("good")

@@ -147,8 +147,11 @@ class Silence:
     ops: list[str] = field(default_factory=list)
     ordered: float = 0  # for a revocation: when the admin's command returned
     below: float = inf  # it forbids only older versions or generations than this
+    spared_ops: list[str] = field(default_factory=list)
 
     def covers(self, via: str, client: str, op: str) -> bool:
+        if op in self.spared_ops:
+            return False
         asked = ((via, self.vias), (client, self.clients), (op, self.ops))
         return all(not names or name in names for name, names in asked)
 
