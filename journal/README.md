@@ -120,4 +120,6 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The comparison, before and at the release](figures-before-the-release.md)
 - [The figures of 0.1.0](figures-of-0.1.0.md)
 - [The figures of 0.2.0](figures-of-0.2.0.md)
+- [The scale of 0.2.0](scale-of-0.2.0.md)
+- [What real machines showed of 0.3.0](on-real-machines.md)
 - [The figures midway to 0.3.0](figures-midway-to-0.3.0.md)
