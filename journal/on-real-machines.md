@@ -46,3 +46,15 @@ With 250,000 secrets, six nodes of 4 cores were 99.68% on time at 7e7e059, and 9
 
 Ten Harborlines put as many clients on each of 60 nodes, which had 3 cores. That was past their capacity, and goodput fell to a tenth. The sieve drops a datagram at the socket, but the tunnel had paid for it by then, at a higher priority than
 Kedge's, and the servers' own links queued behind the same packets: the term changed 14 times. Only clients that send less while nothing answers can help there. That is not built.
+
+## Three kinds of overload
+On the six nodes, at 44e0c8a but for the first:
+
+| More of | At the peak | Past it | After it |
+|---|---|---|---|
+| Requests from the same 28,000 clients | 185,000 a second | 208,000 at 2.5 times | Late until the third second |
+| Clients | 106,000 a second from 32,000 | About 46,000 from twice as many, and none from five times | Not recovered in 10 s, with the clients idle but connected |
+| New clients | 5,955 a second | 4,365 of 15,000, and 26% of derives on time | 40% of derives on time from 2 to 10 s |
+
+I had taken the first row, and the same result on one machine, to mean that the feedback was ended. It is ended for requests only. Each client's budgets bound its own dials and retries, and nothing bounds their sum.
+My guess is that clients without a link keep redialling at their budget's trickle, and that five fleets' trickles fill a node. I took no profile of these runs, so that is the first thing to check.
