@@ -35,6 +35,8 @@ The others' write p99 in ms, against 107 to 115 when quiet:
 | Rollbacks, in their wake | 432 | 120 |
 | Repeats under idempotency keys | 246 | 117 |
 
+The second column ran only those five abuses. In a whole run of b464082 they had 443, 526, 128, 137 and 189 ms, so the watches did not gain.
+
 A key's change was admitted by its 300 bytes, though every node rewrites a record of up to 1,000 versions for it. It now weighs 4 KiB.
 
 Expiries were taken oldest first. With random names that is one from each leaf, and each cost two decodings of its whole leaf: one to find it, and one to find the leaf's next oldest. They now go a leaf at a time, its oldest last.

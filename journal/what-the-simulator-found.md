@@ -176,3 +176,9 @@ A node whose own saved view names more keys than it has now reports no disk, and
 - 15696 and 18818: cluster time ends far off. In both, every clock was set wrong in the first 40 ms, before the cluster had any time. They are not traced.
 
 Seeds 4772 and 5112 of that run were faults of the product, and are mended: see [damaged stores](pooling-damaged-stores.md) and [recovery](recover.md).
+
+## What a reader found in those fixes
+An independent reading of b464082 found three defects. None has been reproduced or mended yet.
+- `sure_version` trusts the tip when the registry's head is in the tip's term. A registry rolled back into that term, with a witness that knows a later term's head, can still show too high a version, at format 3 too.
+- A node asks for missing keys by its current view, but `answer_fence` waits by its saved one. One that stays seated through an adoption can stall `recover` until it restarts.
+- The loss's message says that its version "is in block" so-and-so, which is the tip, though the version may now be an earlier block's.
