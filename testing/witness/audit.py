@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from .cluster import NEWEST_FORMAT, Cluster, Stuck, attempt
+from .cluster import Cluster, Stuck, attempt
 from .record import WRITES, Trail
 
 # Nothing is missing; hosts have cut some trails short; a member gave none, and the next run catches up.
@@ -27,7 +27,7 @@ class Archive:
         for node in self.cluster.nodes:
             for path in node.data.glob("audit/*.audit"):
                 await asyncio.to_thread(self._keep, path)
-        if self.cluster.format == NEWEST_FORMAT:
+        if self.cluster.format >= 3:
             await self._export()
 
     async def search(self, since: float) -> list[Trail]:

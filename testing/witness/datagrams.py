@@ -5,7 +5,7 @@ from functools import partial
 from math import inf
 from time import monotonic
 
-from .cluster import AGENTS, NEWEST_FORMAT, REGIONS
+from .cluster import AGENTS, REGIONS
 from .faults import REVOCATION, Hosts, fault, since_2, since_3
 from .load import APPS, MARK, Load
 from .record import Bar, Call, Silence
@@ -62,7 +62,7 @@ async def refused(hosts: Hosts) -> int:
 async def lose_replay_and_alter_datagrams(hosts: Hosts) -> None:
     """Then a node restarts, and gets copies from before. Then UDP is blocked."""
     cluster, vias = hosts.cluster, [route.via for route in hosts.load.light]
-    counts = cluster.format == NEWEST_FORMAT
+    counts = cluster.format >= 3
     # After a fault they may be on TLS for a while.
     first, deadline = await cluster.set_weather(), monotonic() + 40
     while (

@@ -31,8 +31,12 @@ impl Old {
         Self::build("aac122a", 1)
     }
 
-    fn last() -> Self {
+    fn second() -> Self {
         Self::build("60f6308", 2)
+    }
+
+    fn last() -> Self {
+        Self::build("9fd50b1", 3)
     }
 
     fn command(&self, profile: &Path) -> Command {
@@ -193,6 +197,11 @@ fn a_cluster_rolls_from_the_first_release_and_back_and_then_raises_its_format() 
 }
 
 #[test]
+fn a_cluster_rolls_from_the_second_release_and_back_and_then_raises_its_format() {
+    roll_back_and_forth_and_raise(&Old::second());
+}
+
+#[test]
 fn a_cluster_rolls_from_the_last_release_and_back_and_then_raises_its_format() {
     roll_back_and_forth_and_raise(&Old::last());
 }
@@ -235,17 +244,23 @@ fn roll_back_and_forth_and_raise(old: &Old) {
         roll(cluster, &[5], new);
         roll(cluster, &[5, 4, 3, 2, 1, 0], &old.executable);
         roll(cluster, &[1, 3, 5, 0, 2], new);
-        raise(cluster).fails(1, "not known to read format 3");
+        raise(cluster).fails(1, "not known to read format 4");
         roll(cluster, &[4], new);
         assert_eq!(cluster.status()["format"], old.format);
+        let names_risks = |cluster: &Cluster| {
+            let findings = cluster.status()["findings"].to_string();
+            findings.contains("until the format is raised")
+        };
+        assert!(names_risks(cluster));
         wait_for("the raise", || {
             (raise(cluster).code == Some(0)).then_some(())
         });
-        assert_eq!(cluster.status()["format"], 3);
+        assert_eq!(cluster.status()["format"], 4);
+        assert!(!names_risks(cluster));
         await_progress();
         check_facts(cluster);
 
-        for (index, saying) in [(0, "can't read this cluster's format"), (1, "has format 3")] {
+        for (index, saying) in [(0, "can't read this cluster's format"), (1, "has format 4")] {
             await_log(&restart_as(cluster, index, &old.executable), saying);
             await_progress();
             restart_as(cluster, index, new);
@@ -272,13 +287,18 @@ fn the_first_releases_clients_work_with_a_new_cluster() {
 }
 
 #[test]
+fn the_second_releases_clients_work_with_a_new_cluster() {
+    use_a_new_cluster(&Old::second());
+}
+
+#[test]
 fn the_last_releases_clients_work_with_a_new_cluster() {
     use_a_new_cluster(&Old::last());
 }
 
 fn use_a_new_cluster(old: &Old) {
     let mut cluster = Cluster::start();
-    assert_eq!(cluster.status()["format"], 3);
+    assert_eq!(cluster.status()["format"], 4);
     under_load(old, &mut cluster, |cluster, _| {
         let derive = |mut kedge: Command| kedge.args(["derive", "db/main"]).run().ok();
         let profile = &cluster.manifest.apps["demo"].profile;

@@ -107,15 +107,11 @@ fn summary(overview: &Overview) -> String {
         shares if shares.is_empty() => "no requests in the last few seconds".into(),
         shares => format!("{shares} were on time in the last few seconds"),
     };
-    let raise = match overview.format < Format::NEWEST {
-        true => "; once every server is upgraded for good, run `kedge format raise`",
-        false => "",
-    };
     format!(
         "Key nodes: {serving} of {} serve; {} of {} members store data; {spare} can fail\n\
          Log:       height {}, epoch {}, sequencer {sequencer}, secret's hash {}\n\
          Clients:   {clients}\n\
-         Format:    {}{raise}\n",
+         Format:    {}\n",
         nodes.len(),
         margin.members_storing,
         margin.members,

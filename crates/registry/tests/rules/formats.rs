@@ -30,7 +30,9 @@ fn the_format_rises_only_once_every_node_reads_it_and_then_keeps_old_nodes_out()
     reboot_node(&mut world, 1, OLD_RELEASE);
     world.must_refuse(RAISE, "not known to read format 2");
     reboot_node(&mut world, 1, RELEASE);
-    world.must_refuse(Action::RaiseFormat(Format(4)), "can't read format 4");
+    let unknown = Format(Format::NEWEST.0 + 1);
+    let why = format!("can't read format {unknown}");
+    world.must_refuse(Action::RaiseFormat(unknown), &why);
     assert_eq!(world.view().format, Format::V1);
     world.must(RAISE);
     assert_eq!(world.view().format, Format::V2);

@@ -9,6 +9,7 @@ mod finding;
 pub mod findings;
 pub mod nodes;
 pub(crate) mod page;
+mod raise;
 
 use std::collections::BTreeMap;
 

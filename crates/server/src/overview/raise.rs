@@ -1,0 +1,41 @@
+//! The known risks that only a newer format ends.
+
+use kedge_core::format::Format;
+
+use super::finding::{Finding, Health, finding};
+
+/// Each with the first format that is free of it.
+const RISKS_BEFORE: &[(Format, &str)] = &[
+    (Format::V2, "one admin's revocation is for good"),
+    (Format::V2, "wrong clocks can erase secrets that expire"),
+    (
+        Format::V3,
+        "every admin's profile holds the registry's root",
+    ),
+    (Format::V3, "no backup can be taken"),
+    (
+        Format::V3,
+        "scattered damage on every disk stops the cluster for good",
+    ),
+    (
+        Format::V3,
+        "a leftover proposal can undo a later revocation",
+    ),
+    (
+        Format::V4,
+        "after a rollback of the registry, `recover` can lose writes unasked",
+    ),
+];
+
+/// Only notes: an upgrade waits for a safe cluster after each server, before the raise.
+pub fn findings(format: Format) -> Option<Finding> {
+    let open = RISKS_BEFORE.iter().filter(|(ended, _)| format < *ended);
+    let risks = Vec::from_iter(open.map(|(_, risk)| *risk));
+    (!risks.is_empty()).then(|| {
+        finding(
+            Health::Safe,
+            format!("until the format is raised: {}", risks.join("; ")),
+            "once every server is upgraded for good, run `kedge format raise`",
+        )
+    })
+}
