@@ -7,7 +7,7 @@ use kedge_core::{
     log::{Block, DigestKey},
 };
 use kedge_store::{
-    Disk, DiskError, Maintained, MaintenanceJob, Store, SyncDone, SyncJob, Tuning, read_sealed,
+    Disk, DiskError, Maintained, MaintenanceJob, Store, SyncDone, SyncJob, Tolerate, Tuning,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -35,6 +35,7 @@ pub(crate) enum Work {
         encode: Box<dyn FnOnce() -> Vec<u8> + Send>,
         /// If not, the right bytes may be only in the cache, after a crash or a failed sync.
         was_durable: bool,
+        is_worn: bool,
         seed: SecretKey,
     },
     Open {
@@ -43,6 +44,7 @@ pub(crate) enum Work {
         digest_key: DigestKey,
         seed: SecretKey,
         tuning: Tuning,
+        tolerate: Tolerate,
     },
     Sync(SyncJob),
     Maintain(MaintenanceJob),
@@ -93,20 +95,14 @@ impl Job {
                 keys,
                 encode,
                 was_durable,
+                is_worn,
                 seed,
             } => {
                 let bytes = Zeroizing::new(encode());
-                let stored = read_sealed(&*disk, name, &keys[keys.len() - 1..]).map(Zeroizing::new);
-                let result = match stored.as_ref() == Some(&bytes) {
-                    true if was_durable => Ok(()),
-                    true => disk.sync().map_err(DiskError::from),
-                    false => sealed_files::replace(
-                        &*disk,
-                        name,
-                        &keys,
-                        &bytes,
-                        &mut ChaCha20Rng::from_seed(*seed.expose()),
-                    ),
+                let rng = &mut ChaCha20Rng::from_seed(*seed.expose());
+                let result = match sealed_files::keep(&*disk, name, (&keys, &bytes), is_worn, rng) {
+                    Ok(false) if !was_durable => disk.sync().map_err(DiskError::from),
+                    kept => kept.map(drop),
                 };
                 Finished::Kept { name, result }
             }
@@ -116,20 +112,22 @@ impl Job {
                 digest_key,
                 seed,
                 tuning,
+                tolerate,
             } => Finished::Opened(
-                Store::open_tuned(disk.clone(), &keys, digest_key, &seed, tuning).map(|store| {
-                    let headers = store.stored_headers();
-                    let blocks = headers
-                        .iter()
-                        .filter_map(|header| store.block(&header.head().hash))
-                        .collect();
-                    Opened {
-                        disk,
-                        store: Box::new(store),
-                        key_count: keys.len(),
-                        blocks,
-                    }
-                }),
+                Store::open_tolerating(disk.clone(), &keys, digest_key, &seed, tuning, tolerate)
+                    .map(|store| {
+                        let headers = store.stored_headers();
+                        let blocks = headers
+                            .iter()
+                            .filter_map(|header| store.block(&header.head().hash))
+                            .collect();
+                        Opened {
+                            disk,
+                            store: Box::new(store),
+                            key_count: keys.len(),
+                            blocks,
+                        }
+                    }),
             ),
             Work::Sync(job) => Finished::Synced(job.run()),
             Work::Maintain(job) => Finished::Maintained(job.run()),
@@ -158,7 +156,7 @@ impl fmt::Debug for Done {
 
 #[cfg(test)]
 mod tests {
-    use kedge_store::write_sealed;
+    use kedge_store::{find_sealed, write_sealed};
     use kedge_testkit::MemDisk;
 
     use super::*;
@@ -177,11 +175,13 @@ mod tests {
             keys: vec![key.clone()],
             encode: Box::new(|| b"kept".to_vec()),
             was_durable: false,
+            is_worn: false,
             seed: key.clone(),
         };
         Job(keep).run();
         disk.crash();
-        assert_eq!(read_sealed(&*disk, "secret", &[key]).unwrap(), b"kept");
+        let found = find_sealed(&*disk, ["secret"; 2], &[key]).unwrap();
+        assert_eq!(found.opened().unwrap(), b"kept");
     }
 
     #[test]
@@ -191,7 +191,7 @@ mod tests {
         write_sealed(&*disk, "secret", &foreign, b"theirs", rng).unwrap();
         let theirs = disk.contents().into_iter().next().unwrap().1;
         for keys in [vec![old.clone()], vec![old, new]] {
-            sealed_files::replace(&*disk, "secret", &keys, b"ours", rng).unwrap();
+            sealed_files::keep(&*disk, "secret", (&keys, b"ours"), false, rng).unwrap();
             assert_eq!(disk.contents().len(), 2);
             assert!(disk.contents().into_iter().any(|it| it.1 == theirs));
         }

@@ -10,6 +10,8 @@ use crate::{context::Context, job::Work, sealed_files::read};
 
 const CHECK_PERIOD: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(500);
+/// After this many failures in a row, the cause may be a bad sector, which waiting does not mend.
+const WORN_AFTER: u32 = 10;
 
 pub(crate) struct KeptFile<T> {
     name: &'static str,
@@ -22,22 +24,61 @@ pub(crate) struct KeptFile<T> {
     running: bool,
     durable: bool,
     error: Option<DiskError>,
+    /// In a row.
+    failures: u32,
+    /// Whether no read has told what the file holds, and nothing has taken its place.
+    is_unread: bool,
     next_check: Duration,
 }
 
 impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
     pub fn open(name: &'static str, disk: &Arc<dyn Disk>, keys: &[SecretKey]) -> Self {
-        Self {
+        let mut file = Self {
             name,
             disk: disk.clone(),
             keys: keys.to_vec(),
-            value: read(&**disk, name, keys).map(Arc::new),
+            value: None,
             changed: false,
             running: false,
             durable: false,
             error: None,
+            failures: 0,
+            is_unread: true,
             next_check: Duration::ZERO,
+        };
+        file.read();
+        file
+    }
+
+    fn read(&mut self) {
+        let found = read(&*self.disk, self.name, &self.keys);
+        self.note(found.as_ref().err().cloned());
+        self.is_unread = found.is_err();
+        self.value = found.ok().flatten().map(Arc::new);
+    }
+
+    fn note(&mut self, error: Option<DiskError>) {
+        if let Some(error) = error.as_ref().filter(|_| self.failures == 0) {
+            tracing::warn!("tries the file `{}` again, since {error}", self.name);
         }
+        self.failures = error
+            .as_ref()
+            .map_or(0, |_| self.failures.saturating_add(1));
+        self.error = error;
+    }
+
+    /// Whether it may have a value that could not be read yet.
+    pub fn is_unread(&self) -> bool {
+        self.is_unread
+    }
+
+    /// Reads it again if it is unread. Returns whether it found it now.
+    pub fn retry(&mut self, cx: &mut Context) -> bool {
+        let is_due = self.is_unread && cx.every(&mut self.next_check, RETRY);
+        if is_due {
+            self.read();
+        }
+        is_due && self.value.is_some()
     }
 
     /// Looks again, if it has found nothing and these are more keys. Returns whether it found it now.
@@ -55,6 +96,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
 
     pub fn set(&mut self, value: Option<T>) {
         (self.value, self.changed, self.durable) = (value.map(Arc::new), true, false);
+        self.is_unread = false;
     }
 
     pub fn is_durable(&self) -> bool {
@@ -67,7 +109,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
 
     pub fn on_kept(&mut self, result: Result<(), DiskError>, now: Duration) {
         self.running = false;
-        self.error = result.err();
+        self.note(result.err());
         self.durable = self.error.is_none() && !self.changed;
         self.next_check = now
             + if self.error.is_some() {
@@ -78,7 +120,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
     }
 
     pub fn advance(&mut self, key: &SecretKey, cx: &mut Context) {
-        let to_check = self.value.is_some() || self.error.is_some();
+        let to_check = self.value.is_some() || (self.error.is_some() && !self.is_unread);
         if self.running || !(self.changed || (to_check && cx.due(self.next_check))) {
             return;
         }
@@ -97,6 +139,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
             keys: self.keys.clone(),
             encode: Box::new(move || wire::encode(&value.as_deref())),
             was_durable: self.durable,
+            is_worn: self.failures > WORN_AFTER,
             seed,
         });
     }

@@ -20,6 +20,7 @@ mod kept_file;
 mod knowledge;
 mod message;
 mod node;
+mod opening;
 mod parked;
 mod replicas;
 mod sealed_files;

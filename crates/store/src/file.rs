@@ -24,7 +24,7 @@ use kedge_core::{
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    Disk, File,
+    Disk, DiskError, File,
     frame::{Frame, Unsealed},
     index::{Place, Placed},
 };
@@ -76,6 +76,8 @@ pub struct DataFile {
     durable: AtomicU64,
     /// The frames after `durable`, and where each will lie.
     tail: Mutex<VecDeque<(Range<u64>, Arc<Sealed>)>>,
+    /// How many reads the disk has refused, and why the last. What those bytes hold is unknown.
+    failed_reads: Mutex<Option<(u64, DiskError)>>,
 }
 
 /// A frame is sealed by the first to need its bytes. That is nearly always the job that syncs it.
@@ -94,6 +96,16 @@ pub struct Found {
     pub offset: u64,
     values_start: u64,
     pub end: u64,
+}
+
+impl Found {
+    /// The values that follow it, each with its offset.
+    pub fn values(&self) -> impl Iterator<Item = (ValueRef, u64)> + use<> {
+        (self.frame.values().into_iter()).scan(self.values_start, |next, value| {
+            let end = *next + u64::from(value.len) + TAG_BYTES as u64;
+            Some((value, std::mem::replace(next, end)))
+        })
+    }
 }
 
 /// What [`DataFile::read_stretch`] has found.
@@ -134,6 +146,7 @@ impl DataFile {
             file: RwLock::default(),
             durable: AtomicU64::new(0),
             tail: Mutex::default(),
+            failed_reads: Mutex::default(),
         }
     }
 
@@ -156,6 +169,11 @@ impl DataFile {
 
     pub fn durable(&self) -> u64 {
         self.durable.load(SeqCst)
+    }
+
+    /// How many reads have failed since the last call, and why the last of them did.
+    pub fn take_failed_reads(&self) -> Option<(u64, DiskError)> {
+        self.failed_reads.lock().take()
     }
 
     pub fn size(&self) -> u64 {
@@ -359,17 +377,12 @@ impl DataFile {
         let mut bytes = self
             .read(found.values_start, present as usize)
             .unwrap_or_default();
-        let mut start = 0;
-        for value in found.frame.values() {
-            let (offset, end) = (
-                found.values_start + start as u64,
-                start + value.len as usize + TAG_BYTES,
-            );
+        for (value, offset) in found.values() {
+            let start = (offset - found.values_start) as usize;
             let plain = bytes
-                .get_mut(start..end)
+                .get_mut(start..start + value.len as usize + TAG_BYTES)
                 .and_then(|sealed| self.cipher.open_in_place(offset, &binding(&value), sealed));
             visit(self.place(offset), plain);
-            start = end;
         }
     }
 
@@ -438,7 +451,16 @@ impl DataFile {
                 .read_cached_at(offset, &mut bytes),
             Source::Disk => self.file.read().as_ref()?.read_at(offset, &mut bytes),
         };
-        read.ok().map(|()| bytes)
+        match read {
+            Ok(()) => return Some(bytes),
+            Err(error)
+                if source == Source::Cache || error.kind() == io::ErrorKind::UnexpectedEof => {}
+            Err(error) => {
+                let mut failed = self.failed_reads.lock();
+                *failed = Some((failed.take().map_or(0, |it| it.0) + 1, error.into()));
+            }
+        }
+        None
     }
 }
 

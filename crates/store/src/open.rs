@@ -1,7 +1,7 @@
 //! Rebuilding the state from a disk: load the newest checkpoint, then replay the log after it.
 //!
 //! Every frame that verifies is used and the rest are skipped. Whether the outcome is the applied
-//! block's state is for the digest alone to say.
+//! block's state is for the digest alone to say. A read that fails is no damage, and fails the open.
 
 mod glance;
 mod replay;
@@ -31,11 +31,23 @@ const CHECKED_AT_OPEN: usize = 16_384;
 /// A larger store's values lie far apart, so each is a wait for a cold disk. These show wholesale damage.
 const SAMPLED_AT_OPEN: usize = 1024;
 
+/// A few bad sectors, each of which is read several times.
+const FEW_FAILED_READS: u64 = 256;
+
+/// Which failed reads an open takes for damage. It removes no file for that, but its state must then come from peers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Tolerate {
+    NoFailedReads,
+    /// On a disk that works otherwise.
+    FewFailedReads,
+    AllFailedReads,
+}
+
 impl Store {
     /// Slow: run it as a job. `keys` has one for each generation, newest last. `seed` must never
     /// have been used before, since the files' keys come from it.
     ///
-    /// It writes nothing. It fails only if the folder can't be listed, or a file opened or synced.
+    /// It writes nothing. It fails only if the folder can't be listed, or a file opened, synced or read.
     pub fn open(
         disk: Arc<dyn Disk>,
         keys: &[SecretKey],
@@ -51,6 +63,18 @@ impl Store {
         digest_key: DigestKey,
         seed: &SecretKey,
         tuning: Tuning,
+    ) -> Result<Self, DiskError> {
+        let tolerate = Tolerate::NoFailedReads;
+        Self::open_tolerating(disk, keys, digest_key, seed, tuning, tolerate)
+    }
+
+    pub fn open_tolerating(
+        disk: Arc<dyn Disk>,
+        keys: &[SecretKey],
+        digest_key: DigestKey,
+        seed: &SecretKey,
+        tuning: Tuning,
+        tolerate: Tolerate,
     ) -> Result<Self, DiskError> {
         let files = open_files(&*disk, keys)?;
         let next_order = files.last().map_or(0, |file| file.order + 1);
@@ -82,12 +106,26 @@ impl Store {
         let mut store = Self {
             copy: Copy::new(rng.next_u64()),
             log: Log::new(shared.clone(), keys.to_vec(), rng, next_order, replay),
-            maintenance: Maintenance::new(Checkpoints::new(checkpoint, !is_clean)),
+            maintenance: Maintenance::new(
+                Checkpoints::new(checkpoint, !is_clean),
+                (!is_clean).then(|| applied.clone()),
+            ),
             shared,
             digest_key,
             applied,
             chain,
         };
+        if let Some((count, error)) = store.take_failed_reads() {
+            let is_damage = match tolerate {
+                Tolerate::NoFailedReads => false,
+                Tolerate::FewFailedReads => count <= FEW_FAILED_READS && store.applied.height > 0,
+                Tolerate::AllFailedReads => true,
+            };
+            if !is_damage {
+                return Err(error);
+            }
+        }
+        store.doubt_all_segments();
         let is_small = store.stats().secrets <= CHECKED_AT_OPEN as u64;
         let room = Room {
             items: if is_small {
@@ -124,5 +162,9 @@ fn open_files(disk: &dyn Disk, keys: &[SecretKey]) -> io::Result<Vec<Arc<DataFil
     }
     disk.sync()?;
     files.sort_by_key(|file| file.order);
+    // After a failed sync, the cache may show bytes that no later sync writes. No segment is begun behind such a one.
+    if let Some(last) = files.iter().rfind(|file| file.kind == Kind::Segment) {
+        disk.open(&last.name)?.drop_cache()?;
+    }
     Ok(files)
 }

@@ -51,7 +51,7 @@ impl Store {
         let state = self.shared.state.read();
         state.is_verified()
             && state.index.totals().missing_values == 0
-            && self.maintenance.is_sound()
+            && self.maintenance.is_sound(state.index.totals())
             && self.shared.damaged.lock().is_empty()
     }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use kedge_core::wire;
-use kedge_store::{read_sealed, write_sealed};
+use kedge_store::{find_sealed, write_sealed};
 use kedge_testkit::MemDisk;
 use kedge_testkit::store::{Node, Truth, history, secret};
 
@@ -56,8 +56,8 @@ pub fn edit_seeds() -> Vec<Vec<u8>> {
 pub fn sealed_file(file: &[u8]) {
     let disk = MemDisk::new();
     disk.plant("file", file.into());
-    let opened = read_sealed(&*disk, "file", &[secret(1)]);
-    assert!(opened.is_none_or(|bytes| bytes == SEALED));
+    let opened = find_sealed(&*disk, ["file"; 2], &[secret(1)]).unwrap();
+    assert!(opened.opened().is_none_or(|bytes| bytes == SEALED));
 }
 
 pub fn sealed_seeds() -> Vec<Vec<u8>> {

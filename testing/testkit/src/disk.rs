@@ -23,7 +23,21 @@ pub struct MemDisk {
     full: Arc<AtomicBool>,
     is_unlistable: AtomicBool,
     cold: Cold,
+    faults: Arc<Mutex<Faults>>,
     size: Mutex<Option<u64>>,
+}
+
+/// What becomes of reads while a fault lasts. No stored byte changes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum BadReads {
+    Fail,
+    GiveZeros,
+}
+
+#[derive(Default)]
+struct Faults {
+    reads: Option<BadReads>,
+    syncs_fail: bool,
 }
 
 #[derive(Default)]
@@ -40,6 +54,7 @@ struct MemFile {
     content: Mutex<Content>,
     full: Arc<AtomicBool>,
     cold: Cold,
+    faults: Arc<Mutex<Faults>>,
 }
 
 /// Files only ever grow, so one length says what is durable.
@@ -47,6 +62,10 @@ struct MemFile {
 struct Content {
     bytes: Vec<u8>,
     durable: usize,
+    /// Whether a sync has failed since the last write. As on Linux, later ones then succeed and write nothing.
+    is_stranded: bool,
+    /// Reads that touch it fail.
+    bad_byte: Option<usize>,
 }
 
 impl MemDisk {
@@ -129,6 +148,19 @@ impl MemDisk {
         self.full.store(full, Relaxed);
     }
 
+    pub fn set_bad_reads(&self, reads: Option<BadReads>) {
+        self.faults.lock().reads = reads;
+    }
+
+    pub fn set_syncs_fail(&self, fail: bool) {
+        self.faults.lock().syncs_fail = fail;
+    }
+
+    /// Reads of this byte fail for as long as the file lasts.
+    pub fn wear_out(&self, name: &str, offset: usize) {
+        self.folder.lock().files[name].content.lock().bad_byte = Some(offset);
+    }
+
     pub fn set_unlistable(&self, is_unlistable: bool) {
         self.is_unlistable.store(is_unlistable, Relaxed);
     }
@@ -195,11 +227,13 @@ impl MemDisk {
         let content = Mutex::new(Content {
             durable: bytes.len(),
             bytes,
+            ..Content::default()
         });
         Arc::new(MemFile {
             content,
             full: self.full.clone(),
             cold: self.cold.clone(),
+            faults: self.faults.clone(),
         })
     }
 }
@@ -301,6 +335,12 @@ impl File for MemFile {
         let (content, start) = (self.content.lock(), offset as usize);
         let stored = content.bytes.get(start..start + buffer.len());
         buffer.copy_from_slice(stored.ok_or(io::ErrorKind::UnexpectedEof)?);
+        let is_worn = (content.bad_byte).filter(|at| (start..start + buffer.len()).contains(at));
+        match self.faults.lock().reads.or(is_worn.map(|_| BadReads::Fail)) {
+            Some(BadReads::Fail) => return Err(io::Error::other("a read failed")),
+            Some(BadReads::GiveZeros) => buffer.fill(0),
+            None => {}
+        }
         Ok(())
     }
 
@@ -311,7 +351,16 @@ impl File for MemFile {
         }
     }
 
+    fn drop_cache(&self) -> io::Result<()> {
+        let content = &mut *self.content.lock();
+        if content.is_stranded {
+            content.bytes[content.durable..].fill(0);
+        }
+        Ok(())
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.content.lock().is_stranded = false;
         let (stored, start) = (&mut self.content.lock().bytes, offset as usize);
         let no_room = self.full.load(Relaxed) && start + bytes.len() > stored.len();
         let written = if no_room {
@@ -331,7 +380,13 @@ impl File for MemFile {
 
     fn sync(&self) -> io::Result<()> {
         let mut content = self.content.lock();
-        content.durable = content.bytes.len();
+        if self.faults.lock().syncs_fail {
+            content.is_stranded = true;
+            return Err(io::Error::other("a sync failed"));
+        }
+        if !content.is_stranded {
+            content.durable = content.bytes.len();
+        }
         Ok(())
     }
 }

@@ -5,4 +5,4 @@ pub mod keys;
 pub mod script;
 pub mod store;
 
-pub use disk::MemDisk;
+pub use disk::{BadReads, MemDisk};

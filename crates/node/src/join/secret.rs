@@ -77,6 +77,7 @@ impl Secret {
     pub fn deriver(&self, state: &SecretState) -> Result<&Deriver, Refusal> {
         self.deriver.as_ref().ok_or_else(|| match self.file.get() {
             Some(held) if held.anchored && self.settled.is_some() => Refusal::RegistryRolledBack,
+            None if let Some(error) = self.file.error() => Refusal::Disk(error.to_string()),
             _ if state.is_anchored() => Refusal::AwaitingSecret,
             _ => Refusal::AwaitingGenesis,
         })
@@ -96,6 +97,11 @@ impl Secret {
 
     pub fn is_held(&self) -> bool {
         self.file.get().is_some()
+    }
+
+    /// Whether the disk is known to have none.
+    pub fn is_absent(&self) -> bool {
+        !self.is_held() && !self.file.is_unread()
     }
 
     pub fn is_wanted(&self) -> bool {
@@ -150,6 +156,9 @@ impl Secret {
     }
 
     pub fn advance(&mut self, key: &SecretKey, replicas: &Replicas, cx: &mut Context) {
+        if self.file.retry(cx) {
+            self.settled = None;
+        }
         if cx.view.epoch > 0 && self.settled != Some(cx.view.secret) {
             self.settle(cx);
         }
@@ -157,7 +166,7 @@ impl Secret {
         let Some(seat) = cx.seat else { return };
         let message = match cx.view.secret {
             SecretState::Unclaimed
-                if !self.is_held() && cx.view.slots.len() >= cx.view.policy.min_nodes.into() =>
+                if self.is_absent() && cx.view.slots.len() >= cx.view.policy.min_nodes.into() =>
             {
                 let candidate = self
                     .candidate
@@ -216,6 +225,7 @@ impl Secret {
 /// The secret on a node's disk, for whoever has that disk's keys.
 pub fn stored_secret(disk: &dyn Disk, keys: &[SecretKey]) -> Option<MasterSecret> {
     sealed_files::read(disk, SECRET_FILE, keys)
+        .ok()?
         .as_ref()
         .map(Held::secret)
 }

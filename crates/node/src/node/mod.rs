@@ -18,7 +18,7 @@ use kedge_core::{
     session::{Stamp, ToRegistry},
     status::Refusal,
 };
-use kedge_store::{DiskError, Tuning};
+use kedge_store::Tuning;
 
 use self::{
     disks::Disks,
@@ -34,6 +34,7 @@ use crate::{
     job::{Finished, Work},
     join::{enrolment::Enrolment, secret::Secret},
     knowledge::{self, Knowledge},
+    opening::Opening,
     parked::Parked,
     replicas::{Lookout, Replicas},
     sealed_files::VIEW_FILE,
@@ -51,7 +52,6 @@ use crate::{
 
 /// No timer is further off than this.
 const LONGEST_SLEEP: Duration = Duration::from_millis(100);
-const OPEN_RETRY: Duration = Duration::from_secs(1);
 
 pub struct Node {
     setup: Setup,
@@ -94,12 +94,6 @@ pub struct Node {
     published: Published,
 }
 
-enum Opening {
-    NotYet,
-    Started,
-    Failed(DiskError, Duration),
-}
-
 impl Node {
     pub fn new(setup: Setup) -> Self {
         Self::with_tuning(setup, Tuning::default())
@@ -117,7 +111,7 @@ impl Node {
             secret: None,
             log_end: None,
             is_disk_heeded: false,
-            opening: Opening::NotYet,
+            opening: Opening::default(),
             ledger: None,
             shown: None,
             disks: Disks::default(),
@@ -190,6 +184,7 @@ impl Node {
         if self.enrolment.is_over() {
             return self.wind_up();
         }
+
         if self.announce() {
             self.stirred = true;
             return;
@@ -338,7 +333,7 @@ impl Node {
                 .iter_mut()
                 .for_each(|secret| secret.on_kept(result.clone(), now)),
             (Finished::Opened(Err(error)), _) => {
-                self.opening = Opening::Failed(error, now + OPEN_RETRY)
+                (self.opening).on_failed(error, self.knowledge.stamp.stored, now)
             }
             (Finished::Opened(Ok(opened)), _) => {
                 self.cx.gate.set_past_blocks(opened.store.past_blocks());
@@ -387,15 +382,13 @@ impl Node {
         });
         secret.try_keys(keys);
         secret.advance(newest, &self.replicas, &mut self.cx);
-        let is_due = match &self.opening {
-            Opening::NotYet => true,
-            Opening::Started => false,
-            Opening::Failed(_, retry) => self.cx.due(*retry),
-        };
-        if is_due && let Some(secret) = secret.anchored() {
+        if !self.opening.is_started()
+            && let Some(secret) = secret.anchored()
+            && let Some(tolerate) = (self.opening).start(self.knowledge.stamp.stored, &mut self.cx)
+        {
             self.knowledge.hold(secret.hash(), &self.cx.view);
             let digest_key = secret.digest_key();
-            self.opening = Opening::Started;
+
             let seed = self.cx.fresh_seed();
             self.cx.start(Work::Open {
                 disk: self.setup.disk.clone(),
@@ -403,6 +396,7 @@ impl Node {
                 digest_key,
                 seed,
                 tuning: self.tuning.clone(),
+                tolerate,
             });
         }
     }

@@ -10,7 +10,7 @@ use kedge_core::{
 };
 
 use self::company::Company;
-use super::{Node, Opening};
+use super::Node;
 use crate::join::seeds::Seeds;
 use crate::{
     context::Context,
@@ -214,6 +214,7 @@ impl Node {
             return enrolment;
         }
         require(self.stop.is_none(), Refusal::Stopping)?;
+
         require(!self.role.is_fenced(), Refusal::Fenced)?;
         require(
             !self.knowledge.is_rolled_back(),
@@ -243,10 +244,9 @@ impl Node {
         let is_caught_up = self.is_caught_up();
         let failed = |error: &kedge_store::DiskError| Err(Refusal::Disk(error.to_string()));
         let secret = self.secret.as_ref().ok_or(Refusal::Registering)?;
-        let ledger = match (&mut self.ledger, &self.opening) {
-            (Some(ledger), _) => ledger,
-            (None, Opening::Failed(error, _)) => return failed(error),
-            (None, _) => return secret.disk_error().map_or(Err(Refusal::Opening), failed),
+        let Some(ledger) = &mut self.ledger else {
+            let error = self.opening.error().or(secret.disk_error());
+            return error.map_or(Err(Refusal::Opening), failed);
         };
         ledger.disk_error().map_or(Ok(()), failed)?;
         require(

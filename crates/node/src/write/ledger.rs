@@ -29,6 +29,7 @@ const REPORTED_TERMS: usize = 8;
 /// A few bad sectors. Past this, so many reads might fail that clients are better off elsewhere.
 const MAX_MISSING_WHILE_SERVING: u64 = 256;
 const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
+const WARNING_PERIOD: Duration = Duration::from_secs(5);
 const SYNC_RETRY: Duration = Duration::from_millis(500);
 
 pub(crate) struct Ledger {
@@ -58,6 +59,7 @@ pub(crate) struct Ledger {
     acked: Option<Ack>,
     failure: Option<(DiskError, Duration)>,
     next_maintenance: Duration,
+    next_warning: Duration,
     has_just_maintained: bool,
 }
 
@@ -97,6 +99,7 @@ impl Ledger {
             acked: None,
             failure: None,
             next_maintenance: Duration::ZERO,
+            next_warning: Duration::ZERO,
             has_just_maintained: false,
         };
         ledger.rechain(|_| true);
@@ -383,6 +386,11 @@ impl Ledger {
             cx.start(Work::Maintain(job));
         }
         if is_due {
+            if cx.every(&mut self.next_warning, WARNING_PERIOD)
+                && let Some((count, error)) = self.store.take_failed_reads()
+            {
+                tracing::warn!("{count} reads have failed, and are tried again: {error}");
+            }
             let found = self.store.stats().damage_found;
             if cx.gate.counters.damage_found.swap(found, Relaxed) == 0 && found > 0 {
                 tracing::warn!(

@@ -60,6 +60,7 @@ impl Store {
         match (request.wanted, content) {
             (Wanted::Ranges(questions), Content::Ranges(parts)) if is_in_time => {
                 self.copy.outstanding.remove(&id);
+                self.copy.is_fed = true;
                 self.merge_ranges(questions, parts);
             }
             (Wanted::Values(_), Content::Values(values)) => {
@@ -253,6 +254,7 @@ impl Store {
         let (wanted, values): (Vec<_>, Vec<_>) = values.into_iter().unzip();
         if !wanted.is_empty() {
             self.copy.copied_bytes += self.write_values(wanted, &values);
+            self.on_values_from_peer();
             self.copy.is_resting = false;
         }
     }

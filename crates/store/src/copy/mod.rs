@@ -55,6 +55,8 @@ pub(crate) struct Copy {
     /// what no peer has does not spin.
     is_resting: bool,
     most_missing: u64,
+    /// Whether a peer has answered in this comparison, and so has the records.
+    pub is_fed: bool,
     pub copied_bytes: u64,
     /// Whether peers know spans.
     may_span: bool,
@@ -202,6 +204,7 @@ impl Store {
         }
         if is_verified == self.copy.comparison.is_some() {
             self.copy.reset();
+            self.doubt_all_segments();
             let since = self.copy.verified_version;
             // A few changes are cheaper to find by their digests than by a walk through every key.
             let is_far = self.applied.version >= since + self.shared.tuning.batch_items as u64;
@@ -219,6 +222,7 @@ impl Store {
     /// After a jump, nothing that was compared before still counts.
     pub(crate) fn restart_copy(&mut self) {
         self.copy.reset();
+        self.doubt_all_segments();
         self.check_digest();
     }
 

@@ -2,10 +2,12 @@
 
 use std::{
     fs, io,
-    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
+
+use kedge_folder::{Folder, if_found};
 
 use super::{Disk, File};
 
@@ -23,46 +25,37 @@ impl FsDisk {
         make_folder(&folder)?;
         Ok(Self { folder })
     }
+
+    /// Anew each time, since an operator may replace it.
+    fn folder(&self) -> io::Result<Folder> {
+        Folder::open(&self.folder)
+    }
 }
 
 impl Disk for FsDisk {
     fn list(&self) -> io::Result<Vec<String>> {
-        names_in(&self.folder)
+        self.folder()?.names()
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         make_folder(&self.folder)?;
-        self.remove(name)?;
-        let mut options = fs::OpenOptions::new();
-        options.read(true).write(true).create_new(true).mode(0o600);
-        Ok(Arc::new(options.open(self.folder.join(name))?))
+        Ok(Arc::new(self.folder()?.create(name)?))
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let path = self.folder.join(name);
-        // Opening a named pipe would block for ever.
-        if !fs::metadata(&path)?.is_file() {
-            return Err(io::Error::new(
-                io::ErrorKind::NotFound,
-                format!("{name} is not a regular file"),
-            ));
-        }
-        Ok(Arc::new(fs::File::open(path)?))
+        Ok(Arc::new(self.folder()?.file(name)?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.folder.join(from), self.folder.join(to))
+        self.folder()?.rename(from, to)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        match fs::remove_file(self.folder.join(name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            outcome => outcome,
-        }
+        if_found(self.folder())?.map_or(Ok(()), |folder| folder.remove(name))
     }
 
     fn sync(&self) -> io::Result<()> {
-        fs::File::open(&self.folder)?.sync_all()
+        self.folder()?.sync()
     }
 
     fn free_bytes(&self) -> Option<u64> {
@@ -77,46 +70,35 @@ impl Disk for FsDisk {
     }
 
     fn link_aside(&self, label: &str, names: &[String]) -> io::Result<()> {
-        let aside = self.folder.join(ASIDE).join(label);
-        make_folder(&aside)?;
+        make_folder(&self.folder)?;
+        let folder = self.folder()?;
+        let aside = folder.make_folder(ASIDE)?.make_folder(label)?;
         for name in names {
-            keep_as(&self.folder.join(name), &aside.join(name), |a, b| {
-                fs::hard_link(a, b)
-            })?;
+            if folder.link_into(name, &aside).is_err() {
+                copy_into(&folder, name, &aside)?;
+            }
         }
-        fs::File::open(aside)?.sync_all()
+        aside.sync()
     }
 
     fn list_aside(&self) -> io::Result<Vec<String>> {
-        match names_in(&self.folder.join(ASIDE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            outcome => outcome,
-        }
+        if_found(self.folder()?.folder(ASIDE))?.map_or(Ok(Vec::new()), |it| it.names())
     }
 
     fn remove_aside(&self, label: &str) -> io::Result<()> {
-        fs::remove_dir_all(self.folder.join(ASIDE).join(label))
+        self.folder()?.folder(ASIDE)?.remove_folder(label)
     }
 }
 
-/// Copies the file where it can't be linked, as on SMB shares, FAT and many FUSE mounts.
-fn keep_as(file: &Path, kept: &Path, link: fn(&Path, &Path) -> io::Result<()>) -> io::Result<()> {
-    if link(file, kept).is_ok() || kept.try_exists()? || !file.try_exists()? {
+/// For where a file can't be linked, as on SMB shares, FAT and many FUSE mounts.
+fn copy_into(folder: &Folder, name: &str, aside: &Folder) -> io::Result<()> {
+    let (Some(mut file), None) = (if_found(folder.file(name))?, if_found(aside.file(name))?) else {
         return Ok(());
-    }
-    let part = kept.with_file_name("part");
-    fs::copy(file, &part)?;
-    fs::File::open(&part)?.sync_all()?;
-    fs::rename(part, kept)
-}
-
-fn names_in(folder: &Path) -> io::Result<Vec<String>> {
-    let mut names = Vec::new();
-    for entry in fs::read_dir(folder)? {
-        names.extend(entry?.file_name().into_string());
-    }
-    names.sort();
-    Ok(names)
+    };
+    let mut part = aside.create("part")?;
+    io::copy(&mut file, &mut part)?;
+    part.sync_all()?;
+    aside.rename("part", name)
 }
 
 impl File for fs::File {
@@ -143,6 +125,16 @@ impl File for fs::File {
             }
         }
         Err(io::ErrorKind::WouldBlock.into())
+    }
+
+    #[cfg(target_os = "linux")]
+    fn drop_cache(&self) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(
+            self,
+            0,
+            None,
+            rustix::fs::Advice::DontNeed,
+        )?)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -175,18 +167,28 @@ mod tests {
     #[test]
     fn a_file_that_cannot_be_linked_is_copied_once() {
         let folder = tempfile::tempdir().unwrap();
-        let [file, kept] = ["file", "kept"].map(|name| folder.path().join(name));
-        let keep = || {
-            keep_as(&file, &kept, |_, _| {
-                Err(io::ErrorKind::PermissionDenied.into())
-            })
-        };
-        keep().unwrap();
+        let data = Folder::open(folder.path()).unwrap();
+        let aside = data.make_folder("aside").unwrap();
+        copy_into(&data, "file", &aside).unwrap();
         for content in ["first", "second"] {
-            fs::write(&file, content).unwrap();
-            keep().unwrap();
-            assert_eq!(fs::read(&kept).unwrap(), b"first");
+            fs::write(folder.path().join("file"), content).unwrap();
+            copy_into(&data, "file", &aside).unwrap();
+            assert_eq!(aside.read("file", 100).unwrap(), b"first");
         }
-        assert_eq!(names_in(folder.path()).unwrap(), ["file", "kept"]);
+        assert_eq!(aside.names().unwrap(), ["file"]);
+    }
+
+    #[test]
+    fn a_link_is_neither_read_nor_copied_aside() {
+        let outer = tempfile::tempdir().unwrap();
+        let path = |name: &str| outer.path().join(name);
+        let disk = FsDisk::new(path("data")).unwrap();
+        fs::write(path("key"), "private").unwrap();
+        fs::create_dir_all(path("data/set-aside/copy")).unwrap();
+        std::os::unix::fs::symlink(path("key"), path("data/secret")).unwrap();
+        std::os::unix::fs::symlink("nowhere", path("data/set-aside/copy/secret")).unwrap();
+        disk.link_aside("copy", &["secret".into()]).unwrap();
+        assert!(fs::read(path("data/set-aside/copy/secret")).is_err());
+        assert!(disk.open("secret").is_err());
     }
 }

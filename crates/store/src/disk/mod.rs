@@ -14,7 +14,7 @@ pub trait Disk: Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
     /// Makes an empty file, in place of any of that name.
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
-    /// Opens a file for reading and syncing.
+    /// Opens a file for reading and syncing. A link, or anything else but a regular file, is not found.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Succeeds also when there is no such file.
@@ -39,6 +39,10 @@ pub trait File: Send + Sync {
     /// Like [`Self::read_at`], but it fails where that might wait for the device.
     fn read_cached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read_at(offset, buffer)
+    }
+    /// Makes later reads come from the device, as far as the system allows.
+    fn drop_cache(&self) -> io::Result<()> {
+        Ok(())
     }
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;

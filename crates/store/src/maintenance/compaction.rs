@@ -21,7 +21,7 @@ pub(super) struct Compaction {
 
 impl Store {
     pub(super) fn compaction_task(&mut self) -> Option<Task> {
-        if self.is_disk_behind() {
+        if self.is_disk_behind() || !self.may_remove_files() {
             return None;
         }
         if self.maintenance.compaction.round.is_none() {
@@ -42,11 +42,13 @@ impl Store {
 
     /// A segment goes only when the frames that emptied it are durable.
     pub(super) fn retire_segments(&mut self) {
-        if !self.maintenance.checkpoints.is_sound() {
+        if !self.maintenance.checkpoints.is_sound() || !self.may_remove_files() {
             return;
         }
         let retiring = &mut self.maintenance.compaction.retiring;
-        if let Some((ids, _)) = retiring.take_if(|(_, position)| self.log.is_durable(*position)) {
+        if let Some((mut ids, _)) = retiring.take_if(|(_, position)| self.log.is_durable(*position))
+        {
+            ids.retain(|id| !self.is_unsearched(*id));
             for id in ids {
                 self.maintenance.lost.remove(&id);
                 if let Some(segment) = self.shared.state.write().segments.remove(&id) {
@@ -122,13 +124,14 @@ impl Store {
         (!chosen.is_empty()).then_some(chosen)
     }
 
-    /// Those that neither a restart nor the history needs.
+    /// Those that neither a restart, the history nor the search for missing values needs.
     fn old_segments<'a>(&self, state: &'a State) -> Vec<&'a Arc<DataFile>> {
         let replayed_from = self.maintenance.checkpoints.order();
         let mut old: Vec<_> = state
             .segments
             .values()
             .filter(|segment| segment.order < replayed_from && !self.copy.is_filling(segment.id))
+            .filter(|segment| !self.is_unsearched(segment.id))
             .collect();
         if !old.is_empty() {
             let history = self.chain.history.segments();

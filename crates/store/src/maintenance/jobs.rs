@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kedge_core::log::ValueRef;
 
+use super::salvage::{Search, Searched};
 use crate::{
     file::{DataFile, FlushError},
     frame::Frame,
@@ -40,6 +41,7 @@ pub(super) enum Task {
         start: PackedKey,
         segments: Vec<u32>,
     },
+    Salvage(Search),
     ScrubValues(PackedKey),
     ScrubFrames(Arc<DataFile>, u64),
 }
@@ -55,6 +57,7 @@ pub(super) enum Outcome {
     CheckpointCommitted(Arc<DataFile>, bool),
     Removed(bool),
     Compacted(Sweep),
+    Searched(Searched),
     ValuesScrubbed(Sweep),
     /// With the offset to go on from, or `None` after damage.
     FramesScrubbed(Arc<DataFile>, Option<u64>),
@@ -106,6 +109,7 @@ impl MaintenanceJob {
                     segments.contains(&place.segment)
                 }))
             }
+            Task::Salvage(search) => Outcome::Searched(search.run(shared)),
             Task::ScrubValues(start) => {
                 // At ten a second, this reads ten million values in about an hour.
                 let room = Room {

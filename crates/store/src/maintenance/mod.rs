@@ -1,8 +1,9 @@
-//! Background work, one job at a time: checkpoints, compaction, the scrub, and the audit of the folder.
+//! Background work, one job at a time: checkpoints, compaction, the scrub, the search for missing values, and the audit of the folder.
 
 mod checkpoint;
 mod compaction;
 mod jobs;
+mod salvage;
 mod scrub;
 mod space;
 mod turnover;
@@ -14,13 +15,15 @@ use compaction::Compaction;
 pub(crate) use jobs::sweep;
 pub use jobs::{Maintained, MaintenanceJob};
 use jobs::{Outcome, Task};
+use kedge_core::log::Header;
+use salvage::Salvage;
 use scrub::Scrub;
 use turnover::Turnover;
 
 use crate::{
-    Stats, Store,
+    DiskError, Stats, Store,
     file::{DataFile, Kind},
-    index::{PackedKey, Place},
+    index::{PackedKey, Place, Totals},
 };
 
 const AUDIT_TICKS: u64 = 10;
@@ -31,10 +34,13 @@ const RETRY_TICKS: u64 = 10;
 pub(crate) struct Maintenance {
     checkpoints: Checkpoints,
     compaction: Compaction,
+    salvage: Salvage,
     scrub: Scrub,
     turnover: Turnover,
     /// Segments that are no longer on disk as they were written. What can still be read is moved.
     lost: BTreeSet<u32>,
+    /// The state that an open ended with, if it had to skip something, which may have been a later one.
+    doubted: Option<Header>,
     damage_found: u64,
     /// What the store's files take, and what is free besides.
     space: Option<u64>,
@@ -48,16 +54,18 @@ pub(crate) struct Maintenance {
 }
 
 impl Maintenance {
-    pub fn new(checkpoints: Checkpoints) -> Self {
+    pub fn new(checkpoints: Checkpoints, doubted: Option<Header>) -> Self {
         Self {
             checkpoints,
+            doubted,
             ..Self::default()
         }
     }
 
     /// Whether the files on disk, once the log is synced, bring the state back.
-    pub fn is_sound(&self) -> bool {
-        self.checkpoints.is_sound() && self.lost.is_empty()
+    pub fn is_sound(&self, totals: &Totals) -> bool {
+        let is_emptied = |id| !totals.by_segment.contains_key(id);
+        self.checkpoints.is_sound() && self.lost.iter().all(is_emptied)
     }
 
     pub fn stats(&self) -> Stats {
@@ -98,6 +106,7 @@ impl Store {
             return None;
         }
         self.turn_over();
+        self.end_needless_search();
         self.retire_segments();
         let task = self.next_task()?;
         self.maintenance.is_running = true;
@@ -129,6 +138,7 @@ impl Store {
             }
             Outcome::Removed(is_ok) => self.maintenance.note_outcome(is_ok),
             Outcome::Compacted(sweep) => self.compacted(sweep),
+            Outcome::Searched(searched) => self.searched(searched),
             Outcome::ValuesScrubbed(sweep) => self.values_scrubbed(sweep),
             Outcome::FramesScrubbed(file, next) => self.frames_scrubbed(&file, next),
         }
@@ -140,6 +150,24 @@ impl Store {
         let files = self.files().into_iter().map(|file| file.name.clone());
         let names = files.chain(others.iter().map(ToString::to_string));
         self.log.set_aside(label, names.collect());
+    }
+
+    /// How many reads the disk has refused since the last call, and one of its reasons.
+    pub fn take_failed_reads(&self) -> Option<(u64, DiskError)> {
+        let failed = self.files().into_iter();
+        let failed = failed.filter_map(|file| file.take_failed_reads());
+        failed.reduce(|(sum, _), (count, error)| (sum + count, error))
+    }
+
+    /// † While records are missing, the index does not say which files are in use, and they may be the last copy.
+    pub(crate) fn may_remove_files(&self) -> bool {
+        let has_moved_on = self.maintenance.doubted.as_ref() != Some(&self.applied);
+        (self.has_all_records() && has_moved_on) || self.needs_room_to_copy()
+    }
+
+    /// Whether a peer is giving the state, and the disk can't hold that beside the old one.
+    pub fn needs_room_to_copy(&self) -> bool {
+        self.copy.is_fed && self.is_short_of_room()
     }
 
     pub(crate) fn segments_lost(&mut self, ids: impl IntoIterator<Item = u32>) {
@@ -164,9 +192,10 @@ impl Store {
             self.maintenance.scrub.due = 0;
             let mut state = self.shared.state.write();
             let known = state.index.totals().missing_values;
-            damaged
-                .iter()
-                .for_each(|(key, place)| state.index.forget(key, *place));
+            for (key, place) in &damaged {
+                state.index.forget(key, *place);
+                self.maintenance.salvage.doubt(place.segment);
+            }
             // Several readers may have reported one value.
             self.maintenance.damage_found += state.index.totals().missing_values - known;
         }
@@ -187,11 +216,12 @@ impl Store {
             });
             return Some(Task::Audit(files));
         }
-        let may_checkpoint = now >= self.maintenance.checkpoint_due;
+        let may_checkpoint = now >= self.maintenance.checkpoint_due && self.may_remove_files();
         may_checkpoint
             .then(|| self.checkpoint_task())
             .flatten()
             .or_else(|| self.compaction_task())
+            .or_else(|| self.next_search().map(Task::Salvage))
             .or_else(|| self.scrub_task())
     }
 
@@ -206,7 +236,8 @@ impl Store {
             );
         }
         // Files that we can't use are kept until we have a state of our own.
-        if self.is_whole() && self.applied.height > 0 {
+        let is_complete = self.is_whole() && self.missing_values() == 0;
+        if is_complete && self.may_remove_files() && self.applied.height > 0 {
             let mut ours: BTreeSet<String> =
                 self.files().iter().map(|file| file.name.clone()).collect();
             ours.extend(self.maintenance.checkpoints.draft_name());

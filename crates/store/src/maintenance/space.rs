@@ -47,6 +47,13 @@ impl Store {
         self.log.limit_segments(pinned);
     }
 
+    /// Whether its files have begun to take what is kept back.
+    pub(super) fn is_short_of_room(&self) -> bool {
+        let stats = self.stats();
+        (self.usable_and_live())
+            .is_some_and(|(usable, _)| stats.disk_bytes + stats.unsynced_bytes >= usable)
+    }
+
     pub(super) fn allowance(&self) -> Allowance {
         let Some(((usable, live), space)) = self.usable_and_live().zip(self.maintenance.space)
         else {

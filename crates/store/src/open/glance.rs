@@ -28,6 +28,9 @@ pub fn last_applied(disk: &dyn Disk, keys: &[SecretKey]) -> Result<Header, DiskE
             (Kind::Checkpoint, _) | (_, Some(Frame::Loose(_))) => None,
             (Kind::Segment, _) => last_in(file),
         };
+        if let Some((_, error)) = file.take_failed_reads() {
+            return Err(error);
+        }
         if let Some(header) = found {
             return Ok(header);
         }

@@ -110,6 +110,10 @@ impl File for Handle {
         self.file.read_at(offset, buffer)
     }
 
+    fn drop_cache(&self) -> io::Result<()> {
+        self.file.drop_cache()
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.fuse.spend()?;
         self.file.write_at(offset, bytes)

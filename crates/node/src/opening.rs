@@ -1,0 +1,65 @@
+//! When to open the store, and what to make of reads that fail meanwhile.
+//!
+//! Storage that is away comes back, and a bad sector does not. Going on without what can't be read mends the second,
+//! but only if others have it.
+
+use std::time::Duration;
+
+use kedge_store::{DiskError, Tolerate};
+
+use crate::context::Context;
+
+const RETRY: Duration = Duration::from_secs(1);
+/// Tries after which a node goes on if a majority stores blocks without it.
+const TRIES_WITH_MAJORITY: u32 = 5;
+/// Without one, every disk may have bad sectors of its own, and the nodes then pool their records.
+const TRIES_ALONE: u32 = 120;
+
+#[derive(Default)]
+pub(crate) struct Opening {
+    is_started: bool,
+    failure: Option<Failure>,
+}
+
+struct Failure {
+    error: DiskError,
+    retry_at: Duration,
+    tries: u32,
+    /// The height that a majority had stored at the last one.
+    stored: u64,
+}
+
+impl Opening {
+    pub fn error(&self) -> Option<&DiskError> {
+        self.failure.as_ref().map(|it| &it.error)
+    }
+
+    /// `Some` if an open is to start now. `stored` is the height that a majority has stored.
+    pub fn start(&mut self, stored: u64, cx: &mut Context) -> Option<Tolerate> {
+        if (self.failure.as_ref()).is_some_and(|it| !cx.due(it.retry_at)) {
+            return None;
+        }
+        self.is_started = true;
+        Some(match &self.failure {
+            Some(it) if it.tries >= TRIES_WITH_MAJORITY && stored > it.stored => {
+                Tolerate::AllFailedReads
+            }
+            Some(it) if it.tries >= TRIES_ALONE => Tolerate::FewFailedReads,
+            _ => Tolerate::NoFailedReads,
+        })
+    }
+
+    pub fn on_failed(&mut self, error: DiskError, stored: u64, now: Duration) {
+        self.is_started = false;
+        self.failure = Some(Failure {
+            error,
+            retry_at: now + RETRY,
+            tries: (self.failure.as_ref()).map_or(1, |it| it.tries.saturating_add(1)),
+            stored,
+        });
+    }
+
+    pub fn is_started(&self) -> bool {
+        self.is_started
+    }
+}

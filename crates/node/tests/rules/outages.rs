@@ -1,0 +1,98 @@
+//! A node whose reads fail for a while, or in one place for good.
+
+use kedge_core::{crypto::SecretKey, status::Refusal};
+
+use kedge_store::{Disk, find_sealed, write_sealed};
+use kedge_testkit::{BadReads, MemDisk, script::*};
+use rand::SeedableRng;
+
+/// With the registry answering, and blocks being stored if `has_majority`.
+fn run(script: &mut Script, seconds: u32, has_majority: bool) {
+    for _ in 0..seconds {
+        script.pass(SECOND);
+        if has_majority {
+            script.commit();
+        }
+        script.confirm();
+    }
+}
+
+fn small_files(script: &Script) -> Vec<String> {
+    let names = script.disk.list().unwrap().into_iter();
+    names.filter(|it| !it.contains("-v1-")).collect()
+}
+
+#[test]
+fn an_outage_leaves_the_secret_and_the_view_under_their_names() {
+    for reads in [BadReads::Fail, BadReads::GiveZeros] {
+        let mut script = Script::serving();
+        script.disk.set_bad_reads(Some(reads));
+        run(&mut script, 20, true);
+        let mut names = small_files(&script);
+        names.retain(|it| !it.ends_with(".new"));
+        assert_eq!(names, ["secret", "view"]);
+    }
+}
+
+#[test]
+fn a_secret_that_could_not_be_read_at_the_boot_is_read_again_and_is_no_empty_disk() {
+    let mut script = Script::serving();
+    script.disk.set_bad_reads(Some(BadReads::Fail));
+    script.reboot();
+    script.pass(2 * SECOND);
+
+    run(&mut script, 10, true);
+    assert!(matches!(script.refusal(), Some(Refusal::Disk(_))));
+
+    script.disk.set_bad_reads(None);
+    run(&mut script, 2, false);
+    assert!(script.fence().disk.unwrap().tip.is_some());
+}
+
+#[test]
+fn a_secret_that_an_earlier_release_set_aside_is_found_at_the_boot() {
+    let mut script = Script::serving();
+    script
+        .disk
+        .rename("secret", "secret.unreadable-0123abcd")
+        .unwrap();
+    script.reboot();
+    run(&mut script, 2, true);
+    assert_eq!(script.refusal(), None);
+    assert!(small_files(&script).contains(&"secret".into()));
+}
+
+#[test]
+fn a_small_file_on_a_bad_sector_is_written_anew() {
+    let mut script = Script::serving();
+    script.disk.wear_out("secret", 20);
+    run(&mut script, 15, true);
+    script.reboot();
+    run(&mut script, 2, true);
+    assert_eq!(script.refusal(), None);
+}
+
+#[test]
+fn a_store_with_a_bad_sector_is_opened_without_it_only_beside_a_majority() {
+    let mut script = Script::serving();
+    let names = script.disk.list().unwrap();
+    let log = names.iter().find(|it| it.starts_with("log-")).unwrap();
+    script.disk.wear_out(log, 20);
+    script.reboot();
+    run(&mut script, 20, false);
+    assert!(matches!(script.refusal(), Some(Refusal::Disk(_))));
+    run(&mut script, 3, true);
+    assert!(!matches!(script.refusal(), Some(Refusal::Disk(_))));
+}
+
+/// Two million revoked clients take 31 MiB, and apps and roles 8 MiB each. A link carries 64 MiB.
+#[test]
+fn the_largest_view_is_read_back() {
+    let (disk, keys) = (MemDisk::new(), [SecretKey::from_bytes([1; 32])]);
+    let (view, rng) = (
+        vec![7; 64 << 20],
+        &mut rand_chacha::ChaCha20Rng::seed_from_u64(0),
+    );
+    write_sealed(&*disk, "view", &keys[0], &view, rng).unwrap();
+    assert!(find_sealed(&*disk, ["view"; 2], &keys).unwrap().opened() == Some(view));
+}
