@@ -87,6 +87,7 @@ impl Store {
             mut chain,
             replay,
             is_clean,
+            ends_unread,
         } = replay::recover(checkpoint.as_deref(), &segments, &digest_key, &tuning);
         let applied = state.applied.clone();
         let shared = Arc::new(Shared {
@@ -108,7 +109,7 @@ impl Store {
             log: Log::new(shared.clone(), keys.to_vec(), rng, next_order, replay),
             maintenance: Maintenance::new(
                 Checkpoints::new(checkpoint, !is_clean),
-                (!is_clean).then(|| applied.clone()),
+                ends_unread.then(|| applied.clone()),
             ),
             shared,
             digest_key,

@@ -138,8 +138,10 @@ impl Store {
     /// Starts a segment from which a replay needs no earlier frame, and returns its order.
     fn start_checkpoint(&mut self) -> u64 {
         let order = self.log.roll();
-        self.log
-            .append(Frame::Applied(self.applied.clone()).alone());
+        // A replay ends at the last such frame.
+        if !self.may_hide_later_state() {
+            (self.log).append(Frame::Applied(self.applied.clone()).alone());
+        }
         // † The checkpoint does not cover the blocks that are not applied, so they are written again.
         for block in self
             .chain

@@ -39,7 +39,7 @@ pub(crate) struct Maintenance {
     turnover: Turnover,
     /// Segments that are no longer on disk as they were written. What can still be read is moved.
     lost: BTreeSet<u32>,
-    /// The state that an open ended with, if it had to skip something, which may have been a later one.
+    /// The state that an open ended with, if it had to skip what followed, which may hold a later one.
     doubted: Option<Header>,
     damage_found: u64,
     /// What the store's files take, and what is free besides.
@@ -161,8 +161,11 @@ impl Store {
 
     /// † While records are missing, the index does not say which files are in use, and they may be the last copy.
     pub(crate) fn may_remove_files(&self) -> bool {
-        let has_moved_on = self.maintenance.doubted.as_ref() != Some(&self.applied);
-        (self.has_all_records() && has_moved_on) || self.needs_room_to_copy()
+        (self.has_all_records() && !self.may_hide_later_state()) || self.needs_room_to_copy()
+    }
+
+    fn may_hide_later_state(&self) -> bool {
+        self.maintenance.doubted.as_ref() == Some(&self.applied)
     }
 
     /// Whether a peer is giving the state, and the disk can't hold that beside the old one.

@@ -28,6 +28,8 @@ pub(super) struct Recovered {
     pub chain: Chain,
     pub replay: Replay,
     pub is_clean: bool,
+    /// Whether something that follows the applied header could not be read.
+    pub ends_unread: bool,
 }
 
 /// What a frame does to the index.
@@ -55,6 +57,7 @@ struct Recovery<'a> {
     chain: Chain,
     replay: Replay,
     is_clean: bool,
+    ends_unread: bool,
 }
 
 pub(super) fn recover(
@@ -81,10 +84,12 @@ pub(super) fn recover(
         chain: Chain::default(),
         replay: Replay::default(),
         is_clean: true,
+        ends_unread: false,
     };
     if let Some(checkpoint) = checkpoint {
         recovery.load(checkpoint, digest_key);
     }
+    recovery.ends_unread = !recovery.is_clean && recovery.applied.height == 0;
     let from = checkpoint.map_or(0, |file| file.order);
     recovery.replay(segments.iter().filter(|it| it.order >= from));
     Recovered {
@@ -97,6 +102,7 @@ pub(super) fn recover(
         chain: recovery.chain,
         replay: recovery.replay,
         is_clean: recovery.is_clean,
+        ends_unread: recovery.ends_unread,
     }
 }
 
@@ -136,10 +142,13 @@ impl Recovery<'_> {
         let mut reached = 0;
         for batch in all.chunks(PIECES_AT_ONCE) {
             for (file, frames, stretch) in self.threads.map(batch.into(), read_piece) {
+                let mut end = reached;
                 self.check(file, &stretch, &mut reached);
                 for (found, places) in frames {
+                    self.ends_unread |= std::mem::replace(&mut end, found.end) != found.offset;
                     self.take(file, found, places);
                 }
+                self.ends_unread |= stretch.range.end >= file.durable() && end != file.durable();
             }
             self.take_steps();
         }
@@ -177,7 +186,7 @@ impl Recovery<'_> {
                     path.into_iter()
                         .map(|it| Step::Changes(it.changes, it.places)),
                 );
-                (self.applied, self.head) = (header, to);
+                (self.applied, self.head, self.ends_unread) = (header, to, false);
             }
             Frame::Merged(changes) => self.steps.push(Step::Changes(changes, places)),
             Frame::Values(values) => self.steps.push(Step::Values(values, places)),
