@@ -5,6 +5,7 @@ import json
 import os
 import uuid
 from collections.abc import Generator, Iterable, Sequence
+from contextlib import closing
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from email.utils import formatdate
@@ -13,7 +14,7 @@ from pathlib import Path
 from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode, urlsplit
 
-from ._errors import Invalid
+from ._errors import Invalid, TooOld
 from ._keys import Keys
 from ._login import Login
 from ._pages import ahead
@@ -152,7 +153,7 @@ class Client:
         It logs in or renews by itself, in good time.
         """
         login = Login(profile, executable)
-        return cls(Transport(login.urls, login.dial, {}, timeout))
+        return cls(Transport(login.urls, login.dial, {}, timeout, login))
 
     def derive(
         self, path: str, context: str = "", length: int = 32, generation: int = 0
@@ -278,11 +279,7 @@ class Client:
         self, prefix: str = "", after: int | None = None
     ) -> Generator[Change, None, None]:
         """Every change after version `after`, or after this call, once and in order. It waits out outages."""
-        if after is None:
-            after = self._json("GET", "/v1/secrets" + _query(prefix=prefix, limit=1))[
-                "version"
-            ]
-        return self._changes(prefix, after)
+        return self._changes(prefix, self._now(prefix) if after is None else after)
 
     def close(self) -> None:
         self._transport.close()
@@ -293,17 +290,22 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _now(self, prefix: str) -> int:
+        """From a watch's first event, since a role may allow watching and not listing."""
+        target = "/v1/watch" + _query(prefix=prefix)
+        lines = self._transport.lines(lambda: target, waits_out_outages=False)
+        with closing(lines):
+            first = next(it for it in map(_event, lines) if "version" in it)
+        return int(first["version"]) - ("name" in first)
+
     def _changes(self, prefix: str, after: int) -> Generator[Change, None, None]:
         def resume() -> str:
             return "/v1/watch" + _query(prefix=prefix, after=after)
 
-        # An error event has no version. It ends the stream, and opening the next one raises it.
-        for line in self._transport.lines(resume):
-            event = (
-                json.loads(line.removeprefix(b"data:"))
-                if line.startswith(b"data:")
-                else {}
-            )
+        for event in map(_event, self._transport.lines(resume)):
+            # Opening the next stream would raise any other error again. This one it may not.
+            if event.get("code") == "too_old":
+                raise TooOld(event["message"])
             after = event.get("version", after)
             if "name" in event:
                 yield Change(event["name"], event["version"], event["deleted"])
@@ -323,6 +325,10 @@ class Client:
         return json.loads(
             self._transport.request(method, target, body, None, is_later_page)[1]
         )
+
+
+def _event(line: bytes) -> Any:
+    return json.loads(line.removeprefix(b"data:")) if line.startswith(b"data:") else {}
 
 
 def _secret(name: str) -> str:

@@ -12,51 +12,92 @@ import tempfile
 import threading
 import time
 import weakref
+from collections.abc import Sequence
 from contextlib import suppress
+from datetime import datetime
 from http.client import HTTPSConnection
 from typing import Any
 from urllib.parse import urlsplit
 
 from ._errors import Forbidden, Invalid, KedgeError, Unavailable
+from ._forks import PerProcess
 from ._tls import FilePath, tls_context
 
-_ERRORS = {"forbidden": Forbidden, "unavailable": Unavailable}
+_ERRORS = {
+    "forbidden": Forbidden,
+    "unavailable": Unavailable,
+    "overloaded": Unavailable,
+}
 _LONGEST_RUN = 30.0
 _LONGEST_PAUSE = 60.0
 # For requests on connections with the old certificate.
 _GRACE = 10.0
+# How often it looks whether the profile or the certificate's file has been replaced.
+_LOOK = 1.0
+# The least between two logins while the cluster does not serve this client.
+_URGENT_PAUSE = 8.0
+
+_logins: "weakref.WeakSet[Login]" = weakref.WeakSet()
+
+
+class _Local:
+    """A login's part in one process."""
+
+    def __init__(self) -> None:
+        self.connections: weakref.WeakSet[_Connection] = weakref.WeakSet()
+        self.lock = threading.Lock()
+        self.logging_in = threading.Lock()
+        # Held for good by whoever starts the thread.
+        self.has_thread = threading.Lock()
 
 
 class Login:
+    urls: Sequence[str]
+    _renew_at: float
+
     def __init__(self, profile: FilePath, executable: FilePath) -> None:
-        self._command = [
-            executable,
-            "--profile",
-            os.path.abspath(profile),
-            "--json",
-            "login",
-        ]
-        self._connections: weakref.WeakSet[_Connection] = weakref.WeakSet()
-        self._digest = b""
+        path = os.path.abspath(profile)
+        self._command = [executable, "--profile", path, "--json", "login"]
+        self._local = PerProcess(_Local)
+        self._digest, self._files = b"", [path]
+        self._failure: KedgeError | None = None
         self._log_in()
-        self._process, self._lock = 0, threading.Lock()
+        _logins.add(self)
+        self._keep_here()
 
     def dial(self, url: str) -> HTTPSConnection:
-        connection = _Connection(url, self)
-        with self._lock:
-            self._connections.add(connection)
+        connection, local = _Connection(url, self), self._local.get()
+        with local.lock:
+            local.connections.add(connection)
         return connection
 
+    def doubt(self) -> None:
+        self._renew_at = min(self._renew_at, self._urgent_at)
+
     def current(self) -> ssl.SSLContext:
-        # A forked child has no thread of its parent's.
-        if self._process != os.getpid():
-            self._process, self._lock = os.getpid(), threading.Lock()
-            threading.Thread(
-                target=_keep, args=[weakref.ref(self)], daemon=True
-            ).start()
+        self._keep_here()
+        # As after an outage, or when the machine wakes up.
+        if time.time() >= self._ends_at:
+            self.doubt()
+            self._log_in_if_due()
+            if failure := self._failure:
+                raise type(failure)(str(failure))
         return self._tls
 
+    def _keep_here(self) -> None:
+        """A forked child has no thread of its parent's."""
+        has_thread = self._local.get().has_thread
+        if has_thread.acquire(blocking=False):
+            try:
+                reference = weakref.ref(self)
+                threading.Thread(target=_keep, args=[reference], daemon=True).start()
+            except RuntimeError:
+                has_thread.release()
+
     def _log_in(self) -> None:
+        # Before they are read, so that no change is missed.
+        self._stamps = _stamps(self._files)
+        self._urgent_at = time.time() + _URGENT_PAUSE * random.uniform(0.5, 1)
         try:
             ran = subprocess.run(
                 self._command,
@@ -81,27 +122,35 @@ class Login:
         if digest != self._digest:
             self._tls, self._digest = _context_of(answer), digest
         self.urls = [f"https://{address}" for address in answer["nodes"]]
+        self._files = answer.get("files", self._files)
+        self._ends_at = datetime.fromisoformat(answer["expires"]).timestamp()
         self._period: float = answer["renew_in_seconds"]
         self._renew_at = time.time() + self._period
         self._sweep_at = time.time() + min(_GRACE, self._period / 2)
+
+    def _log_in_if_due(self) -> None:
+        with self._local.get().logging_in:
+            if time.time() < self._renew_at and _stamps(self._files) == self._stamps:
+                return
+            try:
+                self._log_in()
+                self._failure = None
+            except KedgeError as error:
+                self._failure = error
+                pause = min(_LONGEST_PAUSE, max(self._period / 8, _LOOK / 4))
+                self._renew_at = time.time() + pause * random.uniform(0.5, 1)
 
     def _upkeep(self) -> float:
         """Returns how long to sleep."""
         if time.time() >= self._sweep_at:
             self._sweep_at = float("inf")
-            with self._lock:
-                connections = list(self._connections)
+            local = self._local.get()
+            with local.lock:
+                connections = list(local.connections)
             for connection in connections:
                 connection.end_if_older_than(self._tls)
-        if time.time() >= self._renew_at:
-            try:
-                self._log_in()
-            except KedgeError:
-                pause = min(_LONGEST_PAUSE, self._period / 8)
-                self._renew_at = time.time() + pause * random.uniform(0.5, 1)
-        return min(
-            self._renew_at - time.time(), self._sweep_at - time.time(), _LONGEST_PAUSE
-        )
+        self._log_in_if_due()
+        return min(self._renew_at - time.time(), self._sweep_at - time.time(), _LOOK)
 
 
 class _Connection(HTTPSConnection):
@@ -136,6 +185,26 @@ def _keep(reference: "weakref.ref[Login]") -> None:
         pause = login._upkeep()
         del login
         time.sleep(max(pause, 0))
+
+
+def _keep_all_here() -> None:
+    """A daemon's parent ends, and the child may make no request for a whole lifetime."""
+    for login in list(_logins):
+        login._keep_here()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_keep_all_here)
+
+
+def _stamps(files: Sequence[str]) -> list[tuple[int, int] | None]:
+    def stamp(file: str) -> tuple[int, int] | None:
+        with suppress(OSError):
+            found = os.stat(file)
+            return found.st_ino, found.st_mtime_ns
+        return None
+
+    return [stamp(file) for file in files]
 
 
 def _memory() -> str | None:

@@ -43,8 +43,9 @@ def ahead(
                     size = len(page["secrets"])
                     yield (page := _after(page, end))
                     end = page["next"]
-            except KedgeError:
+            except (KedgeError, RuntimeError):
                 # Such as the app's rate, which pages that go together would only use up sooner.
+                # Or Python starts no more threads, as once the main one has ended.
                 return
 
 

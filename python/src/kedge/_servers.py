@@ -1,13 +1,14 @@
 """Which server to ask next, and the connections to each: the recipe in docs/api.md."""
 
-import os
 import random
 import re
-import threading
 import time
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from http.client import HTTPConnection
+
+from ._forks import Process, this_process
 
 # A server closes a connection that is idle for 75 s.
 IDLE_SECONDS = 60.0
@@ -22,9 +23,10 @@ Dialer = Callable[[str], HTTPConnection]
 class Server:
     url: str
     rests_until: float = 0.0
-    # Whether it asked for that rest, so that asking sooner is of no use.
-    is_past_rate: bool = False
-    idle: list[tuple[float, HTTPConnection]] = field(default_factory=list)
+    # By kind of request, since an app has a rate for each. Asking sooner is of no use.
+    past_rate_until: dict[str, float] = field(default_factory=dict)
+    # With the process that made each, and since when it is idle.
+    idle: list[tuple[Process, float, HTTPConnection]] = field(default_factory=list)
 
 
 class Servers:
@@ -34,24 +36,41 @@ class Servers:
         self._order = [Server(url) for url in random.sample(urls, len(urls))]
         self._learnt: list[Server] = []
         self._standby: Server | None = None
-        self._process = os.getpid()
-        self._lock = threading.Lock()
+        self._given = urls
 
     def all(self) -> list[Server]:
         standby = [self._standby] if self._standby else []
         home, *others = self._order
         return list(dict.fromkeys([home, *standby, *others, *self._learnt]))
 
-    def next(self, tried: Collection[Server]) -> Server | None:
+    def next(self, tried: Collection[Server], kind: str) -> Server | None:
         """The first that does not rest, or else the one that will stop resting first."""
         now = time.monotonic()
         left = (
             server
             for server in self.all()
-            if server not in tried
-            and not (server.is_past_rate and server.rests_until > now)
+            if server not in tried and server.past_rate_until.get(kind, 0) <= now
         )
         return min(left, key=lambda it: max(it.rests_until, now), default=None)
+
+    def asked_wait(self, kind: str) -> float:
+        """Until the first server will take such a request again."""
+        until = min(it.past_rate_until.get(kind, 0) for it in self.all())
+        return max(until - time.monotonic(), 0.0)
+
+    def give(self, urls: Sequence[str]) -> None:
+        """Replaces those that were given. Those that stay keep their order."""
+        if urls and urls != self._given:
+            known = {server.url: server for server in self.all()}
+            kept = [server for server in self._order if server.url in urls]
+            new = set(urls) - {server.url for server in kept}
+            added = [known.get(url) or Server(url) for url in new]
+            self._order = kept + random.sample(added, len(added))
+            self._given = urls
+
+    def put_last(self, server: Server) -> None:
+        """So that the nodes that are gone do not stand before every request."""
+        self._order = sorted(self._order, key=lambda it: it is server)
 
     def learn(self, links: str) -> list[Server]:
         """The servers in a `Link` header."""
@@ -65,33 +84,30 @@ class Servers:
     def set_standby(self, server: Server | None) -> None:
         self._standby = server
 
-    def has_forked(self) -> bool:
-        """If so it starts afresh, since parent and child would read each other's answers."""
-        if self._process == os.getpid():
-            return False
-        self._process, self._lock = os.getpid(), threading.Lock()
-        self.close()
-        return True
-
     def take(self, server: Server) -> HTTPConnection | None:
-        with self._lock:
-            while server.idle:
-                since, connection = server.idle.pop()
-                if time.monotonic() - since < IDLE_SECONDS:
-                    return connection
-                connection.close()
+        """Never another process's, with which two would read each other's answers."""
+        for process, since, connection in _drain(server):
+            if process == this_process() and time.monotonic() - since < IDLE_SECONDS:
+                return connection
+            connection.close()
         return None
 
-    def keep(self, server: Server, connection: HTTPConnection) -> None:
-        with self._lock:
-            if len(server.idle) < _MAX_IDLE_CONNECTIONS:
-                server.idle.append((time.monotonic(), connection))
-                return
-        connection.close()
+    def keep(
+        self, server: Server, connection: HTTPConnection, process: Process
+    ) -> None:
+        if len(server.idle) < _MAX_IDLE_CONNECTIONS:
+            server.idle.append((process, time.monotonic(), connection))
+        else:
+            connection.close()
 
     def close(self, only: Server | None = None) -> None:
         for server in [only] if only else self.all():
-            with self._lock:
-                idle, server.idle = server.idle, []
-            for _, connection in idle:
+            for _, _, connection in _drain(server):
                 connection.close()
+
+
+def _drain(server: Server) -> Iterator[tuple[Process, float, HTTPConnection]]:
+    """Each `pop` is atomic, so there is no lock for a fork to leave held."""
+    with suppress(IndexError):
+        while True:
+            yield server.idle.pop()

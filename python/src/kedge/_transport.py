@@ -5,19 +5,23 @@ import socket
 import ssl
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Mapping, Sequence
 from contextlib import closing, suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse
+from typing import Protocol
 
 from ._budget import Budget
 from ._errors import (
+    Conflict,
     Forbidden,
     KedgeError,
+    NotFound,
     OutcomeUnknown,
     TooOld,
     Unavailable,
     parse_error,
 )
+from ._forks import PerProcess, this_process
 from ._servers import IDLE_SECONDS, Dialer, Server, Servers
 
 # A server answers within 5 s, if only with an error.
@@ -31,6 +35,8 @@ _PAGE_WAITS = 8
 # A program that asks once and ends needs no standby.
 _FIRST_UPKEEP = 1.0
 _UPKEEP = IDLE_SECONDS * 0.8
+# While a server takes no connection.
+_URGENT_UPKEEP = 10.0
 # Before all are asked again. It doubles each time.
 _PAUSE = 0.01
 _LONGEST_PAUSE = 0.5
@@ -39,6 +45,15 @@ _REFUSED_CERTIFICATE = (
     "ALERT_DECRYPT_ERROR",
     "CERTIFICATE_EXPIRED",
 )
+
+
+class Directory(Protocol):
+    """Knows the present nodes, and has the certificate."""
+
+    urls: Sequence[str]
+
+    def doubt(self) -> None:
+        """Those nodes do not serve, or they refuse that certificate."""
 
 
 class UnixConnection(HTTPConnection):
@@ -59,14 +74,16 @@ class Transport:
         dialer: Dialer,
         headers: Mapping[str, str],
         timeout: float,
+        directory: Directory | None = None,
     ) -> None:
         self._servers = Servers(urls)
         self._dialer = dialer
         self._headers = headers
         self._timeout = timeout
-        self._budget = Budget()
+        self._directory = directory
+        self._budget = PerProcess(Budget)
         self._is_direct = urls[0].startswith("https://")
-        self._upkeep_at = time.monotonic() + _FIRST_UPKEEP
+        self._upkept, self._upkeep_pause = time.monotonic(), _FIRST_UPKEEP
 
     def request(
         self,
@@ -80,35 +97,38 @@ class Transport:
         self._begin()
         deadline, waits = time.monotonic() + self._timeout, _PAGE_WAITS * is_later_page
         pause, patience, in_doubt = _PAUSE, _ATTEMPT_TIMEOUT, False
+        kind, budget = _kind(target, headers), self._budget.get()
         tried: list[Server] = []
         trouble = "this app is past its rate at every node; try again later"
         while True:
-            server = self._servers.next(tried)
+            server = self._servers.next(tried, kind)
             # The first node's refusal says nothing of the second, so only later attempts are retries.
             is_retry = len(tried) > 1 or pause > _PAUSE
-            if server and (not is_retry or self._budget.spend()):
+            if server and (not is_retry or budget.spend()):
                 tried.append(server)
                 try:
                     answer = self._attempt(
                         server, patience, method, target, body, headers
                     )
-                    self._budget.earn(was_retried=is_retry)
+                    budget.earn(was_retried=is_retry)
                     return answer
                 except (Unavailable, OutcomeUnknown) as error:
-                    is_write = "Idempotency-Key" in (headers or {})
-                    in_doubt |= is_write and isinstance(error, OutcomeUnknown)
+                    in_doubt |= kind == "write" and isinstance(error, OutcomeUnknown)
                     trouble = str(error)
-                except Forbidden as error:
-                    if in_doubt:
+                except KedgeError as error:
+                    # Only these are kept under the idempotency key, and so speak for every attempt.
+                    if in_doubt and not isinstance(error, Conflict | NotFound):
                         raise OutcomeUnknown(
-                            f"the write may have been applied, and now: {error}"
+                            f"the write may have been applied; a retry got: {error}"
                         ) from None
                     raise
                 if time.monotonic() < deadline:
                     continue
+            asked = self._servers.asked_wait(kind)
             if not server:
                 tried, patience = [], min(2 * patience, SOCKET_TIMEOUT)
-            asked = self._asked_wait()
+            if not asked:
+                self._doubt()
             if asked and waits:
                 deadline, waits = deadline + asked, waits - 1
             if time.monotonic() + asked + pause > deadline:
@@ -116,68 +136,89 @@ class Transport:
             time.sleep(asked + pause * random.uniform(0.5, 1.0))
             pause = min(2 * pause, _LONGEST_PAUSE)
 
-    def lines(self, target: Callable[[], str]) -> Iterator[bytes]:
+    def lines(
+        self, target: Callable[[], str], waits_out_outages: bool = True
+    ) -> Generator[bytes, None, None]:
         """The whole lines of a stream that is opened again, with a new `target`, whenever it ends."""
-        too_old, turn = 0, 0
-        while True:
-            servers = self._servers.all()
+        too_old, failures, deadline = 0, 0, time.monotonic() + self._timeout
+        turn, trouble = 0, "the watch did not start"
+        while waits_out_outages or time.monotonic() < deadline or turn == 0:
+            self._begin()
+            servers, process = self._servers.all(), this_process()
             server, turn = servers[turn % len(servers)], turn + 1
             try:
-                with closing(self._dial(server, SOCKET_TIMEOUT)) as connection:
+                with closing(self._connect(server, SOCKET_TIMEOUT)) as connection:
                     connection.request("GET", target(), headers=self._headers)
                     with connection.getresponse() as response:
                         if response.status != 200:
                             raise parse_error(response.read())
-                        too_old = 0
-                        yield from (line for line in response if line.endswith(b"\n"))
+                        too_old = failures = 0
+                        # After a fork, each line would go to only one of the two.
+                        while process == this_process():
+                            if not (line := response.readline()).endswith(b"\n"):
+                                break
+                            yield line
             except TooOld:
                 # A node that has just restarted remembers less than the others.
                 too_old += 1
                 if too_old >= min(len(servers), 4):
                     raise
             except (OSError, HTTPException) as error:
-                if isinstance(failure := _explain(error, Unavailable, ""), Forbidden):
+                failure = self._explain(error, Unavailable, server)
+                if isinstance(failure, Forbidden):
                     raise failure from None
-            except (Unavailable, OutcomeUnknown):
-                pass
+                trouble = str(failure)
+            except (Unavailable, OutcomeUnknown) as error:
+                trouble = str(error)
+            if (failures := failures + 1) > len(servers):
+                self._doubt()
             time.sleep(random.uniform(0.1, 0.3))
+        raise Unavailable(trouble)
 
     def close(self) -> None:
         self._servers.close()
 
     def _begin(self) -> None:
-        if self._servers.has_forked():
-            self._budget = Budget()
-        if self._is_direct and time.monotonic() >= self._upkeep_at:
-            self._upkeep_at = time.monotonic() + _UPKEEP
-            threading.Thread(target=self._keep_standby, daemon=True).start()
+        if self._directory:
+            self._servers.give(self._directory.urls)
+        if self._is_direct and time.monotonic() >= self._upkept + self._upkeep_pause:
+            self._upkept, self._upkeep_pause = time.monotonic(), _UPKEEP
+            # Python starts no thread while it exits.
+            with suppress(RuntimeError):
+                threading.Thread(target=self._keep_standby, daemon=True).start()
+
+    def _doubt(self) -> None:
+        if self._directory:
+            self._directory.doubt()
+            self._servers.give(self._directory.urls)
 
     def _keep_standby(self) -> None:
-        """Of the nodes that home names, it keeps a connection to the one that answers soonest."""
+        """Of the nodes that home names, it keeps a connection to the one that answers soonest.
+
+        If home is gone, the first server that answers stands in for it.
+        """
 
         def status(server: Server) -> HTTPResponse:
             return self._attempt(server, _ATTEMPT_TIMEOUT, "GET", "/v1/status")[0]
 
+        for home in self._servers.all():
+            with suppress(KedgeError):
+                links = status(home).headers.get("Link", "")
+                break
+        else:
+            return
         took: dict[Server, float] = {}
-        with suppress(KedgeError):
-            links = status(self._servers.all()[0]).headers.get("Link", "")
-            for server in self._servers.learn(links):
-                with suppress(KedgeError):
-                    status(server)
-                    # Only now is it known to have a connection.
-                    began = time.monotonic()
-                    status(server)
-                    took[server] = time.monotonic() - began
+        for server in self._servers.learn(links):
+            with suppress(KedgeError):
+                status(server)
+                # Only now is it known to have a connection.
+                began = time.monotonic()
+                status(server)
+                took[server] = time.monotonic() - began
         standby = min(took, key=took.__getitem__, default=None)
         self._servers.set_standby(standby)
         for server in took.keys() - {standby}:
             self._servers.close(server)
-
-    def _asked_wait(self) -> float:
-        """Until the first server will take a request again."""
-        servers = self._servers.all()
-        until = min(it.rests_until if it.is_past_rate else 0.0 for it in servers)
-        return max(until - time.monotonic(), 0.0)
 
     def _attempt(
         self,
@@ -188,11 +229,11 @@ class Transport:
         body: bytes | None = None,
         headers: Mapping[str, str] | None = None,
     ) -> tuple[HTTPResponse, bytes]:
-        began, asked = time.monotonic(), ""
+        began, asked, process = time.monotonic(), "", this_process()
         if len(self._servers.all()) == 1:
             patience = SOCKET_TIMEOUT
         try:
-            connection = self._servers.take(server) or self._dial(server, patience)
+            connection = self._servers.take(server) or self._connect(server, patience)
             try:
                 connection.sock.settimeout(patience)
                 headers = {**self._headers, **(headers or {})}
@@ -205,38 +246,55 @@ class Transport:
             except (OSError, HTTPException) as error:
                 connection.close()
                 self._servers.close(server)
-                raise _explain(error, OutcomeUnknown, server.url) from None
+                raise self._explain(error, OutcomeUnknown, server) from None
             if response.will_close:
                 connection.close()
             else:
-                self._servers.keep(server, connection)
+                self._servers.keep(server, connection, process)
             if response.status != 200:
                 self._servers.learn(response.headers.get("Link", ""))
                 asked = response.headers.get("Retry-After", "")
                 raise parse_error(content)
             return response, content
         except (Unavailable, OutcomeUnknown):
-            now, server.is_past_rate = time.monotonic(), asked.isdecimal()
-            rest = int(asked) if server.is_past_rate else (now - began) * _REST_FACTOR
-            server.rests_until = now + rest
+            now = time.monotonic()
+            if asked.isdecimal():
+                server.past_rate_until[_kind(target, headers)] = now + int(asked)
+            else:
+                server.rests_until = now + (now - began) * _REST_FACTOR
             raise
 
-    def _dial(self, server: Server, patience: float) -> HTTPConnection:
+    def _connect(self, server: Server, patience: float) -> HTTPConnection:
         connection = self._dialer(server.url)
         connection.timeout = patience
         try:
             connection.connect()
         except OSError as error:
             connection.close()
-            raise _explain(error, Unavailable, server.url) from None
+            self._servers.put_last(server)
+            self._upkeep_pause = min(self._upkeep_pause, _URGENT_UPKEEP)
+            raise self._explain(error, Unavailable, server) from None
         return connection
 
-
-def _explain(error: Exception, otherwise: type[KedgeError], address: str) -> KedgeError:
-    if isinstance(error, ssl.SSLError) and any(
-        alert in str(error) for alert in _REFUSED_CERTIFICATE
-    ):
-        return Forbidden(
-            "the cluster refuses this certificate; get one with `kedge app issue`"
+    def _explain(
+        self, error: Exception, otherwise: type[KedgeError], server: Server
+    ) -> KedgeError:
+        if isinstance(error, ssl.SSLError) and any(
+            alert in str(error) for alert in _REFUSED_CERTIFICATE
+        ):
+            self._doubt()
+            return Forbidden(
+                "the cluster refuses this certificate; get one with `kedge app issue`"
+            )
+        return otherwise(
+            f"no answer from {server.url} ({error}); check that it is running"
         )
-    return otherwise(f"no answer from {address} ({error}); check that it is running")
+
+
+def _kind(target: str, headers: Mapping[str, str] | None) -> str:
+    """Requests of one kind count towards the same rate."""
+    if "Idempotency-Key" in (headers or {}):
+        return "write"
+    return next(
+        (it for it in ("/v1/derive", "/v1/use") if target.startswith(it)), "read"
+    )
