@@ -1,35 +1,30 @@
 //! What an agent does besides answering: it keeps files current, tells the service, and shows its health.
 
 use std::{
-    path::{Path, PathBuf},
-    process::Stdio,
+    path::PathBuf,
     sync::{Arc, LazyLock, atomic::AtomicU64},
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use kedge_api::monitor::Monitor;
-use kedge_client::{Client, files};
+use kedge_client::Client;
 use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
 };
-use rustix::process::{Pid, Signal, kill_process};
-use tokio::{
-    net::TcpListener,
-    process::Command,
-    sync::Notify,
-    task::JoinSet,
-    time::{sleep, timeout},
-};
+use rustix::process::Signal;
+use tokio::{net::TcpListener, sync::mpsc, task::JoinSet, time::sleep};
 
-use crate::folders::Rendering;
+use crate::{
+    folders::{News, Rendering},
+    telling::Service,
+};
 
 /// A fleet's pings must stay far fewer than its requests.
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-const COMMAND_LIMIT: Duration = Duration::from_secs(60);
 
 /// Served or not found, the caller's fault, forbidden, and the cluster's.
 const OUTCOMES: [&str; 4] = ["answered", "refused", "forbidden", "failed"];
@@ -76,18 +71,16 @@ impl Duties {
     /// Renders each folder, and tells nobody.
     pub async fn render_once(&self, client: &Client) -> Result<()> {
         for rendering in &self.renderings {
-            rendering.render(client).await?;
+            rendering.render(client, false).await?;
         }
         Ok(())
     }
 
     /// Goes on until the set is dropped.
     pub fn start(mut self, client: &Client) -> JoinSet<()> {
-        let (health, changed, mut tasks) = (
-            Arc::<Health>::default(),
-            Arc::new(Notify::new()),
-            JoinSet::new(),
-        );
+        let (health, mut tasks) = (Arc::<Health>::default(), JoinSet::new());
+        let (changed, news) = mpsc::unbounded_channel();
+        let has_service = self.signal.is_some() || self.command.is_some();
         *health.troubles.lock() = vec![Some("it is starting".into()); 1 + self.renderings.len()];
         health.stale_folders.set(self.renderings.len() as i64);
         if let Some(listener) = self.metrics.take() {
@@ -97,66 +90,37 @@ impl Duties {
         for (part, rendering) in (1..).zip(self.renderings.drain(..)) {
             let (health, changed, client) = (health.clone(), changed.clone(), client.clone());
             tasks.spawn(async move {
-                let rendered = |has_changed| {
-                    health.note(part, None);
-                    if has_changed {
-                        health.renders.inc();
-                        changed.notify_one();
+                let stale = |why| Some(format!("{:?} is not current: {why}", rendering.folder));
+                let mut last = None;
+                let mut hear = |news: News<'_>| match news {
+                    News::Current => health.note(part, None),
+                    News::Late => health.note(part, stale("its render waits".into())),
+                    News::Installed(it) => {
+                        health.renders.inc_by(it.is_new.into());
+                        // Another renderer may have made this version, or an earlier agent.
+                        let is_untold = match last.replace(it.version.clone()) {
+                            Some(before) => before != it.version,
+                            None => it.untold().is_marked(),
+                        };
+                        if is_untold && has_service {
+                            let _ = changed.send(it.untold());
+                        }
                     }
                 };
                 loop {
-                    let error = rendering.follow(&client, rendered).await;
-                    health.note(
-                        part,
-                        Some(format!("{:?} is not current: {error:#}", rendering.folder)),
-                    );
+                    let Err(error) = rendering.follow(&client, has_service, &mut hear).await;
+                    health.note(part, stale(format!("{error:#}")));
                     sleep(RETRY_PAUSE.mul_f64(rand::random_range(1.0..3.0))).await;
                 }
             });
         }
-        tasks.spawn(async move {
-            loop {
-                changed.notified().await;
-                if let Err(error) = self.tell_service().await {
-                    health.untold.inc();
-                    tracing::warn!("cannot tell the service of its new secrets: {error:#}");
-                }
-            }
-        });
+        let service = Service {
+            signal: self.signal,
+            command: self.command,
+        };
+        tasks.spawn(service.keep_told(news, move || _ = health.untold.inc()));
         tasks
     }
-
-    async fn tell_service(&self) -> Result<()> {
-        // A service that has not yet started will find the new files.
-        if let Some((signal, pid_file)) = self.signal.as_ref().filter(|it| it.1.exists()) {
-            kill_process(process_in(pid_file)?, *signal)
-                .context("its process is gone, or another user's")?;
-        }
-        if let Some(line) = &self.command {
-            let mut command = Command::new("sh");
-            let running = command
-                .args(["-c", line])
-                .stdin(Stdio::null())
-                .kill_on_drop(true)
-                .status();
-            let status = timeout(COMMAND_LIMIT, running)
-                .await
-                .context("--on-change ran for over 60 s")??;
-            ensure!(status.success(), "--on-change ended with {status}");
-        }
-        Ok(())
-    }
-}
-
-/// Zero and negative numbers would name whole groups of processes.
-fn process_in(file: &Path) -> Result<Pid> {
-    let text = files::read_text(file)?;
-    let number = text
-        .split_whitespace()
-        .next()
-        .and_then(|it| it.parse().ok());
-    let pid = number.filter(|it| *it > 0).and_then(Pid::from_raw);
-    pid.with_context(|| format!("{file:?} does not start with a process id"))
 }
 
 impl Health {

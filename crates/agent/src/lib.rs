@@ -12,8 +12,10 @@ mod folders;
 mod listener;
 mod local;
 mod native;
+mod telling;
 mod token;
 mod vault;
+mod volume;
 
 use std::{
     io,

@@ -27,6 +27,12 @@ impl Error {
         kedge_core::error::retry_after(self.code, &self.message)
     }
 
+    /// For a failure that follows a step which was, or may have been, applied.
+    #[doc(hidden)]
+    pub fn in_doubt(self, before: &str) -> Self {
+        Self::new(Code::OutcomeUnknown, format!("{before}: {self}"))
+    }
+
     pub(crate) fn by(mut self, node: NodeId) -> Self {
         self.node = Some(node);
         self

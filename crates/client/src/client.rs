@@ -34,6 +34,8 @@ pub struct Client {
     session: Arc<Session>,
     /// The version of its last change to a named key.
     changed_keys: Arc<AtomicU64>,
+    /// How many of its writes are not known to have been refused.
+    writes: Arc<AtomicU64>,
 }
 
 impl Client {
@@ -43,6 +45,7 @@ impl Client {
             session: Session::of(&config.credential),
             commands: driver::spawn(config),
             changed_keys: Arc::default(),
+            writes: Arc::default(),
         }
     }
 
@@ -59,9 +62,10 @@ impl Client {
         let config = profile.config()?;
         let client = Self::new(config.clone());
         let (session, commands) = (client.session.clone(), client.commands.downgrade());
+        let renew_at = session.first_renewal(&config.credential);
         tokio::spawn(renewal::follow_files(
             profile.clone(),
-            config,
+            (config, renew_at),
             session,
             commands,
         ));
@@ -83,6 +87,7 @@ impl Client {
             commands,
             session,
             changed_keys: Arc::default(),
+            writes: Arc::default(),
         }
     }
 
@@ -194,7 +199,12 @@ impl Client {
     pub async fn write(&self, write: Write) -> Result<Written, Error> {
         write.check()?;
         let is_of_key = matches!(write.action, Action::Key(_));
-        match self.call(Operation::write(write)).await? {
+        self.writes.fetch_add(1, Relaxed);
+        let answer = self.call(Operation::write(write)).await;
+        if (answer.as_ref()).is_err_and(|it| it.code != Code::OutcomeUnknown) {
+            self.writes.fetch_sub(1, Relaxed);
+        }
+        match answer? {
             Answer::Written(written) => {
                 if is_of_key {
                     self.changed_keys.fetch_max(written.version, Relaxed);
@@ -203,6 +213,12 @@ impl Client {
             }
             _ => unreachable!("the driver matches answers to operations"),
         }
+    }
+
+    /// Whether any write of this client or its clones was applied, or may be.
+    #[doc(hidden)]
+    pub fn may_have_written(&self) -> bool {
+        self.writes.load(Relaxed) > 0
     }
 
     /// Every secret whose name starts with `prefix`. The pages are read at different moments.

@@ -1,6 +1,16 @@
 //! Asks the registry for a certificate, [by way of any node](kedge_core::login).
 
-use std::{collections::VecDeque, io, net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    io,
+    net::IpAddr,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_ASN1_SIGNING, EcdsaKeyPair};
 use bytes::Bytes;
@@ -102,7 +112,24 @@ impl Notary {
         let (ca, file, as_of_ms) = (ca.clone(), file.into(), unix_ms().unwrap_or_default());
         let plea = signed(keeper, Wish::Publish { ca, file, as_of_ms });
         let (end, mut was_taken) = (Instant::now() + DEADLINE, false);
-        while !matches!(self.plead(plea.clone()).await?, Verdict::Listed) {
+        let was_sent = Arc::new(AtomicBool::new(false));
+        let sends = was_sent.clone();
+        let plea: MakePlea = Arc::new(move |envelope| {
+            sends.store(true, Relaxed);
+            plea(envelope)
+        });
+        let in_doubt = |error: Error, was_taken: bool| {
+            let is_silence = matches!(error.code, Code::Unavailable | Code::Overloaded);
+            match was_taken || (is_silence && was_sent.load(Relaxed)) {
+                true => error.in_doubt("the registry may have taken the file"),
+                false => error,
+            }
+        };
+        loop {
+            let verdict = self.plead(plea.clone()).await;
+            if let Verdict::Listed = verdict.map_err(|it| in_doubt(it, was_taken))? {
+                return Ok(was_taken);
+            }
             if Instant::now() > end {
                 let why = "the registry has taken the file, but does not list it yet";
                 return Err(Error::new(Code::OutcomeUnknown, why));
@@ -110,7 +137,6 @@ impl Notary {
             was_taken = true;
             sleep(PUBLISH_PAUSE).await;
         }
-        Ok(was_taken)
     }
 
     /// Ends with the registry's first verdict, or once some nodes have failed to fetch one.

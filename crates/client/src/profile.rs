@@ -2,7 +2,6 @@
 
 use std::{
     fmt,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -147,7 +146,7 @@ impl Profile {
         })
     }
 
-    /// Replaces the certificate in the credential's file, and keeps its key and its mode.
+    /// Replaces the certificate in the credential's file, and keeps its key, its owner and its mode.
     pub fn save_renewed(&self, renewed: &Credential) -> Result<(), ProfileError> {
         let file = self.credential.as_deref().filter(|it| !is_pem(it));
         let why = "its credential has no file of its own";
@@ -162,11 +161,8 @@ impl Profile {
         if self.read_credential()?.0.key.public_key() != renewed.0.key.public_key() {
             return Ok(());
         }
-        let replace = || {
-            let path = path.canonicalize()?;
-            files::replace(&path, text.as_bytes(), path.metadata()?.mode())
-        };
-        replace().map_err(|error| ProfileError::Unwritable(path.clone(), error))
+        files::rewrite(&path, text.as_bytes(), 0o777)
+            .map_err(|error| ProfileError::Unwritable(path.clone(), error))
     }
 
     pub fn notary(&self) -> Result<Notary, ProfileError> {
@@ -224,6 +220,13 @@ impl Profile {
             pem = Zeroizing::new([&pem, "\n", &files::read_private(&beside(file))?].concat());
         }
         Ok((path, pem))
+    }
+
+    /// Those that decide its credential: its own, and the certificate's and the key's.
+    pub fn files(&self) -> Vec<PathBuf> {
+        let named = self.credential.iter().chain(&self.key);
+        let named = named.filter(|it| !is_pem(it)).map(|it| self.beside(it));
+        self.path.iter().cloned().chain(named).collect()
     }
 
     fn beside(&self, file: impl AsRef<Path>) -> PathBuf {

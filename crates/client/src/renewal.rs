@@ -25,6 +25,8 @@ use crate::{
 
 /// How often a profile's files are read again for a new credential.
 const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a new client's requests wait for a renewal that is due.
+const FIRST_RENEWAL_PATIENCE: Duration = Duration::from_secs(3);
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
 /// Between tries while the client has nothing, and so the least between two logins.
 const LONGEST_URGENT_PAUSE: Duration = Duration::from_secs(4);
@@ -52,6 +54,18 @@ impl Session {
         let session = Arc::<Self>::default();
         session.awaits_login.store(true, Relaxed);
         session
+    }
+
+    /// When to renew. If that is now, requests wait for it, since a short job ends with its last.
+    pub fn first_renewal(&self, credential: &Credential) -> Option<u64> {
+        let renew_at = renewal_of(credential);
+        self.awaits_login.store(is_due(renew_at), Relaxed);
+        renew_at
+    }
+
+    fn let_requests_go(&self) {
+        self.awaits_login.store(false, Relaxed);
+        self.tried.notify_waiters();
     }
 
     pub fn awaits_login(&self) -> bool {
@@ -149,8 +163,7 @@ pub(crate) async fn keep_logged_in(
             let mut config = Config::new(notary.seeds.clone(), notary.trust.clone(), credential);
             (config.region, config.source) = (region, notary.source);
             driver::start(config, receiver);
-            session.awaits_login.store(false, Relaxed);
-            session.tried.notify_waiters();
+            session.let_requests_go();
         } else if let Some(commands) = commands.upgrade() {
             let _ = commands.send(Command::Credential(credential)).await;
         }
@@ -181,7 +194,7 @@ async fn await_need(session: &Session, commands: &mpsc::WeakSender<Command>, ren
 /// A file that is unusable, perhaps only half written, leaves the old credential in place.
 pub(crate) async fn follow_files(
     profile: Profile,
-    config: Config,
+    (config, mut renew_at): (Config, Option<u64>),
     session: Arc<Session>,
     commands: mpsc::WeakSender<Command>,
 ) {
@@ -201,7 +214,14 @@ pub(crate) async fn follow_files(
         },
     );
     let (mut current, mut warned, mut backoff) = (on_disk.clone(), false, Backoff(FIRST_PAUSE));
-    let mut renew_at = renewal_of(&current);
+    if session.awaits_login() {
+        let renewed = timeout(FIRST_RENEWAL_PATIENCE, renew(&notary, &profile, &current)).await;
+        if let Ok(Ok(renewed)) = renewed {
+            (renew_at, current) = (renewal_of(&renewed), renewed);
+            take_up(&current, &session, &commands).await;
+        }
+        session.let_requests_go();
+    }
     loop {
         sleep(RELOAD_INTERVAL).await;
         let files = profile.clone();
@@ -210,7 +230,6 @@ pub(crate) async fn follow_files(
             return;
         };
         let already_warned = std::mem::replace(&mut warned, read.is_err());
-        let is_due = renew_at.is_some_and(|at| Some(at) <= unix_ms());
         current = match read {
             Ok(credential) if credential != on_disk => {
                 on_disk = credential.clone();
@@ -223,7 +242,7 @@ pub(crate) async fn follow_files(
                 tracing::warn!("keeping the old credential: {error}");
                 continue;
             }
-            _ if is_due => match renew(&notary, &profile, &current).await {
+            _ if is_due(renew_at) => match renew(&notary, &profile, &current).await {
                 Ok(renewed) => renewed,
                 Err(error) => {
                     let pause = backoff.next(&error, LONGEST_PAUSE);
@@ -234,12 +253,20 @@ pub(crate) async fn follow_files(
             _ => continue,
         };
         tracing::info!("moving to a new credential");
-        session.note(&current);
         (renew_at, backoff) = (renewal_of(&current), Backoff(FIRST_PAUSE));
-        if let Some(commands) = commands.upgrade() {
-            let _ = commands.send(Command::Credential(current.clone())).await;
-        }
+        take_up(&current, &session, &commands).await;
     }
+}
+
+async fn take_up(new: &Credential, session: &Session, commands: &mpsc::WeakSender<Command>) {
+    session.note(new);
+    if let Some(commands) = commands.upgrade() {
+        let _ = commands.send(Command::Credential(new.clone())).await;
+    }
+}
+
+fn is_due(renew_at: Option<u64>) -> bool {
+    renew_at.is_some_and(|at| Some(at) <= unix_ms())
 }
 
 async fn renew(

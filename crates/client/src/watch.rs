@@ -17,7 +17,10 @@ pub struct Watch {
     client: Client,
     prefix: Box<str>,
     through: u64,
-    feed: mpsc::Receiver<Changes>,
+    feed: mpsc::Receiver<Result<Changes, Error>>,
+    /// A node has ended it, in a way that the next node might not notice.
+    ended: Option<Error>,
+    starts: u64,
     first: Option<Changes>,
     heard: Instant,
 }
@@ -48,6 +51,8 @@ impl Watch {
             prefix: prefix.into(),
             through: start,
             feed,
+            ended: None,
+            starts: 1,
             first: Some(first),
             heard: Instant::now(),
         })
@@ -56,6 +61,12 @@ impl Watch {
     /// Every change up to this version has been returned.
     pub fn version(&self) -> u64 {
         self.through
+    }
+
+    /// How often it has been started at a node.
+    #[doc(hidden)]
+    pub fn starts(&self) -> u64 {
+        self.starts
     }
 
     /// Like [`Watch::next`], but waits for as long as the cluster is unavailable.
@@ -76,19 +87,23 @@ impl Watch {
     /// After `Unavailable` or `Overloaded`, call it again. After `TooOld`, list and start anew.
     pub async fn next(&mut self) -> Result<Changes, Error> {
         loop {
+            self.ended.clone().map_or(Ok(()), Err)?;
             let silent_at = self.heard + WATCH_HEARTBEAT * MISSED_HEARTBEATS;
             let next = match self.first.take() {
-                Some(first) => Ok(Some(first)),
+                Some(first) => Ok(Some(Ok(first))),
                 None => tokio::time::timeout_at(silent_at, self.feed.recv()).await,
             };
-            if let Ok(Some(mut next)) = next {
+            if let Ok(Some(next)) = next {
+                let mut next = next.inspect_err(|it| self.ended = Some(it.clone()))?;
                 next.changes.retain(|change| change.version > self.through);
                 self.through = self.through.max(next.through);
                 next.through = self.through;
                 self.heard = Instant::now();
                 return Ok(next);
             }
+            let starts = self.starts + 1;
             *self = Self::start(self.client.clone(), &self.prefix, Some(self.through)).await?;
+            self.starts = starts;
         }
     }
 }

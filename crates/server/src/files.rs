@@ -145,6 +145,13 @@ pub fn write_private(path: &Path, contents: &[u8]) -> Result<()> {
     write().with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// Likewise for a client's file. One that exists stays its owner's, and its group may go on reading it.
+pub fn rewrite_private(path: &Path, contents: &[u8]) -> Result<()> {
+    let made = kedge_store::make_folder(folder_of(path));
+    (made.and_then(|()| kedge_files::rewrite(path, contents, 0o640)))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
 /// The folder that holds `path`, also when that is a bare name.
 pub fn folder_of(path: &Path) -> &Path {
     let parent = path.parent().filter(|it| !it.as_os_str().is_empty());

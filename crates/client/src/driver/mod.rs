@@ -100,7 +100,7 @@ struct Driver {
     lease: Leaseholder,
     pool: Pool,
     calls: FxHashMap<u64, Call>,
-    watches: FxHashMap<(LinkId, u64), mpsc::Sender<Changes>>,
+    watches: FxHashMap<(LinkId, u64), mpsc::Sender<Result<Changes, Error>>>,
     last_id: u64,
     /// No call is due before this.
     next_call: Option<Instant>,

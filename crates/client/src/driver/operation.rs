@@ -54,7 +54,7 @@ pub(crate) enum Answer {
     Secret(Secret),
     Listing(Listing),
     Written(Written),
-    Watch(Changes, mpsc::Receiver<Changes>),
+    Watch(Changes, mpsc::Receiver<Result<Changes, Error>>),
     Status(Status),
     Found(Box<Found>),
     Nothing,

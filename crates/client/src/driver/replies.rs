@@ -1,6 +1,7 @@
 //! What the driver does with each reply, and with a link that breaks.
 
 use std::{
+    collections::hash_map::Entry,
     task::{Context, Poll},
     time::Duration,
 };
@@ -107,7 +108,7 @@ impl Driver {
         let Some(call) = self.calls.get_mut(&id).filter(|call| call.awaits(link)) else {
             return match reply {
                 Reply::Changes { changes, through } => self.feed(index, id, changes, through),
-                Reply::Error(_) => drop(self.watches.remove(&(link, id))),
+                Reply::Error(error) => self.end_watch(link, id, error.into()),
                 _ => {}
             };
         };
@@ -117,7 +118,8 @@ impl Driver {
         }
         let Some(node) = member else {
             let lapsed = Error::new(Code::OutcomeUnknown, "the lease lapsed before the answer");
-            return self.attempt_failed(id, link, lapsed, now);
+            self.attempt_failed(id, link, lapsed, now);
+            return self.renumber_watch(id);
         };
         let result = match (reply, &mut call.operation) {
             (Reply::Error(error), _) => {
@@ -147,7 +149,7 @@ impl Driver {
                 })
             }
             (Reply::Changes { changes, through }, Operation::Watch { .. }) => {
-                let (feed, rest) = mpsc::channel(WATCH_BACKLOG);
+                let (feed, rest) = mpsc::channel(WATCH_BACKLOG + 1);
                 self.watches.insert((link, id), feed);
                 let first = Changes {
                     changes,
@@ -227,6 +229,27 @@ impl Driver {
         }
     }
 
+    /// After any other error it resumes, and a node that agrees gives that error again.
+    fn end_watch(&mut self, link: LinkId, id: u64, error: Error) {
+        if let Some(feed) = self.watches.remove(&(link, id))
+            && error.code == Code::TooOld
+        {
+            let _ = feed.try_send(Err(error));
+        }
+    }
+
+    /// The node's watch goes on after the reply that was thrown away. Its next must not be taken for a retry's first.
+    fn renumber_watch(&mut self, id: u64) {
+        if let Entry::Occupied(call) = self.calls.entry(id)
+            && matches!(call.get().operation, Operation::Watch { .. })
+        {
+            let mut call = call.remove();
+            call.forget_attempts();
+            self.last_id += 1;
+            self.calls.insert(self.last_id, call);
+        }
+    }
+
     fn feed(&mut self, index: usize, id: u64, changes: Vec<Change>, through: u64) {
         let link = &mut self.pool.links[index];
         link.connection.keep_stream();
@@ -238,7 +261,8 @@ impl Driver {
                 through,
                 node: member,
             };
-            feed.try_send(changes).is_ok()
+            // The last place is for the error that may end it.
+            feed.capacity() > 1 && feed.try_send(Ok(changes)).is_ok()
         });
         if !fed {
             self.watches.remove(&(link.id, id));

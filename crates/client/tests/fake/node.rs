@@ -61,6 +61,7 @@ pub struct Node {
     pub seen: Mutex<Seen>,
     mood: Mutex<Mood>,
     holds_derives: Mutex<bool>,
+    holds_watches: Mutex<bool>,
     cluster: ClusterId,
     state: Arc<Mutex<State>>,
 }
@@ -107,6 +108,7 @@ impl Node {
             seen: Mutex::default(),
             mood: Mutex::default(),
             holds_derives: Mutex::default(),
+            holds_watches: Mutex::default(),
             cluster: cluster.root.cluster(),
             state: cluster.state.clone(),
         });
@@ -126,6 +128,12 @@ impl Node {
     /// While set, it keeps its answers to derives back.
     pub fn holds_derives(&self, holds: bool) {
         *self.holds_derives.lock() = holds;
+    }
+
+    /// Likewise its watches' replies.
+    #[allow(dead_code, reason = "one test program uses it")]
+    pub fn holds_watches(&self, holds: bool) {
+        *self.holds_watches.lock() = holds;
     }
 
     pub fn connections(&self) -> usize {
@@ -191,7 +199,7 @@ impl Node {
             if !*self.holds_derives.lock() {
                 output.append(&mut held);
             }
-            for (id, told) in &mut watches {
+            for (id, told) in watches.iter_mut().filter(|_| !*self.holds_watches.lock()) {
                 let changes = self.state.lock().changes[*told as usize..].to_vec();
                 *told += changes.len() as u64;
                 let reply = Reply::Changes {

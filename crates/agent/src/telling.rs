@@ -1,0 +1,147 @@
+//! Tells a service of its new files, by a signal and a command, until each has worked.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    process::Stdio,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use kedge_client::files;
+use rustix::{
+    io::Errno,
+    process::{Pid, Signal, kill_process, kill_process_group},
+};
+use tokio::{
+    process::{Child, Command},
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+
+use crate::volume::Untold;
+
+const COMMAND_LIMIT: Duration = Duration::from_secs(60);
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+
+pub(crate) struct Service {
+    /// With the file that holds its process id.
+    pub signal: Option<(Signal, PathBuf)>,
+    /// For `sh -c`.
+    pub command: Option<String>,
+}
+
+/// Ends all that a command has started, unless the command ended by itself.
+struct Group(Child);
+
+impl Drop for Group {
+    fn drop(&mut self) {
+        if let Some(pid) = self.0.id().and_then(|it| Pid::from_raw(it as i32)) {
+            let _ = kill_process_group(pid, Signal::KILL);
+        }
+    }
+}
+
+impl Service {
+    pub async fn keep_told(self, mut news: mpsc::UnboundedReceiver<Untold>, failed: impl Fn()) {
+        let (mut untold, mut pause) = (Vec::new(), FIRST_PAUSE);
+        let (mut owes_signal, mut owes_command) = (false, false);
+        let has_failed = |result: Result<()>| {
+            let warn = |error| {
+                failed();
+                tracing::warn!("cannot tell the service of its new secrets yet: {error:#}");
+            };
+            result.map_err(warn).is_err()
+        };
+        loop {
+            tokio::select! {
+                count = news.recv_many(&mut untold, usize::MAX) => {
+                    if count == 0 {
+                        return;
+                    }
+                    untold.retain(Untold::is_marked);
+                    (owes_signal, owes_command, pause) = (true, true, FIRST_PAUSE);
+                }
+                () = sleep(pause), if owes_signal || owes_command => {
+                    pause = (2 * pause).min(LONGEST_PAUSE);
+                }
+            }
+            owes_signal = owes_signal && has_failed(self.send_signal());
+            if let Some(line) = self.command.as_ref().filter(|_| owes_command) {
+                owes_command = has_failed(run(line, COMMAND_LIMIT).await);
+            } else {
+                owes_command = false;
+            }
+            if !owes_signal && !owes_command {
+                untold.drain(..).for_each(Untold::told);
+            }
+        }
+    }
+
+    /// A service that is not running will find the new files when it starts.
+    fn send_signal(&self) -> Result<()> {
+        let Some((signal, file)) = &self.signal else {
+            return Ok(());
+        };
+        if !file.try_exists()? {
+            return Ok(());
+        }
+        match kill_process(process_in(file)?, *signal) {
+            Err(Errno::SRCH) => {
+                tracing::warn!("the process in {file:?} is gone, so it gets no signal");
+                Ok(())
+            }
+            sent => sent.context("its process is another user's"),
+        }
+    }
+}
+
+async fn run(line: &str, limit: Duration) -> Result<()> {
+    let mut command = Command::new("sh");
+    command.args(["-c", line]).stdin(Stdio::null());
+    let mut group = Group(command.process_group(0).spawn()?);
+    let ended: io::Result<_> =
+        (timeout(limit, group.0.wait()).await).context("--on-change ran for over 60 s")?;
+    let status = ended?;
+    ensure!(status.success(), "--on-change ended with {status}");
+    Ok(())
+}
+
+/// Zero and negative numbers would name whole groups of processes.
+fn process_in(file: &Path) -> Result<Pid> {
+    let text = files::read_text(file)?;
+    let number = text
+        .split_whitespace()
+        .next()
+        .and_then(|it| it.parse().ok());
+    let pid = number.filter(|it| *it > 0).and_then(Pid::from_raw);
+    pid.with_context(|| format!("{file:?} does not start with a process id"))
+}
+
+#[tokio::test]
+async fn a_command_that_is_given_up_takes_its_programs_along() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("pid");
+    let line = format!("sleep 600 & echo $! >'{}'; wait", file.display());
+    let started = async {
+        loop {
+            match process_in(&file) {
+                Ok(pid) => break pid.as_raw_pid(),
+                Err(_) => sleep(Duration::from_millis(10)).await,
+            }
+        }
+    };
+    let pid = tokio::select! {
+        ended = run(&line, Duration::MAX) => panic!("{ended:?}"),
+        pid = started => pid,
+    };
+    let is_running =
+        || std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|it| !it.is_empty());
+    let gone = async {
+        while is_running() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(COMMAND_LIMIT, gone).await.unwrap();
+}

@@ -1,0 +1,295 @@
+//! A folder of secrets on disk.
+//!
+//! It is laid out like a Kubernetes volume: each name is a link through `..data`, and one rename
+//! replaces them all. So a reader never finds half a file, or a new key beside an old certificate.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, DirBuilder, File, Permissions},
+    io,
+    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink},
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use kedge_client::files;
+
+const CURRENT: &str = "..data";
+const NEXT: &str = "..data_tmp";
+/// Each version's folder starts so.
+const VERSION: &str = "..kedge-";
+/// After a version's name: an empty folder, which is there until the service has heard of that version.
+const UNTOLD: &str = "-untold";
+/// The owner and the group, which is how a pod's containers share files.
+const FILE_MODE: u32 = 0o640;
+const FOLDER_MODE: u32 = 0o750;
+
+pub(crate) type Files = BTreeMap<String, Bytes>;
+
+/// Locked against every other renderer.
+pub(crate) struct Volume {
+    folder: PathBuf,
+    _lock: File,
+}
+
+pub(crate) struct Installed {
+    /// Whether the folder had anything else.
+    pub is_new: bool,
+    /// The name of the folder that has the files.
+    pub version: String,
+    folder: PathBuf,
+    files: Files,
+    stamps: Stamps,
+}
+
+/// Of the folder and of its version, which change when a name in them does.
+type Stamps = [Option<(u64, SystemTime)>; 2];
+
+/// The mark of a version that the service has yet to hear of. It outlives the agent.
+pub(crate) struct Untold(PathBuf);
+
+impl Volume {
+    pub fn lock(folder: PathBuf) -> io::Result<Self> {
+        make(&folder)?;
+        let lock = File::open(&folder)?;
+        lock.lock()?;
+        Ok(Self {
+            folder,
+            _lock: lock,
+        })
+    }
+
+    /// If it fails, the folder shows all of the old or all of the new.
+    pub fn install(&self, files: Files, has_service: bool) -> Result<Installed> {
+        check(&files)?;
+        let (folder, tops) = (&self.folder, tops(&files));
+        for top in &tops {
+            let is_free =
+                is_own_link(folder, top) || fs::symlink_metadata(folder.join(top)).is_err();
+            ensure!(
+                is_free,
+                "a file that is not Kedge's has a secret's name; give a folder of its own"
+            );
+        }
+        let is_new = !holds(folder, &files);
+        if is_new {
+            self.replace(&files, has_service || folder.join(CURRENT).exists())?;
+        }
+        for top in tops.iter().filter(|it| !is_own_link(folder, it)) {
+            symlink(Path::new(CURRENT).join(top), folder.join(top))?;
+        }
+        let version = fs::read_link(folder.join(CURRENT))?;
+        let version = version.to_string_lossy().into_owned();
+        for entry in fs::read_dir(folder)? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            if name.starts_with(VERSION) && !name.starts_with(&version) {
+                match fs::remove_dir_all(folder.join(name)) {
+                    // A mark, of which the service has just been told.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    removed => removed?,
+                }
+            } else if is_own_link(folder, &name) && !tops.contains(&*name) {
+                fs::remove_file(folder.join(name))?;
+            }
+        }
+        Ok(Installed {
+            is_new,
+            version,
+            stamps: stamps(folder),
+            folder: folder.clone(),
+            files,
+        })
+    }
+
+    fn replace(&self, files: &Files, is_news: bool) -> io::Result<()> {
+        let (folder, version) = (
+            &self.folder,
+            format!("{VERSION}{:016x}", rand::random::<u64>()),
+        );
+        make(&folder.join(&version))?;
+        let write = |(name, value): (&String, &Bytes)| {
+            let path = folder.join(&version).join(name);
+            make(path.parent().unwrap_or(folder))?;
+            files::replace(&path, value, FILE_MODE)
+        };
+        (files.iter().try_for_each(write))
+            .inspect_err(|_| _ = fs::remove_dir_all(folder.join(&version)))?;
+        if is_news {
+            make(&folder.join(format!("{version}{UNTOLD}")))?;
+        }
+        let _ = fs::remove_file(folder.join(NEXT));
+        symlink(&version, folder.join(NEXT))?;
+        fs::rename(folder.join(NEXT), folder.join(CURRENT))
+    }
+}
+
+impl Installed {
+    pub fn untold(&self) -> Untold {
+        Untold(self.folder.join(format!("{}{UNTOLD}", self.version)))
+    }
+
+    /// Cheap enough for every second.
+    pub fn may_be_altered(&self) -> bool {
+        stamps(&self.folder) != self.stamps
+    }
+
+    /// Whether the folder still shows these files, as this version.
+    pub fn is_intact(&mut self) -> bool {
+        let folder = &self.folder;
+        self.stamps = stamps(folder);
+        fs::read_link(folder.join(CURRENT)).is_ok_and(|it| it == Path::new(&self.version))
+            && (tops(&self.files).iter()).all(|it| is_own_link(folder, it))
+            && holds(folder, &self.files)
+    }
+}
+
+impl Untold {
+    pub fn is_marked(&self) -> bool {
+        self.0.exists()
+    }
+
+    /// If the mark stays, the service is only told once more.
+    pub fn told(self) {
+        let _ = fs::remove_dir(self.0);
+    }
+}
+
+/// With its parents, and open to the group whatever the umask.
+fn make(path: &Path) -> io::Result<()> {
+    if path.is_dir() || path.as_os_str().is_empty() {
+        return Ok(());
+    }
+    path.parent().map_or(Ok(()), make)?;
+    (DirBuilder::new().recursive(true).mode(FOLDER_MODE)).create(path)?;
+    let mode = path.metadata()?.mode();
+    // A change of mode can clear the bit by which the files get the folder's group.
+    match mode & FOLDER_MODE {
+        FOLDER_MODE => Ok(()),
+        _ => fs::set_permissions(path, Permissions::from_mode(mode | FOLDER_MODE)),
+    }
+}
+
+fn tops(files: &Files) -> BTreeSet<&str> {
+    BTreeSet::from_iter(files.keys().filter_map(|it| it.split('/').next()))
+}
+
+fn is_own_link(folder: &Path, name: &str) -> bool {
+    fs::read_link(folder.join(name)).is_ok_and(|it| it.starts_with(CURRENT))
+}
+
+fn holds(folder: &Path, files: &Files) -> bool {
+    let (current, mut found) = (folder.join(CURRENT), Files::new());
+    let is_open = (current.metadata()).is_ok_and(|it| it.mode() & FOLDER_MODE == FOLDER_MODE);
+    is_open && read_all(&current, "", &mut found).is_ok() && found == *files
+}
+
+fn stamps(folder: &Path) -> Stamps {
+    [folder, &folder.join(CURRENT)].map(|path| {
+        let found = path.metadata().ok()?;
+        Some((found.ino(), found.modified().ok()?))
+    })
+}
+
+/// Whoever may write secrets chooses these names. An error names none, since it is logged.
+fn check(files: &Files) -> Result<()> {
+    for name in files.keys() {
+        // † No name may lead out of the folder, or onto its links.
+        let is_plain = |part: &str| !matches!(part, "" | ".") && !part.starts_with("..");
+        ensure!(
+            name.split('/').all(is_plain),
+            "a part of a secret's name starts with two dots"
+        );
+        let mut folders = name.match_indices('/').map(|(at, _)| &name[..at]);
+        ensure!(
+            folders.all(|it| !files.contains_key(it)),
+            "one secret's name is another's folder, so they can't both be files"
+        );
+    }
+    Ok(())
+}
+
+fn read_all(folder: &Path, prefix: &str, files: &mut Files) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let name = format!("{prefix}{}", entry.file_name().to_string_lossy());
+        match entry.file_type()?.is_dir() {
+            true => read_all(&entry.path(), &format!("{name}/"), files)?,
+            false => drop(files.insert(name, fs::read(entry.path())?.into())),
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn install(folder: &Path, files: &Files) -> Result<bool> {
+        let installed = Volume::lock(folder.into())?.install(files.clone(), false)?;
+        installed.untold().told();
+        Ok(installed.is_new)
+    }
+
+    #[test]
+    fn a_folder_has_one_renderer_at_a_time() {
+        let folder = tempfile::tempdir().unwrap();
+        let _held = Volume::lock(folder.path().into()).unwrap();
+        assert!(File::open(&folder).unwrap().try_lock().is_err());
+    }
+
+    fn files(pairs: &[(&str, &'static str)]) -> Files {
+        Files::from_iter(
+            pairs
+                .iter()
+                .map(|&(name, value)| (name.into(), value.into())),
+        )
+    }
+
+    #[test]
+    fn a_folder_has_just_the_newest_secrets_and_keeps_other_files() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, read) = (folder.path(), |name| {
+            fs::read_to_string(folder.path().join(name)).ok()
+        });
+        fs::write(path.join("own"), "mine").unwrap();
+        let first = files(&[("a", "1"), ("tls/key", "2")]);
+        assert!(install(path, &first).unwrap() && !install(path, &first).unwrap());
+        let mode = path
+            .join("tls/key")
+            .metadata()
+            .unwrap()
+            .permissions()
+            .mode();
+        assert_eq!(mode & 0o777, FILE_MODE);
+        assert!(install(path, &files(&[("tls", "3")])).unwrap());
+        assert_eq!(
+            ["a", "tls", "own"].map(read),
+            [None, Some("3".into()), Some("mine".into())]
+        );
+        assert_eq!(fs::read_dir(path).unwrap().count(), 4);
+    }
+
+    #[test]
+    fn names_that_cannot_be_files_change_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("own"), "mine").unwrap();
+        install(folder.path(), &files(&[("a", "1")])).unwrap();
+        for name in [
+            "../out",
+            "..x",
+            "..data",
+            "/b",
+            "a/b",
+            "own",
+            &"n".repeat(300),
+        ] {
+            assert!(
+                install(folder.path(), &files(&[("a", "2"), (name, "x")])).is_err(),
+                "{name}"
+            );
+            assert_eq!(fs::read(folder.path().join("a")).unwrap(), b"1");
+        }
+    }
+}

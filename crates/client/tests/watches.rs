@@ -1,0 +1,39 @@
+//! A watch gives every change, or ends with an error.
+
+#[allow(dead_code, reason = "each test program uses a part")]
+mod fake;
+
+use std::time::Duration;
+
+use fake::{Cluster, Mood, until};
+use kedge_core::lease::LEASE_LIFETIME;
+use tokio::time::sleep;
+
+#[tokio::test]
+async fn a_first_reply_that_came_without_a_lease_is_not_skipped() {
+    let cluster = Cluster::start(&["a"]).await;
+    let (client, node) = (cluster.client(), &cluster.nodes[0]);
+    client.put("first", "value").await.unwrap();
+    node.holds_watches(true);
+    let asked = node.seen.lock().requests;
+    let watch = tokio::spawn(async move { client.watch("", Some(0)).await?.next().await });
+    until("the watch is asked for", async || {
+        node.seen.lock().requests > asked
+    })
+    .await;
+    node.set(Mood::CutOff);
+    sleep(LEASE_LIFETIME + Duration::from_millis(300)).await;
+    node.holds_watches(false);
+    sleep(Duration::from_millis(100)).await;
+    // So the first watch's next reply comes after the retry was sent.
+    node.holds_watches(true);
+    sleep(Duration::from_millis(100)).await;
+    node.set(Mood::Well);
+    until("it is asked for again", async || {
+        node.seen.lock().requests > asked + 1
+    })
+    .await;
+    node.holds_watches(false);
+    let changes = watch.await.unwrap().unwrap().changes;
+    assert_eq!(Vec::from_iter(changes.iter().map(|it| &it.name)), ["first"]);
+}
