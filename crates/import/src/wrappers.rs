@@ -172,8 +172,8 @@ fn kubernetes(fields: &[Field]) -> Result<Vec<Entry>, String> {
 
 /// AWS's console saves key/value pairs as a JSON object. Other text is one secret.
 fn aws(name: Option<&str>, text: &str) -> Result<Vec<Entry>, String> {
-    if text.trim_start().starts_with('{') {
-        return json::parse(text).map_err(|why| format!("in AWS's SecretString: {why}"));
+    if let Ok(fields) = json::fields(text) {
+        return json::entries(fields).map_err(|why| format!("in AWS's SecretString: {why}"));
     }
     let name = name.ok_or("AWS's SecretString comes without its Name; use `kedge put`")?;
     Ok(vec![Entry {
@@ -213,6 +213,10 @@ mod tests {
         assert_eq!(
             pairs(r#"{"ARN": "a", "Name": "/p/n", "SecretString": "text"}"#),
             ["p/n=text"]
+        );
+        assert_eq!(
+            pairs(r#"{"ARN": "a", "Name": "n", "SecretString": "{SSHA}c2Fs"}"#),
+            ["n={SSHA}c2Fs"]
         );
         assert_eq!(
             pairs(r#"{"sops": "x", "name": "n", "payload": "p"}"#).len(),

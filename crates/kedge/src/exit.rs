@@ -4,6 +4,7 @@ use std::{
     env,
     io::{self, Write},
     process::ExitCode,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use anyhow::{Context, Result};
@@ -21,13 +22,28 @@ const USAGE: u8 = 2;
 pub const NOT_FOUND: u8 = 3;
 pub const CONFLICT: u8 = 4;
 pub const UNAVAILABLE: u8 = 5;
-const OUTCOME_UNKNOWN: u8 = 6;
+pub const OUTCOME_UNKNOWN: u8 = 6;
 pub const FORBIDDEN: u8 = 7;
 pub const AWAITS_SIGNATURES: u8 = 8;
 
+static MAY_HAVE_CHANGED: AtomicBool = AtomicBool::new(false);
+
+/// From here on, neither silence nor a failure of this machine can mean "not applied".
+pub fn note_change() {
+    MAY_HAVE_CHANGED.store(true, Relaxed);
+}
+
 pub fn report(error: &anyhow::Error, as_json: bool) -> ExitCode {
-    let code = code_of(error);
-    let message = format!("{error:#}");
+    let (mut code, mut message) = (code_of(error), format!("{error:#}"));
+    let is_mishap = matches!(code, Some(Code::Unavailable | Code::Overloaded))
+        || error.chain().any(|it| it.is::<io::Error>());
+    if is_mishap && MAY_HAVE_CHANGED.load(Relaxed) {
+        code = Some(Code::OutcomeUnknown);
+        message.insert_str(
+            0,
+            "a change was sent, and may have been applied, before this failed: ",
+        );
+    }
     let line = if as_json {
         let code = code.map_or(json!("failed"), |code| json!(code));
         json!({"code": code, "message": message}).to_string()

@@ -1,6 +1,14 @@
 //! The `kedge` command: [`service`] has what an app may do, [`operator`] what an admin may do, [`serve`]
 //! runs one server, and [`dev`] a whole cluster.
 
+/// The standard one panics if standard error is a full disk or a closed pipe.
+macro_rules! eprintln {
+    ($($line:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stderr(), $($line)*);
+    }};
+}
+
 mod dev;
 mod exit;
 mod operator;

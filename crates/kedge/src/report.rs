@@ -87,6 +87,15 @@ pub fn table<const N: usize>(
     String::from_utf8_lossy(&aligned.into_inner().expect("it is in memory")).into()
 }
 
+/// The first few, each on a line of its own.
+pub fn examples(lines: &[String]) -> String {
+    const SHOWN: usize = 10;
+    let more = lines.len().saturating_sub(SHOWN);
+    let more = (more > 0).then(|| format!("and {more} more"));
+    let shown = lines.iter().take(SHOWN).chain(&more);
+    shown.flat_map(|line| ["\n  ", line]).collect()
+}
+
 /// RFC 3339, to the second.
 pub fn timestamp(unix_ms: u64) -> String {
     /// The formatter knows no year after 9999.

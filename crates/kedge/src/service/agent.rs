@@ -96,10 +96,7 @@ impl Agent {
             let listener = TcpListener::bind(address).await;
             duties.metrics = Some(listener.with_context(|| format!("cannot listen on {address}"))?);
         }
-        tracing_subscriber::fmt()
-            .with_writer(std::io::stderr)
-            .with_ansi(false)
-            .init();
+        super::log::start();
         kedge_server::raise_open_files_limit();
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
@@ -115,10 +112,11 @@ impl Agent {
             listener.take_logins_with(login.token_file);
         }
         let _duties = duties.start(&client);
-        match json {
-            true => print_line(serde_json::json!({"url": listener.url()}))?,
-            false => print_line(format!("Listening on {}", listener.url()))?,
-        }
+        // It may go to the same full disk as the log.
+        let _ = match json {
+            true => print_line(serde_json::json!({"url": listener.url()})),
+            false => print_line(format!("Listening on {}", listener.url())),
+        };
         let probe = client.clone();
         tokio::spawn(async move {
             if let Err(error) = probe.ready().await {

@@ -13,7 +13,10 @@ use kedge_server::{files, x509::certificate_pem};
 use serde_json::json;
 use zeroize::Zeroizing;
 
-use crate::report::{self, Report, timestamp};
+use crate::{
+    exit,
+    report::{self, Report, timestamp},
+};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
@@ -95,12 +98,13 @@ async fn log_in(
         "renew_in_seconds": renew_in.as_secs_f64(),
         "ca": profile.ca_pem(),
         "nodes": profile.seeds,
+        "files": Vec::from_iter(profile.files().iter().map(|it| it.to_string_lossy())),
     });
     let Some(out) = out else {
         json["credential"] = json!(*pem);
         return Ok(Report::new(pem.as_str(), json));
     };
-    files::write_private(&out, pem.as_bytes())?;
+    files::rewrite_private(&out, pem.as_bytes())?;
     Ok(Report::new(
         format!("Wrote {}, which is good until {expires}.", out.display()),
         json,
@@ -162,6 +166,9 @@ impl Publish {
             None => profile.config()?.credential,
         };
         let (name, changed) = (&self.name, notary.publish(&keeper, &self.name, file).await?);
+        if changed {
+            exit::note_change();
+        }
         let text = match changed {
             true => format!("Done: CA {name} has the roots or keys in that file."),
             false => format!("Nothing changed, since CA {name} had them already."),
@@ -177,8 +184,9 @@ impl Publish {
                 // One that is the same at two looks is not being written.
                 if std::mem::replace(&mut seen, text) == seen && seen != published {
                     let text = seen.as_deref().map_or("", String::as_str);
-                    self.once(profile, notary, text).await?.print(json)?;
+                    let report = self.once(profile, notary, text).await?;
                     published.clone_from(&seen);
+                    report.print(json)?;
                 }
                 Ok(())
             };

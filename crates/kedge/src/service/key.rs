@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::{Args, Subcommand};
-use kedge_client::{Client, Code, Error, KeyChange, KeyOp, KeyUse, Kind};
+use kedge_client::{Client, Code, Error, KeyChange, KeyInfo, KeyOp, KeyUse, Kind};
 use kedge_core::named::{DEFAULT_WAIT_SECONDS, MAX_DATA_BYTES};
 use serde_json::{Value, json};
 
@@ -120,7 +120,7 @@ impl Command {
                     KeyChange::Destroy(wait.map_or(DEFAULT_WAIT_SECONDS, seconds)),
                 )
             }
-            Self::Show { name } => return show(client, &name, json).await,
+            Self::Show { name } => return show(&name, &client.key(&name).await?, json),
             Self::List { prefix } => return list(client, &prefix, json).await,
             Self::Jwks { name } => {
                 return print_line(kedge_api::jwks(&name, &client.key(&name).await?)?);
@@ -131,7 +131,13 @@ impl Command {
         match (json, change) {
             (true, _) => print_line(json!({"version": version})),
             (_, KeyChange::Confirm) => print_line("Destroyed. Backups from before still hold it."),
-            _ => show(client, &name, json).await,
+            // The change stands, whatever becomes of this read.
+            _ => match client.key(&name).await {
+                Ok(info) => show(&name, &info, json),
+                Err(error) => print_line(report::one_line(&format!(
+                    "Done: its newest version is {version}. It can't be shown now: {error}"
+                ))),
+            },
         }
     }
 
@@ -177,8 +183,7 @@ async fn use_key(client: &Client, asked: KeyUse, json: bool) -> Result<()> {
     }
 }
 
-async fn show(client: &Client, name: &str, json: bool) -> Result<()> {
-    let info = client.key(name).await?;
+fn show(name: &str, info: &KeyInfo, json: bool) -> Result<()> {
     let time = |seconds: u32| timestamp(1000 * u64::from(seconds));
     let rows = info.versions.iter().rev().map(|it| {
         let state = if it.is_retired { "retired" } else { "in use" };
@@ -197,7 +202,7 @@ async fn show(client: &Client, name: &str, json: bool) -> Result<()> {
         info.state.kind,
         table(["VERSION", "CREATED", "STATE"], rows)
     );
-    Report::new(text, kedge_api::describe_key(name, &info))
+    Report::new(text, kedge_api::describe_key(name, info))
         .print(json)
         .map(drop)
 }

@@ -5,6 +5,7 @@ mod credentials;
 mod exec;
 mod import;
 mod key;
+mod log;
 pub mod patience;
 mod rollback;
 mod secrets;
@@ -15,7 +16,7 @@ use anyhow::Result;
 use clap::Subcommand;
 use kedge_client::{Client, Profile};
 
-use crate::report::print_line;
+use crate::{exit, report::print_line};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -84,7 +85,14 @@ pub fn node_status(profile: &Profile) -> Result<()> {
 }
 
 pub fn with_client<T>(profile: &Profile, work: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
-    block_on(async { work(Client::from_profile(profile)?).await })
+    block_on(async {
+        let client = Client::from_profile(profile)?;
+        let done = work(client.clone()).await;
+        if client.may_have_written() {
+            exit::note_change();
+        }
+        done
+    })
 }
 
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {

@@ -83,12 +83,12 @@ pub(super) async fn load(client: &Client, entries: &[Entry], policy: Policy) -> 
     let compared = pages.buffered(PAGES_AT_ONCE).try_flatten();
     let settle =
         async |(entry, stored)| Ok::<_, Error>((entry, loader.settle(entry, stored).await?));
-    let mut fates = std::pin::pin!(compared.map_ok(settle).try_buffer_unordered(WINDOW_KIB));
+    let fates = compared.map_ok(settle).try_buffer_unordered(WINDOW_KIB);
     let stopped = || {
         let (done, all) = (bar.position(), entries.len());
         format!("stopped after {done} of {all}; the same command goes on from there")
     };
-    while let Some((entry, fate)) = fates.try_next().await.with_context(stopped)? {
+    let count = |(entry, fate): (&Entry, Fate)| {
         match fate {
             Fate::Created => report.created += 1,
             Fate::Replaced => report.replaced += 1,
@@ -96,7 +96,9 @@ pub(super) async fn load(client: &Client, entries: &[Entry], policy: Policy) -> 
             Fate::Conflict => report.conflicts.push(entry.name.clone()),
         }
         bar.inc(1);
-    }
+    };
+    let finished = loader.patience.finish(fates, count).await;
+    finished.with_context(stopped)?;
     report.conflicts.sort();
     Ok(report)
 }

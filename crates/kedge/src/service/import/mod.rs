@@ -17,12 +17,13 @@ use kedge_core::limits;
 use kedge_import::{Entry, dotenv, json, placeholders, wrappers};
 
 use self::load::{Policy, Report};
-use crate::{exit::invalid, report::print_line};
+use crate::{
+    exit::invalid,
+    report::{examples, print_line},
+};
 
 /// A million secrets of 1 KB. The file is held in memory.
 const MAX_FILE_BYTES: u64 = 1 << 30;
-/// How many names a message lists.
-const EXAMPLES: usize = 10;
 
 #[derive(Args)]
 pub struct Import {
@@ -105,8 +106,22 @@ fn read_file(path: &Path, format: Option<Format>, as_is: bool) -> Result<Vec<Ent
     let entries = entries.map_err(invalid)?;
     if !as_is {
         placeholders::refuse(&entries).map_err(invalid)?;
+        note_oddities(&entries);
     }
     Ok(entries)
+}
+
+/// An unknown tool's wrapper looks like a nested value, and the end of wrapped base64 like an empty one.
+fn note_oddities(entries: &[Entry]) {
+    let is_odd = |it: &&Entry| matches!(it.value[..], [] | [b'{', .., b'}'] | [b'[', .., b']']);
+    let odd = entries.iter().filter(is_odd);
+    let names = Vec::from_iter(odd.map(|it| format!("{:.80}", format!("{:?}", it.name))));
+    if !names.is_empty() {
+        eprintln!(
+            "These are empty, or whole JSON objects or lists. Check that they are secrets:{}",
+            examples(&names)
+        );
+    }
 }
 
 /// Gives the entries their full names, in order and once each.
@@ -161,11 +176,4 @@ fn conflicts(report: &Report) -> Result<()> {
         examples(&names)
     );
     Err(Error::new(Code::VersionMismatch, why).into())
-}
-
-fn examples(lines: &[String]) -> String {
-    let more = lines.len().saturating_sub(EXAMPLES);
-    let more = (more > 0).then(|| format!("and {more} more"));
-    let shown = lines.iter().take(EXAMPLES).chain(&more);
-    shown.flat_map(|line| ["\n  ", line]).collect()
 }

@@ -16,10 +16,10 @@ use reqwest::{
     redirect,
 };
 use serde::{Deserialize, de::DeserializeOwned};
-use serde_json::value::RawValue;
+use serde_json::{Value, value::RawValue};
 
 use super::{Entry, invalid};
-use crate::report::progress_bar;
+use crate::report::{examples, progress_bar};
 
 /// Gentle on a Vault that is still in service.
 const REQUESTS_AT_ONCE: usize = 32;
@@ -58,6 +58,8 @@ struct Keys {
 
 pub(super) async fn read(path: &str) -> Result<Vec<Entry>> {
     let (vault, path) = (&Vault::from_environment()?, path.trim_matches('/'));
+    // Vault would answer for the tidied path, which is not the one that the names are cut from.
+    kedge_core::limits::check_name(path).with_context(|| format!("cannot import {path:?}"))?;
     let mount: Option<Mount> = vault
         .get(&format!("sys/internal/ui/mounts/{path}"), false)
         .await?;
@@ -69,7 +71,14 @@ pub(super) async fn read(path: &str) -> Result<Vec<Entry>> {
     })?;
     let versioned = mount.options.and_then(|options| options.version).as_deref() == Some("2");
     let under = |section: &str| format!("{}{}", mount.path, if versioned { section } else { "" });
-    let start = path.strip_prefix(&mount.path).unwrap_or_default();
+    let folder = as_folder(path);
+    let start = folder.strip_prefix(&mount.path).ok_or_else(|| {
+        let mount = &mount.path;
+        invalid(format!(
+            "Vault finds {path:?} in the mount {mount:?}; start the path with that, and give a namespace in VAULT_NAMESPACE"
+        ))
+    })?;
+    let start = start.trim_end_matches('/');
 
     let root = &under("data/");
     let read = async |name: String| {
@@ -101,13 +110,15 @@ pub(super) async fn read(path: &str) -> Result<Vec<Entry>> {
         itself => itself?,
     };
     let bar = &progress_bar("Reading Vault", names.len());
-    let reads = stream::iter(names).map(read);
+    let reads = stream::iter(names.iter().cloned()).map(read);
     let reads = reads.buffered(REQUESTS_AT_ONCE).inspect(|_| bar.inc(1));
     let entries: Vec<_> = reads.try_collect().await?;
     bar.finish_and_clear();
-    let deleted = entries.iter().filter(|entry| entry.is_none()).count();
-    if deleted > 0 {
-        eprintln!("Left out {deleted} whose newest version is deleted in Vault.");
+    let deleted = names.iter().zip(&entries).filter(|it| it.1.is_none());
+    let deleted = Vec::from_iter(deleted.map(|(name, _)| format!("{name:?}")));
+    if !deleted.is_empty() {
+        let (count, names) = (deleted.len(), examples(&deleted));
+        eprintln!("Left out {count} whose newest version is deleted in Vault:{names}");
     }
     Ok(entries.into_iter().flatten().chain(itself).collect())
 }
@@ -183,7 +194,13 @@ impl Vault {
         while !found.is_empty() {
             let folders: Vec<_> = found.extract_if(.., |name| name.ends_with('/')).collect();
             names.append(&mut found);
-            let lists = stream::iter(&folders).map(|folder| self.list(root, folder));
+            let lists = stream::iter(&folders).map(async |folder| {
+                let found = self.list(root, folder).await?;
+                if found.is_empty() {
+                    eprintln!("Vault listed the folder {folder:?}, and now has nothing in it.");
+                }
+                anyhow::Ok(found)
+            });
             found = lists
                 .buffer_unordered(REQUESTS_AT_ONCE)
                 .try_concat()
@@ -249,7 +266,8 @@ impl Vault {
         .extend(path.split('/'));
         url.set_query(list.then_some("list=true"));
         let response = self.send(url).await?;
-        match response.status() {
+        let status = response.status();
+        match status {
             StatusCode::OK => {
                 let parsed = serde_json::from_slice(&response.bytes().await?).ok();
                 let Data { data } = parsed.with_context(|| {
@@ -257,7 +275,10 @@ impl Vault {
                 })?;
                 Ok(Some(data))
             }
-            StatusCode::NOT_FOUND => Ok(None),
+            StatusCode::NOT_FOUND if says_absent(&response.bytes().await?) => Ok(None),
+            StatusCode::NOT_FOUND => bail!(
+                "the 404 for {path:?} does not say that it is missing, as when a mount has moved or a proxy has no route; check VAULT_ADDR and `vault secrets list`"
+            ),
             StatusCode::FORBIDDEN => {
                 let why = format!(
                     "Vault denies {path:?}; check the mount's name, and that the token may list and read it"
@@ -266,6 +287,15 @@ impl Vault {
             }
             status => bail!("Vault answered {status} for {path:?}; check `vault status`"),
         }
+    }
+}
+
+/// Vault has an empty list of errors for what is missing, and the metadata for what is deleted.
+fn says_absent(body: &[u8]) -> bool {
+    let body: Value = serde_json::from_slice(body).unwrap_or_default();
+    match body.get("errors") {
+        Some(errors) => errors.as_array().is_some_and(Vec::is_empty),
+        None => body.get("data").is_some(),
     }
 }
 

@@ -1,0 +1,231 @@
+//! The command says what it has done, and the agent's folders and their service keep up.
+
+mod common;
+
+use std::{
+    fs,
+    io::{BufRead as _, BufReader, Write as _},
+    net::TcpListener,
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    process::Command,
+    thread,
+};
+
+use common::{Cluster, Curl, KEDGE, Ran, Run, Running, kedge, own_ip, wait_until};
+use serde_json::json;
+
+fn admin(cluster: &Cluster, line: &str) {
+    cluster.admin(&Vec::from_iter(line.split(' '))).ok();
+}
+
+/// A shell's line, in which `k` is the command as the app `demo`.
+fn shell(cluster: &Cluster, line: &str) -> Command {
+    let mut shell = Command::new("sh");
+    let line = format!(r#"k() {{ exec "$0" "$@"; }}; {line}"#);
+    shell
+        .args(["-c", &line, KEDGE])
+        .current_dir(cluster.path(""));
+    shell.env("KEDGE_PROFILE", &cluster.manifest.apps["demo"].profile);
+    shell
+}
+
+fn put(cluster: &Cluster, app: &str, name: &str, value: &str) {
+    let mut command = cluster.kedge(app);
+    command.args(["put", name]).feed(value.as_bytes()).ok();
+}
+
+fn agent(cluster: &Cluster, options: &str) -> Running {
+    let mut command = shell(cluster, &format!("k agent --socket socket {options}"));
+    Running::start(&mut command, &cluster.path("agent.log"))
+}
+
+#[track_caller]
+fn await_file(cluster: &Cluster, name: &str, text: &str) {
+    let has = || fs::read(cluster.path(name)).is_ok_and(|it| it == text.as_bytes());
+    wait_until(&format!("{name} to have {text}"), has);
+}
+
+/// No node then answers a read for over a minute.
+fn use_up_reads(cluster: &Cluster) {
+    admin(cluster, "app rates demo --reads 5");
+    let names = Vec::from_iter((0..1000).map(|it| it.to_string()));
+    let body = json!({"names": names}).to_string();
+    for node in 0..3 {
+        let curl = cluster.curl("demo", node);
+        wait_until("the rate", || {
+            curl.request("POST", "/v1/read", &[], body.as_bytes())
+                .status
+                == 429
+        });
+    }
+}
+
+#[test]
+fn a_change_is_never_called_not_applied() {
+    let cluster = Cluster::start();
+    for line in ["k keys create key", "echo x | k put name"] {
+        let ran = shell(&cluster, &format!("{line} >/dev/full")).run();
+        ran.fails(6, "standard output");
+    }
+    shell(&cluster, "k get name >/dev/full")
+        .run()
+        .fails(1, "standard output");
+    use_up_reads(&cluster);
+    assert!(
+        shell(&cluster, "k keys rotate key")
+            .run()
+            .ok()
+            .contains("is 2")
+    );
+}
+
+#[test]
+fn a_job_that_ends_at_once_renews_and_leaves_the_file_to_its_readers() {
+    let cluster = Cluster::start();
+    admin(&cluster, "ca renewals on");
+    admin(
+        &cluster,
+        "app issue demo --renewable --lifetime 40s --out job.toml",
+    );
+    let job = |line: &str| {
+        let mut command = kedge(cluster.path("job.toml"));
+        command
+            .args(line.split(' '))
+            .current_dir(cluster.path(""))
+            .run()
+    };
+    let first = fs::read(cluster.path("job.pem")).unwrap();
+    wait_until("a renewal", || {
+        job("derive path").ok();
+        fs::read(cluster.path("job.pem")).unwrap() != first
+    });
+    fs::write(cluster.path("copy.pem"), "").unwrap();
+    fs::set_permissions(cluster.path("copy.pem"), PermissionsExt::from_mode(0o640)).unwrap();
+    job("login --out copy.pem").ok();
+    assert_eq!(
+        cluster.path("copy.pem").metadata().unwrap().mode() & 0o777,
+        0o640
+    );
+}
+
+#[test]
+fn a_folder_is_open_to_its_group_comes_back_and_follows_a_new_share() {
+    let cluster = Cluster::start();
+    put(&cluster, "demo", "db/tls/key", "one");
+    put(&cluster, "other", "rates/vat", "21");
+    shell(&cluster, "umask 077; k agent --once --render db/=db")
+        .run()
+        .ok();
+    for folder in ["db", "db/..data", "db/tls"] {
+        assert_eq!(
+            cluster.path(folder).metadata().unwrap().mode() & 0o777,
+            0o750
+        );
+    }
+    let _agent = agent(&cluster, "--render db/=db --render @other/rates/=rates");
+    put(&cluster, "demo", "db/tls/key", "two");
+    await_file(&cluster, "db/tls/key", "two");
+    fs::rename(cluster.path("db"), cluster.path("gone")).unwrap();
+    await_file(&cluster, "db/tls/key", "two");
+
+    let log = cluster.path("watch.log");
+    let mut watch = Running::start(&mut shell(&cluster, "k watch @other/rates/"), &log);
+    wait_until("the watch", || {
+        fs::read_to_string(&log).unwrap().contains("Watching")
+    });
+    admin(&cluster, "app share other rates/ --with demo");
+    await_file(&cluster, "rates/vat", "21");
+    wait_until("the watch to end", || watch.exit().is_some());
+}
+
+#[test]
+fn a_service_hears_of_a_change_despite_a_restart_a_stale_pid_a_failure_and_a_full_log() {
+    let cluster = Cluster::start();
+    put(&cluster, "demo", "db/key", "one");
+    let first = agent(
+        &cluster,
+        "--render db/=db --on-change 'cp db/key tried; false'",
+    );
+    await_file(&cluster, "tried", "one");
+    drop(first);
+
+    // Above any process id.
+    fs::write(cluster.path("pid"), "4999999").unwrap();
+    let fails_once = "'mkdir once && exit 1; cp db/key loaded'";
+    let options = format!("--render db/=db --pid-file pid --on-change {fails_once} 2>/dev/full");
+    let _second = agent(&cluster, &options);
+    await_file(&cluster, "loaded", "one");
+    wait_until("the socket", || {
+        Curl::through(&cluster.path("socket")).get("db/key").status == 200
+    });
+}
+
+#[test]
+fn an_agent_is_not_ready_while_a_change_waits_for_the_rate() {
+    let (cluster, metrics) = (Cluster::start(), format!("{}:9100", own_ip()));
+    let _agent = agent(&cluster, &format!("--render db/=db --metrics {metrics}"));
+    let is_ready = || {
+        let url = format!("http://{metrics}/readyz");
+        Command::new("curl")
+            .args(["-sf", "--noproxy", "*", &url])
+            .run()
+            .code
+            == Some(0)
+    };
+    wait_until("the agent", is_ready);
+    use_up_reads(&cluster);
+    put(&cluster, "demo", "db/key", "one");
+    wait_until("it to say so", || !is_ready());
+    assert!(!cluster.path("db/key").exists());
+}
+
+/// Imports from a Vault with the secrets `pay/db` and `pay/mail/key`, which gives this 404 for a path that ends so.
+fn import(cluster: &Cluster, path: &str, (ending, absent): (&'static str, &'static str)) -> Ran {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = format!("http://{}", listener.local_addr().unwrap());
+    let answer = move |path: &str| match path {
+        _ if path.ends_with(ending) => (404, absent),
+        _ if path.contains("/mounts/") => (200, r#"{"data": {"path": "kv/", "type": "kv"}}"#),
+        "/v1/kv/?list=true" => (200, r#"{"data": {"keys": ["pay/"]}}"#),
+        "/v1/kv/pay/?list=true" => (200, r#"{"data": {"keys": ["db", "mail/"]}}"#),
+        "/v1/kv/pay/mail/?list=true" => (200, r#"{"data": {"keys": ["key"]}}"#),
+        "/v1/kv/pay" => (404, r#"{"errors": []}"#),
+        _ => (200, r#"{"data": {"word": "x"}}"#),
+    };
+    thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            let head = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
+            let path = head.first().and_then(|it| it.split(' ').nth(1));
+            let (status, body) = answer(path.unwrap_or_default());
+            let _ = write!(
+                &stream,
+                "HTTP/1.1 {status} X\r\nConnection: close\r\n\r\n{body}"
+            );
+        }
+    });
+    let mut command = cluster.kedge("demo");
+    command
+        .env("VAULT_ADDR", address)
+        .env("VAULT_TOKEN", "token");
+    command.args(["import", "--dry-run", "--vault", path]).run()
+}
+
+#[test]
+fn an_import_leaves_out_only_what_vault_calls_missing_and_reads_only_its_folder() {
+    let cluster = Cluster::start();
+    let deleted = ("/db", r#"{"errors": []}"#);
+    import(&cluster, "kv/pay", deleted).fails(0, "\"pay/db\"");
+    for other in [
+        ("/db", r#"{"errors": ["no handler for route"]}"#),
+        ("/mail/?list=true", "404 page not found"),
+    ] {
+        import(&cluster, "kv/pay", other).fails(1, "does not say that it is missing");
+    }
+    for path in ["./kv/pay", "team/kv/pay"] {
+        import(&cluster, path, deleted).fails(1, path);
+    }
+    let wrapped = br#"{"result": {"name": "value"}}"#;
+    let ran = cluster.kedge("demo").args(["import", "-"]).feed(wrapped);
+    ran.fails(0, "\"result\"");
+}
