@@ -35,6 +35,7 @@ pub struct Release {
 
 impl Statement for Release {
     const LABEL: &'static str = "kedge release";
+    const ENDS_WITH_ITS_ADMINS: bool = true;
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +47,7 @@ pub struct Platform {
 
 impl Statement for Platform {
     const LABEL: &'static str = "kedge platform";
+    const ENDS_WITH_ITS_ADMINS: bool = true;
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +65,7 @@ pub struct Issuer {
 
 impl Statement for Issuer {
     const LABEL: &'static str = "kedge issuer";
+    const ENDS_WITH_ITS_ADMINS: bool = true;
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

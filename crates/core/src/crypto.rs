@@ -121,6 +121,8 @@ fn nonce(number: u64) -> Nonce {
 /// Something that is signed. The label keeps a signature from standing for another type.
 pub trait Statement: Serialize {
     const LABEL: &'static str;
+    /// Whether admins sign it as one [set](crate::trust::AdminSet), so that it ends with that set.
+    const ENDS_WITH_ITS_ADMINS: bool = false;
 }
 
 /// An Ed25519 signature over a statement, within one cluster.

@@ -120,6 +120,11 @@ impl Policy {
 impl Escrow {
     pub const MAX_HOLDERS: usize = 64;
 
+    /// By which its proposal is withdrawn.
+    pub fn hash(&self) -> Hash {
+        Hash::of(Self::LABEL, self)
+    }
+
     pub fn check(&self) -> Result<(), String> {
         if let Some(key) = self.holders.iter().find(|key| key.seal_key().is_err()) {
             return Err(format!("{key} is not a public key: copy it again"));

@@ -126,13 +126,22 @@ impl TrustRoot {
     ) -> Result<&'a AdminSet, NotEndorsed> {
         let mut admins = &self.admins;
         for next in successions {
-            if admins.generation.checked_add(1) != Some(next.admins.generation) {
+            if !Format::all().any(|it| admins.next_generation(it) == next.admins.generation) {
                 return Err(NotEndorsed::BrokenSuccession);
             }
             admins.check(&self.cluster(), &next.admins, &next.signatures)?;
             admins = &next.admins;
         }
         Ok(admins)
+    }
+
+    /// Drops each signature that is not by one of the admins before. Anyone can add such entries.
+    pub fn trim(&self, successions: &mut [Succession]) {
+        let mut before = &self.admins;
+        for Succession { admins, signatures } in successions {
+            signatures.retain(|key, _| before.keys.contains(key));
+            before = admins;
+        }
     }
 
     /// The CA under which the first root may certify clients that log in or renew. Empty if it may not.
@@ -152,7 +161,7 @@ impl TrustRoot {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AdminSet {
-    /// 0 in the trust root, and one more at each succession.
+    /// 0 in the trust root, and then by [`Self::next_generation`].
     pub generation: u32,
     pub keys: Vec<PublicKey>,
     pub threshold: u8,
@@ -164,7 +173,42 @@ impl Statement for AdminSet {
 
 pub type Signatures = BTreeMap<PublicKey, Signature>;
 
+/// A set that is made from format 4 on has at least this generation. Papers carry their sets, and
+/// are checked with no view at hand, so the set itself must say how it signs.
+const FIRST_BINDING_GENERATION: u32 = 1 << 20;
+
+/// A statement, as these very admins give it.
+#[derive(Serialize)]
+struct Bound<'a, T>(&'a AdminSet, &'static str, &'a T);
+
+impl<T: Statement> Statement for Bound<'_, T> {
+    const LABEL: &'static str = "kedge endorsement";
+}
+
 impl AdminSet {
+    /// Of the set that follows this one, in a cluster at `format`.
+    pub fn next_generation(&self, format: Format) -> u32 {
+        let next = self.generation.saturating_add(1);
+        match format >= Format::V4 {
+            true => next | FIRST_BINDING_GENERATION,
+            false => next,
+        }
+    }
+
+    /// Whether papers that some of its keys signed for earlier sets can pass for its own.
+    pub fn takes_earlier_papers(&self) -> bool {
+        (1..FIRST_BINDING_GENERATION).contains(&self.generation)
+    }
+
+    /// † Successions are public, so with a bare signature they would revive what `admin set` ended.
+    fn bind<'a, T: Statement>(&'a self, statement: &'a T) -> Option<Bound<'a, T>> {
+        (T::ENDS_WITH_ITS_ADMINS && self.generation >= FIRST_BINDING_GENERATION).then_some(Bound(
+            self,
+            T::LABEL,
+            statement,
+        ))
+    }
+
     /// How many of these admins have signed the statement.
     pub fn signers<T: Statement>(
         &self,
@@ -172,10 +216,21 @@ impl AdminSet {
         statement: &T,
         signatures: &Signatures,
     ) -> usize {
-        let signed = |(key, signature): &(&PublicKey, &Signature)| {
-            self.keys.contains(key) && signature.verify(key, cluster, statement).is_ok()
-        };
-        signatures.iter().filter(signed).count()
+        let signed = signatures.iter();
+        (signed.filter(|it| self.has_signed(cluster, statement, *it))).count()
+    }
+
+    fn has_signed<T: Statement>(
+        &self,
+        cluster: &ClusterId,
+        statement: &T,
+        (key, signature): (&PublicKey, &Signature),
+    ) -> bool {
+        self.keys.contains(key)
+            && match self.bind(statement) {
+                Some(bound) => signature.verify(key, cluster, &bound).is_ok(),
+                None => signature.verify(key, cluster, statement).is_ok(),
+            }
     }
 
     fn check<T: Statement>(
@@ -227,9 +282,25 @@ impl<T: Statement> Endorsed<T> {
     }
 
     pub fn signed_by(mut self, admin: &SigningKey, cluster: &ClusterId) -> Self {
-        self.signatures
-            .insert(admin.public(), admin.signature(cluster, &self.statement));
+        self.sign(admin, cluster);
         self
+    }
+
+    pub fn sign(&mut self, admin: &SigningKey, cluster: &ClusterId) {
+        let admins = self.successions.last().map(|it| &it.admins);
+        let signature = match admins.and_then(|it| it.bind(&self.statement)) {
+            Some(bound) => admin.signature(cluster, &bound),
+            None => admin.signature(cluster, &self.statement),
+        };
+        self.signatures.insert(admin.public(), signature);
+    }
+
+    /// Drops all that counts for nothing, and would travel with it.
+    pub fn trim(&mut self, root: &TrustRoot) {
+        root.trim(&mut self.successions);
+        let admins = (self.successions.last()).map_or(&root.admins, |it| &it.admins);
+        let (cluster, statement) = (root.cluster(), &self.statement);
+        (self.signatures).retain(|key, it| admins.has_signed(&cluster, statement, (key, it)));
     }
 
     /// Returns the admin set that endorsed it. Only the registry knows if that set is still current.

@@ -109,7 +109,7 @@ impl Candidate {
     }
 
     /// Whether it may have a slot, the join window aside.
-    pub fn check(&self, view: &View) -> Result<(), Refusal> {
+    pub fn check(&self, view: &View, was_member: bool) -> Result<(), Refusal> {
         let (policy, release) = (&view.policy, &self.incarnation.release);
         let issuer = self.issuer.as_ref();
         if policy.banned_platforms.contains(&self.node)
@@ -131,7 +131,7 @@ impl Candidate {
         if policy.releases.get(release) == Some(&ReleaseState::Deprecated) {
             return rejected("its release is deprecated, and may only reboot existing nodes");
         }
-        if !self.platform_lineage.is_current(policy) {
+        if !self.platform_lineage.is_current(policy) && !was_member {
             return rejected("its platform credential is from admins who have since been replaced");
         }
         if let Some(Issuer { key, cap }) = issuer {

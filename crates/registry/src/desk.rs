@@ -242,6 +242,10 @@ impl Registry {
     fn answer(&mut self, call: &mut OpenCall) -> Option<Answer> {
         let is_confirmed = self.rounds.has_finished(call.round);
         let is_late = self.now() >= call.until;
+        // A replica that was held back has taken the call by an old state.
+        if is_confirmed && !self.is_still_entitled(call) {
+            return Some(Answer::Refused(NO_ADMIN.into()));
+        }
         match &mut call.wish {
             Wish::Status if is_confirmed || is_late => {
                 let mut status = self.status_as(is_confirmed);
@@ -249,6 +253,9 @@ impl Registry {
                 Some(Answer::Status(Box::new(status)))
             }
             Wish::Root(platform) if is_confirmed && !is_late => self.root_for(platform),
+            Wish::Root(platform) if is_late && let Some(root) = self.first_root_for(platform) => {
+                Some(root)
+            }
             Wish::Members if is_confirmed => Some(Answer::Members(self.members())),
             Wish::Actions(last) if is_confirmed && !is_late => self.records_through(*last),
             Wish::Admits(caller) if is_confirmed => {
@@ -258,20 +265,24 @@ impl Registry {
             Wish::Foresee(action) if is_confirmed => {
                 Some(Answer::Foreseen(action.outlook(&self.state().view)))
             }
-            // Keys go only to one who may have them in the confirmed state.
-            Wish::Audit(_)
-                if is_confirmed
-                    && !self.is_admin(call.from, &call.session)
-                    && !self.is_delegated(call.from, &call.session, &Call::Actions) =>
-            {
-                Some(Answer::Refused(NO_ADMIN.into()))
-            }
             Wish::Audit(nodes) if is_confirmed => Some(Answer::Audit(self.trails(nodes))),
             Wish::Order(order) if is_confirmed => self
                 .pursue(order)
                 .or_else(|| is_late.then(|| Answer::Pending(self.obstacle_to(order)))),
             _ => is_late.then(|| Answer::Pending(self.obstacle())),
         }
+    }
+
+    fn is_still_entitled(&self, call: &OpenCall) -> bool {
+        let asked = match call.wish {
+            // Its signers are judged, and it may be what has removed its caller.
+            Wish::Order(_) => return true,
+            Wish::Members => Call::Members,
+            Wish::Audit(_) | Wish::Actions(_) => Call::Actions,
+            _ => Call::Status,
+        };
+        self.is_admin(call.from, &call.session)
+            || self.is_delegated(call.from, &call.session, &asked)
     }
 
     /// The platforms for which an admin is asking for the root.
@@ -313,7 +324,11 @@ impl Registry {
                 }
                 None if let Action::Certify(certify) = &order.signed.order.action => {
                     let secret = state.view.secret.anchored_hash();
-                    Some(Answer::MayCertify(Box::new(certify.clone()), secret))
+                    // † A repeat gets a certificate from today's root, so it needs today's leave.
+                    Some(match order.signed.check_signers(&state.view.policy) {
+                        Ok(()) => Answer::MayCertify(Box::new(certify.clone()), secret),
+                        Err(why) => Answer::Refused(why),
+                    })
                 }
                 None if is_recovery => state.is_open().then_some(Answer::Done {
                     epoch: state.view.epoch,
@@ -333,6 +348,7 @@ impl Registry {
             };
         }
         let checked = (state.check_order(&order.signed))
+            .and_then(|()| state.scrutinize(&order.signed))
             .and_then(|()| state.check_renewers(&order.signed.order.action, &self.trust));
         if let Err(why) = checked.and_then(|()| self.check_readers(&mut order.signed)) {
             return Some(Answer::Refused(why));

@@ -15,7 +15,7 @@ use crate::{Registry, message::Body, state::Command};
 pub struct Keepers {
     /// The replicas that are in touch, and have a slot in the view.
     pub present: Vec<PublicKey>,
-    /// Those that the admins are giving a slot.
+    /// Those that the admins have just given a slot.
     pub coming: Vec<PublicKey>,
     /// Whether this replica is the one to make a new root.
     pub may_make: bool,
@@ -28,15 +28,23 @@ impl Registry {
 
     pub fn keepers(&self) -> Keepers {
         let pinned = &self.view().policy.replicas;
-        // † A replica that has lost its slot must neither make a root nor get one.
-        if !self.state().is_open() || !pinned.contains(&self.me.node) {
+        if !self.state().is_open() {
             return Keepers::default();
+        }
+        let coming = self.coming_replicas();
+        // † A replica that has lost its slot must neither make a root nor get one.
+        if !pinned.contains(&self.me.node) {
+            // It may be the only one that has the roots for its successor.
+            return Keepers {
+                coming,
+                ..Keepers::default()
+            };
         }
         let all = self.fellows.iter().map(|it| it.1).chain([&self.me]);
         let present = all.filter(|it| pinned.contains(&it.node));
         Keepers {
             present: present.map(|it| it.key).collect(),
-            coming: self.coming_replicas(),
+            coming,
             may_make: self.is_leading(),
         }
     }

@@ -52,6 +52,7 @@ pub struct Memory {
     registry: Option<Arc<RegistryMemo>>,
     /// The format at which the cluster began.
     first: Format,
+    first_replicas: Vec<NodeId>,
     memo: Option<Memo>,
 }
 
@@ -73,6 +74,7 @@ impl Memory {
             registry: registry.map(Arc::new),
             name,
             first: root.charter.format,
+            first_replicas: root.replicas.clone(),
             memo,
         })
     }
@@ -136,6 +138,9 @@ impl Memory {
             replicas: policy.replicas.clone(),
             roots: policy.custody.roots.clone(),
         };
+        // The view notes no departure from before format 3, and a withdrawn replica only as revoked.
+        let left = (self.first_replicas.iter()).chain(&policy.banned_platforms);
+        (new.roots.former_replicas).extend(left.filter(|it| !policy.replicas.contains(it)));
         // A registry that was rolled back counts its epochs up again.
         if let Some(old) = old {
             new.roots.keep(&old.roots);

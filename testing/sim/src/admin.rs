@@ -128,6 +128,9 @@ impl World {
     pub(crate) fn on_admin_reply(&mut self, bytes: &[u8]) -> Checked {
         let Reply { id, answer } = wire::decode(bytes).expect("a replica encoded it");
         let are_only_revoked_silent = self.are_only_revoked_members_silent();
+        // In place of `Call::Foresee`: a status lists no revoked clients.
+        let leader = self.leader().and_then(|pid| self.processes[pid].registry());
+        let whole_view = leader.map(|it| it.view().clone());
         let place = &mut self.admin.errands[id as usize];
         let Some(errand) = place else { return Ok(()) };
         match (answer, &mut errand.action) {
@@ -143,7 +146,9 @@ impl World {
                     (times.cluster_ms, times.clock_ms) =
                         (status.stamp.time_ms, true_wall_ms(self.now));
                 }
-                let order = Order::new(action.clone(), &status, Nonce::random(&mut self.rng));
+                let mut order = Order::new(action.clone(), &status, Nonce::random(&mut self.rng));
+                let view = whole_view.as_ref().unwrap_or(&status.view);
+                order.basis = (action.needs_basis(view)).then(|| action.outlook(view).basis);
                 let order = match errand.is_alone {
                     true => self.keys.endorse_alone(order),
                     false => self.keys.endorse(order),

@@ -36,7 +36,7 @@ pub enum Command {
     },
     /// Replace the admins. Keys left out lose their power
     Set {
-        #[arg(required = true, value_name = "KEY")]
+        #[arg(required = true, value_name = "KEY", value_parser = key::parse_public)]
         keys: Vec<PublicKey>,
         /// How many of them must sign a change
         #[arg(long, value_name = "M", value_parser = value_parser!(u8).range(1..))]
@@ -72,7 +72,7 @@ impl Command {
                 let status = Registry::connect(operator)?.status(operator)?;
                 let policy = &status.view.policy;
                 let admins = AdminSet {
-                    generation: policy.admins.generation + 1,
+                    generation: policy.admins.next_generation(status.view.format),
                     keys,
                     threshold,
                 };

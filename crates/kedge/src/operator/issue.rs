@@ -259,7 +259,7 @@ pub fn blank_profile(operator: &Operator) -> Result<Profile> {
 
 /// For a profile's `node_cas`.
 pub fn later_cas(operator: &Operator) -> Result<Vec<Vec<u8>>> {
-    let roots = Registry::roots(operator)?;
+    let roots = Registry::roots(operator).context("cannot learn the registry's newest root")?;
     let cas = roots
         .node_cas(&operator.trust().node_ca)
         .filter(|_| roots.newest() > 0);

@@ -92,6 +92,26 @@ pub fn check(operator: &mut Operator, order: &Order, origin: Option<&Origin>) ->
     Ok(())
 }
 
+/// For a signer who is not the last. Without the registry it passes, and the registry judges it later.
+pub fn check_early(operator: &Operator, order: &Order) -> Result<()> {
+    if !can_go_stale(&order.action) {
+        return Ok(());
+    }
+    let registry = Registry::connect(operator)?;
+    let Some(status) = registry.any_status().ok().filter(|it| it.confirmed) else {
+        return Ok(());
+    };
+    let is_its_basis = match order.basis {
+        Some(basis) => basis == registry.foresee(&order.action, &status)?.basis,
+        None => status.view.format < Format::V3,
+    };
+    ensure!(
+        is_its_basis && order.era == status.view.era && order.after <= status.actions,
+        CHANGED_SINCE
+    );
+    Ok(())
+}
+
 pub fn describe(
     operator: &Operator,
     order: Option<&Order>,

@@ -26,7 +26,7 @@ use crate::report::Report;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Make a new key node's folder. Takes an admin's profile or an issuer's, and no network
+    /// Make a new key node's folder. Takes an admin's profile or an issuer's, and needs no network
     Issue {
         #[arg(long, value_parser = machine::parse_region)]
         region: String,
@@ -74,7 +74,8 @@ impl Command {
             } => issue(operator, &region, options, key, &out),
             Self::Delegate { cap, key, out } => {
                 let (seed, key) = machine::key_or_new(key);
-                let issuer = Endorsed::unsigned(Issuer { key, cap }, operator.successions()?);
+                let issuer =
+                    Endorsed::unsigned(Issuer { key, cap }, operator.present_successions()?);
                 let change = match seed {
                     Some(seed) => Change::Issuer(seed, issuer),
                     None => Change::OwnIssuer(issuer),
@@ -119,7 +120,7 @@ pub fn issue(
 ) -> Result<Report> {
     let (seed, platform) = machine::new_platform(region, Role::Node, key);
     let Some(issuer) = operator.issuer()? else {
-        let platform = Endorsed::unsigned(platform, operator.successions()?);
+        let platform = Endorsed::unsigned(platform, operator.present_successions()?);
         let change = match seed {
             Some(seed) => Change::Node(seed, platform, options),
             None => Change::OwnNode(platform, options),

@@ -187,7 +187,9 @@ impl Operator {
             return Ok(Vec::new());
         };
         let known = Successions::from_text(text);
-        Ok(known.context("cannot use the profile's successions")?.0)
+        let mut known = known.context("cannot use the profile's successions")?.0;
+        self.trust().trim(&mut known);
+        Ok(known)
     }
 
     /// The admins to whom `successions` lead.

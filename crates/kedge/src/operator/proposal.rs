@@ -5,13 +5,14 @@
 
 pub(super) mod carry_out;
 pub(super) mod submit;
+mod withdraw;
 
 use std::{
     fs,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use kedge_core::{
     attest::{Issuer, Platform, Release, Role},
@@ -19,10 +20,10 @@ use kedge_core::{
     custody::{CustodyChange, Escrow},
     ids::{AppName, ClusterId, Hash, NodeId, Nonce, PublicKey},
     policy::App,
-    trust::{AdminSet, Endorsed, Succession},
+    trust::{AdminSet, Endorsed, Succession, TrustRoot},
     view::View,
 };
-use kedge_registry::admin::{Action, Order, Revocation, Status};
+use kedge_registry::admin::{Action, Order, Status};
 use kedge_server::files::{self, Stored};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -147,6 +148,7 @@ impl Command {
             Self::Show { .. } => Ok(proposal.summary(operator)),
             Self::Withdraw { .. } => proposal.withdraw(operator),
             Self::Sign { out, .. } => {
+                proposal.check_is_current(operator)?;
                 let report = proposal.sign(operator, file, out.as_deref())?;
                 if report.exit == 0 && proposal.change.seed().is_some() {
                     fs::remove_file(file)
@@ -168,22 +170,27 @@ impl Proposal {
                 .all(|it| it.has_signature_of(&key)),
             "only an admin who has signed a proposal can withdraw it; give the file that has your signature"
         );
-        let action = match (&self.change.order(), &self.change) {
-            (Some(order), _) => Action::Withdraw(order.statement.hash()),
-            (_, Change::Node(_, platform, _) | Change::OwnNode(platform, _)) => Action::Revoke(
-                Revocation::Node(NodeId::of_platform(&platform.statement.key)),
-            ),
-            (_, Change::Issuer(_, issuer) | Change::OwnIssuer(issuer)) => {
-                Action::Revoke(Revocation::Issuer(issuer.statement.key))
-            }
-            (_, Change::Admins(_)) => {
-                bail!(
-                    "this proposal ends with the next `kedge admin set`, which may name the present admins"
-                )
-            }
-            _ => bail!("this proposal needs no registry; `kedge release revoke` bars its release"),
-        };
-        order(operator, action)
+        self.change.withdraw(operator)
+    }
+
+    /// Its drafter chose what it was made against, and may keep this signature for a later day.
+    fn check_is_current(&mut self, operator: &mut Operator) -> Result<()> {
+        let known = operator.present_successions()?.len();
+        let is_last = self.missing(operator) <= 1;
+        let has_papers = !matches!(self.change, Change::Order(_));
+        for part in self.change.parts() {
+            (operator.trust().admins_after(part.successions()))
+                .context("this proposal's list of admins is not this cluster's")?;
+            ensure!(
+                !has_papers || part.successions().len() >= known,
+                "this proposal was made for admins who have since been replaced; make it again"
+            );
+        }
+        match self.change.order() {
+            // The registry judges what the last signer sends it.
+            Some(order) if !is_last => origin::check_early(operator, &order.statement),
+            _ => Ok(()),
+        }
     }
 
     fn sign(&mut self, operator: &mut Operator, file: &Path, out: Option<&Path>) -> Result<Report> {
@@ -205,7 +212,7 @@ impl Proposal {
                 "this profile's key, {}, is not an admin's; `kedge admin list` shows who is",
                 key.public()
             );
-            part.sign(&key, &self.cluster);
+            part.sign(&key, operator.trust());
         }
         if self.missing(operator) == 0 {
             if let Some(order) = self.change.order() {
@@ -334,7 +341,7 @@ impl Change {
 /// One statement that the admins sign.
 trait Part {
     fn successions(&self) -> &[Succession];
-    fn sign(&mut self, key: &SigningKey, cluster: &ClusterId);
+    fn sign(&mut self, key: &SigningKey, trust: &TrustRoot);
     fn signers(&self, admins: &AdminSet, cluster: &ClusterId) -> usize;
     fn needed(&self, admins: &AdminSet) -> usize;
     fn effect(&self) -> String;
@@ -347,9 +354,9 @@ impl<T: Effect> Part for Endorsed<T> {
         &self.successions
     }
 
-    fn sign(&mut self, key: &SigningKey, cluster: &ClusterId) {
-        let signature = key.signature(cluster, &self.statement);
-        self.signatures.insert(key.public(), signature);
+    fn sign(&mut self, key: &SigningKey, trust: &TrustRoot) {
+        self.trim(trust);
+        Endorsed::sign(self, key, &trust.cluster());
     }
 
     fn signers(&self, admins: &AdminSet, cluster: &ClusterId) -> usize {

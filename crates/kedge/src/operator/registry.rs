@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, IsTerminal},
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -15,7 +16,7 @@ use kedge_core::{
     ids::{NodeId, Nonce},
     policy::Caller,
     roots::Roots,
-    trust::Endorsed,
+    trust::{Endorsed, Succession, TrustRoot},
 };
 use kedge_registry::admin::{
     Action, ActionRecord, Answer, Call, Member, Members, NOT_TAKEN_UP, Order, Outlook, Status,
@@ -43,6 +44,18 @@ const PAUSE: Duration = Duration::from_millis(50);
 pub struct Registry {
     admin: Admin,
     runtime: Runtime,
+    trust: TrustRoot,
+}
+
+impl Operator {
+    /// Asks the registry once, and else goes by the profile. Only the present admins' papers admit a new server.
+    pub fn present_successions(&mut self) -> Result<Vec<Succession>> {
+        let status = Registry::connect(self)?.any_status();
+        if let Some(status) = status.ok().filter(|it| it.confirmed) {
+            self.learn_view(&status.view)?;
+        }
+        self.successions()
+    }
 }
 
 impl Registry {
@@ -63,13 +76,23 @@ impl Registry {
             );
             Admin::new(trust, replicas, &key, successions).vetting(vetting)
         };
-        Ok(Self { admin, runtime })
+        let trust = operator.trust().clone();
+        Ok(Self {
+            admin,
+            runtime,
+            trust,
+        })
     }
 
     /// The best status at hand, which may be stale if the registry has no quorum.
     pub fn any_status(&self) -> Result<Status> {
         match self.call(None, Call::Status)? {
-            Answer::Status(status) => Ok(*status),
+            Answer::Status(mut status) => {
+                // Release 0.3.0 kept whatever a proposal had been padded with.
+                let policy = Arc::make_mut(&mut Arc::make_mut(&mut status.view).policy);
+                self.trust.trim(&mut policy.successions);
+                Ok(*status)
+            }
             other => Err(unexpected(other)),
         }
     }
@@ -110,21 +133,29 @@ impl Registry {
         }
     }
 
-    /// Asks once, and else goes by what the profile's folder remembers.
+    /// As the registry has them now, once it has made the one that is due.
     pub fn roots(operator: &Operator) -> Result<Roots> {
-        let memory = operator.memory()?;
-        if memory.format() >= Format::V3 {
-            match Self::connect(operator)?.call(None, Call::Members) {
-                Ok(Answer::Members(members)) => return Ok(members.roots),
-                _ => eprintln!(
-                    "kedge: the registry did not answer, so this uses the newest root that the profile's folder knows"
-                ),
+        let (registry, deadline) = (Self::connect(operator)?, Instant::now() + PATIENCE);
+        loop {
+            let roots = match registry.call(None, Call::Status)? {
+                Answer::Status(status) if status.confirmed => {
+                    operator.memory()?.note(&status.view);
+                    Some(status.view.policy.custody.roots.clone())
+                }
+                // A delegate may not ask for that. Only formats with delegates have this call.
+                Answer::Refused(_) => Some(registry.members()?.roots),
+                _ => None,
+            };
+            match roots.filter(|it| !it.is_due()) {
+                Some(roots) => return Ok(roots),
+                None if Instant::now() < deadline => thread::sleep(PAUSE),
+                None => {
+                    return Err(unavailable(
+                        "the registry has no quorum, or has yet to make it",
+                    ));
+                }
             }
         }
-        Ok(memory
-            .registry()
-            .map(|it| it.roots.clone())
-            .unwrap_or_default())
     }
 
     /// An order that the profile's key signs alone, as a delegate can.

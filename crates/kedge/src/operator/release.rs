@@ -98,7 +98,7 @@ pub fn allow(operator: &mut Operator, measurement: Hash, offline: bool) -> Resul
         let status = status.map_err(|it| it.context("if the cluster is stopped, add --offline"))?;
         order = Some(proposal::draft(Action::AllowRelease(measurement), &status));
     }
-    let release = Endorsed::unsigned(Release { measurement }, operator.successions()?);
+    let release = Endorsed::unsigned(Release { measurement }, operator.present_successions()?);
     proposal::propose(operator, Change::Release(release, order), None)
 }
 

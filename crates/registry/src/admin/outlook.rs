@@ -60,6 +60,14 @@ impl Action {
         Some(Hash::of("kedge topic", &topic))
     }
 
+    /// Whether it waits for signatures, and rests on something that can change meanwhile.
+    pub fn needs_basis(&self, view: &View) -> bool {
+        view.format >= Format::V3
+            && view.policy.admins.threshold > 1
+            && !self.needs_one_admin()
+            && self.outlook(view).basis != Outlook::on((), true).basis
+    }
+
     /// In a view that is only an outline, each change to an app's revoked clients changes the basis.
     pub fn outlook(&self, view: &View) -> Outlook {
         let policy = &*view.policy;

@@ -30,15 +30,16 @@ impl Registry {
         is_its_duty && session.is_for(from, &self.trust.cluster())
     }
 
-    /// † A root can certify clients, so it goes only where the threshold has sent it.
+    /// † A root can certify clients, so it goes only where the threshold has sent it, by an order that has passed.
     pub(super) fn check_replica(&self, endorsed: &Endorsed<Platform>) -> Result<PublicKey, String> {
         let (policy, platform) = (&self.state().view.policy, &endorsed.statement);
         let id = NodeId::of_platform(&platform.key);
         let is_replica = endorsed.verify(&self.trust) == Ok(&policy.admins)
             && matches!(platform.role, Role::Replica { .. })
+            && policy.replicas.contains(&id)
             && !policy.banned_platforms.contains(&id)
             && !policy.custody.roots.former_replicas.contains(&id);
-        let why = "the present admins have not certified that platform as a replica, or it has been one before";
+        let why = "the present admins have not given that platform a registry slot; run `kedge registry replace` with this release";
         is_replica.then_some(platform.key).ok_or(why.into())
     }
 
@@ -54,6 +55,16 @@ impl Registry {
             |why| Some(Answer::Refused(why)),
             |it| has_copies.then_some(Answer::Root(it)),
         )
+    }
+
+    /// Without a quorum, which may take this very replica. It gets the later roots once it runs.
+    pub(super) fn first_root_for(&mut self, endorsed: &Endorsed<Platform>) -> Option<Answer> {
+        let key = self.check_replica(endorsed).ok()?;
+        let is_stuck = !self.is_ready();
+        self.seal_root_to(&key)
+            .ok()
+            .filter(|_| is_stuck)
+            .map(Answer::Root)
     }
 
     fn seal_root_to(&mut self, key: &PublicKey) -> Result<Sealed, String> {

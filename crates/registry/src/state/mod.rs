@@ -20,6 +20,8 @@ mod revocations;
 mod roles;
 mod roots;
 mod rotation;
+mod scrutiny;
+mod shares;
 mod slots;
 mod time;
 
@@ -94,6 +96,10 @@ pub(crate) struct State {
     said_meanwhile: Vec<PolicyChange>,
     #[serde(with = "since_3")]
     withdrawals: proposals::Withdrawals,
+    #[serde(with = "kedge_core::format::since_4")]
+    shares: shares::Shares,
+    #[serde(with = "kedge_core::format::since_4")]
+    cut_off_members: slots::CutOffMembers,
     #[serde(skip)]
     record_index: RecordIndex,
     #[serde(skip)]
@@ -180,6 +186,8 @@ impl State {
             volumes: Volumes::default(),
             said_meanwhile: Vec::new(),
             withdrawals: proposals::Withdrawals::new(),
+            shares: shares::Shares::new(),
+            cut_off_members: slots::CutOffMembers::new(),
             record_index: RecordIndex::new(),
             history: History::default(),
             batch: Vec::new(),

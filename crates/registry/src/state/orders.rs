@@ -31,11 +31,11 @@ const MAX_ADMINS: usize = 64;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct SignedOrder {
     pub order: Order,
-    signers: Vec<PublicKey>,
+    pub(super) signers: Vec<PublicKey>,
     /// For a recovery that some admin set endorses: the registry may have forgotten that set.
     heirs: Option<Lineage>,
     /// For a succession or an escrow: who signed the new set.
-    appointers: Vec<PublicKey>,
+    pub(super) appointers: Vec<PublicKey>,
     /// For a raise of the format: the releases that are known to read it.
     #[serde(with = "since_2")]
     pub readers: BTreeSet<Hash>,
@@ -157,7 +157,10 @@ impl State {
 
     pub(super) fn obey(&mut self, signed: SignedOrder) {
         let (order, action) = (signed.order.hash(), &signed.order.action);
-        if self.record_of(&order).is_some() || self.check_order(&signed).is_err() {
+        if self.record_of(&order).is_some()
+            || self.check_order(&signed).is_err()
+            || (self.view.format >= Format::V4 && self.scrutinize(&signed).is_err())
+        {
             return;
         }
         let mut description = action.to_string();
@@ -177,7 +180,9 @@ impl State {
             action.cuts_clients(),
         );
         let topic = action.topic().filter(|_| self.view.format >= Format::V3);
+        let before = self.view.policy.clone();
         let refusal = self.act(signed, order).err();
+        self.settle_shares(&before, &signers);
         self.close_batch();
         if cuts_clients && !is_format_1 {
             self.cut_off = self.view.epoch;
@@ -226,7 +231,7 @@ impl State {
                 self.set(PolicyChange::AddClientCa(ca));
             }
             Action::ReplaceAdmins(succession) => {
-                check_succession(&succession, &signed.appointers, &policy)?;
+                check_succession(&succession, &signed.appointers, &self.view)?;
                 self.see_off(&succession.admins);
                 self.set(PolicyChange::Admins(succession));
             }
@@ -271,7 +276,7 @@ impl State {
                     self.order_root();
                 }
             }
-            Action::Revoke(revocation) => self.revoke(revocation)?,
+            Action::Revoke(revocation) => self.revoke(revocation, &signed.signers)?,
             Action::Restore(revocation) => self.restore_standing(revocation)?,
             Action::Destroy(name, step) => self.destroy(name, step, hash)?,
             Action::SetRole(app, name, role) => self.set_role(app, name, role)?,
@@ -374,6 +379,7 @@ impl State {
             staying > 0 || !self.view.secret.is_anchored(),
             "that would leave no member, and so no data: add nodes first",
         )?;
+        (self.cut_off_members).retain(|node, _| !nodes.contains(node));
         for seat in self.seats_where(|slot| nodes.contains(&slot.node) && !slot.leaving) {
             self.start_removal(seat);
         }
@@ -389,11 +395,12 @@ fn app_is_revoked(policy: &Policy, name: &AppName) -> Result<bool, String> {
 fn check_succession(
     succession: &Succession,
     appointers: &[PublicKey],
-    policy: &Policy,
+    view: &View,
 ) -> Result<(), String> {
+    let policy = &view.policy;
     let (next, threshold) = (&succession.admins, policy.admins.threshold);
     require(
-        policy.admins.generation.checked_add(1) == Some(next.generation),
+        policy.admins.next_generation(view.format) == next.generation,
         "the new admin set does not follow the present one: make it again",
     )?;
     enough(appointers, threshold, policy, "the new admin set")?;

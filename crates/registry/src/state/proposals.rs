@@ -19,13 +19,7 @@ impl State {
         order: &Order,
         signers: &[PublicKey],
     ) -> Result<(), String> {
-        let withdrawn = signers.iter().filter_map(|it| self.withdrawals.get(it));
-        let mut withdrawn = withdrawn.flatten().peekable();
-        let hash = withdrawn.peek().map(|_| order.hash());
-        require(
-            withdrawn.all(|it| Some(*it) != hash),
-            "an admin who signed this proposal has withdrawn it",
-        )?;
+        self.check_not_withdrawn(|| order.hash(), signers)?;
         let Some(basis) = order.basis else {
             return Ok(());
         };
@@ -33,6 +27,20 @@ impl State {
         let is_current = order.action.outlook(&self.view).basis == basis
             && !(order.action.topic()).is_some_and(|it| self.has_set_since(it, order.after));
         require(is_current, CHANGED_SINCE)
+    }
+
+    pub(super) fn check_not_withdrawn(
+        &self,
+        hash: impl FnOnce() -> Hash,
+        signers: &[PublicKey],
+    ) -> Result<(), String> {
+        let withdrawn = signers.iter().filter_map(|it| self.withdrawals.get(it));
+        let mut withdrawn = withdrawn.flatten().peekable();
+        let hash = withdrawn.peek().map(|_| hash());
+        require(
+            withdrawn.all(|it| Some(*it) != hash),
+            "an admin who signed this proposal has withdrawn it",
+        )
     }
 
     pub(super) fn withdraw(&mut self, order: Hash, signers: &[PublicKey]) -> Result<(), String> {

@@ -5,26 +5,27 @@ use std::collections::BTreeMap;
 
 use kedge_core::{
     format::Format,
-    ids::AppName,
+    ids::{AppName, PublicKey},
     policy::{
-        ClientId, Expiry, Fate, Moment, PolicyChange, ReleaseState, RevokedClients, Scope,
-        Standing, Subject,
+        ClientId, Expiry, Fate, Moment, PolicyChange, ReleaseState, Scope, Standing, Subject,
     },
     status::Refusal,
     view::{Change, SlotState},
 };
 
-use super::{State, orders::require};
+use super::{State, orders::require, shares::List};
 use crate::admin::{Instances, Revocation, Target};
 
 const MAX_INSTANCE_BYTES: usize = 2048;
-/// At 16 bytes each, a whole view stays within half of the largest message.
-const MAX_REVOKED_CLIENTS: usize = 2_000_000;
-/// Of each kind. One admin must not be able to swell the view with things that never existed.
-const MAX_STRANGERS: usize = 4096;
+/// Of apps that don't exist, as while a recovery is due.
+const MAX_STRANGE_SCOPES: usize = 4096;
 
 impl State {
-    pub(super) fn revoke(&mut self, revocation: Revocation) -> Result<(), String> {
+    pub(super) fn revoke(
+        &mut self,
+        revocation: Revocation,
+        signers: &[PublicKey],
+    ) -> Result<(), String> {
         self.check_target(&revocation)?;
         let rotates = matches!(&revocation, Revocation::Release(release)
             if self.view.policy.releases.get(release) != Some(&ReleaseState::Revoked));
@@ -33,11 +34,11 @@ impl State {
         } else {
             match Target::of(revocation) {
                 Target::Subject(subject) => {
-                    self.check_room_for(&subject)?;
+                    self.check_room_for(&subject, signers)?;
                     self.pronounce(subject, true);
                 }
                 Target::Clients(_, ids, expiry) => {
-                    self.check_room_for_clients(&ids)?;
+                    self.check_room_for_clients(&ids, signers)?;
                     self.pronounce_on_clients(ids, Some(expiry));
                     return Ok(());
                 }
@@ -113,6 +114,9 @@ impl State {
             let is_banned = view.is_banned(slot);
             if !is_banned && release != Some(&ReleaseState::Revoked) {
                 continue;
+            }
+            if is_banned && slot.state == SlotState::Member && view.format >= Format::V4 {
+                self.cut_off_members.insert(slot.node, slot.issuer);
             }
             // No data depends on a joiner, and without a process nothing could send it back to waiting.
             // † A member's slot still counts, since its disk may be the only one with the newest writes.
@@ -201,35 +205,42 @@ impl State {
         )
     }
 
-    fn check_room_for(&self, subject: &Subject) -> Result<(), String> {
+    /// One admin must not be able to swell the view with things that never existed.
+    fn check_room_for(&self, subject: &Subject, signers: &[PublicKey]) -> Result<(), String> {
         let (policy, mut slots) = (&self.view.policy, self.view.slots.values());
-        let (count, is_known) = match subject {
-            Subject::Node(node) => (
-                policy.banned_platforms.len(),
-                slots.any(|slot| slot.node == *node),
-            ),
-            Subject::Issuer(key) => (
-                policy.revoked_issuers.len(),
-                slots.any(|slot| slot.issuer == Some(*key)),
-            ),
-            Subject::Release(hash) => (policy.releases.len(), policy.releases.contains_key(hash)),
+        let (list, is_known) = match subject {
+            Subject::Node(node) => (List::Nodes, slots.any(|slot| slot.node == *node)),
+            Subject::Issuer(key) => (List::Issuers, slots.any(|slot| slot.issuer == Some(*key))),
+            Subject::Release(hash) => (List::Releases, policy.releases.contains_key(hash)),
             Subject::App(_) | Subject::ClientCa(_) => return Ok(()),
         };
-        require(
-            is_known || count < MAX_STRANGERS || policy.is_revoked(subject),
-            "4,096 of its kind are listed already: revoke it once it is in the cluster",
-        )
+        match self.view.format {
+            _ if is_known || policy.is_revoked(subject) => Ok(()),
+            format if format >= Format::V4 => self.check_share(list, 1, signers),
+            _ => require(
+                list.count(policy) < list.capacity(),
+                "4,096 of its kind are listed already: revoke it once it is in the cluster",
+            ),
+        }
     }
 
-    fn check_room_for_clients(&self, ids: &BTreeMap<Scope, Vec<ClientId>>) -> Result<(), String> {
-        let (apps, tables) = (&self.view.policy.apps, &self.view.policy.revoked_clients);
-        let count: usize = tables.values().map(RevokedClients::count).sum();
+    fn check_room_for_clients(
+        &self,
+        ids: &BTreeMap<Scope, Vec<ClientId>>,
+        signers: &[PublicKey],
+    ) -> Result<(), String> {
+        let (policy, tables) = (&self.view.policy, &self.view.policy.revoked_clients);
         let more: usize = ids.values().map(Vec::len).sum();
         require(more > 0, "the list of instances is empty")?;
         let new_scopes = ids.keys().filter(|it| !tables.contains_key(it)).count();
+        let has_scopes = tables.len() + new_scopes <= policy.apps.len() + MAX_STRANGE_SCOPES;
+        if self.view.format >= Format::V4 {
+            // An open registry takes only the scopes of its apps.
+            require(has_scopes || self.is_open(), "finish `kedge recover` first")?;
+            return self.check_share(List::Clients, more, signers);
+        }
         require(
-            count + more <= MAX_REVOKED_CLIENTS
-                && tables.len() + new_scopes <= apps.len() + MAX_STRANGERS,
+            List::Clients.count(policy) + more <= List::Clients.capacity() && has_scopes,
             "at most 2,000,000 instances can be revoked: restore some, or revoke the app or its CA",
         )
     }

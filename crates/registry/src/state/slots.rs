@@ -1,9 +1,10 @@
 //! Who holds the slots, and genesis, which makes the first members.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use kedge_core::{
-    ids::{Hash, IncarnationId},
+    format::Format,
+    ids::{Hash, IncarnationId, NodeId, PublicKey},
     policy::{PolicyChange, ReleaseState},
     seats::Seat,
     status::Refusal,
@@ -15,6 +16,10 @@ use crate::candidate::Candidate;
 
 /// Ten restarts of 200 nodes. A process that is forgotten counts as one more boot, which is safe.
 const MAX_DEPARTED: usize = 2048;
+
+/// Members that were revoked and have not come back, with their issuers. Once restored they may join
+/// on the papers that they have, as they could have rebooted had their slots stayed.
+pub(super) type CutOffMembers = BTreeMap<NodeId, Option<PublicKey>>;
 
 impl SlotChanges {
     pub fn is_empty(&self) -> bool {
@@ -34,9 +39,20 @@ impl State {
     }
 
     pub fn may_seat(&self, candidate: &Candidate) -> Result<(), Refusal> {
+        let seat = self.view.seat_of_node(&candidate.node);
+        // † Its new certificate may be from any issuer, even one that `admin set` has ended.
+        if seat.is_some_and(|it| self.view.is_banned(&self.view.slots[&it])) {
+            return Err(Refusal::Revoked);
+        }
+        self.check_candidate(candidate)
+    }
+
+    fn check_candidate(&self, candidate: &Candidate) -> Result<(), Refusal> {
+        let issuer = candidate.issuer.as_ref().map(|it| it.key);
+        let was_member = self.cut_off_members.get(&candidate.node) == Some(&issuer);
         match self.departure(&candidate.incarnation.id) {
             Some(why) => Err(why.clone()),
-            None => candidate.check(&self.view),
+            None => candidate.check(&self.view, was_member),
         }
     }
 
@@ -120,9 +136,14 @@ impl State {
 
     fn seat(&mut self, candidate: Candidate) {
         let id = candidate.incarnation.id;
-        if self.view.seat_of(&id).is_some() || self.may_seat(&candidate).is_err() {
+        let verdict = match self.view.format >= Format::V4 {
+            true => self.may_seat(&candidate),
+            false => self.check_candidate(&candidate),
+        };
+        if self.view.seat_of(&id).is_some() || verdict.is_err() {
             return;
         }
+        self.cut_off_members.remove(&candidate.node);
         let mut incarnation = candidate.incarnation;
         incarnation.since_epoch = self.view.epoch + 1;
         if !self.view.policy.releases.contains_key(&incarnation.release) {

@@ -94,7 +94,11 @@ fn a_change_of_admins_names_all_who_signed_it() {
     let mut world = with_app();
     let old = world.keys.admins.clone();
     let admins = AdminSet {
-        generation: 1,
+        generation: world
+            .view()
+            .policy
+            .admins
+            .next_generation(world.view().format),
         keys: vec![old[0].public()],
         threshold: 1,
     };
@@ -109,9 +113,11 @@ fn a_change_of_admins_names_all_who_signed_it() {
 fn no_number_of_revocations_makes_a_proposal_lapse_or_lets_an_order_count_twice() {
     let mut world = World::with_replicas(1);
     world.must(create(&["pay"]));
-    let [done, waiting] = [9, 8].map(|count| world.draft(Action::SetMinNodes(count)));
-    let [done, waiting] = [done, waiting].map(|order| world.keys.endorse(order));
+    let done = world.draft(Action::SetMinNodes(9));
+    let done = world.keys.endorse(done);
     world.submit(&done, 3);
+    let waiting = world.draft(Action::SetMinNodes(8));
+    let waiting = world.keys.endorse(waiting);
     fill_log(&mut world, 30);
     for number in 0..1024 {
         let revocation = Revocation::Instance("pay".parse().unwrap(), number.to_string());

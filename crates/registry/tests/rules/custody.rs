@@ -75,6 +75,8 @@ fn a_delegate_may_make_only_the_calls_of_its_duty() {
 #[test]
 fn the_root_goes_only_to_a_replica_that_the_threshold_has_certified() {
     let (mut world, secret) = (World::with_replicas(3), seed("new replica", 0));
+    let platform = NodeId::of_platform(&key("new replica", 0).public());
+    world.must(Action::ReplaceReplica { slot: 0, platform });
     let mut root_for = |role, signers| {
         let (key, region) = (key("new replica", 0).public(), "east".into());
         let signed = (world.keys).sign(

@@ -14,4 +14,5 @@ mod registration;
 mod revocations;
 mod terms;
 mod time;
+mod trust;
 mod world;

@@ -22,7 +22,11 @@ pub fn create(names: &[&str]) -> Action {
 pub fn replace_admins(world: &mut World) {
     let heir = key("heir", 0);
     let admins = AdminSet {
-        generation: 1,
+        generation: world
+            .view()
+            .policy
+            .admins
+            .next_generation(world.view().format),
         keys: vec![heir.public()],
         threshold: 1,
     };

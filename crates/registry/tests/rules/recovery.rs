@@ -138,7 +138,7 @@ fn empty_disks_need_leave_and_never_pass_for_a_new_cluster() {
     await_done(&mut world, &order);
     world.until(10_000, |it| it.members() == 6);
     assert_eq!(
-        (world.view().secret, world.view().policy.admins.generation),
+        (world.view().secret, world.view().policy.successions.len()),
         (secret, 1)
     );
 }

@@ -25,6 +25,11 @@ const RISKS_BEFORE: &[(Format, &str)] = &[
         Format::V4,
         "after a rollback of the registry, `recover` can lose writes unasked",
     ),
+    (
+        Format::V4,
+        "one admin can fill the lists of what is revoked",
+    ),
+    (Format::V4, "`admin set` may not end earlier issuers"),
 ];
 
 /// Only notes: an upgrade waits for a safe cluster after each server, before the raise.

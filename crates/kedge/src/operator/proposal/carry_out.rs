@@ -152,18 +152,26 @@ fn finish_replica(
     order: &Endorsed<Order>,
     out: &Path,
 ) -> Result<Report> {
-    let root = match operator.registry_root()?.zip(seed) {
-        Some((root, seed)) => seal_root(&root, seed)?,
-        None => SealedRoot(Registry::connect(operator)?.root_for(platform)?),
-    };
-    // The folder comes first, so that no slot is pinned to a key that was never saved.
     let (papers, parsed) = (
         Papers::endorsed(Custodian::of(seed), platform.clone()),
         address.parse()?,
     );
-    let fill = |folder: &Path| machine::write_replica(folder, operator, &papers, &root, &parsed);
-    let config = machine::create_folder(out, fill)?.join(machine::CONFIG);
-    submit(operator, order)?;
+    let config = machine::create_folder(out, |folder| {
+        let registry = Registry::connect(operator)?;
+        let status = registry.status(operator)?;
+        // Nothing is given out for an order that is refused.
+        if !status.view.policy.replicas.contains(&papers.node()) {
+            submit(operator, order)?;
+        }
+        let root = match operator.registry_root()?.zip(seed) {
+            Some((root, seed)) => seal_root(&root, seed)?,
+            None => SealedRoot(registry.root_for(platform).context(
+                "the slot's old machine is shut out, but the new one has no folder yet; run this again",
+            )?),
+        };
+        machine::write_replica(folder, operator, &papers, &root, &parsed)
+    })?
+    .join(machine::CONFIG);
     let text = format!(
         "The slot's old machine is shut out. Move the folder to {address}, and start it there:\n  \
          kedge serve registry {}",

@@ -54,7 +54,11 @@ impl World {
 
     pub fn draft(&mut self, action: Action) -> Order {
         let status = self.ask_status();
-        Order::new(action, &status, Nonce::random(&mut self.rng))
+        let mut order = Order::new(action, &status, Nonce::random(&mut self.rng));
+        let slot = self.admin_slot();
+        let view = self.process(slot).unwrap().view();
+        order.basis = (order.action.needs_basis(view)).then(|| order.action.outlook(view).basis);
+        order
     }
 
     /// Repeats it for up to `tries` seconds.

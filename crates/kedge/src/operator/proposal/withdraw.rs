@@ -1,0 +1,68 @@
+//! Ending a proposal. Whoever adds the last signature has its papers, with or without its order, so those are revoked.
+
+use anyhow::{Result, bail, ensure};
+use kedge_core::{attest::Platform, ids::NodeId, trust::Endorsed};
+use kedge_registry::admin::{Action, Revocation, Status};
+use kedge_server::overview::Overview;
+
+use super::{Change, order};
+use crate::{
+    operator::{Operator, Registry},
+    report::Report,
+};
+
+impl Change {
+    pub(super) fn withdraw(&self, operator: &mut Operator) -> Result<Report> {
+        let status = Registry::connect(operator)?.status(operator)?;
+        let hash = match self {
+            Self::Escrow(escrow) => Some(escrow.statement.hash()),
+            _ => self.order().map(|it| it.statement.hash()),
+        };
+        // The papers go first, so that a second try is not refused as a repeat.
+        let revocation = self.revocation(&status)?.map(Action::Revoke);
+        let actions = Vec::from_iter(revocation.into_iter().chain(hash.map(Action::Withdraw)));
+        for action in &actions {
+            (action.check_format(status.view.format)).map_err(anyhow::Error::msg)?;
+        }
+        let mut report: Option<Report> = None;
+        for action in actions {
+            let mut next = order(operator, action)?;
+            if let Some(earlier) = report {
+                next.text = format!("{}\n{}", earlier.text, next.text);
+            }
+            report = Some(next);
+        }
+        let why = "the cluster has this release already; `kedge release revoke` bars it";
+        report.ok_or_else(|| anyhow::anyhow!(why))
+    }
+
+    fn revocation(&self, status: &Status) -> Result<Option<Revocation>> {
+        let id = |platform: &Endorsed<Platform>| NodeId::of_platform(&platform.statement.key);
+        Ok(match self {
+            Self::Order(_) | Self::Escrow(_) => None,
+            Self::Node(_, platform, _) | Self::OwnNode(platform, _) => {
+                Some(Revocation::Node(id(platform)))
+            }
+            Self::Replica(_, platform, ..) | Self::OwnReplica(platform, ..) => {
+                ensure!(
+                    !status.view.policy.replicas.contains(&id(platform)),
+                    "that proposal has been carried out already"
+                );
+                Some(Revocation::Node(id(platform)))
+            }
+            Self::Issuer(_, issuer) | Self::OwnIssuer(issuer) => {
+                Some(Revocation::Issuer(issuer.statement.key))
+            }
+            // The registry holds a release that it lists to its own word, and servers may be running it.
+            Self::Release(release, _) => Some(release.statement.measurement)
+                .filter(|it| !Overview::of(status).releases.contains_key(it))
+                .map(Revocation::Release),
+            Self::Admins(_) => bail!(
+                "this proposal ends with the next `kedge admin set`, which may name the present admins"
+            ),
+            Self::First(_) => {
+                bail!("a cluster's first proposal can't be withdrawn; run `kedge init` again")
+            }
+        })
+    }
+}

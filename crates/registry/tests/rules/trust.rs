@@ -1,0 +1,271 @@
+//! What one admin, a former admin or a revoked party can't get, and can't break.
+
+use kedge_core::{
+    attest::{Issuer, Platform, PlatformCertificate, Role},
+    crypto::SigningKey,
+    custody::{CustodyChange, Duty, Escrow},
+    format::Format,
+    ids::{AppName, Hash, NodeId, PublicKey},
+    policy::{ClientId, Expiry, Scope},
+    status::Refusal,
+    trust::{AdminSet, Endorsed, Succession},
+};
+use kedge_registry::admin::*;
+use kedge_testkit::keys::*;
+
+use crate::{orders::create, world::World};
+
+fn pay() -> AppName {
+    "pay".parse().unwrap()
+}
+
+/// Why an order that only this admin has signed is refused, if it is.
+fn alone(world: &mut World, admin: usize, action: Action) -> Option<String> {
+    let order = world.draft(action);
+    let order = world.keys.sign(order, &world.keys.admins[admin..][..1]);
+    refusal(world, &order)
+}
+
+fn refusal(world: &mut World, order: &Endorsed<Order>) -> Option<String> {
+    match world.submit(order, 9) {
+        Answer::Done { .. } | Answer::MayCertify(..) => None,
+        Answer::Refused(why) => Some(why),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn succession(world: &World, keys: Vec<PublicKey>) -> Succession {
+    let view = world.view();
+    let admins = AdminSet {
+        generation: view.policy.admins.next_generation(view.format),
+        keys,
+        threshold: 2,
+    };
+    let signatures = world.keys.endorse(admins.clone()).signatures;
+    Succession { admins, signatures }
+}
+
+fn first_two(world: &World) -> Vec<PublicKey> {
+    Vec::from_iter(world.keys.admins[..2].iter().map(SigningKey::public))
+}
+
+fn leave_out_the_third(world: &mut World) {
+    let next = succession(world, first_two(world));
+    world.must(Action::ReplaceAdmins(next.clone()));
+    world.keys.admins.truncate(2);
+    world.keys.successions.push(next);
+}
+
+fn issuer(world: &World, number: usize) -> Endorsed<Issuer> {
+    let key = key("issuer", number).public();
+    world.keys.endorse(Issuer { key, cap: 9 })
+}
+
+/// Reboots the node with a certificate from the issuer of this number.
+fn certify(world: &mut World, node: usize, number: usize, issuer: Endorsed<Issuer>) {
+    let certificate = &mut world.nodes[node].credential.certificate;
+    let platform = certificate.unverified().clone();
+    let platform = key("issuer", number).sign(&world.keys.trust.cluster(), platform);
+    *certificate = PlatformCertificate::ByIssuer { issuer, platform };
+    world.reboot(node);
+}
+
+#[test]
+fn new_admins_are_real_keys_and_come_with_no_foreign_signature() {
+    for format in [Format::V3, Format::NEWEST] {
+        let mut world = World::at_format(3, format);
+        let mut padded = succession(&world, first_two(&world));
+        let junk = *padded.signatures.values().next().unwrap();
+        padded.signatures.insert(PublicKey([255; 32]), junk);
+        world.must_refuse(Action::ReplaceAdmins(padded), "not a present admin's");
+
+        let mut keys = first_two(&world);
+        keys.push(PublicKey::default());
+        let mistyped = succession(&world, keys);
+        world.must_refuse(Action::ReplaceAdmins(mistyped), "is not a public key");
+        leave_out_the_third(&mut world);
+    }
+}
+
+#[test]
+fn a_later_list_of_admins_does_not_revive_what_earlier_ones_endorsed() {
+    let mut world = World::with_replicas(3);
+    let mut ended = issuer(&world, 0);
+    leave_out_the_third(&mut world);
+    let mut next = issuer(&world, 1);
+    assert!(next.verify(&world.keys.trust).is_ok());
+    leave_out_the_third(&mut world);
+    for paper in [&mut ended, &mut next] {
+        paper.successions.clone_from(&world.keys.successions);
+        assert!(paper.verify(&world.keys.trust).is_err());
+    }
+}
+
+#[test]
+fn a_revoked_issuers_node_stays_out_whoever_certifies_it_again() {
+    for format in [Format::V3, Format::NEWEST] {
+        let mut world = World::at_format(3, format).with_members(3);
+        world.must(Action::SetMinNodes(4));
+        let (node, papers) = (world.add_node(), [0, 1].map(|it| issuer(&world, it)));
+        let [first, second] = papers;
+        certify(&mut world, node, 0, first.clone());
+        world.until(9000, |it| it.is_member(node));
+        world.must(Action::Revoke(Revocation::Issuer(first.statement.key)));
+        certify(&mut world, node, 1, second);
+        world.run(3000);
+        assert_eq!(world.denial(node), Some(Refusal::Revoked));
+        assert!(world.slot(node).unwrap().incarnation.is_none());
+    }
+}
+
+#[test]
+fn a_member_that_a_hostile_admin_revoked_comes_back_after_he_has_gone() {
+    let mut world = World::serving(5);
+    let stranger = world.add_node();
+    world.stop_nodes([stranger]);
+    let nodes = [4, stranger].map(|it| Revocation::Node(world.nodes[it].id()));
+    for node in nodes.clone() {
+        assert_eq!(alone(&mut world, 2, Action::Revoke(node)), None);
+    }
+    world.until(9000, |it| it.slot(4).is_none());
+    leave_out_the_third(&mut world);
+    for node in nodes {
+        world.must(Action::Restore(node));
+    }
+    world.reboot(4);
+    world.reboot(stranger);
+    world.until(9000, |it| it.is_member(4));
+    assert!(matches!(world.denial(stranger), Some(Refusal::Rejected(_))));
+}
+
+#[test]
+fn no_root_goes_to_a_replica_before_its_order_has_passed() {
+    let mut world = World::with_replicas(3);
+    let (key, region) = (key("new replica", 0).public(), "east".into());
+    let role = Role::Replica { slot: 0 };
+    let certified = Box::new(world.keys.endorse(Platform { key, region, role }));
+    let answer = world.call(Call::RootFor(certified.clone()));
+    assert!(matches!(answer, Answer::Refused(_)), "{answer:?}");
+
+    let (platform, former) = (NodeId::of_platform(&key), world.keys.trust.replicas[0]);
+    world.must(Action::ReplaceReplica { slot: 0, platform });
+    let answer = world.call(Call::RootFor(certified));
+    assert!(matches!(answer, Answer::Root(_)), "{answer:?}");
+    let (slot, platform) = (0, former);
+    world.must_refuse(
+        Action::ReplaceReplica { slot, platform },
+        "has been a replica",
+    );
+}
+
+#[test]
+fn a_withdrawn_escrow_is_refused() {
+    for format in [Format::V3, Format::NEWEST] {
+        let mut world = World::at_format(3, format);
+        let escrow = Escrow {
+            number: 1,
+            holders: vec![world.keys.admins[1].public()],
+            threshold: 1,
+        };
+        assert_eq!(alone(&mut world, 0, Action::Withdraw(escrow.hash())), None);
+        let escrow = world.keys.sign(escrow, &world.keys.admins[..2]);
+        let why = alone(
+            &mut world,
+            1,
+            Action::Custody(CustodyChange::Escrow(escrow)),
+        );
+        assert!(why.unwrap().contains("has withdrawn"));
+    }
+}
+
+#[test]
+fn a_dismissed_certifier_gets_nothing_by_repeating_an_order() {
+    let mut world = World::with_replicas(3);
+    world.must(create(&["pay"]));
+    let certifier = world.keys.admins[0].public();
+    let grant = CustodyChange::Grant(certifier, [Duty::Certify(pay())].into());
+    world.must(Action::Custody(grant));
+    let order = world.draft(Action::Certify(Certify {
+        app: pay(),
+        instance: "i".into(),
+        may_write: false,
+        role: None,
+        from_s: 0,
+        lifetime_s: 1,
+        is_renewable: false,
+        certifier,
+        key: Vec::new(),
+    }));
+    let order = world.keys.sign(order, &world.keys.admins[..1]);
+    assert_eq!(refusal(&mut world, &order), None);
+    assert_eq!(refusal(&mut world, &order), None);
+    world.must(Action::Custody(CustodyChange::Dismiss(certifier)));
+    assert!(
+        refusal(&mut world, &order)
+            .unwrap()
+            .contains("may not certify")
+    );
+}
+
+#[test]
+fn an_order_that_names_no_basis_undoes_no_revocation() {
+    let mut world = World::serving(3);
+    world.must(create(&["pay"]));
+    world.must(Action::Revoke(Revocation::App(pay())));
+    let mut order = world.draft(Action::Restore(Revocation::App(pay())));
+    order.basis = None;
+    let order = world.keys.endorse(order);
+    assert!(
+        refusal(&mut world, &order)
+            .unwrap()
+            .contains("make it again")
+    );
+}
+
+/// Revokes made-up things in ever smaller orders, until not even one is taken.
+fn fill(world: &mut World, admin: usize, most: u64, made_up: impl Fn(u64, u64) -> Revocation) {
+    let (mut next, mut count) = ((admin as u64) << 32, most);
+    while count > 0 {
+        match alone(world, admin, Action::Revoke(made_up(next, count))) {
+            None => next += count,
+            Some(_) => count /= 2,
+        }
+    }
+}
+
+fn hashed(scope: Scope, from: u64, count: u64) -> Revocation {
+    let ids = (from..from + count).map(|it| ClientId(it.to_be_bytes()));
+    let list = Instances::Hashed([(scope, ids.collect())].into());
+    Revocation::Instances(pay(), list, Expiry::NEVER)
+}
+
+#[test]
+fn one_admin_cannot_fill_the_table_of_revoked_clients() {
+    let mut world = World::serving(3);
+    world.must(create(&["pay"]));
+    let scope = Scope::App(pay().id());
+    fill(&mut world, 2, 125_000, |from, count| {
+        hashed(scope, from, count)
+    });
+    assert_eq!(
+        alone(&mut world, 0, Action::Revoke(hashed(scope, 0, 125_000))),
+        None
+    );
+
+    let made_up = Scope::App("none".parse::<AppName>().unwrap().id());
+    let why = alone(&mut world, 0, Action::Revoke(hashed(made_up, 0, 1)));
+    assert!(why.unwrap().contains("no app"));
+}
+
+#[test]
+fn one_admin_cannot_fill_the_list_of_revoked_nodes() {
+    let mut world = World::with_replicas(1);
+    let made_up = |from: u64, _| Revocation::Node(NodeId(Hash::of("node", &from).truncated()));
+    fill(&mut world, 2, 1, made_up);
+    for number in 0..100 {
+        assert_eq!(
+            alone(&mut world, 0, Action::Revoke(made_up(number, 1))),
+            None
+        );
+    }
+}
