@@ -20,6 +20,7 @@ fn each_message_of_an_earlier_release_keeps_its_bytes() {
     let releases = [
         include_str!("releases/0.1.0.txt"),
         include_str!("releases/0.2.0.txt"),
+        include_str!("releases/0.3.0.txt"),
     ];
     for line in releases.into_iter().flat_map(str::lines) {
         let (kind, bytes) = line.split_once(' ').unwrap();
