@@ -97,6 +97,18 @@ impl Peers {
         self.heard.get(&peer).map(|heard| &heard.report)
     }
 
+    /// When the last ping that it has answered was sent.
+    pub fn asked_at(&self, peer: Peer) -> Option<Duration> {
+        self.heard.get(&peer).map(|heard| heard.asked_at)
+    }
+
+    /// Of one that is silent: whether its slot has another process, or is silent to others too.
+    pub fn is_gone(&self, peer: Peer) -> bool {
+        self.iter().any(|(other, report)| {
+            other.slot == peer.slot || report.round_trips[usize::from(peer.slot)].is_none()
+        })
+    }
+
     pub fn with_id(&self, id: NodeId) -> Option<(Peer, &Report)> {
         self.iter().find(|(_, report)| report.id == id)
     }

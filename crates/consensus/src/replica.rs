@@ -200,6 +200,7 @@ impl<M: StateMachine> Replica<M> {
     /// The last link to a process has broken. Only a hint.
     pub fn unlinked(&mut self, peer: Peer) {
         self.cx.peers.unlinked(peer);
+        self.coordinator.unlinked(&mut self.cx, peer);
         if let Some(group) = &mut self.group
             && group.leader(self.cx.me) == Some(peer)
         {

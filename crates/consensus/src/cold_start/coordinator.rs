@@ -14,14 +14,17 @@ use crate::{
     peers::SILENT_AFTER,
 };
 
-/// Slots start in order, this far apart. If two overlap even so, the higher group number wins.
+/// Slots start in turn, this far apart. If two overlap even so, the higher group number wins.
 const STAGGER: Duration = Duration::from_millis(40);
 
+/// A request is repeated once a ping that left this much later has been answered.
 const RESEND_AFTER: Duration = Duration::from_millis(300);
 
 /// Doubled after each attempt that runs out of time, for slow disks, up to `MAX_DOUBLINGS` times.
 const TIME_OUT: Duration = Duration::from_secs(3);
 const MAX_DOUBLINGS: u32 = 4;
+/// Time does not run out while a log may be on its way, up to this. The largest then needs 110 KB a second.
+const LONGEST_ATTEMPT: Duration = Duration::from_secs(600);
 
 /// An unused authorisation lapses, so that it does not answer for a slot that has long been back.
 const AUTHORISED_FOR: Duration = Duration::from_secs(60);
@@ -48,7 +51,7 @@ struct Running {
     voters: Vec<NodeId>,
     logs: usize,
     best: Option<Log>,
-    send_at: Duration,
+    began: Duration,
     until: Duration,
 }
 
@@ -63,6 +66,8 @@ struct Participant {
     peer: Peer,
     /// Whether it has done the present step.
     done: bool,
+    /// When it was last asked to.
+    asked_at: Option<Duration>,
     /// Of the log that it promised with.
     rank: Option<Position>,
 }
@@ -129,10 +134,7 @@ impl Coordinator {
             self.start_at = None;
             return;
         };
-        if now
-            >= *self
-                .start_at
-                .get_or_insert(now + STAGGER * u32::from(cx.me.slot))
+        if now >= *self.start_at.get_or_insert(now + STAGGER * probe.turn())
             && let Some(group) = probe.next_group(cx.me.slot, leave.group_above.unwrap_or(0))
         {
             self.running = Some(Running {
@@ -147,6 +149,7 @@ impl Coordinator {
                     .map(|peer| Participant {
                         peer,
                         done: false,
+                        asked_at: None,
                         rank: None,
                     })
                     .collect(),
@@ -155,19 +158,27 @@ impl Coordinator {
                     .collect(),
                 logs: 0,
                 best: None,
-                send_at: now,
+                began: now,
                 until: now + TIME_OUT * (1 << self.time_outs),
             });
         }
     }
 
     pub fn poll<M: StateMachine>(&mut self, cx: &mut Context<M>) {
-        if let Some(running) = self
-            .running
-            .as_mut()
-            .filter(|running| cx.now() >= running.send_at)
-        {
+        if let Some(running) = &mut self.running {
             running.send(cx);
+        }
+    }
+
+    /// Whatever was on its way to or from this process is lost.
+    pub fn unlinked<M: StateMachine>(&mut self, cx: &mut Context<M>, peer: Peer) {
+        let Some(running) = &mut self.running else {
+            return;
+        };
+        match running.participants.iter_mut().find(|it| it.peer == peer) {
+            Some(participant) if running.step == Step::Form => participant.done = true,
+            Some(_) => self.stop(cx),
+            None => {}
         }
     }
 
@@ -250,8 +261,16 @@ impl Running {
                 cx.peers.get(peer)
             }
         };
-        let can_finish =
-            |peer| report_of(peer).is_some_and(|report| report.promised <= self.attempt.group);
+        // A log holds up the pings or the pongs behind it, so silence alone says nothing.
+        let can_finish = |peer| match report_of(peer) {
+            Some(report) => report.promised <= self.attempt.group,
+            None => !cx.peers.is_gone(peer),
+        };
+        let is_in_transit = |each: &Participant| !each.done && report_of(each.peer).is_none();
+        if self.participants.iter().any(is_in_transit) {
+            let later = (cx.now() + TIME_OUT).min(self.began + LONGEST_ATTEMPT);
+            self.until = self.until.max(later);
+        }
         if self.step != Step::Form {
             return is_healthy || !self.participants.iter().all(|each| can_finish(each.peer));
         }
@@ -267,13 +286,21 @@ impl Running {
         self.step = step;
         self.participants
             .iter_mut()
-            .for_each(|each| each.done = false);
+            .for_each(|each| (each.done, each.asked_at) = (false, None));
         self.send(cx);
     }
 
     fn send<M: StateMachine>(&mut self, cx: &mut Context<M>) {
-        self.send_at = cx.now() + RESEND_AFTER;
-        for each in self.participants.iter().filter(|each| !each.done) {
+        for each in self.participants.iter_mut().filter(|each| !each.done) {
+            // Links keep their order, so only a later ping's answer shows that no log is on its way.
+            let clear_at = match each.peer == cx.me {
+                true => Some(cx.now()),
+                false => cx.peers.asked_at(each.peer),
+            };
+            if (each.asked_at).is_some_and(|at| clear_at < Some(at + RESEND_AFTER)) {
+                continue;
+            }
+            each.asked_at = Some(cx.now());
             let request = match (self.step, &self.best) {
                 (Step::Promise, _) => Request::Promise {
                     forced: self.leave.group_above.is_some(),

@@ -1,5 +1,7 @@
 //! Step 1: decides from the latest reports whether a cold start is needed, and who would take part.
 
+use std::cmp::Reverse;
+
 use crate::{
     Authorisation, Blocked, Peer, Slot,
     api::MAX_GROUP,
@@ -36,6 +38,15 @@ impl Probe<'_> {
         has_quorum(newest)
             && span_most_slots(counted, self.slots)
             && members().any(|report| can_campaign(report) && has_quorum(report))
+    }
+
+    /// How many slots may coordinate before this one. The best log goes first, since none has to reach it.
+    pub fn turn(&self) -> u32 {
+        let place = |(peer, report): (Peer, &Report)| (report.stored, Reverse(peer.slot));
+        let slots = (0..self.slots).filter_map(|slot| self.best_of(slot));
+        slots
+            .filter(|it| place(*it) > place(self.reports[0]))
+            .count() as u32
     }
 
     pub fn highest_group(&self) -> Option<u64> {

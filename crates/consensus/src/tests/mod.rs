@@ -6,6 +6,7 @@ mod rules;
 mod seeds;
 mod service;
 mod shrunk;
+mod slow_links;
 mod world;
 
 use std::time::Duration;

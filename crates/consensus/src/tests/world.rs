@@ -38,6 +38,10 @@ pub struct World {
     pub abandoned: usize,
     /// Whether followers may apply proposals early.
     pub hurries: bool,
+    /// All that has been sent, while links have a rate.
+    pub sent_bytes: usize,
+    /// When each link will have sent what waits on it.
+    busy_until: BTreeMap<(usize, usize), Duration>,
     filter: Option<Filter>,
     held: Vec<Delivery>,
     queue: BTreeMap<(Duration, u64), Delivery>,
@@ -51,6 +55,8 @@ pub struct Weather {
     /// The share of messages that arrive a second time, up to five seconds late.
     pub replays: f64,
     pub jitter: Duration,
+    /// Bytes a second on each link, on which a message waits for those before it.
+    pub rate: Option<usize>,
     /// Pairs of hosts, from and to, between which everything is lost.
     pub cuts: Vec<(usize, usize)>,
 }
@@ -101,6 +107,8 @@ impl World {
             confirm_waits: Vec::new(),
             abandoned: 0,
             hurries: !seed.is_multiple_of(3),
+            sent_bytes: 0,
+            busy_until: BTreeMap::new(),
             filter: None,
             held: Vec::new(),
             queue: BTreeMap::new(),
@@ -508,8 +516,15 @@ impl World {
                 peer.slot
             })
         };
-        let delay =
+        let mut delay =
             ms(ROUND_TRIP_MS[region(from)][region(to)]) / 2 + self.random_wait(self.weather.jitter);
+        if let Some(rate) = self.weather.rate {
+            let bytes = postcard::to_stdvec(message).unwrap().len();
+            let free = self.busy_until.entry((source, host)).or_default();
+            *free = self.now.max(*free) + Duration::from_secs_f64(bytes as f64 / rate as f64);
+            delay += *free - self.now;
+            self.sent_bytes += bytes;
+        }
         self.schedule(delay, host, to, input());
         if self.rng.random_bool(self.weather.replays) {
             let delay = self.random_wait(ms(5000));
