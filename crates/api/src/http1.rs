@@ -45,6 +45,8 @@ pub enum Framing {
     /// So many bytes, and then a line end.
     Chunk(u64),
     Trailers,
+    /// Nobody can tell where it ends, so nothing more is taken from its connection.
+    Broken,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -109,6 +111,8 @@ impl Head {
         };
         let parts = match (request.method?, request.path?) {
             ("POST", "/v1/derive") if wanted == Headers::NotOfDerives && !is_misstamped => None,
+            // No target has a fragment, and the URI's parser would drop it, leaving another secret's name.
+            (_, target) if target.contains('#') => return None,
             (method, target) => {
                 let mut parts = Request::builder().method(method).uri(target);
                 for header in &*request.headers {
@@ -135,8 +139,14 @@ impl Framing {
 
     /// Takes the body's next bytes off `input`. `None` if it is over, or needs more input.
     pub fn take(&mut self, input: &mut BytesMut) -> Result<Option<Bytes>, Malformed> {
+        self.take_unbroken(input)
+            .inspect_err(|_| *self = Self::Broken)
+    }
+
+    fn take_unbroken(&mut self, input: &mut BytesMut) -> Result<Option<Bytes>, Malformed> {
         loop {
             *self = match self {
+                Self::Broken => return Err(Malformed),
                 Self::Chunk(0) if input.len() < 2 => return Ok(None),
                 Self::Chunk(0) => match take_line(input)? {
                     Some(line) if line.is_empty() => Self::ChunkSize,
@@ -334,6 +344,24 @@ mod tests {
             &endless,
         ] {
             assert_eq!(chunked(wire.as_bytes(), 1), Err(Malformed), "{wire:?}");
+        }
+    }
+
+    #[test]
+    fn nothing_is_taken_after_a_broken_chunk() {
+        for broken in ["zz\r\n", "10000000000000030\r\n", "1\r\nabc\r\n\r\n"] {
+            let mut input = BytesMut::from(format!("{broken}0\r\n\r\n").as_str());
+            let mut framing = Framing::ChunkSize;
+            (0..9).for_each(|_| drop(framing.take(&mut input)));
+            assert!(!framing.is_over(), "{broken:?}");
+        }
+    }
+
+    #[test]
+    fn a_target_with_a_fragment_is_refused() {
+        for target in ["/v1/secrets/x#old", "/v1/secrets/x?version=1#"] {
+            let request = format!("DELETE {target} HTTP/1.1\r\nHost: k\r\n\r\n");
+            assert_eq!(head(&request).err(), Some(400));
         }
     }
 
