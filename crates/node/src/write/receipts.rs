@@ -2,7 +2,11 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kedge_core::{log::Block, timing::RECEIPTS_KEPT_FOR, write::Receipt};
+use kedge_core::{
+    log::Block,
+    timing::RECEIPTS_KEPT_FOR,
+    write::{Outcome, Receipt},
+};
 
 /// An idle minute's blocks, so that a clock that jumps fails no retry.
 const MIN_BLOCKS: usize = 300;
@@ -17,6 +21,11 @@ pub(crate) struct Receipts {
     /// node at once each time that it doubled.
     blocks: VecDeque<(u64, Duration, Box<[Receipt]>)>,
     count: usize,
+}
+
+/// Whether it decides later attempts under the same id. Any other leaves the id free for a receipt that does.
+pub(crate) fn binds(receipt: &Receipt) -> bool {
+    !matches!(receipt.outcome, Outcome::IdReused | Outcome::IdTooOld)
 }
 
 impl Receipts {
@@ -45,7 +54,7 @@ impl Receipts {
             })
         {
             self.count -= receipts.len();
-            receipts.into_iter().for_each(&mut forget);
+            receipts.into_iter().filter(binds).for_each(&mut forget);
             self.since = height;
         }
     }

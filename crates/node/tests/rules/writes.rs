@@ -286,6 +286,25 @@ fn an_id_born_above_the_head_is_not_applied_twice_nor_given_up() {
 }
 
 #[test]
+fn the_end_of_an_early_refusal_does_not_take_a_later_receipt_along() {
+    let mut script = Script::sequencing();
+    let birth = script.stamp.head.height + 100;
+    let mut outcomes = Vec::new();
+    for blocks in [150, 200, 0] {
+        request_write_born(&mut script, "name", 0, birth);
+        script.pass(MOMENT);
+        outcomes.push(script.last_block().unwrap().receipts()[0].outcome);
+        let height = script.stamp.head.height + blocks;
+        while script.stamp.head.height < height {
+            script.anchor(&script.last_block().unwrap());
+            script.confirm();
+        }
+    }
+    let done = Outcome::Done { version: 1 };
+    assert_eq!(outcomes, [Outcome::IdTooOld, done, done]);
+}
+
+#[test]
 fn a_node_serves_but_does_not_sequence_while_it_fetches_a_damaged_value() {
     let (mut script, block) = written();
     script.anchor(&block);

@@ -3,6 +3,8 @@
 use hashbrown::HashMap;
 use kedge_core::write::{Outcome, Receipt};
 
+use crate::write::receipts::binds;
+
 /// One table of half a million would stop all writes each time that it grew or was tidied.
 const TABLES: usize = 256;
 
@@ -20,9 +22,8 @@ impl Decided {
         self.0[usize::from(write[0])].get(write)
     }
 
-    /// Keeps the receipt if it binds later attempts under the same id.
     pub fn note(&mut self, receipt: &Receipt) {
-        if !matches!(receipt.outcome, Outcome::IdReused | Outcome::IdTooOld) {
+        if binds(receipt) {
             let table = &mut self.0[usize::from(receipt.write[0])];
             table.insert(receipt.write, (receipt.request, receipt.outcome));
         }
