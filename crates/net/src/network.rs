@@ -204,7 +204,14 @@ impl Network {
     }
 
     fn push(&self, link: &Link, message: Parts, limit: usize) {
-        if frame::len(&message) > MAX_FRAME_BYTES || !link.push(message, limit) {
+        let bytes = frame::len(&message);
+        if bytes > MAX_FRAME_BYTES {
+            tracing::error!(
+                bytes,
+                "dropped a message that no link can carry; please report this"
+            );
+        }
+        if bytes > MAX_FRAME_BYTES || !link.push(message, limit) {
             self.shared.count_dropped();
         }
     }

@@ -6,7 +6,9 @@ use parking_lot::RwLockReadGuard;
 
 use super::{
     FAN_OUT, SPLIT_COST,
-    messages::{Answer, CopyReply, CopyRequest, Given, Question, RECORD_BYTES, Wanted},
+    messages::{
+        Answer, CopyReply, CopyRequest, Given, Question, RECORD_BYTES, Wanted, record_bytes,
+    },
     span,
 };
 use crate::{
@@ -33,9 +35,7 @@ pub fn serve(shared: &Shared, request: &CopyRequest) -> Result<CopyReply, ReadEr
             let readable = || Some(shared.state.read()).filter(|it| takes_any || it.is_verified());
             let answer = |question: &Question| match question.above {
                 _ if question.start >= question.end || room.is_used_up() => None,
-                Some(above) => {
-                    span::read(shared, &readable, question, above, &mut room).map(Answer::Span)
-                }
+                Some(above) => span::read(shared, &readable, question, above, &mut room),
                 None => answer(shared, &readable, question, &mut room),
             };
             let answers = questions.iter().map_while(answer).collect();
@@ -91,8 +91,7 @@ fn answer(
         if key >= end.as_slice() {
             return false;
         }
-        let revisions = entry.held.revisions.len();
-        if !room.take(1, key.len() + RECORD_BYTES * revisions.div_ceil(2).max(1)) {
+        if !room.take(1, record_bytes(key, &entry)) {
             listed_to = key.to_vec();
             return false;
         }

@@ -3,7 +3,7 @@
 use kedge_core::{log::Record, wire};
 use parking_lot::RwLockReadGuard;
 
-use super::messages::{Question, RECORD_BYTES, Span};
+use super::messages::{Answer, Question, Span, record_bytes};
 use crate::{
     index::{Placed, pack},
     state::{Shared, State},
@@ -12,6 +12,10 @@ use crate::{
 
 /// How many entries it visits under one lock.
 const CHUNK: usize = 512;
+
+/// A record with more bytes of values comes without them, and they are fetched a batch at a time. With a
+/// batch before it, this fits a link's 64 MiB. It is no lower since 0.3.0 takes only a span for an answer.
+const MAX_RECORD_VALUES_BYTES: usize = 56 << 20;
 
 /// A value to read: where it is, whose it is, and where it goes in the reply.
 struct Wanted {
@@ -28,20 +32,25 @@ pub(super) fn read<'a>(
     question: &Question,
     above: u64,
     room: &mut Room,
-) -> Option<Span> {
+) -> Option<Answer> {
     let (mut records, mut wanted, mut len) = (Vec::<Record>::new(), Vec::new(), 0);
     let mut next = question.start.clone();
-    while next < question.end && !room.is_used_up() {
+    let (mut is_first, mut oversized) = (true, None);
+    while next < question.end && !room.is_used_up() && oversized.is_none() {
         let (from, mut visited) = (std::mem::replace(&mut next, question.end.clone()), 0);
         readable()?.index.scan(&from, |key, entry| {
             if key >= question.end.as_slice() {
                 return false;
             }
-            if visited == CHUNK || room.is_used_up() {
+            let values = entry.held.values().filter(|it| it.version > above);
+            if values.map(|it| it.len as usize).sum::<usize>() > MAX_RECORD_VALUES_BYTES {
+                oversized = Some(entry.record(key));
+            }
+            if visited == CHUNK || room.is_used_up() || oversized.is_some() {
                 next = key.to_vec();
                 return false;
             }
-            visited += 1;
+            (visited, is_first) = (visited + 1, false);
             if above == 0 || entry.held.version > above {
                 let before = len;
                 for placed in entry.placed_values().filter(|it| it.value.version > above) {
@@ -53,20 +62,27 @@ pub(super) fn read<'a>(
                     });
                     len += placed.value.len as usize;
                 }
-                room.take(1, key.len() + RECORD_BYTES + len - before);
+                room.take(1, record_bytes(key, &entry) + len - before);
                 records.push(entry.record(key));
             }
             true
         });
     }
+    if let Some(record) = oversized.filter(|_| is_first) {
+        next.push(0);
+        return Some(Answer::Records {
+            records: vec![record],
+            end: next,
+        });
+    }
     let mut values = vec![0; len];
     let lacking = read_values(shared, &records, wanted, &mut values);
-    Some(Span {
+    Some(Answer::Span(Span {
         end: next,
         records: wire::encode(&records).into(),
         values: values.into(),
         lacking,
-    })
+    }))
 }
 
 /// In the disk's order, so that neighbours share a read. Returns the positions of those that it could not read.

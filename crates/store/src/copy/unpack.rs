@@ -139,7 +139,7 @@ impl UnpackJob {
                 let parts = question.differing(&self.shared, parts.clone())?;
                 return Some(Part::Differing { parts, total });
             }
-            (Answer::Records { records, end }, None) => {
+            (Answer::Records { records, end }, _) => {
                 let (records, end) = (records.clone(), end.clone());
                 return Some(Part::All { records, end });
             }

@@ -8,6 +8,7 @@ mod histories;
 mod outages;
 mod random;
 mod releases;
+mod sizes;
 mod snapshots;
 mod space;
 mod spans;
