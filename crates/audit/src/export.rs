@@ -4,15 +4,16 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{File, OpenOptions},
     io::{self, BufReader, Read, Seek, Write},
-    path::{Path, PathBuf},
+    path::Path,
 };
 
 use kedge_core::{audit::AuditHead, ids::Nonce, wire};
+use kedge_folder::{Folder, if_found};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     batch::{Header, PREFIX_BYTES},
-    files::{self, Name},
+    files::Name,
 };
 
 const PIECE_BYTES: u64 = 4 << 20;
@@ -31,32 +32,35 @@ pub struct Seen {
 /// The node's side. Each item is a file's name and its next bytes.
 pub struct Unseen {
     seen: Seen,
-    files: std::vec::IntoIter<(Name, PathBuf)>,
+    /// These bytes leave the node unchecked, so they must come from its own files.
+    folder: Option<Folder>,
+    files: std::vec::IntoIter<Name>,
     current: Option<(Name, BufReader<File>)>,
 }
 
 impl Unseen {
     pub fn new(folder: &Path, seen: Seen) -> io::Result<Self> {
-        let mut files = match files::list(folder) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            files => files?,
-        };
+        let folder = if_found(Folder::open_within(folder))?;
+        let names = folder.as_ref().map(Folder::names).transpose()?;
+        let names = names.iter().flatten();
+        let mut files = Vec::from_iter(names.filter_map(|it| Name::parse(it.as_ref())));
         files.sort();
-        let is_passed = |(name, _): &(Name, PathBuf), next: Option<&(Name, PathBuf)>| {
+        let is_passed = |name: &Name, next: Option<&Name>| {
             let read = seen.chains.get(&name.chain).map_or(0, |head| head.batches);
-            next.is_some_and(|(next, _)| next.chain == name.chain && next.first_batch <= read)
+            next.is_some_and(|next| next.chain == name.chain && next.first_batch <= read)
         };
         let unread = (0..files.len()).filter(|&at| !is_passed(&files[at], files.get(at + 1)));
-        let files = Vec::from_iter(unread.map(|at| files[at].clone())).into_iter();
+        let files = Vec::from_iter(unread.map(|at| files[at])).into_iter();
         Ok(Self {
             seen,
+            folder,
             files,
             current: None,
         })
     }
 
-    fn open(&self, name: Name, path: &Path) -> io::Result<BufReader<File>> {
-        let mut file = BufReader::new(File::open(path)?);
+    fn open(&self, name: Name, folder: &Folder) -> io::Result<BufReader<File>> {
+        let mut file = BufReader::new(folder.file(&name.to_string())?);
         if name.is_kept && self.seen.kept.contains(&name.chain) {
             file.seek(io::SeekFrom::End(0))?;
         }
@@ -78,10 +82,10 @@ impl Unseen {
 
     fn piece(&mut self) -> io::Result<Option<Vec<u8>>> {
         while self.current.is_none() {
-            let Some((name, path)) = self.files.next() else {
+            let Some((name, folder)) = self.files.next().zip(self.folder.as_ref()) else {
                 return Ok(None);
             };
-            self.current = match self.open(name, &path) {
+            self.current = match self.open(name, folder) {
                 // It was thinned since. What that took shows as missing.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => None,
                 file => Some((name, file?)),

@@ -14,6 +14,8 @@ use kedge_core::{
     wire,
 };
 
+use kedge_folder::{if_found, open_file};
+
 use crate::{
     Record,
     batch::{Header, PREFIX_BYTES},
@@ -47,12 +49,14 @@ pub struct Batch {
     pub plain: Vec<u8>,
 }
 
-/// The trail files that are directly in `folder`.
+/// The trail files that are directly in `folder`. A link or a pipe is none.
 pub fn list(folder: &Path) -> io::Result<Vec<(Name, PathBuf)>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
-        files.extend(Name::parse(&path).map(|name| (name, path)));
+        let entry = entry?;
+        let is_file = if_found(entry.file_type())?.is_some_and(|it| it.is_file());
+        let path = entry.path();
+        files.extend((Name::parse(&path).filter(|_| is_file)).map(|name| (name, path)));
     }
     Ok(files)
 }
@@ -93,7 +97,7 @@ impl fmt::Display for Name {
 impl Batches {
     pub fn open(path: &Path, name: Name, keys: &[AuditKey]) -> io::Result<Self> {
         Ok(Self {
-            file: Some(BufReader::new(File::open(path)?)),
+            file: Some(BufReader::new(open_file(path)?)),
             keys: match name.is_kept {
                 true => keys.iter().map(kept_key).collect(),
                 false => keys.to_vec(),

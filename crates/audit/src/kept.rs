@@ -1,10 +1,10 @@
 //! Files of the records that were kept when others around them were removed.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{self, Write as _},
     ops::Range,
-    path::{Path, PathBuf},
+    path::Path,
 };
 
 use kedge_core::{
@@ -12,6 +12,7 @@ use kedge_core::{
     ids::{NodeId, Nonce},
     wire,
 };
+use kedge_folder::Folder;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -46,7 +47,7 @@ struct Run {
 
 /// A kept file in the making.
 pub struct Draft {
-    folder: PathBuf,
+    folder: Folder,
     name: Name,
     file: File,
     sealer: Sealer,
@@ -92,15 +93,16 @@ impl<'a> Remnant<'a> {
 impl Draft {
     pub fn new(folder: &Path, node: NodeId, newest: &AuditKey) -> io::Result<Self> {
         let chain = Nonce::random(&mut rand::rng());
+        let folder = Folder::open_within(folder)?;
         Ok(Self {
-            folder: folder.into(),
             name: Name {
                 node,
                 is_kept: true,
                 chain,
                 first_batch: 0,
             },
-            file: File::create(folder.join(DRAFT))?,
+            file: folder.create(DRAFT)?,
+            folder,
             sealer: Sealer::new(node, &kept_key(newest), chain),
             open: None,
             bytes: 0,
@@ -135,9 +137,8 @@ impl Draft {
     pub fn finish(mut self) -> io::Result<()> {
         self.seal()?;
         self.file.sync_all()?;
-        let path = self.folder.join(self.name.to_string());
-        fs::rename(self.folder.join(DRAFT), path)?;
-        File::open(&self.folder)?.sync_all()
+        self.folder.rename(DRAFT, &self.name.to_string())?;
+        self.folder.sync()
     }
 
     fn seal(&mut self) -> io::Result<()> {

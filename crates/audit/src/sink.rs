@@ -1,13 +1,14 @@
 //! Appending sealed batches to the trail's newest file.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{self, Write as _},
     os::unix::fs::MetadataExt as _,
     path::PathBuf,
     sync::{Arc, mpsc::SyncSender},
 };
 
+use kedge_folder::Folder;
 use parking_lot::Mutex;
 
 use crate::{batch::Header, files::Name};
@@ -43,11 +44,11 @@ impl Sink {
 
     /// A file that has the name already is a failed try at the same batches.
     fn create(&self, name: Name) -> io::Result<(Name, File)> {
-        fs::create_dir_all(&self.folder)?;
+        let folder = Folder::make_within(&self.folder)?;
         *self.growing.lock() = Some(name);
         let _ = self.thin.send(());
-        let file = File::create(self.folder.join(name.to_string()))?;
-        File::open(&self.folder)?.sync_all()?;
+        let file = folder.create(&name.to_string())?;
+        folder.sync()?;
         Ok((name, file))
     }
 

@@ -28,6 +28,13 @@ impl Folder {
         Ok(Self(fs::open(path, flags, Mode::empty())?.into()))
     }
 
+    /// Like [`Self::open_within`], but it first makes the path if that is missing.
+    pub fn make_within(path: &Path) -> io::Result<Self> {
+        let (parent, name) = split(path)?;
+        std::fs::create_dir_all(parent)?;
+        Self::open(parent)?.make_folder(name)
+    }
+
     pub fn folder(&self, name: &str) -> io::Result<Self> {
         let flags = FOLDER | OFlags::NOFOLLOW;
         Ok(Self(
@@ -117,6 +124,19 @@ impl Folder {
     pub fn sync(&self) -> io::Result<()> {
         self.0.sync_all()
     }
+}
+
+/// [`Folder::file`], for a path whose folder is its owner's choice.
+pub fn open_file(path: &Path) -> io::Result<File> {
+    let (parent, name) = split(path)?;
+    Folder::open(parent)?.file(name)
+}
+
+fn split(path: &Path) -> io::Result<(&Path, &str)> {
+    let parent = path.parent().filter(|it| !it.as_os_str().is_empty());
+    let name = path.file_name().and_then(|it| it.to_str());
+    let name = name.ok_or(io::ErrorKind::InvalidInput)?;
+    Ok((parent.unwrap_or(Path::new(".")), name))
 }
 
 /// Takes [`io::ErrorKind::NotFound`] for absence, and no other error.

@@ -72,6 +72,11 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
         self.is_unread
     }
 
+    /// Whether it is unread, and that may well pass.
+    pub fn is_awaited(&self) -> bool {
+        self.is_unread && self.failures <= WORN_AFTER
+    }
+
     /// Reads it again if it is unread. Returns whether it found it now.
     pub fn retry(&mut self, cx: &mut Context) -> bool {
         let is_due = self.is_unread && cx.every(&mut self.next_check, RETRY);

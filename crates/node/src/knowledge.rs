@@ -13,7 +13,7 @@ use kedge_core::{
     view::{SignedView, View, ViewUpdate},
 };
 use kedge_store::DiskError;
-use kedge_store::{Disk, read_sealed};
+use kedge_store::{Disk, Sealed, find_sealed};
 
 use crate::{Setup, context::Context, kept_file::KeptFile, sealed_files::VIEW_FILE};
 
@@ -68,8 +68,8 @@ fn file_key(sealing_key: &SecretKey) -> SecretKey {
 }
 
 /// Whether the disk has a view that this platform, in this cluster, did not seal.
-pub fn has_foreign_view(disk: &dyn Disk, sealing_key: &SecretKey) -> bool {
-    disk.open(VIEW_FILE).is_ok() && read_sealed(disk, VIEW_FILE, &[file_key(sealing_key)]).is_none()
+pub fn has_foreign_view(disk: &dyn Disk, sealing_key: &SecretKey) -> Result<bool, DiskError> {
+    Ok(find_sealed(disk, [VIEW_FILE; 2], &[file_key(sealing_key)])? == Sealed::Strange)
 }
 
 impl Knowledge {
@@ -97,6 +97,11 @@ impl Knowledge {
             stored_at: None,
             time_moved_at: [None; 2],
         }
+    }
+
+    /// Why it waits for the saved view, which is what shows a rollback.
+    pub fn awaited_file_error(&self) -> Option<&DiskError> {
+        self.file.error().filter(|_| self.file.is_awaited())
     }
 
     /// What the data folder says comes first, since it says what the data there belongs to.
@@ -162,7 +167,12 @@ impl Knowledge {
 
     /// † Whether a confirmed stamp may be believed, given what was known when its round started.
     pub fn check(&mut self, stamp: &Stamp, known: &Known) -> bool {
-        let all = [Some(known.memory), known.log_end, known.store];
+        if self.file.is_awaited() {
+            return false;
+        }
+        // The saved view may have been read since.
+        let saved = (self.first_height.is_none()).then(|| self.least_stamp());
+        let all = [Some(known.memory), saved, known.log_end, known.store];
         if let Some(seen) = all.iter().flatten().find(|seen| stamp.is_behind(seen)) {
             if !self.is_rolled_back() {
                 tracing::error!(said = ?stamp, ?seen, "the registry has been rolled back");
@@ -313,9 +323,17 @@ impl Knowledge {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
+        if self.file.retry(cx) {
+            let secret = self
+                .file
+                .get()
+                .and_then(|it| it.view.secret.anchored_hash());
+            self.genesis = secret.map_or(self.genesis, Genesis::Made);
+        }
         // † Reboots raise a rolled-back registry's epoch too. Only a new anchor shows that a majority
         // still follows it, so until then its view must not replace the one that `recover` needs.
         let has_history = self.stamp.head.height > 0
+            || self.file.is_unread()
             || self
                 .signed_view()
                 .is_some_and(|kept| kept.view.secret.is_anchored());

@@ -47,7 +47,7 @@ pub use open::{Tolerate, last_applied};
 pub use past::{PastBlocks, Run};
 pub use queries::Wanted;
 pub use reader::{Page, Reader};
-pub use sealed::{Sealed, draft_sealed, find_sealed, read_sealed, write_sealed};
+pub use sealed::{Sealed, draft_sealed, find_sealed, write_sealed};
 pub use snapshot::Snapshot;
 pub use store::Store;
 pub use tuning::Tuning;

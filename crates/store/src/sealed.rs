@@ -91,11 +91,6 @@ pub fn find_sealed(
     Ok(opened.map_or(Sealed::Strange, Sealed::Opened))
 }
 
-/// For a caller to whom a failed read means as much as a file that does not open.
-pub fn read_sealed(disk: &dyn Disk, name: &str, keys: &[SecretKey]) -> Option<Vec<u8>> {
-    find_sealed(disk, [name; 2], keys).ok()?.opened()
-}
-
 /// Each salt gives a new key, which is used once.
 fn cipher(key: &SecretKey, salt: &ids::Nonce) -> Cipher {
     Cipher::new(&key.subkey("sealed file", &salt.0))

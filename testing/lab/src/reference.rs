@@ -62,7 +62,8 @@ pub fn master_secret(cluster: &Path, node: &Path) -> Result<SecretKey> {
     let open = || {
         let config = NodeConfig::load(&node.join(CONFIG))?;
         let disk = kedge_store::FsDisk::new(&config.data)?;
-        let sealed = kedge_store::read_sealed(&disk, "secret", &disk_keys(cluster, &config)?);
+        let sealed =
+            kedge_store::find_sealed(&disk, ["secret"; 2], &disk_keys(cluster, &config)?)?.opened();
         let held: Option<(SecretKey, bool)> =
             wire::decode(&sealed.context("it is missing or damaged")?)?;
         let (secret, _anchored) = held.context("the node has wiped it")?;

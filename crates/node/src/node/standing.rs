@@ -214,6 +214,9 @@ impl Node {
             return enrolment;
         }
         require(self.stop.is_none(), Refusal::Stopping)?;
+        if let Some(error) = self.knowledge.awaited_file_error() {
+            return Err(Refusal::Disk(error.to_string()));
+        }
 
         require(!self.role.is_fenced(), Refusal::Fenced)?;
         require(

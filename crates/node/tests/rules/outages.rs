@@ -50,6 +50,22 @@ fn a_secret_that_could_not_be_read_at_the_boot_is_read_again_and_is_no_empty_dis
 }
 
 #[test]
+fn a_view_that_could_not_be_read_at_the_boot_still_shows_a_rollback() {
+    let mut script = Script::serving();
+    let early = (script.view.clone(), script.stamp);
+    (0..5).for_each(|_| script.replace(OTHER));
+    run(&mut script, 2, true);
+    (script.view, script.stamp.epoch) = (early.0, early.1.epoch);
+    script.disk.set_bad_reads(Some(BadReads::Fail));
+    script.reboot();
+    run(&mut script, 2, false);
+    assert!(script.node.gate().standing().view.is_none());
+    script.disk.set_bad_reads(None);
+    run(&mut script, 2, false);
+    assert_eq!(script.refusal(), Some(Refusal::RegistryRolledBack));
+}
+
+#[test]
 fn a_secret_that_an_earlier_release_set_aside_is_found_at_the_boot() {
     let mut script = Script::serving();
     script

@@ -68,7 +68,7 @@ async fn serve(config: NodeConfig) -> Result<()> {
         Ok(kedge_node::has_foreign_view(
             &disk,
             &boot.enclave.sealing_key(),
-        ))
+        )?)
     })?;
     let peers = process::listen("peer.listen", config.peer.listen).await?;
     let clients = process::listen("client.listen", config.client.listen).await?;

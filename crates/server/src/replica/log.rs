@@ -1,32 +1,37 @@
 //! A replica's one file. The registry frames, encrypts and checks its contents.
 
 use std::{
-    fs::{self, File, OpenOptions},
+    fs::File,
     io::{self, Read, Write},
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     thread,
 };
 
 use anyhow::{Context, Result};
 use kedge_core::ids::Nonce;
+use kedge_folder::{Folder, if_found};
 use kedge_registry::Store;
 use kedge_store::make_folder;
 use tokio::sync::mpsc;
 
 use super::input::Input;
 
+const LOG: &str = "registry.log";
+/// One fixed name, so that crashes leave at most one stray file.
+const DRAFT: &str = "registry.new";
+/// Several times the largest state with what is appended to it. A host can plant a file of any size.
+const MAX_BYTES: u64 = 1 << 30;
+
 pub fn log_path(data: &Path) -> PathBuf {
-    data.join("registry.log")
+    data.join(LOG)
 }
 
 /// Empty if there is no log.
 pub(super) fn read(data: &Path) -> Result<Vec<u8>> {
-    let path = log_path(data);
-    match fs::read(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-        log => log.with_context(|| format!("cannot read {}", path.display())),
-    }
+    let log = if_found(Folder::open(data).and_then(|folder| folder.read(LOG, MAX_BYTES)));
+    let log = log.with_context(|| format!("cannot read {}", log_path(data).display()))?;
+    Ok(log.unwrap_or_default())
 }
 
 /// A thread that writes and syncs, so that confirms never wait for the disk.
@@ -115,36 +120,27 @@ impl Log {
 
     fn replace(&self, bytes: &[u8]) -> io::Result<File> {
         make_folder(&self.data)?;
-        let path = log_path(&self.data);
-        // One fixed name, so that crashes leave at most one stray file.
-        let draft = path.with_extension("new");
-        let mut file = OpenOptions::new()
-            .write(true)
-            .create(true)
-            .truncate(true)
-            .mode(0o600)
-            .open(&draft)?;
+        let folder = Folder::open(&self.data)?;
+        let mut file = folder.create(DRAFT)?;
         file.write_all(bytes)?;
         file.sync_all()?;
-        self.spare_a_strange_log(&path)?;
-        fs::rename(draft, path)?;
-        File::open(&self.data)?.sync_all()?;
+        self.spare_a_strange_log(&folder)?;
+        folder.rename(DRAFT, LOG)?;
+        folder.sync()?;
         Ok(file)
     }
 
-    fn spare_a_strange_log(&self, path: &Path) -> io::Result<()> {
+    fn spare_a_strange_log(&self, folder: &Folder) -> io::Result<()> {
         let mut found = Vec::new();
-        match File::open(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            file => file?.take(START_BYTES as u64).read_to_end(&mut found)?,
-        };
+        if let Some(file) = if_found(folder.file(LOG))? {
+            file.take(START_BYTES as u64).read_to_end(&mut found)?;
+        }
         let is_known = !self.start.is_empty() && found.starts_with(&self.start);
         // † It may be damaged, or it may be a backup that someone has just put here.
         if !is_known && !found.is_empty() {
-            let name = format!("log.unreadable-{:.8}", Nonce::random(&mut rand::rng()));
-            let aside = path.with_extension(name);
-            fs::rename(path, &aside)?;
-            tracing::warn!("keeps a log that it has not opened as {}", aside.display());
+            let aside = format!("{LOG}.unreadable-{:.8}", Nonce::random(&mut rand::rng()));
+            folder.rename(LOG, &aside)?;
+            tracing::warn!("keeps a log that it has not opened as {aside}");
         }
         Ok(())
     }
@@ -152,7 +148,23 @@ impl Log {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
+
+    #[test]
+    fn no_link_is_read_or_written_through() {
+        let folder = tempfile::tempdir().unwrap();
+        let key = folder.path().join("key");
+        fs::write(&key, "private").unwrap();
+        for name in [LOG, DRAFT] {
+            std::os::unix::fs::symlink(&key, folder.path().join(name)).unwrap();
+        }
+        assert_eq!(read(folder.path()).unwrap(), b"");
+        let mut log = Log::new(folder.path().into(), Vec::new());
+        log.write(true, b"ours").unwrap();
+        assert_eq!(fs::read(key).unwrap(), b"private");
+    }
 
     #[test]
     fn appends_follow_the_last_replacement_even_after_a_crash_left_a_draft() {

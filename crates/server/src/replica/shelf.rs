@@ -1,11 +1,17 @@
 //! The files of the admin log's older volumes. The registry encrypts and checks their contents.
 
-use std::{fs, io, path::Path, thread};
+use std::{
+    io::{self, Write},
+    path::Path,
+    thread,
+};
 
 use kedge_core::ids::Hash;
+use kedge_folder::Folder;
+use kedge_net::MAX_FRAME_BYTES;
 use tokio::sync::mpsc;
 
-use crate::{files, replica::input::Input};
+use crate::replica::input::Input;
 
 type Job = (Hash, Option<Vec<u8>>);
 
@@ -19,10 +25,12 @@ impl Shelf {
         let folder = data.join("admin-log");
         thread::Builder::new().name("shelf".into()).spawn(move || {
             while let Some((name, write)) = queue.blocking_recv() {
-                let path = folder.join(name.to_string());
                 let file = match write {
-                    Some(bytes) => write_file(&path, bytes),
-                    None => fs::read(&path).ok(),
+                    Some(bytes) => write_file(&folder, name, bytes),
+                    // One that can't be read is read again later, and asked of the other replicas meanwhile.
+                    None => Folder::open_within(&folder)
+                        .and_then(|it| it.read(&name.to_string(), MAX_FRAME_BYTES as u64))
+                        .ok(),
                 };
                 let _ = done.blocking_send(Input::Shelved(name, file));
             }
@@ -35,8 +43,14 @@ impl Shelf {
     }
 }
 
-fn write_file(path: &Path, bytes: Vec<u8>) -> Option<Vec<u8>> {
-    let written = files::write_private(path, &bytes);
-    let failed = |error: &anyhow::Error| tracing::warn!("cannot keep the admin log: {error:#}");
+fn write_file(folder: &Path, name: Hash, bytes: Vec<u8>) -> Option<Vec<u8>> {
+    let written = Folder::make_within(folder).and_then(|folder| {
+        let mut draft = folder.create("new")?;
+        draft.write_all(&bytes)?;
+        draft.sync_all()?;
+        folder.rename("new", &name.to_string())?;
+        folder.sync()
+    });
+    let failed = |error: &io::Error| tracing::warn!("cannot keep the admin log: {error}");
     written.inspect_err(failed).ok().map(|()| bytes)
 }

@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use kedge_core::log::Header;
-use kedge_store::{Disk, FsDisk, Queue, Store, Which, read_sealed, write_sealed};
+use kedge_store::{Disk, FsDisk, Queue, Store, Which, find_sealed, write_sealed};
 use kedge_testkit::MemDisk;
 use rand::SeedableRng;
 
@@ -283,4 +283,12 @@ fn a_sealed_file_opens_only_unchanged_under_its_name_and_key() {
     }
     disk.rename("a", "b").unwrap();
     assert_eq!(read_sealed(&*disk, "b", &[secret(1)]), None);
+}
+
+fn read_sealed(
+    disk: &dyn Disk,
+    name: &str,
+    keys: &[kedge_core::crypto::SecretKey],
+) -> Option<Vec<u8>> {
+    find_sealed(disk, [name; 2], keys).unwrap().opened()
 }

@@ -1,0 +1,35 @@
+//! Links and pipes that a host has put among a trail's files.
+
+use std::{fs, os::unix::fs::symlink};
+
+use kedge_audit::{Name, Seen, Unseen};
+use kedge_core::ids::{NodeId, Nonce};
+
+#[test]
+fn an_export_follows_no_link() {
+    let outer = tempfile::tempdir().unwrap();
+    let path = |name: &str| outer.path().join(name);
+    let name = Name {
+        node: NodeId([1; 16]),
+        is_kept: false,
+        chain: Nonce::default(),
+        first_batch: 0,
+    };
+    let (name, private) = (name.to_string(), b"private");
+    for folder in ["audit", "elsewhere"] {
+        fs::create_dir(path(folder)).unwrap();
+    }
+    fs::write(path("elsewhere").join(&name), private).unwrap();
+    symlink(path("elsewhere").join(&name), path("audit").join(&name)).unwrap();
+    symlink(path("elsewhere"), path("linked")).unwrap();
+    let exported = |folder| {
+        let mut pieces = Unseen::new(&path(folder), Seen::default())
+            .into_iter()
+            .flatten();
+        pieces.any(|piece| piece.unwrap().ends_with(private))
+    };
+    assert_eq!(
+        ["elsewhere", "audit", "linked"].map(exported),
+        [true, false, false]
+    );
+}
