@@ -17,8 +17,26 @@ pub struct Loss {
     pub versions: Option<u64>,
 }
 
+impl Loss {
+    /// For people. The version may lie before the block that is kept.
+    pub fn explain(&self) -> String {
+        let Head { height, hash } = self.keeps;
+        let what = match height {
+            0 => "every stored secret; the log begins anew".into(),
+            _ => format!(
+                "every write after version {}; the log goes on from block {height} ({hash:.8})",
+                self.version
+            ),
+        };
+        let reached = (self.anchored).map(|it| format!(", and had reached block {it}"));
+        let more = self.versions.map(|it| format!(", with {it} more versions"));
+        what + &reached.unwrap_or_default() + &more.unwrap_or_default()
+    }
+}
+
 impl std::error::Error for Loss {}
 
+/// Replicas of every release put these words into the record of admin actions, so they never change.
 impl fmt::Display for Loss {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.keeps.height {

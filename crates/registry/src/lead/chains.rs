@@ -4,16 +4,35 @@
 //! old head, and then the term before has acknowledged writes that the new one lacks.
 
 use kedge_core::{
-    log::{Head, Header},
-    session::TermEnd,
+    log::{ERA_SHIFT, Header},
+    session::DiskReport,
 };
 
 /// What a fenced node with a verified state has shown.
 #[derive(Clone, Copy)]
 pub(super) struct Chain<'a> {
-    pub applied: Head,
+    pub disk: &'a DiskReport,
     pub tip: &'a Header,
-    pub term_ends: &'a [TermEnd],
+}
+
+impl<'a> Chain<'a> {
+    pub fn of(disk: &'a DiskReport) -> Option<Self> {
+        disk.tip.as_ref().map(|tip| Self { disk, tip })
+    }
+
+    /// The height at which it leaves `term` and all before it, if the node can tell.
+    pub fn end_of(&self, term: u64) -> Option<u64> {
+        let mut ends = self.disk.term_ends.iter();
+        let end = ends.find(|end| end.term <= term && term < self.tip.term)?;
+        Some(end.height)
+    }
+
+    /// Its block at that height is of this term, or an earlier one.
+    pub fn latest_term_at(&self, height: u64) -> u64 {
+        let ends = self.disk.term_ends.iter();
+        let end = ends.take_while(|end| end.height >= height).last();
+        end.map_or(self.tip.term, |end| end.term)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -33,9 +52,9 @@ pub(super) struct Chains<'a> {
 impl<'a> Chains<'a> {
     /// The tip to resume from and, if it may lack an acknowledged write, why.
     pub fn choose(&self) -> Option<(&'a Header, Option<String>)> {
-        let applied = self.shown.iter().map(|it| it.applied.height).max()?;
+        let applied = self.shown.iter().map(|it| it.disk.anchored.height).max()?;
         // These chains hold every applied block. So does any of their term or a later one.
-        let sure = || (self.shown.iter()).filter(|it| it.applied.height == applied);
+        let sure = || (self.shown.iter()).filter(|it| it.disk.anchored.height == applied);
         let latest = sure().map(|it| it.tip).max_by_key(|tip| rank(tip))?;
         // No write of a term was acknowledged unless a majority may have stored one of its blocks.
         let stored = (self.shown.iter().map(|it| it.tip))
@@ -52,12 +71,16 @@ impl<'a> Chains<'a> {
         Some((tip, fork.or_else(|| self.doubt_term(stored.term))))
     }
 
-    /// The height at which the chain of `tip` leaves `term` and all before it, if a node can tell.
-    pub fn end_of(&self, term: u64, tip: &Header) -> Option<u64> {
-        let same_chain = self.shown.iter().filter(|it| it.tip.term == tip.term);
-        let mut ends = same_chain.flat_map(|it| it.term_ends);
-        let end = ends.find(|end| end.term <= term && term < tip.term)?;
-        Some(end.height)
+    /// Those that end in the term of `tip`, and so are one chain with it.
+    pub fn through(&self, tip: &Header) -> impl Iterator<Item = &Chain<'a>> {
+        self.shown.iter().filter(|it| it.tip.term == tip.term)
+    }
+
+    /// The chain of `tip`, as told by the node that remembers most of its terms.
+    pub fn longest_memory(&self, tip: &'a Header) -> Chain<'a> {
+        let best = self.through(tip).max_by_key(|it| it.disk.term_ends.len());
+        let disk = best.expect("a node has shown this tip").disk;
+        Chain { disk, tip }
     }
 
     /// Only a minority has gone on to the term of `latest`, but they have applied the most.
@@ -67,7 +90,7 @@ impl<'a> Chains<'a> {
         latest: &'a Header,
         applied: u64,
     ) -> (&'a Header, Option<String>) {
-        match self.end_of(stored.term, latest) {
+        match self.longest_memory(latest).end_of(stored.term) {
             Some(end) if !self.may_be_stored((stored.term, end + 1)) => (latest, None),
             Some(end) if applied <= end => (stored, None),
             _ => {
@@ -101,6 +124,10 @@ impl<'a> Chains<'a> {
     fn is_majority(&self, counts: impl Fn(&Member) -> bool) -> bool {
         2 * self.members.iter().filter(|it| counts(it)).count() > self.members.len()
     }
+}
+
+pub(super) fn era_of(block: &Header) -> u32 {
+    (block.version >> ERA_SHIFT) as u32
 }
 
 fn rank(tip: &Header) -> (u64, u64) {

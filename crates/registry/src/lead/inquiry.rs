@@ -1,28 +1,30 @@
 //! The leader's part of a recovery: it gathers what the fenced nodes know, and decides when that is
 //! enough to adopt a view, and then to resume from a block.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+mod evidence;
+mod witnesses;
 
+use std::{cell::Cell, collections::BTreeMap, sync::Arc, time::Duration};
+
+use evidence::{Evidence, Verdict};
 use kedge_core::{
     format::Format,
     genesis::Genesis,
     ids::{Hash, IncarnationId, NodeId, Nonce},
-    log::{ERA_SHIFT, Head, Header},
-    session::{DiskReport, Fenced, Stamp},
-    view::{SignedView, Slot, SlotState, View, ViewSeal},
+    log::{ERA_SHIFT, Header},
+    session::Fenced,
+    view::{Slot, SlotState, View, ViewSeal},
 };
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use witnesses::{Panel, Witness, Witnesses};
 
 use super::{
-    chains::{Chain, Chains, Member},
+    chains::{Chains, Member, era_of},
     context::Context,
 };
 use crate::{
     admin::{Action, Loss, Recover},
-    candidate::MAX_SLOTS,
     state::{Adoption, Command, Recovery, Resumption},
 };
 
@@ -32,6 +34,10 @@ const SETTLE: Duration = Duration::from_secs(3);
 const SETTLE_FOR_LOSS: Duration = Duration::from_secs(15);
 /// Every running node answers within this time, also one that the best view does not name.
 const MUSTER: Duration = Duration::from_secs(1);
+/// A recovery that accepts a loss skips from this many eras to twice as many.
+const ERA_LEAP: u32 = 64;
+/// Versions of later eras are no longer exact as JSON's numbers.
+const LAST_ERA: u32 = (1 << (53 - ERA_SHIFT)) - 1;
 
 pub(super) struct Inquiry {
     pub attempt: Nonce,
@@ -39,19 +45,19 @@ pub(super) struct Inquiry {
     pub note: Option<String>,
     /// What it would lose, if it waits only for the admins to agree to that.
     pub loss: Option<Loss>,
-    witnesses: BTreeMap<NodeId, Witness>,
-    /// The anchored secret of every view shown, with those who showed it.
-    secrets: BTreeMap<Hash, BTreeSet<NodeId>>,
+    witnesses: Witnesses,
     own: ViewSeal,
-    /// The newest view that a node has shown.
-    newest: Option<(ViewSeal, Arc<View>)>,
-    /// Holds the revocations of every view shown; the rest of it means nothing.
-    revoked: View,
-    verified: BTreeSet<Hash>,
     began_at: Duration,
-    /// When a node first answered, and when one did that or first showed its disk.
-    met_at: Duration,
-    news_at: Duration,
+    /// An epoch whose view has all the revocations of so many others. Merging large views is slow.
+    merged: Cell<(u64, usize)>,
+}
+
+/// One look at all that is known.
+struct Review<'a> {
+    inquiry: &'a Inquiry,
+    cx: &'a Context<'a>,
+    recovery: &'a Recovery,
+    panel: Panel<'a>,
 }
 
 /// Why there is no next step yet.
@@ -66,210 +72,208 @@ impl From<String> for Wait {
     }
 }
 
-struct Witness {
-    id: IncarnationId,
-    heard_at: Duration,
-    has_view: bool,
-    stamp: Option<Stamp>,
-    disk: Option<DiskReport>,
-}
-
 impl Inquiry {
     pub fn new(recovery: &Recovery, now: Duration) -> Self {
         Self {
             attempt: recovery.attempt(),
             note: None,
             loss: None,
-            secrets: BTreeMap::new(),
-            witnesses: BTreeMap::new(),
+            witnesses: Witnesses::new(now),
             own: recovery.own_view.seal(),
-            newest: None,
-            revoked: View::clone(&recovery.own_view),
-            verified: BTreeSet::new(),
             began_at: now,
-            met_at: now,
-            news_at: now,
+            merged: Cell::default(),
         }
     }
 
     pub fn record(&mut self, cx: &Context, node: NodeId, id: IncarnationId, fenced: Fenced) {
-        // Of a platform's clones, the one with the slot has the last word.
-        let is_outranked = self.witnesses.get(&node).is_some_and(|known| {
-            known.id != id && known.disk.is_some() && cx.census.seated.contains_key(&known.id)
-        });
-        if fenced.attempt != self.attempt || is_outranked || self.witnesses.len() > 2 * MAX_SLOTS {
-            return;
+        if fenced.attempt == self.attempt {
+            self.witnesses.record(cx, node, id, fenced);
         }
-        let secret = (fenced.view.as_ref()).and_then(|it| it.view.secret.anchored_hash());
-        // A large view comes only with some of a node's reports.
-        let had_view = (self.witnesses.get(&node)).is_some_and(|it| it.id == id && it.has_view);
-        let witness = Witness {
-            id,
-            heard_at: cx.now,
-            has_view: (fenced.view).map_or(had_view, |view| self.record_view(cx, view)),
-            stamp: fenced.stamp,
-            disk: fenced.disk,
-        };
-        if let Some(secret) = secret.filter(|_| witness.has_view) {
-            self.secrets.entry(secret).or_default().insert(node);
-        }
-        let known = self.witnesses.get(&node);
-        if known.is_none() {
-            self.met_at = cx.now;
-        }
-        if known.is_none_or(|known| known.disk.is_none() && witness.disk.is_some()) {
-            self.news_at = cx.now;
-        }
-        self.witnesses.insert(node, witness);
-    }
-
-    /// Returns whether the registry signed it.
-    fn record_view(&mut self, cx: &Context, signed: SignedView) -> bool {
-        let (view, seal) = (signed.view, signed.seal.unverified());
-        if self.verified.contains(&seal.hash) {
-            return true;
-        }
-        let is_signed = signed.seal.verify(&cx.trust.registry, &cx.trust.cluster());
-        if is_signed.is_err() || view.seal() != *seal {
-            return false;
-        }
-        self.verified.insert(seal.hash);
-        self.revoked.keep_revocations(&view);
-        if (self.newest.as_ref()).is_none_or(|(_, newest)| rank(&view) > rank(newest)) {
-            self.newest = Some((seal.clone(), view));
-        }
-        true
     }
 
     pub fn review(&mut self, cx: &Context) -> Option<Command> {
-        let step = self.next_step(cx, cx.state().recovery.as_ref()?);
+        let review = Review {
+            inquiry: self,
+            cx,
+            recovery: cx.state().recovery.as_ref()?,
+            panel: self.witnesses.panel(&cx.state().view),
+        };
+        let step = review.next_step();
         let wait = step.as_ref().err();
         (self.note, self.loss) = (wait.map(|it| it.note.clone()), wait.and_then(|it| it.loss));
         step.ok()
     }
+}
 
-    fn next_step(&self, cx: &Context, recovery: &Recovery) -> Result<Command, Wait> {
-        let (source, view) = self.best_view(cx, recovery)?;
-        self.require_one_secret(cx, recovery, view)?;
-        (recovery.order.check_signers(&view.policy))
+impl Review<'_> {
+    fn next_step(&self) -> Result<Command, Wait> {
+        let (source, view) = self.best_view()?;
+        self.require_one_secret(view)?;
+        (self.recovery.order.check_signers(&view.policy))
             .map_err(|why| format!("the key nodes know of newer admins: {why}"))?;
-        if recovery.adopted.as_ref() != Some(source) || self.has_new_revocations(&cx.state().view) {
-            let has_view = |witness: &Witness| witness.has_view;
-            self.require_members(cx, recovery, view, "shown their view", |_| true, has_view)?;
-            if cx.since(self.began_at) < MUSTER {
-                return Err(String::from("the key nodes are being fenced").into());
-            }
-            let mut view = View::clone(view);
-            view.keep_revocations(&self.revoked);
-            return Ok(Command::Adopt(Adoption {
-                attempt: self.attempt,
-                source: source.clone(),
-                view,
-            }));
+        if self.recovery.adopted.as_ref() != Some(source) || self.has_new_revocations() {
+            self.adoption(source, view).map(Command::Adopt)
+        } else {
+            self.resumption(view).map(Command::Resume)
         }
-        let has_disk = |it: &Witness| it.disk.is_some() && cx.census.seated.contains_key(&it.id);
-        let has_data = |it: &Witness| has_disk(it) && it.tip().is_some();
-        let view = &cx.state().view;
-        let chains = self.chains(view, has_disk);
-        self.require_survivor(cx, view, &chains)?;
-        self.require_members(cx, recovery, view, "shown their data", has_disk, has_data)?;
-        let (tip, doubt) = (chains.choose()).map_or((Header::genesis(), None), |(tip, doubt)| {
-            (tip.clone(), doubt)
-        });
-        let skipped = self.skipped_head(view, &chains, &tip);
-        if let Some(anchored) = skipped {
-            self.accept_loss(cx, recovery, format!(
-                "block {anchored} was anchored, but a later term has gone on without it: find out \
-                 who restored the registry's disks"
-            ))?;
+    }
+
+    fn adoption(&self, source: &ViewSeal, view: &View) -> Result<Adoption, Wait> {
+        let has_view = |witness: &Witness| witness.view.is_some();
+        self.require_members(view, "shown their view", |_| true, has_view)?;
+        if self.cx.since(self.inquiry.began_at) < MUSTER {
+            return Err(String::from("the key nodes are being fenced").into());
         }
-        let missing = self.missing_head(cx, recovery, &tip);
-        if let Some(lost) = missing {
-            let (anchored, held) = (lost.height, tip.height);
-            self.accept_loss(cx, recovery, format!(
-                "block {anchored} was anchored, but the best chain on the nodes that answer, which \
-                 ends at block {held}, may lack it: bring back a node with a current disk"
-            ))?;
+        let mut view = self.with_revocations(view);
+        // † Two recoveries that know nothing of each other may pick one era, but hardly these numbers too.
+        if self.recovery.accept_loss && view.format >= Format::V3 {
+            (Arc::make_mut(&mut view.policy).generations.edit())
+                .branch(&mut self.chance("numbers"));
+        }
+        Ok(Adoption {
+            attempt: self.inquiry.attempt,
+            source: source.clone(),
+            view,
+        })
+    }
+
+    /// `source` is the view that was adopted, as it was shown.
+    fn resumption(&self, source: &View) -> Result<Resumption, Wait> {
+        let (state, view) = (self.cx.state(), &self.cx.state().view);
+        let evidence = Evidence::new(state, self.recovery, &self.panel, source);
+        // † A member that lost its disk may have the secret again, and an empty store.
+        let is_unwritten = evidence.is_empty() && !state.blank;
+        let has_data = |it: &Witness| {
+            self.has_disk(it) && it.tip().is_some_and(|tip| tip.height > 0 || is_unwritten)
+        };
+        let chains = self.chains(has_data);
+        self.require_survivor(&chains)?;
+        self.require_members(view, "shown their data", |it| self.has_disk(it), has_data)?;
+        let Some((tip, doubt)) = chains.choose() else {
+            return Ok(self.resume_from(Header::genesis(), source));
+        };
+        let verdict = evidence.judge(&chains, tip);
+        if let Some(anchored) = verdict.lacks {
+            self.accept_loss(match verdict.is_fork {
+                true => format!(
+                    "block {anchored} was anchored, but a later term has gone on without it: find \
+                     out who restored the registry's disks"
+                ),
+                false => format!(
+                    "block {anchored} was anchored, but the best chain on the nodes that answer, \
+                     which ends at block {}, may lack it: bring back a node with a current disk",
+                    tip.height
+                ),
+            })?;
         }
         if let Some(risk) = doubt {
-            self.accept_loss(cx, recovery, risk)?;
+            self.accept_loss(risk)?;
         }
-        let is_void = cx.state().blank && tip.height == 0 && view.secret.is_anchored();
-        if is_void {
-            let risk = "no node that answers has any data: bring back a node with a current disk";
-            self.accept_loss(cx, recovery, risk.into())?;
+        let is_void = state.blank && tip.height == 0 && view.secret.is_anchored();
+        if verdict.loses.is_some() || is_void {
+            self.require_agreement(tip, &verdict)?;
         }
-        let missing = missing.filter(|head| !lacks_only_empty_blocks(cx, recovery, head, &tip));
-        let anchored = skipped.max(missing.map(|head| head.height));
-        if anchored.is_some() || is_void {
-            require_agreement(cx, recovery, &tip, self.sure_version(cx, &tip), anchored)?;
-        }
-        let stamps = || self.witnesses.values().filter_map(|it| it.stamp);
-        let newest = self.newest.as_ref().map(|(_, view)| view).unwrap_or(view);
-        let time_ms = match &recovery.order.order.action {
+        Ok(self.resume_from(tip.clone(), source))
+    }
+
+    fn resume_from(&self, tip: Header, source: &View) -> Resumption {
+        let views = || self.panel.views.iter().map(|it| &*it.view).chain([source]);
+        let tips = || self.panel.disks().filter_map(|it| it.tip.as_ref());
+        let time_ms = match self.terms() {
             // Nodes that have rebooted remember no time. No host can push it past the admin's clock.
-            Action::Recover(recover) if view.format >= Format::V2 => {
-                (stamps().map(|it| it.time_ms).fold(cx.vote_ms, u64::max)).min(recover.clock_ms)
+            Some(recover) if self.cx.state().view.format >= Format::V2 => {
+                let heard = self.panel.stamps().map(|it| it.time_ms);
+                heard.fold(self.cx.vote_ms, u64::max).min(recover.clock_ms)
             }
             _ => 0,
         };
-        Ok(Command::Resume(Resumption {
+        let heard = self.panel.stamps().map(|it| it.era);
+        let eras = (heard.chain(tips().map(era_of))).filter(|&it| it <= LAST_ERA);
+        let era = (eras.chain(views().map(|it| it.era))).fold(self.cx.state().view.era, u32::max);
+        let skipped = self.eras_to_skip(era);
+        // Running nodes and clients take no lower epoch than they have seen, in any era.
+        let past = |highest: u64| highest + u64::from(skipped) * Resumption::LEAP;
+        let epochs = (self.panel.stamps().map(|it| it.epoch)).chain(views().map(|it| it.epoch));
+        let terms = (self.panel.stamps().map(|it| it.term)).chain(tips().map(|it| it.term));
+        Resumption {
             time_ms,
-            attempt: self.attempt,
-            era: stamps().map(|it| it.era).fold(newest.era, u32::max),
-            epoch: stamps().map(|it| it.epoch).fold(newest.epoch, u64::max),
-            term: stamps().map(|it| it.term).fold(tip.term, u64::max),
+            attempt: self.inquiry.attempt,
+            era: era + skipped,
+            epoch: past(epochs.fold(tip.floor, u64::max)),
+            term: past(terms.fold(tip.term, u64::max)),
             tip,
-        }))
+        }
+    }
+
+    /// † The nodes that it does without may have been through other recoveries, whose versions are in use.
+    fn eras_to_skip(&self, era: u32) -> u32 {
+        let least = ERA_LEAP.min(LAST_ERA.saturating_sub(era) / 16);
+        match self.recovery.accept_loss && least > 0 {
+            true => self.chance("era").random_range(least..2 * least),
+            false => 0,
+        }
+    }
+
+    /// The admins' nonce is random, and no order is carried out twice.
+    fn chance(&self, purpose: &str) -> ChaCha20Rng {
+        ChaCha20Rng::from_seed(Hash::of("kedge recovery", &(purpose, self.inquiry.attempt)).0)
     }
 
     /// A registry that was rolled back may have counted its epoch up again on a false history, so
     /// its own view competes only if no node has seen more than it has.
-    fn best_view<'a>(
-        &'a self,
-        cx: &Context,
-        recovery: &'a Recovery,
-    ) -> Result<(&'a ViewSeal, &'a Arc<View>), String> {
-        let own = &recovery.own_stamp;
-        let has_seen_more = |it: &Witness| {
-            let anchored = it.disk.as_ref().map(|disk| disk.anchored.height);
-            it.stamp.is_some_and(|seen| own.is_behind(&seen)) || anchored > Some(own.head.height)
-        };
-        let is_blank = cx.state().blank;
-        let is_rolled_back = is_blank || self.witnesses.values().any(has_seen_more);
-        match &self.newest {
-            Some((seal, view)) if is_rolled_back || rank(view) > rank(&recovery.own_view) => {
-                Ok((seal, view))
+    fn best_view(&self) -> Result<(&ViewSeal, &Arc<View>), String> {
+        let (own, own_view) = (&self.recovery.own_stamp, &self.recovery.own_view);
+        let is_blank = self.cx.state().blank;
+        let is_rolled_back = is_blank
+            || self.panel.stamps().any(|seen| own.is_behind(&seen))
+            || (self.panel.disks()).any(|disk| disk.anchored.height > own.head.height);
+        match self.panel.views.iter().max_by_key(|it| rank(&it.view)) {
+            Some(it) if is_rolled_back || rank(&it.view) > rank(own_view) => {
+                Ok((&it.seal, &it.view))
             }
             None if is_blank => Err("no key node has shown a view: start the key nodes".into()),
-            _ => Ok((&self.own, &recovery.own_view)),
+            _ => Ok((&self.inquiry.own, own_view)),
         }
     }
 
-    /// † Nothing in two views says which secret came first, so no recovery chooses between them.
-    fn require_one_secret(
-        &self,
-        cx: &Context,
-        recovery: &Recovery,
-        best: &View,
-    ) -> Result<(), String> {
-        let mut sources: BTreeMap<Hash, Vec<String>> = BTreeMap::new();
-        for (secret, nodes) in &self.secrets {
-            let nodes = nodes.iter().map(|node| format!("node {node}"));
-            sources.insert(*secret, nodes.collect());
+    fn with_revocations(&self, view: &View) -> View {
+        let mut view = view.clone();
+        view.keep_revocations(&self.recovery.own_view);
+        (self.panel.views.iter()).for_each(|other| view.keep_revocations(&other.view));
+        view
+    }
+
+    fn has_new_revocations(&self) -> bool {
+        let view = &*self.cx.state().view;
+        let seen = (view.epoch, self.panel.views.len());
+        if self.inquiry.merged.get() != seen && self.with_revocations(view) != *view {
+            return true;
         }
-        let remembered = match cx.genesis {
+        self.inquiry.merged.set(seen);
+        false
+    }
+
+    /// † Nothing in two views says which secret came first, so no recovery chooses between them.
+    fn require_one_secret(&self, best: &View) -> Result<(), String> {
+        let mut sources: BTreeMap<Hash, Vec<String>> = BTreeMap::new();
+        for shown in &self.panel.views {
+            if let Some(secret) = shown.view.secret.anchored_hash() {
+                let nodes = shown.by.iter().map(|node| format!("node {node}"));
+                sources.entry(secret).or_default().extend(nodes);
+            }
+        }
+        let remembered = match self.cx.genesis {
             Genesis::Made(secret) => Some(secret),
             Genesis::Unknown | Genesis::Past => None,
         };
         for (secret, source) in [
             (
-                recovery.own_view.secret.anchored_hash(),
+                self.recovery.own_view.secret.anchored_hash(),
                 "the registry's log",
             ),
             (remembered, "the registry's genesis file"),
             (
-                terms(recovery).and_then(|it| it.secret),
+                self.terms().and_then(|it| it.secret),
                 "the admin's genesis file",
             ),
         ] {
@@ -281,7 +285,7 @@ impl Inquiry {
             format!("{secret:.16} according to {}", who.join(", "))
         };
         let all = Vec::from_iter(sources.iter().map(describe)).join("; and ");
-        let may_be_new = sources.is_empty() && cx.genesis == Genesis::Unknown;
+        let may_be_new = sources.is_empty() && self.cx.genesis == Genesis::Unknown;
         if sources.len() > 1 {
             Err(format!(
                 "there is more than one master secret: {all}. See \"Two master secrets\" in docs/recovery.md"
@@ -294,7 +298,8 @@ impl Inquiry {
     }
 
     /// † Without a member to sequence, and a state to resume from, the cluster could never serve again.
-    fn require_survivor(&self, cx: &Context, view: &View, chains: &Chains) -> Result<(), String> {
+    fn require_survivor(&self, chains: &Chains) -> Result<(), String> {
+        let view = &self.cx.state().view;
         let has_member = (chains.members.iter()).any(|it| !matches!(it, Member::Silent));
         if !view.secret.is_anchored() || (has_member && !chains.shown.is_empty()) {
             return Ok(());
@@ -307,226 +312,139 @@ impl Inquiry {
                     .into(),
             );
         }
-        self.require_disks(cx)?;
+        self.require_disks()?;
         Err(
             "no member that answers has both the master secret and a whole state: bring one back"
                 .into(),
         )
     }
 
+    fn has_disk(&self, witness: &Witness) -> bool {
+        witness.disk.is_some() && self.cx.census.seated.contains_key(&witness.id)
+    }
+
     /// † A node gets the keys to its disk only after the adoption, and may take long to read it.
-    fn require_disks(&self, cx: &Context) -> Result<(), String> {
-        let view = &cx.state().view;
-        // A revoked node gets no keys, and must not be able to hold a recovery up.
-        let gets_keys =
-            |node| (view.seat_of_node(node)).is_some_and(|it| !view.is_banned(&view.slots[&it]));
-        let is_expected = |&(node, it): &(_, &Witness)| {
-            let has_shown = it.disk.is_some() && cx.census.seated.contains_key(&it.id);
-            !has_shown && cx.since(it.heard_at) < SETTLE && gets_keys(node)
+    fn require_disks(&self) -> Result<(), String> {
+        let state = self.cx.state();
+        let is_expected = |&(node, it): &(_, &&Witness)| {
+            let has_shown = self.has_disk(it);
+            let gets_keys = state.view.seat_of_node(node).is_some();
+            !has_shown && self.cx.since(it.heard_at) < SETTLE && gets_keys
         };
-        match self.witnesses.iter().find(is_expected) {
-            Some((node, _)) if cx.state().takes_reboots() => Err(format!(
+        match self.panel.witnesses.iter().find(is_expected) {
+            Some((node, _)) if state.takes_reboots() => Err(format!(
                 "node {node} has not yet shown its data: wait, or stop it to go on without it"
             )),
             _ => Ok(()),
         }
     }
 
-    fn chains(&self, view: &View, counts: impl Fn(&Witness) -> bool) -> Chains<'_> {
-        let member = |node| match self.witnesses.get(node).filter(|it| counts(it)) {
-            Some(witness) => witness.tip().map_or(Member::Empty, Member::At),
+    fn chains(&self, has_data: impl Fn(&Witness) -> bool) -> Chains<'_> {
+        let witnesses = &self.panel.witnesses;
+        let member = |node| match witnesses.get(node).filter(|it| self.has_disk(it)) {
+            Some(it) => (it.tip().filter(|_| has_data(it))).map_or(Member::Empty, Member::At),
             None => Member::Silent,
         };
-        let members = (view.slots.values()).filter(|slot| slot.state == SlotState::Member);
-        let counted = self.witnesses.values().filter(|it| counts(it));
+        let slots = self.cx.state().view.slots.values();
+        let members = slots.filter(|slot| slot.state == SlotState::Member);
+        let counted = witnesses.values().filter(|it| self.has_disk(it));
+        let mut shown = Vec::from_iter(counted.filter_map(|it| it.chain()));
+        // † A chain from an earlier era may be the longer, and a recovery has given it up.
+        let era = shown.iter().map(|it| era_of(it.tip)).max();
+        shown.retain(|it| Some(era_of(it.tip)) == era);
         Chains {
-            shown: counted.filter_map(Witness::chain).collect(),
+            shown,
             members: members.map(|slot| member(&slot.node)).collect(),
         }
     }
 
-    /// The height of a block that a node knows to be anchored, and that a later term has replaced.
-    fn skipped_head(&self, view: &View, chains: &Chains, tip: &Header) -> Option<u64> {
-        // What an earlier recovery gave up is not lost again.
-        let stamps = self.witnesses.values().filter_map(|it| it.stamp);
-        let heard = stamps.filter(|it| it.era == view.era);
-        let applied = (chains.shown.iter())
-            .filter(|it| era_of(it.tip) == u64::from(view.era))
-            .map(|it| (it.tip.term, it.applied));
-        (heard.map(|it| (it.term, it.head)).chain(applied))
-            .filter(|(term, head)| {
-                chains
-                    .end_of(*term, tip)
-                    .is_some_and(|end| end < head.height)
-            })
-            .map(|(_, head)| head.height)
-            .max()
-    }
-
-    /// † Another term may have given the versions of a tip that was never anchored to other writes.
-    fn sure_version(&self, cx: &Context, tip: &Header) -> u64 {
-        let disks = self.witnesses.values().filter_map(|it| it.disk.as_ref());
-        let on_chain = disks.filter(|it| it.tip.as_ref().is_some_and(|own| own.term == tip.term));
-        match on_chain.filter_map(|it| it.applied_version).max() {
-            Some(applied) if cx.state().head_term != tip.term => applied.min(tip.version),
-            _ => tip.version,
-        }
-    }
-
-    fn has_new_revocations(&self, view: &View) -> bool {
-        let mut merged = view.clone();
-        merged.keep_revocations(&self.revoked);
-        merged != *view
-    }
-
-    /// Passes once every member has `answered`, or a majority can `vouch` and no more are coming.
-    /// A wiped disk answers, but could hide the one copy of an anchored block among a majority.
+    /// Passes once a majority can `vouch`, and every member has `answered` or no more are coming.
     fn require_members(
         &self,
-        cx: &Context,
-        recovery: &Recovery,
         view: &View,
         what: &str,
         answered: impl Fn(&Witness) -> bool,
         vouches: impl Fn(&Witness) -> bool,
     ) -> Result<(), String> {
         // From format 2 a revoked member keeps its slot, since it may hold what the others lack.
-        let banned = &self.revoked.policy.banned_platforms;
-        let is_gone = |slot: &Slot| view.format < Format::V2 && banned.contains(&slot.node);
+        let is_gone = |slot: &Slot| {
+            let mut views =
+                (self.panel.views.iter().map(|it| &it.view)).chain([&self.recovery.own_view]);
+            view.format < Format::V2
+                && views.any(|it| it.policy.banned_platforms.contains(&slot.node))
+        };
         let members =
             (view.slots.values()).filter(|it| it.state == SlotState::Member && !is_gone(it));
-        let members: Vec<_> = members.map(|slot| self.witnesses.get(&slot.node)).collect();
+        let members = Vec::from_iter(members.map(|slot| self.panel.witnesses.get(&slot.node)));
         let vouching = members.iter().flatten().filter(|it| vouches(it)).count();
         let (count, needed) = (members.len(), members.len() / 2 + 1);
         let progress = format!("{vouching} of {count} members have {what}, and {needed} must");
-        let all_answered = members.iter().all(|it| it.is_some_and(&answered));
-        if all_answered && vouching > 0 {
+        let all_answered = members.iter().all(|it| it.is_some_and(|it| answered(it)));
+        // † A wiped disk answers, but could hide the one copy of an anchored block among a majority.
+        if vouching < needed && view.secret.is_anchored() {
+            self.accept_loss(match all_answered {
+                true => format!("{progress}: bring back the others' disks"),
+                false => format!("{progress}: start the others"),
+            })
+        } else if (all_answered && vouching > 0) || self.since_news() >= SETTLE {
             Ok(())
-        } else if vouching < needed && view.secret.is_anchored() {
-            self.accept_loss(cx, recovery, format!("{progress}: start the others"))
-        } else if cx.since(self.news_at) < SETTLE {
-            Err(format!("{progress}; the others get a moment more"))
         } else {
-            Ok(())
+            Err(format!("{progress}; the others get a moment more"))
         }
     }
 
-    fn accept_loss(&self, cx: &Context, recovery: &Recovery, risk: String) -> Result<(), String> {
+    fn since_news(&self) -> Duration {
+        self.cx.since(self.inquiry.witnesses.news_at)
+    }
+
+    fn accept_loss(&self, risk: String) -> Result<(), String> {
         // An order that names its loss follows one that has had the long wait.
-        let is_told = terms(recovery).is_some_and(|it| it.told.is_some());
+        let is_told = self.terms().is_some_and(|it| it.told.is_some());
         let patience = if is_told { SETTLE } else { SETTLE_FOR_LOSS };
-        if !recovery.accept_loss {
+        if !self.recovery.accept_loss {
             Err(format!("{risk}, or run `kedge recover --accept-loss`"))
-        } else if cx.since(self.met_at) < patience || cx.since(self.news_at) < SETTLE {
+        } else if self.cx.since(self.inquiry.witnesses.met_at) < patience
+            || self.since_news() < SETTLE
+        {
             Err(format!(
                 "{risk} now; the recovery will go on without in a moment"
             ))
         } else {
-            self.require_disks(cx)
+            self.require_disks()
         }
     }
 
-    /// The highest head known to be anchored, unless the chain that ends in `tip` provably has it.
-    fn missing_head(&self, cx: &Context, recovery: &Recovery, tip: &Header) -> Option<Head> {
-        // What an earlier recovery gave up is not lost again.
-        let era = cx.state().view.era;
-        let own = Some(recovery.own_stamp).filter(|own| own.era == era);
-        let own = own.map(|own| (own.head, Some(cx.state().head_term)));
-        let witnesses = || {
-            let all = self.witnesses.values();
-            all.filter(|it| it.stamp.is_none_or(|stamp| stamp.era == era))
+    /// † A loss that can be named is taken only on an order that names it. Format 1's orders can't.
+    fn require_agreement(&self, tip: &Header, verdict: &Verdict) -> Result<(), Wait> {
+        let (state, version) = (self.cx.state(), verdict.version);
+        let stored = (state.stored_version).filter(|it| it >> ERA_SHIFT == version >> ERA_SHIFT);
+        let loss = Loss {
+            keeps: tip.head(),
+            version,
+            anchored: verdict.loses,
+            versions: stored
+                .and_then(|it| it.checked_sub(version))
+                .filter(|&it| it > 0),
         };
-        let seen = witnesses().filter_map(|it| it.stamp);
-        let seen = seen.map(|stamp| (stamp.head, Some(stamp.term)));
-        let disks = || witnesses().filter_map(|it| it.disk.as_ref());
-        // † A chain from an earlier era may be the longer, and says nothing of this era's head.
-        let is_outdated = |head: &Head| {
-            disks().any(|disk| {
-                let old = disk.tip.as_ref().filter(|it| era_of(it) < u64::from(era));
-                old.is_some_and(|it| disk.anchored == *head || it.head() == *head)
-            })
-        };
-        let stored = BTreeSet::from_iter(disks().map(|disk| disk.anchored)).into_iter();
-        let stored = stored.filter(|it| !is_outdated(it)).map(|it| (it, None));
-        // Each comes with a term that is no lower than its block's, if one is known.
-        let anchored: Vec<_> = own.into_iter().chain(seen).chain(stored).collect();
-        let highest = anchored.iter().map(|&(head, _)| head).max()?;
-        let is_proven = |&(head, term): &(Head, Option<u64>)| {
-            let is_later = tip.height >= head.height && term.is_some_and(|term| tip.term >= term);
-            head == highest && (is_later || tip.head() == head)
-        };
-        // A node's own chain goes through its anchored head, and any higher-ranked chain does too.
-        let holds = |disk: &DiskReport| {
-            let reaches = |own: &Header| {
-                era_of(own) <= era_of(tip) && (own.height > highest.height || own.head() == highest)
-            };
-            disk.anchored == highest && disk.tip.as_ref().is_some_and(reaches)
-        };
-        let is_held = tip.height >= highest.height && disks().any(holds);
-        (!is_held && !anchored.iter().any(is_proven)).then_some(highest)
-    }
-}
-
-impl Witness {
-    fn tip(&self) -> Option<&Header> {
-        self.disk.as_ref()?.tip.as_ref()
-    }
-
-    fn chain(&self) -> Option<Chain<'_>> {
-        let disk = self.disk.as_ref()?;
-        Some(Chain {
-            applied: disk.anchored,
-            tip: disk.tip.as_ref()?,
-            term_ends: &disk.term_ends,
+        if state.view.format < Format::V2 || self.terms().and_then(|it| it.told) == Some(loss) {
+            return Ok(());
+        }
+        Err(Wait {
+            note: format!(
+                "going on would lose {}: bring back a node with a current disk, or run \
+                 `kedge recover --accept-loss` and agree to that",
+                loss.explain()
+            ),
+            loss: Some(loss),
         })
     }
-}
 
-fn terms(recovery: &Recovery) -> Option<&Recover> {
-    match &recovery.order.order.action {
-        Action::Recover(recover) => Some(recover),
-        _ => None,
+    fn terms(&self) -> Option<&Recover> {
+        match &self.recovery.order.order.action {
+            Action::Recover(recover) => Some(recover),
+            _ => None,
+        }
     }
-}
-
-/// Whether the registry's own record shows that no write was acknowledged between `tip` and `head`.
-fn lacks_only_empty_blocks(cx: &Context, recovery: &Recovery, head: &Head, tip: &Header) -> bool {
-    let (state, own) = (cx.state(), &recovery.own_stamp);
-    (own.era, own.head, state.head_term) == (state.view.era, *head, tip.term)
-        && state.stored_version.is_some_and(|it| it <= tip.version)
-}
-
-/// † A loss that can be named is taken only on an order that names it. Format 1's orders can't.
-fn require_agreement(
-    cx: &Context,
-    recovery: &Recovery,
-    tip: &Header,
-    version: u64,
-    anchored: Option<u64>,
-) -> Result<(), Wait> {
-    let stored = (cx.state().stored_version).filter(|it| it >> ERA_SHIFT == version >> ERA_SHIFT);
-    let loss = Loss {
-        keeps: tip.head(),
-        version,
-        anchored,
-        versions: stored
-            .and_then(|it| it.checked_sub(version))
-            .filter(|&it| it > 0),
-    };
-    if cx.state().view.format < Format::V2 || terms(recovery).and_then(|it| it.told) == Some(loss) {
-        return Ok(());
-    }
-    Err(Wait {
-        note: format!(
-            "going on would lose {loss}: bring back a node with a current disk, or run \
-             `kedge recover --accept-loss` and agree to that"
-        ),
-        loss: Some(loss),
-    })
-}
-
-fn era_of(block: &Header) -> u64 {
-    block.version >> ERA_SHIFT
 }
 
 fn rank(view: &View) -> (bool, u32, u64) {

@@ -14,9 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{SignedOrder, State};
 
-/// Epoch and term leap this far, past any that a silent node or a client may have seen.
-const LEAP: u64 = 1 << 20;
-
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Recovery {
     pub order: SignedOrder,
@@ -49,6 +46,11 @@ pub(crate) struct Resumption {
     /// The least that cluster time can be.
     #[serde(with = "kedge_core::format::since_2")]
     pub time_ms: u64,
+}
+
+impl Resumption {
+    /// Epoch and term leap this far, past any that a silent node or a client may have seen.
+    pub const LEAP: u64 = 1 << 20;
 }
 
 impl Recovery {
@@ -118,13 +120,13 @@ impl State {
         }
         let view = Arc::make_mut(&mut self.view);
         view.era = view.era.max(resumption.era) + 1;
-        view.epoch = view.epoch.max(resumption.epoch) + LEAP;
+        view.epoch = view.epoch.max(resumption.epoch) + Resumption::LEAP;
         self.history.clear();
         (self.head, self.head_term) = (resumption.tip.head(), resumption.tip.term);
         // † An old or empty registry's time would bring back what has expired since.
         self.time_ms = self.time_ms.max(resumption.time_ms);
         self.carried.clear();
-        self.term = self.term.max(resumption.term) + LEAP;
+        self.term = self.term.max(resumption.term) + Resumption::LEAP;
         self.begin_term(None);
         self.blank = false;
         self.said_meanwhile.clear();

@@ -9,11 +9,11 @@ use crate::{
     world::{World, block},
 };
 
-fn disks(world: &World) -> Vec<Vec<u8>> {
+pub fn disks(world: &World) -> Vec<Vec<u8>> {
     world.replicas.iter().map(|it| it.disk.clone()).collect()
 }
 
-fn restart_from(world: &mut World, disks: Vec<Vec<u8>>) {
+pub fn restart_from(world: &mut World, disks: Vec<Vec<u8>>) {
     (0..5).for_each(|slot| world.kill_replica(slot));
     for (slot, disk) in disks.into_iter().enumerate() {
         world.replicas[slot].disk = disk;
@@ -23,13 +23,13 @@ fn restart_from(world: &mut World, disks: Vec<Vec<u8>>) {
 }
 
 #[track_caller]
-fn await_done(world: &mut World, order: &Endorsed<Order>) {
+pub fn await_done(world: &mut World, order: &Endorsed<Order>) {
     let answer = world.submit(order, 40);
     assert!(matches!(answer, Answer::Done { .. }), "{answer:?}");
 }
 
 #[track_caller]
-fn stays_pending(world: &mut World, order: &Endorsed<Order>, because: &str) {
+pub fn stays_pending(world: &mut World, order: &Endorsed<Order>, because: &str) {
     let answer = world.submit(order, 40);
     assert!(
         matches!(&answer, Answer::Pending(why) if why.contains(because)),
@@ -39,7 +39,7 @@ fn stays_pending(world: &mut World, order: &Endorsed<Order>, because: &str) {
 
 /// Has a recovery show its loss, and agrees to that.
 #[track_caller]
-fn accept_named_loss(world: &mut World) -> Loss {
+pub fn accept_named_loss(world: &mut World) -> Loss {
     let (order, era) = (world.recovery(|it| it.accept_loss = true), world.view().era);
     let Answer::WouldLose(loss) = world.submit(&order, 40) else {
         panic!("no loss was shown");
@@ -54,7 +54,7 @@ fn accept_named_loss(world: &mut World) -> Loss {
     loss
 }
 
-fn highest_tip(world: &World) -> Header {
+pub fn highest_tip(world: &World) -> Header {
     let tips = world.nodes.iter().filter_map(|it| it.tip.clone());
     tips.max_by_key(|it| (it.term, it.height)).unwrap()
 }
@@ -302,7 +302,7 @@ fn a_term_from_a_rolled_back_registry_does_not_outrank_the_true_chain() {
 }
 
 /// Five members that have applied the registry's head, and its block.
-fn at_rest() -> (World, Header) {
+pub fn at_rest() -> (World, Header) {
     let mut world = World::serving(5);
     world.script(0..5, |it| it.anchors = false);
     world.run(1000);
@@ -515,6 +515,11 @@ fn a_longer_chain_from_an_earlier_era_does_not_hide_the_loss_of_this_ones() {
             (node.applied, node.tip) = (Some(head.head()), Some(tip));
         }
         let order = world.recovery(|_| {});
+        if one_is_current {
+            await_done(&mut world, &order);
+            assert_eq!(world.stamp().head.height, head.height + 1);
+            continue;
+        }
         stays_pending(&mut world, &order, "--accept-loss");
         let loss = accept_named_loss(&mut world);
         assert_eq!(

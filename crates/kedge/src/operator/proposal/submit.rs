@@ -95,8 +95,13 @@ fn submit_recovery(
     );
     let action = &order.statement.action;
     let height = status.stamp.head.height;
+    let flags = Action::Recover(admin::Recover {
+        told: None,
+        ..recover.clone()
+    });
+    let lost = (recover.told).map_or(String::new(), |it| format!(", and lose {}", it.explain()));
     let text = format!(
-        "Done: {action}\nThe log is at block {height}. `kedge status` says whether the cluster serves; \
+        "Done: {flags}{lost}\nThe log is at block {height}. `kedge status` says whether the cluster serves; \
          if most key nodes are gone for good, it needs `kedge node remove` first."
     );
     let json = json!({"done": action.to_string(), "epoch": epoch, "lost": recover.told});
@@ -110,7 +115,8 @@ fn agree(
     loss: Loss,
 ) -> Result<Report> {
     eprintln!(
-        "kedge: going on loses {loss}. A key node that has any of that keeps it in its set-aside folder."
+        "kedge: going on loses {}. A key node that has any of that keeps it in its set-aside folder.",
+        loss.explain()
     );
     let mut typed = String::new();
     if stdin().is_terminal() && stderr().is_terminal() {

@@ -27,8 +27,8 @@ use crate::{
     report::{Report, count, quoted},
 };
 
-/// † The old cluster may have been recovered this often since the backup, and each time its versions leapt.
-const ERA_LEAP: u32 = 64;
+/// † The old cluster may have been recovered since the backup. One that accepts a loss leaps up to 128 eras.
+const ERA_LEAP: u32 = 512;
 /// Each is one frame, and one sync, of every store.
 const BATCH_BYTES: usize = 8 << 20;
 

@@ -1,0 +1,157 @@
+//! What the fenced nodes have said, and which of them have a say.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use kedge_core::{
+    ids::{Hash, IncarnationId, NodeId},
+    log::Header,
+    session::{DiskReport, Fenced, Stamp},
+    view::{SignedView, View, ViewSeal},
+};
+
+use crate::{
+    candidate::MAX_SLOTS,
+    lead::{chains::Chain, context::Context},
+};
+
+/// A platform's clones and reboots may each have another.
+const MAX_VIEWS_OF_A_NODE: usize = 8;
+
+pub(super) struct Witnesses {
+    all: BTreeMap<NodeId, Witness>,
+    views: BTreeMap<Hash, Shown>,
+    /// When a node first answered, and when one did that or first showed its disk.
+    pub met_at: Duration,
+    pub news_at: Duration,
+}
+
+pub(super) struct Witness {
+    pub id: IncarnationId,
+    pub heard_at: Duration,
+    /// The hash in its seal.
+    pub view: Option<Hash>,
+    pub stamp: Option<Stamp>,
+    pub disk: Option<DiskReport>,
+}
+
+/// A view that the registry signed.
+pub(super) struct Shown {
+    pub seal: ViewSeal,
+    pub view: Arc<View>,
+    pub by: BTreeSet<NodeId>,
+}
+
+/// Those who have a say, and their views.
+pub(super) struct Panel<'a> {
+    pub witnesses: BTreeMap<NodeId, &'a Witness>,
+    pub views: Vec<&'a Shown>,
+}
+
+impl Witnesses {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            all: BTreeMap::new(),
+            views: BTreeMap::new(),
+            met_at: now,
+            news_at: now,
+        }
+    }
+
+    pub fn record(&mut self, cx: &Context, node: NodeId, id: IncarnationId, fenced: Fenced) {
+        // Of a platform's clones, the one with the slot has the last word.
+        let is_outranked = self.all.get(&node).is_some_and(|known| {
+            known.id != id && known.disk.is_some() && cx.census.seated.contains_key(&known.id)
+        });
+        let is_crowded = self.all.len() > 2 * MAX_SLOTS && !self.all.contains_key(&node);
+        if is_outranked || is_crowded || is_revoked(&cx.state().view, &node) {
+            return;
+        }
+        // A large view comes only with some of a node's reports.
+        let earlier = (self.all.get(&node)).and_then(|it| it.view.filter(|_| it.id == id));
+        let witness = Witness {
+            id,
+            heard_at: cx.now,
+            view: (fenced.view).map_or(earlier, |view| self.record_view(cx, node, view)),
+            stamp: fenced.stamp,
+            disk: fenced.disk,
+        };
+        let known = self.all.get(&node);
+        if known.is_none() {
+            self.met_at = cx.now;
+        }
+        if known.is_none_or(|known| known.disk.is_none() && witness.disk.is_some()) {
+            self.news_at = cx.now;
+        }
+        self.all.insert(node, witness);
+    }
+
+    /// Returns its hash, if the registry signed it.
+    fn record_view(&mut self, cx: &Context, node: NodeId, signed: SignedView) -> Option<Hash> {
+        let (view, seal) = (signed.view, signed.seal.unverified());
+        if let Some(known) = self.views.get_mut(&seal.hash) {
+            known.by.insert(node);
+            return Some(seal.hash);
+        }
+        let count = self.views.values().filter(|it| it.by.contains(&node));
+        let is_signed = signed.seal.verify(&cx.trust.registry, &cx.trust.cluster());
+        if count.count() >= MAX_VIEWS_OF_A_NODE || is_signed.is_err() || view.seal() != *seal {
+            return None;
+        }
+        let (seal, by) = (seal.clone(), BTreeSet::from([node]));
+        let hash = seal.hash;
+        self.views.insert(hash, Shown { seal, view, by });
+        Some(hash)
+    }
+
+    /// † A revoked node's enclave may be broken, and may have a root that signs views. The registry
+    /// may have forgotten its revocation, so the word of most other nodes counts too.
+    pub fn panel(&self, present: &View) -> Panel<'_> {
+        let mut votes = BTreeMap::<_, usize>::new();
+        for hash in self.all.values().filter_map(|it| it.view) {
+            *votes.entry(hash).or_default() += 1;
+        }
+        let has_say = |node: &NodeId| {
+            let against = (votes.iter()).filter(|it| is_revoked(&self.views[it.0].view, node));
+            let against: usize = against.map(|(_, count)| count).sum();
+            !is_revoked(present, node) && 2 * against <= votes.values().sum()
+        };
+        let witnesses = self.all.iter().filter(|(node, _)| has_say(node));
+        let witnesses = BTreeMap::from_iter(witnesses.map(|(&node, it)| (node, it)));
+        let is_backed = |it: &&Shown| it.by.iter().any(|node| witnesses.contains_key(node));
+        Panel {
+            views: self.views.values().filter(is_backed).collect(),
+            witnesses,
+        }
+    }
+}
+
+impl Panel<'_> {
+    pub fn stamps(&self) -> impl Iterator<Item = Stamp> {
+        self.witnesses.values().filter_map(|it| it.stamp)
+    }
+
+    pub fn disks(&self) -> impl Iterator<Item = &DiskReport> {
+        self.witnesses.values().filter_map(|it| it.disk.as_ref())
+    }
+}
+
+impl Witness {
+    pub fn tip(&self) -> Option<&Header> {
+        self.disk.as_ref()?.tip.as_ref()
+    }
+
+    pub fn chain(&self) -> Option<Chain<'_>> {
+        Chain::of(self.disk.as_ref()?)
+    }
+}
+
+fn is_revoked(view: &View, node: &NodeId) -> bool {
+    let is_by_issuer =
+        || (view.seat_of_node(node)).is_some_and(|it| view.is_banned(&view.slots[&it]));
+    view.policy.banned_platforms.contains(node)
+        || (!view.policy.revoked_issuers.is_empty() && is_by_issuer())
+}
