@@ -73,7 +73,7 @@ impl Statement for PetitionKey {
 }
 
 /// Not `Debug`, since it may hold a token.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Plea {
     LogIn {
         issuer: CaName,

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     attest::Attestation,
     carry::CarriedBlock,
+    clock::Span,
     crypto::SecretKey,
-    format::{since_2, since_3},
+    format::{since_2, since_3, since_4},
     ids::{Hash, IncarnationId, Nonce},
     lease::Lease,
     log::{Head, Header},
@@ -104,7 +105,7 @@ pub struct Anchor {
     /// The highest version in the head's block, by which a recovery tells writes from empty blocks.
     #[serde(with = "since_2")]
     pub version: Option<u64>,
-    /// The earliest cluster time from which a lifetime counts, in the blocks that this would anchor.
+    /// The earliest cluster time on which a lifetime or a date rests, in the blocks that this would anchor.
     pub lifetimes_from_ms: Option<u64>,
     /// Of the head's block.
     #[serde(with = "since_2")]
@@ -219,6 +220,9 @@ pub struct Confirmed {
     pub view: Option<ViewUpdate>,
     /// For the root that the node sent, and for the view that `view` leads to.
     pub lease: Option<Lease>,
+    /// Unless `stamp.time_ms` is current.
+    #[serde(with = "since_4")]
+    pub now: Option<Span>,
 }
 
 /// The registry's state in a few numbers. Within an era, none of epoch, term and height ever falls.

@@ -237,7 +237,7 @@ impl Outcome {
             Self::NotFound => (Code::NotFound, "no secret has this name"),
             Self::QuotaExceeded => (
                 Code::QuotaExceeded,
-                "the app's storage quota is used up; delete secrets, or ask an admin to raise it",
+                "the app's storage quota is used up; delete secrets, or ask an admin to raise it. Expired secrets can fill it too, until a write with a `Date` header lets them be erased",
             ),
             Self::DisksFull => (
                 Code::QuotaExceeded,
@@ -245,7 +245,7 @@ impl Outcome {
             ),
             Self::TooManyIdempotencyKeys => (
                 Code::Overloaded,
-                "the app has used too many idempotency keys in 15 minutes; slow down, or ask an admin to raise its --max-secrets",
+                "the app has used too many idempotency keys in 15 minutes; send a `Date` header with writes so that old keys can be erased, slow down, or ask an admin to raise its --max-secrets",
             ),
             Self::Forbidden => (Code::Forbidden, "this certificate may no longer write"),
             Self::IdReused => (

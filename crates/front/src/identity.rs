@@ -112,7 +112,6 @@ pub fn identify(
     let time_ms = terms
         .starts_ms
         .clamp(time_ms, time_ms.saturating_add(EARLY_USE_MS));
-    let time = UnixTime::since_unix_epoch(Duration::from_millis(time_ms));
     let leaf = EndEntityCert::try_from(leaf).map_err(|_| CertificateError::BadEncoding)?;
     // With several URIs it would be unclear which one a revocation names.
     let mut uris = leaf.valid_uri_names();
@@ -129,6 +128,10 @@ pub fn identify(
         let Ok(anchor) = anchor_from_trusted_cert(&ca_der) else {
             continue;
         };
+        // The registry may have dated a renewal by a time that the admins have since set back.
+        let is_renewal = anchor_id == Some(ClientId::of(RENEWABLE));
+        let time_ms = time_ms.max(if is_renewal { terms.starts_ms } else { 0 });
+        let time = UnixTime::since_unix_epoch(Duration::from_millis(time_ms));
         let (anchors, usage) = ([anchor], KeyUsage::client_auth());
         let path = match leaf.verify_for_usage(
             algorithms,

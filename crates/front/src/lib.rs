@@ -18,5 +18,6 @@ mod login;
 mod port;
 mod socket;
 mod tls;
+mod unjudged;
 
 pub use port::{Front, Setup};

@@ -33,6 +33,7 @@ use crate::{
     certificates::Certificates,
     http1, http2, identity, login,
     socket::{Socket, Stream},
+    unjudged,
 };
 
 pub struct Tls {
@@ -69,7 +70,7 @@ impl Tls {
         }
     }
 
-    /// `None` once a caller without a certificate has had its answer.
+    /// `None` once a caller without a certificate has had its answer, or one that this node can't judge.
     ///
     /// Nothing dear is done before `turn`, or for a caller that has gone by then, or is turned away.
     pub async fn accept(
@@ -99,6 +100,7 @@ impl Tls {
         let leasing = nonce.map(|nonce| lane.begin_lease(nonce));
         let provider = self.provider_for(&start.client_hello());
         let gate = &lane.service.gate;
+        let may_refuse = gate.is_informed();
         let policy = gate
             .standing()
             .view
@@ -115,6 +117,7 @@ impl Tls {
             policy: policy.unwrap_or_else(|| self.first_policy.clone()),
             registry_ca: self.registry_ca.clone(),
             time_ms: gate.time_ms(),
+            may_refuse,
             algorithms: provider.signature_verification_algorithms,
             caller: OnceLock::new(),
         });
@@ -140,11 +143,10 @@ impl Tls {
             Box::pin(login::serve(stream, from, lane)).await?;
             return Ok(None);
         }
-        let caller = verifier
-            .caller
-            .get()
-            .cloned()
-            .ok_or(io::ErrorKind::PermissionDenied)?;
+        let Some(caller) = verifier.caller.get().cloned() else {
+            Box::pin(unjudged::turn_away(stream)).await?;
+            return Ok(None);
+        };
         Ok(Some(Accepted {
             stream,
             caller,
@@ -168,6 +170,8 @@ struct Verifier {
     registry_ca: Arc<[u8]>,
     /// Cluster time, or 0 before the cluster has one.
     time_ms: u64,
+    /// Clients take an alert for the cluster's word, so it takes the cluster's present policy and time.
+    may_refuse: bool,
     algorithms: WebPkiSupportedAlgorithms,
     /// Only a claim, until the handshake has ended.
     caller: OnceLock<Caller>,
@@ -195,8 +199,12 @@ impl ClientCertVerifier for Verifier {
             intermediates,
             time_ms,
             self.algorithms.all,
-        )?;
-        self.caller.get_or_init(|| caller);
+        );
+        match caller {
+            Ok(caller) => _ = self.caller.get_or_init(|| caller),
+            Err(why) if self.may_refuse => return Err(why.into()),
+            Err(_) => {}
+        }
         Ok(ClientCertVerified::assertion())
     }
 

@@ -15,10 +15,10 @@ use kedge_core::{
 use kedge_store::DiskError;
 use kedge_store::{Disk, Sealed, find_sealed};
 
-use crate::{Setup, context::Context, kept_file::KeptFile, sealed_files::VIEW_FILE};
+use crate::{
+    Setup, context::Context, kept_file::KeptFile, sealed_files::VIEW_FILE, serve::time::Reckoning,
+};
 
-/// Cluster time moves about twice a second while it is kept up.
-const MAX_TIME_LAG: Duration = Duration::from_secs(4);
 const MIN_KEEP_PAUSE: Duration = Duration::from_millis(500);
 /// With a million revoked clients, once in 4 s.
 const WHOLE_VIEW_BYTES_A_MS: u64 = 4000;
@@ -50,8 +50,7 @@ pub(crate) struct Knowledge {
     pub stored: (u64, u64),
     /// The registry has shown that a majority stored a block after this time.
     stored_at: Option<Duration>,
-    /// When cluster time was last seen to move, and the time before.
-    time_moved_at: [Option<Duration>; 2],
+    pub time: Reckoning,
 }
 
 /// What a node knew when a round started. The answer cannot be behind any of it.
@@ -95,7 +94,7 @@ impl Knowledge {
             confirmed_at: None,
             stored: (0, 0),
             stored_at: None,
-            time_moved_at: [None; 2],
+            time: Reckoning::default(),
         }
     }
 
@@ -241,7 +240,7 @@ impl Knowledge {
     }
 
     /// Takes the newer parts of a committed stamp of the view's era.
-    pub fn merge(&mut self, news: &Stamp, now: Duration) {
+    pub fn merge(&mut self, news: &Stamp) {
         if self.first_height.is_none() || news.era > self.stamp.era {
             (self.stamp, self.first_height) = (*news, Some(news.head.height));
             (self.stored, self.stored_at) = ((news.term, news.stored), None);
@@ -251,10 +250,7 @@ impl Knowledge {
             (self.stamp.term, self.stamp.sequencer) = (news.term, news.sequencer);
             self.term_epoch = news.epoch;
         }
-        if news.time_ms > self.stamp.time_ms {
-            self.stamp.time_ms = news.time_ms;
-            self.time_moved_at = [Some(now), self.time_moved_at[0]];
-        }
+        self.stamp.time_ms = self.stamp.time_ms.max(news.time_ms);
         (self.stamp.epoch, self.stamp.leader) = (self.stamp.epoch.max(news.epoch), news.leader);
         if news.stored > self.stamp.stored {
             // It may have happened at any time since the last round, which did not yet show it.
@@ -309,13 +305,6 @@ impl Knowledge {
         self.confirmed_at.map_or(Duration::ZERO, |at| {
             (at + MAX_REGISTRY_SILENCE).saturating_sub(now)
         })
-    }
-
-    /// How far cluster time may have fallen behind, unless that is too far to tell. It counts from the
-    /// move before the last, since the first one heard after an outage or a boot may be from before it.
-    pub fn time_lag(&self, now: Duration) -> Option<Duration> {
-        let lag = now.saturating_sub(self.time_moved_at[1]?);
-        (lag < MAX_TIME_LAG).then_some(lag)
     }
 
     pub fn on_kept(&mut self, result: Result<(), DiskError>, now: Duration) {

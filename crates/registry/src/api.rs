@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use kedge_core::{
     attest::{AttestError, Attestation},
+    clock::Span,
     crypto::SecretKey,
     ids::{Hash, IncarnationId, NodeId},
     login::Petition,
@@ -52,6 +53,8 @@ pub struct Hearing {
     pub petition: Petition,
     pub view: Arc<View>,
     pub time_ms: u64,
+    /// Unless `time_ms` is current.
+    pub now: Option<Span>,
 }
 
 #[derive(Debug)]
@@ -63,6 +66,8 @@ pub struct Admit {
     /// The certificate is for this address's host, and for `names`.
     pub client_address: String,
     pub names: Vec<String>,
+    /// From which the certificate's lifetime counts.
+    pub time_ms: u64,
 }
 
 /// A change to the one log file. The bytes are already framed and encrypted.

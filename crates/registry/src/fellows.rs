@@ -42,6 +42,8 @@ pub(crate) struct Fellow {
     pub reads: Format,
     /// Its wall clock, and when that was heard.
     pub vote: Option<(u64, Duration)>,
+    /// Its last vote was well ahead of this replica's.
+    is_ahead: bool,
 }
 
 impl Fellow {
@@ -66,6 +68,7 @@ impl Fellow {
             release: attested.claims.measurement,
             reads: Format::of_nonce(attested.claims.nonce),
             vote: None,
+            is_ahead: false,
         })
     }
 }
@@ -160,10 +163,28 @@ impl Fellows {
         self.links().filter_map(|id| Some((id, self.get(&id)?)))
     }
 
-    pub fn record_vote(&mut self, id: &IncarnationId, clock_ms: u64, now: Duration) {
-        if let Some(fellow) = self.attested.get_mut(id) {
-            fellow.vote = Some((clock_ms, now));
+    /// Returns whether the vote has newly passed `bar_ms`. The other votes may then be from before
+    /// a pause that this replica did not notice, so they must be heard again.
+    pub fn record_vote(
+        &mut self,
+        id: &IncarnationId,
+        (clock_ms, bar_ms): (u64, u64),
+        now: Duration,
+    ) -> bool {
+        let Some(fellow) = self.attested.get_mut(id) else {
+            return false;
+        };
+        let was_ahead = std::mem::replace(&mut fellow.is_ahead, clock_ms >= bar_ms);
+        let has_leapt = fellow.is_ahead && !was_ahead;
+        if has_leapt {
+            self.forget_votes();
         }
+        (self.attested.entry(*id)).and_modify(|it| it.vote = Some((clock_ms, now)));
+        has_leapt
+    }
+
+    pub fn forget_votes(&mut self) {
+        self.attested.values_mut().for_each(|it| it.vote = None);
     }
 }
 

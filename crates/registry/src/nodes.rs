@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
+    clock::Span,
     crypto::SecretKey,
     format::Format,
     ids::{Hash, IncarnationId, NodeId, Nonce},
@@ -19,6 +20,7 @@ use crate::{
     admin::Outsider,
     candidate::{Candidate, MAX_SLOTS, shown},
     census::MAX_OUTSIDERS,
+    lead::Freshness,
     message::Errand,
     rounds::{Ask, Question},
     state::Carry,
@@ -293,7 +295,13 @@ impl Registry {
     /// `stamp` is from a round that began after the questions came, and the view is as new.
     pub(crate) fn answer_nodes(&mut self, mut stamp: Stamp, mut questions: Vec<Question>) {
         stamp.leader = self.leader_slot();
-        questions.retain(|question| !self.answer_unless_confirm(question));
+        let freshness = self.freshness(stamp.time_ms);
+        for question in questions.extract_if(.., |it| it.ask.awaits_time(freshness, &self.time)) {
+            self.rounds.hold(question);
+        }
+        let now = freshness.span();
+        questions.retain(|question| !self.answer_unless_confirm(question, stamp.time_ms, now));
+        let now = now.filter(|_| self.state().view.format >= Format::V4);
         let roots = questions.iter().filter_map(|question| match question.ask {
             Ask::Confirm { nonces, .. } => nonces,
             _ => None,
@@ -306,10 +314,25 @@ impl Registry {
                     stamp,
                     view: self.update_for(from, epoch),
                     lease: nonces.and_then(|_| leases.next()),
+                    now,
                 };
                 self.tell(from, ToNode::Confirmed(Box::new(confirmed)));
             }
         }
+    }
+
+    /// A registry that is not open answers nothing by its time, which stands still.
+    pub(crate) fn freshness(&self, time_ms: u64) -> Freshness {
+        match self.state().is_open() {
+            true => self.time.freshness(time_ms, self.state(), self.now()),
+            false => Freshness::Current,
+        }
+    }
+
+    pub(crate) fn release_held(&mut self) {
+        let (freshness, time) = (self.freshness(self.state().time_ms), self.time);
+        self.rounds
+            .release(|ask| !ask.awaits_time(freshness, &time));
     }
 
     /// A node's rounds overlap, and each names the same old epoch. A large update goes only with the first.
@@ -326,7 +349,12 @@ impl Registry {
     }
 
     /// Returns false for a confirm that is to be granted.
-    fn answer_unless_confirm(&mut self, question: &Question) -> bool {
+    fn answer_unless_confirm(
+        &mut self,
+        question: &Question,
+        time_ms: u64,
+        now: Option<Span>,
+    ) -> bool {
         let (from, state) = (question.from, self.state());
         let is_seated = self.census.seated.contains_key(&from);
         let (attempt, gives_keys) = (state.attempt(), state.takes_reboots());
@@ -346,9 +374,9 @@ impl Registry {
             _ if !is_seated => self.deny(from),
             Ask::Confirm { .. } => return attempt.is_some(),
             Ask::Petition(id, ref petition) if self.state().is_open() => {
-                self.hold_hearing(from, id, (**petition).clone());
+                self.hold_hearing(from, id, (**petition).clone(), time_ms, now);
             }
-            Ask::Keys if gives_keys => self.admit(from),
+            Ask::Keys if gives_keys => self.admit(from, time_ms),
             Ask::Carried(height) if attempt.is_none() => {
                 let blocks = self
                     .state()
@@ -362,7 +390,7 @@ impl Registry {
         true
     }
 
-    fn admit(&mut self, id: IncarnationId) {
+    fn admit(&mut self, id: IncarnationId, time_ms: u64) {
         let Some(applicant) = self.nodes.applicants.get(&id) else {
             return;
         };
@@ -373,6 +401,7 @@ impl Registry {
             tls_key: registration.tls_key.clone(),
             client_address: registration.client_address.clone(),
             names: registration.names.clone(),
+            time_ms: time_ms.max(self.time.by_replicas_ms().unwrap_or(0)),
         };
         self.outputs.push_back(Output::Admit(id, Box::new(admit)));
     }

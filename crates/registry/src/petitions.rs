@@ -1,6 +1,7 @@
 //! Passes clients' [petitions](kedge_core::login) to the driver, which has the keys and the parsers for them.
 
 use kedge_core::{
+    clock::Span,
     ids::IncarnationId,
     login::{Petition, Publication},
 };
@@ -15,7 +16,7 @@ impl Registry {
     /// From a node that has a slot.
     pub(crate) fn petition(&mut self, from: IncarnationId, id: u64, petition: Box<Petition>) {
         match *petition {
-            Petition::Key => self.hold_hearing(from, id, Petition::Key),
+            Petition::Key => self.hold_hearing(from, id, Petition::Key, 0, None),
             // Without a round, a replica that is behind would let a revoked client log in.
             Petition::Sealed { .. } => self.rounds.push(Question {
                 from,
@@ -25,14 +26,22 @@ impl Registry {
         }
     }
 
-    pub(crate) fn hold_hearing(&mut self, from: IncarnationId, id: u64, petition: Petition) {
-        let (view, time_ms) = (self.state().view.clone(), self.state().time_ms);
+    pub(crate) fn hold_hearing(
+        &mut self,
+        from: IncarnationId,
+        id: u64,
+        petition: Petition,
+        time_ms: u64,
+        now: Option<Span>,
+    ) {
+        let view = self.state().view.clone();
         let hearing = Hearing {
             from,
             id,
             petition,
             view,
             time_ms,
+            now,
         };
         self.outputs.push_back(Output::Hear(Box::new(hearing)));
     }

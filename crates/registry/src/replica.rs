@@ -32,7 +32,7 @@ use crate::{
     readers::Readers,
     rounds::{Outcome, Rounds},
     state::{Decided, State},
-    time_vote::TimeVote,
+    time_vote::{LEAP, TimeVote},
 };
 
 /// How often timers are looked at.
@@ -59,7 +59,6 @@ pub struct Registry {
     pub(crate) desk: Desk,
     pub(crate) shelf: Shelf,
     pub(crate) leader: Option<Leader>,
-    /// Passed to the leader when this replica becomes that.
     pub(crate) time: Time,
     pub(crate) timer: Timer,
     pub(crate) breaks: Breaks,
@@ -188,6 +187,8 @@ impl Registry {
                 match self.fellows.greet(from, *hello, &self.trust, policy) {
                     Ok(true) => {
                         self.greet(from);
+                        // It answers nothing until it has heard votes.
+                        self.gossip();
                         if let Some(&Fellow { slot, .. }) = self.fellows.get(&from) {
                             tracing::info!(slot, process = ?from, "met a replica");
                             let peer = kedge_consensus::Peer {
@@ -269,8 +270,12 @@ impl Registry {
 
     pub(crate) fn read(&mut self, clock: Clock) {
         self.timer.read(clock.since_boot);
-        self.time_vote
-            .read(clock, self.timer.now(), self.group.machine());
+        if (self.time_vote).read(clock, self.timer.now(), self.group.machine()) {
+            self.fellows.forget_votes();
+            self.time.forget_count();
+            // Ahead of this replica's next word in any round, so that nobody answers by its old vote.
+            self.gossip();
+        }
     }
 
     pub(crate) fn leader_slot(&self) -> u8 {
@@ -369,8 +374,7 @@ impl Registry {
             }
             Event::StartedLeading { term } => {
                 tracing::info!(term, "leading the registry");
-                let time = std::mem::take(&mut self.time);
-                self.leader = Some(Leader::new(self.state(), &self.census, time, now));
+                self.leader = Some(Leader::new(self.state(), &self.census, now));
             }
             Event::StoppedLeading => self.leader = None,
             Event::Restored { .. } | Event::Abandoned(_) => {}
@@ -397,8 +401,9 @@ impl Registry {
         self.census.expire(now);
         self.census.graph.review(&self.group.machine().view, now);
         self.tell_of_reach();
-        self.count_time_as_follower();
+        self.count_time();
         self.lead(Leader::tick);
+        self.release_held();
         self.tend_shelf(now);
         if now >= self.greet_at {
             self.greet_at = now + GREET_EVERY;
@@ -485,7 +490,10 @@ impl Registry {
     fn hear(&mut self, from: IncarnationId, gossip: Gossip) {
         self.timer.witness(from, gossip.clock_ms);
         let now = self.now();
-        self.fellows.record_vote(&from, gossip.clock_ms, now);
+        let bar_ms = self.time_vote.vote_ms() + LEAP.as_millis() as u64;
+        if (self.fellows).record_vote(&from, (gossip.clock_ms, bar_ms), now) {
+            self.time.forget_count();
+        }
         for (id, report) in gossip.reports {
             self.census.record_report(&id, report, now);
         }

@@ -9,6 +9,8 @@ use kedge_core::{
     wire,
 };
 
+use crate::lead::{Freshness, Time};
+
 /// Rounds overlap, but start no closer than this, which keeps the other replicas' load flat.
 const SPACING: Duration = Duration::from_millis(1);
 
@@ -16,6 +18,7 @@ const SPACING: Duration = Duration::from_millis(1);
 const MAX_QUESTIONS: usize = 1 << 15;
 /// Anyone can ask, and those without a slot must not crowd out those with one.
 const MAX_STRANGERS: usize = MAX_QUESTIONS / 8;
+const MAX_HELD: usize = MAX_QUESTIONS / 8;
 
 pub(crate) struct Question {
     pub from: IncarnationId,
@@ -40,6 +43,17 @@ pub(crate) enum Ask {
     Petition(u64, Box<kedge_core::login::Petition>),
 }
 
+impl Ask {
+    pub fn awaits_time(&self, freshness: Freshness, time: &Time) -> bool {
+        match self {
+            Self::Confirm { .. } | Self::Petition(..) => matches!(freshness, Freshness::CatchingUp),
+            // Time catches up only once the members are back, so their certificates go by the replicas.
+            Self::Keys => time.by_replicas_ms().is_none(),
+            Self::Standing | Self::Carried(_) | Self::Fence(_) => false,
+        }
+    }
+}
+
 /// What the leader had committed.
 #[derive(Clone, Copy)]
 pub(crate) struct Outcome {
@@ -51,6 +65,8 @@ pub(crate) struct Outcome {
 pub(crate) struct Rounds {
     /// For the next round.
     unasked: Vec<Question>,
+    /// They have had a round, and will have another once cluster time has caught up.
+    held: VecDeque<Question>,
     wanted: bool,
     running: VecDeque<Round>,
     questions: usize,
@@ -79,6 +95,23 @@ impl Rounds {
             self.strangers += usize::from(question.is_stranger);
             self.unasked.push(question);
             self.wanted = true;
+        }
+    }
+
+    /// Nodes ask again, so the oldest give way.
+    pub fn hold(&mut self, question: Question) {
+        if self.held.len() == MAX_HELD {
+            self.held.pop_front();
+        }
+        self.held.push_back(question);
+    }
+
+    pub fn release(&mut self, is_ready: impl Fn(&Ask) -> bool) {
+        for question in std::mem::take(&mut self.held) {
+            match is_ready(&question.ask) {
+                true => self.push(question),
+                false => self.held.push_back(question),
+            }
         }
     }
 

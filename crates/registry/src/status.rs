@@ -57,6 +57,8 @@ impl Registry {
                 .collect(),
             margin: self.margin(),
             removal: self.removal(),
+            time_in_doubt: (self.freshness(state.time_ms).span())
+                .filter(|it| it.is_wide() && state.view.format >= kedge_core::format::Format::V4),
             recovery: self.recovery_progress(),
             authorities: (self.authorities.iter())
                 .map(|(address, &(attests, at))| AuthorityStatus {

@@ -14,7 +14,9 @@ const AGREES_WITHIN: Duration = Duration::from_secs(2);
 /// The vote drifts towards the wall clock by one part in this many.
 const SLEW: u32 = 100;
 /// A gap in which key nodes would have stopped serving.
-const OUTAGE: Duration = Duration::from_secs(8);
+pub(crate) const OUTAGE: Duration = Duration::from_secs(8);
+/// More than clocks that agree differ by, and more than a running process stands still.
+pub(crate) const LEAP: Duration = Duration::from_secs(1);
 /// Both clocks jumping look like a pause. So a longer one counts only if they keep to it for a while.
 const PLAUSIBLE_PAUSE: Duration = Duration::from_secs(5 * 60);
 const DOUBT_FOR: Duration = Duration::from_secs(10);
@@ -31,6 +33,8 @@ pub(crate) struct TimeVote {
     moved: (Duration, Duration),
     /// How many of the admins' corrections it has followed.
     corrections: u32,
+    /// It has seen cluster time take a usual step. Before that it only replays its log.
+    is_following: bool,
 }
 
 impl TimeVote {
@@ -42,12 +46,16 @@ impl TimeVote {
         }
     }
 
-    pub fn read(&mut self, clock: Clock, timer: Duration, state: &State) {
+    /// Returns whether the process has been away, or its vote has leapt.
+    pub fn read(&mut self, clock: Clock, timer: Duration, state: &State) -> bool {
+        let before_ms = self.vote_ms();
         let wall = Duration::from_millis(clock.unix_ms);
         let cluster = Duration::from_millis(state.time_ms);
         let step =
             (self.read_at.replace(clock.since_boot)).map(|at| clock.since_boot.saturating_sub(at));
+        let was_following = self.is_following;
         if cluster != self.moved.0 {
+            self.is_following |= cluster.abs_diff(self.moved.0) < OUTAGE;
             self.moved = (cluster, timer);
         }
         // Cluster time that stands still, as in an outage, bears out no step back.
@@ -64,7 +72,9 @@ impl TimeVote {
             }
             _ => (self.vote, self.doubts_until) = (wall, None),
         }
-        if std::mem::replace(&mut self.corrections, state.corrections.count) != self.corrections {
+        // A correction from before this boot says nothing about this boot's clock.
+        let seen = std::mem::replace(&mut self.corrections, state.corrections.count);
+        if seen != self.corrections && was_following {
             let is_wrong = state.corrections.disowns(clock.unix_ms);
             (self.vote, self.doubts_until) = (if is_wrong { cluster } else { wall }, None);
         }
@@ -75,5 +85,6 @@ impl TimeVote {
         }
         // † Time that went back, or stood still, would keep certificates and secrets past their end.
         self.vote = self.vote.max(cluster);
+        step >= Some(LEAP) || Duration::from_millis(before_ms.abs_diff(self.vote_ms())) >= LEAP
     }
 }

@@ -58,6 +58,7 @@ fn a_signature_serves_only_its_own_petition_and_certificate() {
     let (notary, facts) = (
         Notary::new(&root, &trust),
         Facts {
+            now: None,
             view: &view,
             time_ms,
         },

@@ -1,6 +1,12 @@
 //! Reads, from any number of threads at once.
 
-use std::{fmt, sync::Arc};
+use std::{
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use kedge_core::{
@@ -22,12 +28,15 @@ pub(crate) const MAX_HIDDEN: usize = 16_384;
 
 /// Sees each block's effects all at once. It answers from the applied state or not at all.
 #[derive(Clone)]
-pub struct Reader(
-    pub(crate) Arc<Shared>,
+pub struct Reader(pub(crate) Arc<Shared>, pub(crate) Ends, pub(crate) Source);
+
+#[derive(Clone, Default)]
+pub(crate) struct Ends {
     /// Secrets that end before this time count as expired.
-    pub(crate) u64,
-    pub(crate) Source,
-);
+    hidden_before_ms: u64,
+    /// A later time, and whether a read has met another secret that ends before it.
+    watched: Option<(u64, Arc<AtomicBool>)>,
+}
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct Page {
@@ -42,7 +51,21 @@ pub struct Page {
 impl Reader {
     /// One that does not wait for the sequencer to mark the secrets that end before this time.
     pub fn hiding_before(&self, time_ms: u64) -> Self {
-        Self(self.0.clone(), time_ms, self.2)
+        let ends = Ends {
+            hidden_before_ms: time_ms,
+            watched: None,
+        };
+        Self(self.0.clone(), ends, self.2)
+    }
+
+    /// One that notes, for [`Self::has_met_an_end`], each live secret that ends before this time.
+    pub fn watching_ends_before(mut self, time_ms: u64) -> Self {
+        self.1.watched = Some((time_ms, Arc::default()));
+        self
+    }
+
+    pub fn has_met_an_end(&self) -> bool {
+        (self.1.watched.as_ref()).is_some_and(|(_, is_met)| is_met.load(Relaxed))
     }
 
     /// One that fails with [`ReadError::NotCached`] where it would wait for the disk.
@@ -62,7 +85,16 @@ impl Reader {
 
     pub(crate) fn as_seen(&self, mut entry: Entry) -> Entry {
         // † However many expiries wait for the sequencer, none is readable for long.
-        entry.held.expired |= entry.held.expires_ms.is_some_and(|at| at < self.1);
+        entry.held.expired |= entry
+            .held
+            .expires_ms
+            .is_some_and(|at| at < self.1.hidden_before_ms);
+        if let Some((time_ms, is_met)) = &self.1.watched
+            && !entry.held.expired
+            && entry.held.expires_ms.is_some_and(|at| at < *time_ms)
+        {
+            is_met.store(true, Relaxed);
+        }
         entry
     }
 

@@ -249,7 +249,7 @@ impl Store {
     }
 
     pub fn reader(&self) -> Reader {
-        Reader(self.shared.clone(), 0, Source::Disk)
+        Reader(self.shared.clone(), Default::default(), Source::Disk)
     }
 
     pub(crate) fn is_disk_behind(&self) -> bool {

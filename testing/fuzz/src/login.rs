@@ -37,6 +37,7 @@ pub fn petition(input: &[u8]) {
         notary.rule(
             petition,
             Facts {
+                now: None,
                 view,
                 time_ms: 1 << 40,
             },

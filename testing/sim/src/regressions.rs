@@ -277,7 +277,7 @@ fn a_slow_replica_holds_time_back_only_while_the_right_ones_are_no_majority() ->
     Ok(())
 }
 
-/// Without members, cluster time stands still, so a clock that is set back can seem to agree with it.
+/// While the replicas are apart, cluster time stands still, so a clock that is set back can seem to agree with it.
 #[test]
 fn clocks_that_step_back_for_a_moment_in_an_outage_leave_no_lag() -> Checked {
     let mut world = cluster(3, 0)?;
@@ -285,16 +285,19 @@ fn clocks_that_step_back_for_a_moment_in_an_outage_leave_no_lag() -> Checked {
     let skew = |world: &mut World, by_ms: i64| {
         (world.machines.iter_mut()).for_each(|it| it.clock.skew_ms += by_ms);
     };
-    for machine in world.nodes() {
-        world.end_all(machine, Ending::Kill);
-    }
+    let stood_ms = world.stamp().unwrap().time_ms;
+    world.network.cuts.push(Cut {
+        from: world.replicas().collect(),
+        to: world.replicas().collect(),
+        until: world.now + 10 * SECOND,
+        holds: false,
+    });
     world.run_for(9 * SECOND)?;
-    let lag_ms = true_wall_ms(world.now) - world.stamp().unwrap().time_ms;
+    let lag_ms = true_wall_ms(world.now) - stood_ms;
     assert!(lag_ms > 4000);
     skew(&mut world, 1000 - lag_ms as i64);
     world.run_for(SECOND / 5)?;
     skew(&mut world, lag_ms as i64 - 1000);
-    world.start_the_stopped();
     world.run_for(5 * SECOND)?;
     assert!(true_wall_ms(world.now) - world.stamp().unwrap().time_ms < 1000);
     Ok(())

@@ -278,6 +278,7 @@ impl Script {
             stamp: self.stamp,
             view: Some(ViewUpdate::Whole(self.signed_view(&key(2)))),
             lease: None,
+            now: None,
         }
     }
 

@@ -1,6 +1,9 @@
 //! `kedge time`: compares cluster time with this machine's clock, and corrects it.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    io::{BufRead, IsTerminal, stderr, stdin},
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
@@ -36,13 +39,20 @@ impl Command {
         match self {
             Self::Show => Ok(Report::new(
                 format!(
-                    "Cluster time: {}\nThis machine: {}",
+                    "Cluster time: {}\nThis machine: {}{}",
                     timestamp(times.cluster_ms),
-                    timestamp(times.clock_ms)
+                    timestamp(times.clock_ms),
+                    doubt(&status).map_or(String::new(), |it| format!(
+                        "\nBut {}.\nTo do: {}",
+                        it.problem, it.remedy
+                    ))
                 ),
                 json!({"cluster_ms": times.cluster_ms, "clock_ms": times.clock_ms}),
             )),
             Self::Set => {
+                if stdin().is_terminal() && stderr().is_terminal() {
+                    confirm(&times, stdin().lock())?;
+                }
                 let order = proposal::draft(Action::SetTime(times), &status);
                 proposal::propose(operator, Change::Order(order), None)
             }
@@ -50,8 +60,43 @@ impl Command {
     }
 }
 
-/// Only an admin's machine can notice, since every server's clock may be wrong.
+/// This machine's clock may be the wrong one.
+fn confirm(times: &SetTime, mut input: impl BufRead) -> Result<()> {
+    if times.cluster_ms.abs_diff(times.clock_ms) <= TOLERANCE_MS {
+        return Ok(());
+    }
+    eprint!(
+        "Cluster time is {}, and this machine says {}. If this machine is right, type `yes`: ",
+        timestamp(times.cluster_ms),
+        timestamp(times.clock_ms)
+    );
+    let mut typed = String::new();
+    input.read_line(&mut typed)?;
+    ensure!(typed.trim() == "yes", "the time was not set");
+    Ok(())
+}
+
 pub fn finding(status: &Status) -> Option<Finding> {
+    doubt(status).or_else(|| error(status))
+}
+
+fn doubt(status: &Status) -> Option<Finding> {
+    let is_serving = status.anchor_age_ms.is_some_and(|age| age < 3000);
+    let span = status.time_in_doubt.filter(|_| is_serving)?;
+    Some(Finding {
+        health: Health::Degraded,
+        problem: format!(
+            "the servers' clocks say anything from {} to {}, so what ends between those gets 503, as do writes without `Date`",
+            timestamp(span.earliest_ms),
+            timestamp(span.latest_ms)
+        ),
+        remedy: "start any replica that is down, set the servers' clocks, and if this stays run `kedge time set`"
+            .into(),
+    })
+}
+
+/// Only an admin's machine can notice, since every server's clock may be wrong.
+fn error(status: &Status) -> Option<Finding> {
     let SetTime {
         cluster_ms,
         clock_ms,
@@ -75,5 +120,21 @@ fn compare(status: &Status) -> SetTime {
     SetTime {
         cluster_ms: status.stamp.time_ms,
         clock_ms: clock.as_millis() as u64,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_correction_needs_a_yes() {
+        let by = |clock_ms| SetTime {
+            cluster_ms: 1,
+            clock_ms,
+        };
+        assert!(confirm(&by(TOLERANCE_MS), &b""[..]).is_ok());
+        assert!(confirm(&by(2 * TOLERANCE_MS), &b"\n"[..]).is_err());
+        assert!(confirm(&by(2 * TOLERANCE_MS), &b"yes\n"[..]).is_ok());
     }
 }

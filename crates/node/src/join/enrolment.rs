@@ -34,6 +34,8 @@ pub(crate) struct Enrolment {
     replica: Option<(u8, Option<Duration>)>,
     next_try: Duration,
     admitted_at: Duration,
+    /// The cluster time that it knew then, or else the first that it heard.
+    admitted_ms: u64,
     /// The newest root that has certified it.
     certified_by: u32,
     /// One for each generation.
@@ -48,6 +50,7 @@ impl Enrolment {
             replica: None,
             next_try: Duration::ZERO,
             admitted_at: Duration::ZERO,
+            admitted_ms: 0,
             certified_by: 0,
             disk_keys: Vec::new(),
         }
@@ -78,6 +81,7 @@ impl Enrolment {
     pub fn on_admitted(&mut self, admission: Admission, setup: &Setup, cx: &mut Context) {
         self.answered();
         (self.refusal, self.admitted_at) = (None, cx.now);
+        self.admitted_ms = cx.gate.time_ms();
         let new_keys = admission.node_keys.iter().skip(self.disk_keys.len());
         self.disk_keys
             .extend(new_keys.map(|key| disk_key(&setup.sealing_key, key)));
@@ -106,7 +110,13 @@ impl Enrolment {
 
     pub fn advance(&mut self, setup: &Setup, replicas: &mut Replicas, cx: &mut Context) {
         let has_keys = self.has_keys(&cx.view);
-        let is_stale = cx.view.format >= Format::V3 && cx.now >= self.admitted_at + RENEWAL;
+        if self.admitted_ms == 0 {
+            self.admitted_ms = cx.gate.time_ms();
+        }
+        // Its certificate was dated by a time that the admins may since have corrected.
+        let moved = Duration::from_millis(cx.gate.time_ms().abs_diff(self.admitted_ms));
+        let age = moved.max(cx.now.saturating_sub(self.admitted_at));
+        let is_stale = cx.view.format >= Format::V3 && age >= RENEWAL;
         let is_certified = self.certified_by >= cx.view.policy.custody.roots.newest();
         if self.refusal.is_none() && has_keys && is_certified && !is_stale {
             self.replica = None;

@@ -115,6 +115,7 @@ impl Node {
             stamp,
             view,
             lease,
+            now,
         }: Confirmed,
     ) {
         let Some(round) = self.rounds.close(id, self.cx.now) else {
@@ -141,12 +142,18 @@ impl Node {
         }
         self.is_disk_heeded |= round.known.log_end.or(round.known.store).is_some();
         self.knowledge.correct_time(&stamp, &round.known.memory);
+        (self.knowledge.time).on_confirmed((stamp.time_ms, now), round.started_at, self.cx.now);
         self.on_stamp(&stamp);
         self.knowledge.on_confirmed(round.started_at, self.cx.now);
         self.rounds.vouch(&round);
         self.cx.count(|counters| &counters.confirms, 1);
-        self.permits
-            .on_confirmed(id, &stamp, lease.as_ref(), &mut self.rounds, &mut self.cx);
+        self.permits.on_confirmed(
+            id,
+            (&stamp, now),
+            lease.as_ref(),
+            &mut self.rounds,
+            &mut self.cx,
+        );
         self.unpark();
     }
 
@@ -222,12 +229,13 @@ impl Node {
             return;
         }
         let old = self.knowledge.stamp;
-        self.knowledge.merge(stamp, self.cx.now);
+        self.knowledge.merge(stamp);
         self.on_anchored(stamp.term, stamp.head);
         if let Some(sequencer) = self.role.sequencer_mut() {
             sequencer.on_stamp(stamp, self.cx.now);
         }
-        self.cx.gate.set_time(self.knowledge.stamp.time_ms);
+        let time_ms = self.knowledge.stamp.time_ms;
+        (self.cx.gate).set_time(time_ms, self.knowledge.time.doubt(time_ms));
         if stamp.term > old.term {
             self.cx.gate.counters.term.store(stamp.term, Relaxed);
             self.inbox.on_term(stamp.term);

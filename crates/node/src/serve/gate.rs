@@ -16,6 +16,7 @@ use std::{
 use arc_swap::{ArcSwap, ArcSwapOption, Guard};
 use kedge_core::{
     audit::{AuditHead, AuditKey},
+    clock::{Span, in_doubt},
     derive::{DeriveRequest, Deriver},
     error::{Code, Error},
     format::Format,
@@ -23,7 +24,7 @@ use kedge_core::{
     ids::{AppId, AppName, NodeId},
     lease::{Lease, Roster},
     log::DigestKey,
-    policy::{Caller, Place, Right, Role},
+    policy::{App, Caller, Place, Right, Role},
     status::{Refusal, Served},
     view::View,
     write::{Action, Write},
@@ -41,6 +42,8 @@ pub struct Gate {
     pub counters: Counters,
     standing: ArcSwap<Standing>,
     time_ms: AtomicU64,
+    /// Unless `time_ms` is current.
+    now: ArcSwapOption<Span>,
     budget: AtomicI64,
     refills: AtomicU64,
     /// When, on the host's wall clock, the node's news gets too old. After a pause, clients' threads
@@ -147,6 +150,7 @@ impl Gate {
             counters: Counters::default(),
             standing: ArcSwap::from_pointee(standing),
             time_ms: AtomicU64::new(0),
+            now: ArcSwapOption::empty(),
             budget: AtomicI64::new(0),
             refills: AtomicU64::new(0),
             lapses_ms: AtomicU64::new(0),
@@ -176,6 +180,30 @@ impl Gate {
         self.time_ms.load(SeqCst)
     }
 
+    /// Where the present lies, unless cluster time is current.
+    pub fn time_in_doubt(&self) -> Option<Span> {
+        self.now.load().as_deref().copied()
+    }
+
+    /// The caller's app, if it may ask at all whatever the time is.
+    fn judge<'a>(&self, view: &'a View, caller: &Caller) -> Result<&'a App, Error> {
+        let doubt = self.time_in_doubt();
+        let app = view.authorize(caller, self.time_ms())?;
+        // † Cluster time may be behind.
+        if doubt.is_some_and(|it| it.latest_ms > caller.expires_ms) {
+            return Err(in_doubt("whether this certificate has expired"));
+        }
+        Ok(app)
+    }
+
+    /// Refuses a write that nothing could date, so that it need not time out at the sequencer.
+    pub fn check_date(&self, writers_clock_ms: Option<u64>) -> Result<(), Error> {
+        match self.time_in_doubt().map(|it| it.date_ms(writers_clock_ms)) {
+            Some(None) => Err(in_doubt("the date of a write that has no `Date` header")),
+            _ => Ok(()),
+        }
+    }
+
     pub fn budget(&self) -> Budget {
         Budget {
             refills: self.refills.load(SeqCst),
@@ -186,6 +214,11 @@ impl Gate {
     /// Whether the registry's answers are overdue, so that a confirm would probably wait in vain.
     pub fn is_out_of_touch(&self) -> bool {
         self.out_of_touch.load(SeqCst)
+    }
+
+    /// Whether this node's view and time are the cluster's present ones.
+    pub fn is_informed(&self) -> bool {
+        self.standing().view.is_some() && !self.is_out_of_touch() && self.time_in_doubt().is_none()
     }
 
     /// Whether this node hears from too few replicas for a confirm, as opposed to waiting for their
@@ -217,14 +250,14 @@ impl Gate {
     /// Whether the node serves, and the caller may ask at all, as far as the node knows.
     pub fn authorize(&self, caller: &Caller) -> Result<AppId, Error> {
         let standing = self.standing();
-        Ok(standing.reading()?.1.authorize(caller, self.time_ms())?.id)
+        Ok(self.judge(standing.reading()?.1, caller)?.id)
     }
 
     /// Like [`Self::authorize`], but keys and leases need no data.
     pub fn authorize_derives(&self, caller: &Caller) -> Result<(), Error> {
         let standing = self.standing();
         let view = standing.deriving()?.1;
-        view.authorize(caller, self.time_ms()).map(drop)
+        self.judge(view, caller).map(drop)
     }
 
     /// Like [`Self::authorize`], for one right over one name or prefix.
@@ -236,7 +269,7 @@ impl Gate {
     ) -> Result<Place<'a>, Error> {
         let standing = self.standing();
         let view = standing.reading()?.1;
-        let app = view.authorize(caller, self.time_ms())?;
+        let app = self.judge(view, caller)?;
         view.policy.allow(app, caller, right, name)
     }
 
@@ -277,7 +310,7 @@ impl Gate {
     fn keys<'a>(&self, caller: &'a Caller, count: usize) -> Result<Keys<'a>, Error> {
         let standing = self.standing();
         let view = standing.deriving()?.1;
-        let app = view.authorize(caller, self.time_ms())?;
+        let app = self.judge(view, caller)?;
         let role = view.policy.role_of(app, caller)?.cloned();
         if self.budget.fetch_sub(count as i64, SeqCst) < count as i64 {
             let why = "this node has answered all that it may without news from the registry; try another node";
@@ -294,8 +327,11 @@ impl Gate {
         self.standing.store(Arc::new(standing));
     }
 
-    pub(crate) fn set_time(&self, time_ms: u64) {
+    pub(crate) fn set_time(&self, time_ms: u64, now: Option<Span>) {
         self.time_ms.store(time_ms, SeqCst);
+        if now != self.time_in_doubt() {
+            self.now.store(now.map(Arc::new));
+        }
     }
 
     pub(crate) fn refill(&self) {
@@ -363,6 +399,8 @@ pub struct Permit {
     pub head: (u32, u64),
     /// Cluster time at the confirmed head.
     pub(crate) time_ms: u64,
+    /// Unless that is current, the latest second that it may be. Otherwise 0.
+    pub(crate) latest_s: u32,
     /// The confirmed epoch: the floor for a write.
     pub epoch: u64,
     /// For the root that was sent, with the roster that it names.

@@ -4,3 +4,4 @@ pub mod backup;
 pub mod gate;
 pub mod permits;
 pub mod rounds;
+pub(crate) mod time;

@@ -2,9 +2,6 @@
 //!
 //! A lease also waits out a refusal that will pass. Its nonces go with each new try, so the round
 //! that brings the node back brings the lease, and no client's back-off outlasts an outage.
-//!
-//! After an outage, cluster time catches up a moment after the registry answers. Reads wait for that,
-//! or they would give secrets that ended long ago. This node's clock only says when to wait.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -13,18 +10,16 @@ use std::{
 };
 
 use kedge_core::{
+    clock::Span,
     ids::Hash,
     lease::{Lease, MerkleTree, Roster},
     session::Stamp,
     status::Refusal,
-    timing::{CONFIRM_PATIENCE, MAX_REGISTRY_SILENCE},
+    timing::CONFIRM_PATIENCE,
     view::View,
 };
 
 use crate::{Permit, Reply, context::Context, serve::rounds::Rounds};
-
-/// Twice the step of cluster time. If it has not moved by then, it can't.
-const TIME_CATCHES_UP_IN: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Permits {
@@ -37,8 +32,6 @@ pub(crate) struct Permits {
     /// Those of the rounds that are out, oldest first.
     nonces: VecDeque<Nonces>,
     roster: Option<(Hash, Arc<Roster>)>,
-    /// The cluster time that a read first found far behind this node's clock, and when.
-    old_time: Option<(u64, Duration)>,
 }
 
 struct Waiter {
@@ -126,7 +119,7 @@ impl Permits {
     pub fn on_confirmed(
         &mut self,
         round: u64,
-        stamp: &Stamp,
+        (stamp, now): (&Stamp, Option<Span>),
         lease: Option<&Lease>,
         rounds: &mut Rounds,
         cx: &mut Context,
@@ -135,20 +128,12 @@ impl Permits {
         let lease = lease.filter(|(lease, (hash, _))| lease.terms.unverified().roster == *hash);
         let nonces = std::iter::from_fn(|| self.nonces.pop_front_if(|it| it.round <= round));
         let nonces = nonces.last().filter(|it| it.round == round);
-        let is_far_behind =
-            Duration::from_millis(cx.unix_ms.saturating_sub(stamp.time_ms)) > MAX_REGISTRY_SILENCE;
-        self.old_time.take_if(|_| !is_far_behind);
         while let Some(mut waiter) = self.confirming.pop_front_if(|waiter| waiter.round <= round) {
-            let awaits_time = waiter.read && is_far_behind && {
-                // Its first move is the leap. If it is still behind after that, this node's clock is wrong.
-                let (time_ms, since) = *self.old_time.get_or_insert((stamp.time_ms, cx.now));
-                time_ms == stamp.time_ms && cx.now < since + TIME_CATCHES_UP_IN
-            };
             let path =
                 (nonces.as_ref()).and_then(|it| Some(it.tree.path(*it.leaves.get(&waiter.token)?)));
             let lease = match (waiter.nonces, lease.zip(path)) {
-                (None, _) if !awaits_time => None,
-                (Some(_), Some(((lease, (_, roster)), path))) if !awaits_time => {
+                (None, _) => None,
+                (Some(_), Some(((lease, (_, roster)), path))) => {
                     Some((lease.for_leaf(path), roster.clone()))
                 }
                 _ => {
@@ -164,6 +149,9 @@ impl Permits {
                 epoch: cx.view.epoch,
                 head: (stamp.era, stamp.head.height),
                 time_ms: stamp.time_ms,
+                latest_s: now.map_or(0, |it| {
+                    it.latest_ms.div_ceil(1000).try_into().unwrap_or(u32::MAX)
+                }),
                 lease,
             };
             if waiter.read || waiter.nonces.is_some() {

@@ -3,12 +3,16 @@
 use std::sync::Arc;
 
 use kedge_core::{
+    clock::Span,
+    error::Code,
     log::{Block, Effect},
     policy::{Caller, PolicyChange, Quota},
-    session::{ToNode, ToRegistry},
+    session::{Confirmed, ToNode, ToRegistry},
     write::{Action, Condition, Outcome, Write, WriteId},
 };
-use kedge_node::{ClientWrite, Event, Forwarded, HashedWrite, Message, Output, Reply, Request};
+use kedge_node::{
+    ClientWrite, Event, Forwarded, HashedWrite, Message, Output, Permit, Reply, Request,
+};
 use kedge_store::Which;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -23,6 +27,8 @@ pub struct Scene {
     caller: Caller,
     /// What the writer says the time is.
     clock_ms: Option<u64>,
+    /// What the registry says while it is in doubt.
+    now: Option<Span>,
     rng: ChaCha20Rng,
 }
 
@@ -32,6 +38,7 @@ impl Scene {
             script: Script::sequencing(),
             caller: caller(),
             clock_ms: Some(START),
+            now: None,
             rng: ChaCha20Rng::seed_from_u64(0),
         };
         scene.set_time(START);
@@ -39,10 +46,14 @@ impl Scene {
     }
 
     fn set_time(&mut self, time_ms: u64) {
-        for step in 0..3 {
-            self.script.stamp.time_ms = time_ms + step;
-            self.script.confirm();
-        }
+        self.script.stamp.time_ms = time_ms;
+        self.confirm();
+    }
+
+    fn confirm(&mut self) {
+        let id = self.script.await_round();
+        let (now, confirmed) = (self.now, self.script.confirmed(id));
+        self.script.answer(Confirmed { now, ..confirmed });
     }
 
     fn forward(&mut self, writes: impl IntoIterator<Item = Write>) {
@@ -76,8 +87,9 @@ impl Scene {
             script.stamp.time_ms += 1;
             script.tell(ToNode::Notice(script.stamp));
         }
-        script.confirm();
-        let applied = script
+        self.confirm();
+        let applied = self
+            .script
             .outputs
             .extract_if(.., |it| matches!(it, Output::Applied(_)));
         let block = |output| match output {
@@ -94,18 +106,47 @@ impl Scene {
         receipts.next().expect("it is decided").outcome
     }
 
-    /// The names that a list gives, each of which a get finds too.
-    fn names(&mut self, known: &[&str]) -> Vec<String> {
+    /// The date of the newest version that the write makes, if it is decided.
+    fn date_of(&mut self, write: Write) -> Option<u64> {
+        self.forward([write]);
+        let blocks = self.run();
+        let record = blocks.iter().flat_map(Block::effects).next()?.record()?;
+        Some(1000 * u64::from(record.revisions.last()?.created_s))
+    }
+
+    /// The time on which the write's block rests, as the registry is told.
+    fn basis_of(&mut self, write: Write) -> Option<u64> {
+        self.run();
+        self.script.outputs.clear();
+        self.write(write);
+        self.script.outputs.iter().find_map(|output| match output {
+            Output::Registry {
+                message:
+                    ToRegistry::Carry {
+                        lifetimes_from_ms, ..
+                    },
+                ..
+            } => *lifetimes_from_ms,
+            _ => None,
+        })
+    }
+
+    fn permit(&mut self) -> Permit {
         self.script.handle(Event::Request(Request::Confirm {
             token: 0,
             read: true,
             nonces: None,
         }));
-        self.script.confirm();
+        self.confirm();
         let Some(Reply::Confirmed { result, .. }) = self.script.replies().last() else {
             panic!("no permit");
         };
-        let permit = result.as_ref().unwrap();
+        result.clone().unwrap()
+    }
+
+    /// The names that a list gives, each of which a get finds too.
+    fn names(&mut self, known: &[&str]) -> Vec<String> {
+        let permit = self.permit();
         let page = permit.list(&self.caller, "", None, 1000).unwrap();
         let names: Vec<_> = page.secrets.into_iter().map(|(name, _)| name).collect();
         for name in known {
@@ -200,7 +241,7 @@ fn a_key_that_began_while_time_was_held_back_lasts_by_its_writers_clock() {
 }
 
 #[test]
-fn expired_secrets_free_their_quota_and_give_way_oldest_first() {
+fn expired_secrets_free_their_quota_and_give_way_oldest_first_by_their_writers_clock() {
     let mut scene = Scene::new();
     let quota = Quota {
         secrets: 2,
@@ -216,7 +257,11 @@ fn expired_secrets_free_their_quota_and_give_way_oldest_first() {
     scene.forward([put("third", None)]);
     let blocks = scene.run();
     assert_eq!(changes(&blocks), [("third", true)]);
-    assert_eq!(erased(&blocks), ["older"]);
+    assert!(erased(&blocks).is_empty());
+
+    scene.clock_ms = Some(START + 200_000);
+    scene.forward([put("third", None)]);
+    assert_eq!(erased(&scene.run()), ["older"]);
 }
 
 #[test]
@@ -250,18 +295,9 @@ fn reads_hide_a_secret_that_the_sequencer_has_not_come_to() {
 fn a_write_that_finds_a_secret_alive_names_its_end_to_the_registry() {
     let mut scene = Scene::new();
     scene.write(put("lock", Some(60)));
-    scene.script.outputs.clear();
-    scene.write(put("lock", None));
-    let named = scene.script.outputs.iter().find_map(|output| match output {
-        Output::Registry {
-            message: ToRegistry::Carry {
-                lifetimes_from_ms, ..
-            },
-            ..
-        } => *lifetimes_from_ms,
-        _ => None,
-    });
-    assert!((START + 60_000..START + 70_000).contains(&named.unwrap()));
+    scene.set_time(START + 62_000);
+    let named = scene.basis_of(put("lock", None));
+    assert!((START + 60_000..START + 66_000).contains(&named.unwrap()));
 }
 
 #[test]
@@ -284,4 +320,127 @@ fn expiries_take_turns_by_app() {
     let changes = changes(&blocks);
     assert!(changes.len() > 4000);
     assert!(changes[..2000].contains(&("token", false)));
+}
+
+#[test]
+fn writers_that_tell_no_time_erase_nothing_and_get_no_more_lifetimes_once_the_room_is_used() {
+    let mut scene = Scene::new();
+    let quota = Quota {
+        secrets: 2,
+        ..Quota::default()
+    };
+    (scene.script).change_policy(PolicyChange::App(caller().app, quota));
+    scene.clock_ms = None;
+    for day in 1..=2 {
+        scene.confirm();
+        scene.forward(["a", "b"].map(|name| put(&format!("{name}{day}"), Some(60))));
+        assert!(erased(&scene.run()).is_empty());
+        scene.set_time(START + day * DAY);
+        assert_eq!(changes(&scene.run()).len(), 2);
+    }
+    assert_eq!(scene.write(put("c", Some(60))), Outcome::QuotaExceeded);
+
+    scene.clock_ms = Some(START + 2 * DAY);
+    scene.write(put("lasting", None)).into_result().unwrap();
+    scene.write(put("c", Some(60))).into_result().unwrap();
+}
+
+#[test]
+fn a_plain_write_erases_no_key_and_no_secret_however_many_apps_share_the_cluster() {
+    let mut scene = Scene::new();
+    for number in 0..10_000 {
+        let app = format!("app-{number}").parse().unwrap();
+        (scene.script).change_policy(PolicyChange::App(app, Quota::default()));
+    }
+    scene.confirm();
+    scene.forward((0..150).map(|n| keyed(&n.to_string(), put(&n.to_string(), Some(3600)))));
+    scene.run();
+    scene.set_time(START + DAY);
+    scene.run();
+    scene.clock_ms = None;
+    scene.forward([put("unrelated", None)]);
+    assert!(erased(&scene.run()).is_empty());
+}
+
+#[test]
+fn a_lifetime_that_began_while_time_was_held_back_lasts_by_its_writers_clock() {
+    let mut scene = Scene::new();
+    scene.clock_ms = Some(START + DAY);
+    scene.write(put("token", Some(60)));
+    scene.set_time(START + DAY + 60_000);
+    assert!(changes(&scene.run()).is_empty());
+    scene.set_time(START + DAY + 64_000);
+    assert_eq!(changes(&scene.run()), [("token", false)]);
+}
+
+#[test]
+fn a_write_waits_for_word_of_the_time_and_is_dated_by_it() {
+    let mut scene = Scene::new();
+    scene.run();
+    scene.script.pass(5 * SECOND);
+    (scene.script.last_block().iter()).for_each(|block| scene.script.anchor(block));
+    scene.script.tell(ToNode::Notice(scene.script.stamp));
+    assert_eq!(scene.date_of(put("name", None)), None);
+    scene.set_time(START + DAY);
+    let date_ms = scene.date_of(put("name", None)).unwrap();
+    assert!((START + DAY..START + DAY + 2000).contains(&date_ms));
+}
+
+#[test]
+fn a_write_names_its_date_to_the_registry() {
+    let mut scene = Scene::new();
+    scene.write(put("first", None));
+    let named = scene.basis_of(put("name", None));
+    assert!((START..START + 6000).contains(&named.unwrap()));
+}
+
+#[test]
+fn versions_after_a_correction_do_not_inherit_the_wrong_date() {
+    let mut scene = Scene::new();
+    scene.set_time(START + DAY);
+    scene.write(put("name", None));
+    scene.set_time(START);
+    assert!(scene.date_of(put("name", None)).unwrap() < START + 2000);
+}
+
+#[test]
+fn what_ends_while_the_time_is_in_doubt_is_neither_served_nor_called_ended() {
+    let mut scene = Scene::new();
+    scene.write(put("brief", Some(60)));
+    scene.write(put("lasting", Some(200_000)));
+    scene.now = Some(Span {
+        earliest_ms: START,
+        latest_ms: START + DAY,
+    });
+    let permit = scene.permit();
+    let get = |caller: &Caller, name| {
+        permit
+            .get(caller, name, Which::Current)
+            .err()
+            .map(|it| it.code)
+    };
+    assert_eq!(get(&caller(), "lasting"), None);
+    assert_eq!(get(&caller(), "brief"), Some(Code::Unavailable));
+    let listed = permit.list(&caller(), "", None, 10);
+    assert_eq!(listed.unwrap_err().code, Code::Unavailable);
+    let short = Caller {
+        expires_ms: START + 60_000,
+        ..caller()
+    };
+    assert_eq!(get(&short, "lasting"), Some(Code::Unavailable));
+    assert_eq!(
+        permit.keys(&short, 1).err().unwrap().code,
+        Code::Unavailable
+    );
+
+    assert_eq!(scene.date_of(put("brief", None)), None);
+    scene.clock_ms = Some(START + 5_000_000);
+    assert_eq!(scene.date_of(put("name", None)), scene.clock_ms);
+    scene.caller = short;
+    assert_eq!(scene.date_of(put("name", None)), None);
+    (scene.caller, scene.clock_ms) = (caller(), None);
+    assert_eq!(scene.date_of(put("name", None)), None);
+
+    scene.now = None;
+    assert_eq!(scene.names(&["brief"]), ["brief", "lasting", "name"]);
 }

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use kedge_core::{
+    clock::Span,
+    format::since_4,
     ids::{Hash, IncarnationId, NodeId, Nonce},
     session::Stamp,
     status::{Refusal, Report},
@@ -40,6 +42,9 @@ pub struct Status {
     pub recovery: Option<String>,
     /// Those that this replica is configured with, and has tried.
     pub authorities: Vec<AuthorityStatus>,
+    /// While the servers' clocks disagree.
+    #[serde(with = "since_4")]
+    pub time_in_doubt: Option<Span>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

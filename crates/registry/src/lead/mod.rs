@@ -27,7 +27,7 @@ use kedge_core::{
 };
 use rotation::Rotation;
 use terms::Terms;
-pub(crate) use time::Time;
+pub(crate) use time::{Freshness, Time};
 use window::Window;
 
 use crate::{
@@ -47,6 +47,7 @@ pub(crate) struct Leader {
     audit_at: Duration,
     terms: Terms,
     judging: Judging,
+    /// The replica's count, as of this call.
     time: Time,
     window: Window,
     genesis: Genesis,
@@ -73,17 +74,16 @@ impl Registry {
     /// Does nothing unless this replica leads.
     pub(crate) fn lead(&mut self, act: impl FnOnce(&mut Leader, &mut Context)) {
         if let Some(mut leader) = self.leader.take() {
+            leader.time = self.time;
             act(&mut leader, &mut self.context());
             self.leader = Some(leader);
         }
     }
 
-    pub(crate) fn count_time_as_follower(&mut self) {
-        let mut time = std::mem::take(&mut self.time);
-        if self.leader.is_none() && self.state().is_open() {
-            time.count_votes(&self.context());
-            self.time = time;
-        }
+    pub(crate) fn count_time(&mut self) {
+        let mut time = self.time;
+        time.count_votes(&self.context());
+        self.time = time;
     }
 
     pub(crate) fn context(&mut self) -> Context<'_> {
@@ -101,12 +101,12 @@ impl Registry {
 }
 
 impl Leader {
-    pub fn new(state: &State, census: &Census, time: Time, now: Duration) -> Self {
+    pub fn new(state: &State, census: &Census, now: Duration) -> Self {
         Self {
             since: now,
             audit_at: now,
             terms: Terms::new(state, census, now),
-            time,
+            time: Time::default(),
             judging: Judging::default(),
             window: Window::new(now),
             genesis: Genesis::default(),
@@ -149,7 +149,7 @@ impl Leader {
         match errand {
             Errand::Anchor(from, anchor)
                 if state.may_anchor(from, &anchor)
-                    && self.time.admits(anchor.lifetimes_from_ms, cx) =>
+                    && self.time.admits(anchor.lifetimes_from_ms, cx.now) =>
             {
                 // An idle sequencer's blocks leave the version as it is, and nobody waits for those.
                 let is_awaited = anchor.head.height > state.head.height
@@ -167,7 +167,7 @@ impl Leader {
             }
             Errand::Carry(carry, lifetimes_from_ms)
                 if state.is_sequencer(carry.from, carry.term)
-                    && self.time.admits(lifetimes_from_ms, cx) =>
+                    && self.time.admits(lifetimes_from_ms, cx.now) =>
             {
                 cx.propose(&Command::Carry(carry));
                 hurry(cx);
@@ -219,7 +219,6 @@ impl Leader {
             self.decide(cx, Lane::Term, |it, cx| it.judging.review(cx));
             self.decide(cx, Lane::Secret, |it, cx| it.genesis.review(cx));
             self.decide(cx, Lane::Secret, |it, cx| it.rotation.review(cx));
-            self.time.count_votes(cx);
             self.decide(cx, Lane::Time, |it, cx| it.time.review(cx));
         } else {
             self.decide(cx, Lane::Recovery, |it, cx| it.inquiry.as_mut()?.review(cx));

@@ -1,70 +1,149 @@
-//! Cluster time: the median of the replicas' [votes](crate::pace). It never falls by itself, and it
-//! catches up after an outage only as far as the members' median clock.
+//! Cluster time: the median of the replicas' [votes](crate::time_vote), and how far it may be from now.
+//!
+//! It never falls by itself. It leaps only as far as the members' median clock, but no member can slow it.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kedge_core::{session::MAX_LIFETIME_LAG_MS, view::SlotState};
+use kedge_core::{
+    clock::{MAX_TIME_GAP_MS, Span},
+    format::Format,
+    session::MAX_LIFETIME_LAG_MS,
+    timing::LIVE_FOR,
+    view::SlotState,
+};
 
-use crate::{lead::context::Context, state::Command};
+use crate::{
+    lead::context::Context,
+    state::{Command, State},
+    time_vote::{LEAP, OUTAGE},
+};
 
 const STEP_MS: u64 = 500;
 const VOTE_COUNTS_FOR: Duration = Duration::from_secs(2);
+/// After a break, old votes arrive first, and the members' clocks last. By then they have lapsed, or come.
+const SETTLES_IN: Duration = Duration::from_millis(2400);
 
-/// After an outage, old votes arrive first. The count is believed once it has run evenly this long.
-const STEADY_FOR: Duration = Duration::from_millis(400);
-const LEAP: Duration = Duration::from_secs(1);
-
-/// Every replica counts, so that a new leader need not wait to believe its count.
-#[derive(Default)]
+/// Every replica counts, since each vouches for the time in its own answers.
+#[derive(Default, Clone, Copy)]
 pub(crate) struct Time {
     /// `None` without a majority of votes.
     count: Option<Count>,
+    /// The last count's time, and when that was made.
+    last: Option<(Duration, Duration)>,
+    /// How many corrections the admins have made, and since when.
+    corrected: (u32, Duration),
 }
 
+/// Times are since 1970.
 #[derive(Clone, Copy)]
 struct Count {
-    /// Since 1970.
+    /// What cluster time is to be.
     time: Duration,
-    at: Duration,
-    own_vote_ms: u64,
+    votes: Votes,
+    own_vote: Duration,
     steady_since: Duration,
 }
 
+/// While some replicas are silent, the median may be anywhere between these.
+#[derive(Clone, Copy)]
+struct Votes {
+    reached_by_most: Duration,
+    passed_by_few: Duration,
+}
+
+/// What a replica may say of a cluster time that it is about to give out.
+#[derive(Clone, Copy)]
+pub(crate) enum Freshness {
+    Current,
+    /// It will soon know better.
+    CatchingUp,
+    /// Clocks disagree, or the log does not move.
+    Within(Span),
+}
+
+impl Freshness {
+    pub fn span(self) -> Option<Span> {
+        match self {
+            Self::Within(span) => Some(span),
+            Self::Current | Self::CatchingUp => None,
+        }
+    }
+}
+
 impl Time {
+    /// After a pause, here or at another replica, the count is from before it.
+    pub fn forget_count(&mut self) {
+        self.count = None;
+    }
+
     pub fn count_votes(&mut self, cx: &Context) {
-        self.count = medians(cx).map(|(replicas, members)| {
-            // Members' clocks can stop a leap, but not time itself.
-            let ordinary = (self.count)
-                .map_or(Duration::ZERO, |last| last.time + cx.since(last.at))
-                .max(Duration::from_millis(cx.state().time_ms));
-            let time = replicas.min(members.max(ordinary));
-            let is_even = |last: &Count| last.time.abs_diff(time) < LEAP && !last.is_outdated(cx);
-            let steady_since = self
-                .count
-                .filter(is_even)
-                .map_or(cx.now, |last| last.steady_since);
+        let state = cx.state();
+        if self.corrected.0 != state.corrections.count {
+            (self.corrected, self.last) = ((state.corrections.count, cx.now), None);
+        }
+        self.count = replicas_votes(cx).map(|votes| {
+            let paced = (self.last).map_or(Duration::ZERO, |(time, at)| time + cx.since(at));
+            let agreed = (paced.max(Duration::from_millis(state.time_ms))).max(members_clock(cx));
+            // † Members' clocks can stop a leap, but not time itself.
+            let is_disputed = votes.reached_by_most >= agreed.saturating_add(OUTAGE);
+            let time = if is_disputed {
+                agreed
+            } else {
+                votes.reached_by_most
+            };
+            let is_even = |last: &Count| last.time.abs_diff(time) < LEAP;
             Count {
                 time,
-                at: cx.now,
-                own_vote_ms: cx.vote_ms,
-                steady_since,
+                votes,
+                own_vote: Duration::from_millis(cx.vote_ms),
+                steady_since: (self.count.filter(is_even)).map_or(cx.now, |it| it.steady_since),
             }
         });
+        self.last = self.count.map(|it| (it.time, cx.now)).or(self.last);
     }
 
     pub fn review(&self, cx: &Context) -> Option<Command> {
-        let now_ms = self.count?.time.as_millis() as u64;
-        (now_ms >= cx.state().time_ms.saturating_add(STEP_MS)).then_some(Command::Time(now_ms))
+        let (state, mut now_ms) = (cx.state(), ms(self.count?.time));
+        // Votes from before a correction have lapsed, so a later time has truly come.
+        if cx.since(self.corrected.1) >= SETTLES_IN {
+            now_ms = state.corrections.first_move_towards(now_ms);
+        }
+        (now_ms >= state.time_ms.saturating_add(STEP_MS)).then_some(Command::Time(now_ms))
+    }
+
+    /// The one rule for all that is answered or signed by the cluster time `time_ms`.
+    pub fn freshness(&self, time_ms: u64, state: &State, now: Duration) -> Freshness {
+        let Some(count) = self.count else {
+            return Freshness::CatchingUp;
+        };
+        let earliest_ms = ms(count.time).max(time_ms);
+        let latest_ms = ms(count.latest(now)).max(earliest_ms);
+        // † After an outage, the log has the time at which it stopped.
+        if latest_ms - time_ms <= MAX_TIME_GAP_MS {
+            return Freshness::Current;
+        }
+        // Before format 4 no node can be told of the span.
+        let is_untold = state.view.format < Format::V4;
+        if !count.is_settled(now) || (is_untold && earliest_ms - time_ms > 2 * MAX_TIME_GAP_MS) {
+            return Freshness::CatchingUp;
+        }
+        Freshness::Within(Span {
+            earliest_ms,
+            latest_ms,
+        })
+    }
+
+    /// What most replicas' clocks have reached, whatever the members say. No one clock moves it.
+    pub fn by_replicas_ms(&self) -> Option<u64> {
+        Some(ms(self.count?.votes.reached_by_most))
     }
 
     /// † A lifetime that counts from long ago would end early, so its block is not anchored.
-    pub fn admits(&self, lifetimes_from_ms: Option<u64>, cx: &Context) -> bool {
-        let is_believed =
-            |count: &Count| cx.since(count.steady_since) >= STEADY_FOR && !count.is_outdated(cx);
-        let now_ms = self
-            .count
-            .filter(is_believed)
-            .map(|count| count.time.as_millis() as u64);
+    pub fn admits(&self, lifetimes_from_ms: Option<u64>, now: Duration) -> bool {
+        let now_ms = self.count.map(|count| match count.is_settled(now) {
+            true => ms(count.time),
+            false => ms(count.latest(now)),
+        });
         lifetimes_from_ms.is_none_or(|from_ms| {
             now_ms.is_some_and(|now_ms| now_ms.saturating_sub(from_ms) <= MAX_LIFETIME_LAG_MS)
         })
@@ -72,21 +151,31 @@ impl Time {
 
     /// Whether [`Self::admits`] never will, since time only rises.
     pub fn has_passed(&self, lifetimes_from_ms: Option<u64>) -> bool {
-        let now_ms = self.count.map_or(0, |count| count.time.as_millis() as u64);
+        let now_ms = self.count.map_or(0, |count| ms(count.time));
         lifetimes_from_ms
             .is_some_and(|from_ms| now_ms.saturating_sub(from_ms) > MAX_LIFETIME_LAG_MS)
     }
 }
 
 impl Count {
-    fn is_outdated(&self, cx: &Context) -> bool {
-        Duration::from_millis(self.own_vote_ms.abs_diff(cx.vote_ms)) >= LEAP
+    fn is_settled(&self, now: Duration) -> bool {
+        now >= self.steady_since + SETTLES_IN
+    }
+
+    /// Until the others' votes are sure to be new, they do not outvote this replica's own.
+    fn latest(&self, now: Duration) -> Duration {
+        match self.is_settled(now) {
+            true => self.votes.passed_by_few,
+            false => self.votes.passed_by_few.max(self.own_vote),
+        }
     }
 }
 
-/// The highest times that a majority of the replicas, and of the members, have reached.
-fn medians(cx: &Context) -> Option<(Duration, Duration)> {
-    let state = cx.state();
+fn ms(time: Duration) -> u64 {
+    time.as_millis() as u64
+}
+
+fn replicas_votes(cx: &Context) -> Option<Votes> {
     let mut by_slot = BTreeMap::new();
     for (_, fellow) in cx.fellows.iter() {
         if let Some((vote_ms, _)) = fellow
@@ -97,24 +186,38 @@ fn medians(cx: &Context) -> Option<(Duration, Duration)> {
         }
     }
     by_slot.insert(cx.me.slot, cx.vote_ms);
-    let replicas = median(by_slot.into_values(), state.view.policy.replicas.len())?;
-
-    // Before genesis every slot votes, so that the first members start with the time.
-    let has_members = state.view.secret.is_anchored();
-    let voters = state.count(|slot| slot.state == SlotState::Member || !has_members);
-    if voters == 0 {
-        return Some((replicas, replicas));
-    }
-    let nodes = cx.census.seated.values();
-    let nodes = nodes.filter(|node| node.is_member() || !has_members);
-    let votes = nodes.filter_map(|node| Some(node.live_report(cx.now)?.clock_ms));
-    Some((replicas, median(votes, voters)?))
+    let votes = in_order(by_slot.into_values());
+    let minority = cx.state().view.policy.replicas.len() / 2;
+    Some(Votes {
+        reached_by_most: *votes.iter().nth_back(minority)?,
+        passed_by_few: *votes.get(minority)?,
+    })
 }
 
-/// The highest value that a majority of `voters` reach. A vote of 0 is none.
-fn median(votes_ms: impl Iterator<Item = u64>, voters: usize) -> Option<Duration> {
-    let mut votes: Vec<_> = votes_ms.filter(|&vote| vote > 0).collect();
+/// The highest time that a majority of the members has reached.
+fn members_clock(cx: &Context) -> Duration {
+    let state = cx.state();
+    // Before genesis every slot votes, so that the first members start with the time.
+    let has_members = state.view.secret.is_anchored();
+    let mut voters = state.count(|slot| slot.state == SlotState::Member || !has_members);
+    let nodes = cx.census.seated.values();
+    let nodes = nodes.filter(|node| node.is_member() || !has_members);
+    let votes = in_order(nodes.filter_map(|node| Some(node.live_report(cx.now)?.clock_ms)));
+    // While blocks are anchored, the silent ones are not on their way back.
+    let is_serving = (cx.census.anchored_at).is_some_and(|at| cx.since(at) < LIVE_FOR);
+    if is_serving && votes.len() <= voters / 2 {
+        voters = votes.len();
+    }
+    match voters {
+        0 => Duration::MAX,
+        _ => votes.into_iter().nth_back(voters / 2).unwrap_or_default(),
+    }
+}
+
+/// A vote of 0 is none.
+fn in_order(votes_ms: impl Iterator<Item = u64>) -> Vec<Duration> {
+    let votes = votes_ms.filter(|&vote| vote > 0).map(Duration::from_millis);
+    let mut votes = Vec::from_iter(votes);
     votes.sort_unstable();
-    let vote_ms = votes.into_iter().nth_back(voters / 2)?;
-    Some(Duration::from_millis(vote_ms))
+    votes
 }

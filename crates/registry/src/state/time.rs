@@ -20,6 +20,11 @@ impl Corrections {
     pub fn disowns(&self, time_ms: u64) -> bool {
         self.disowned_above_ms.is_some_and(|above| time_ms > above)
     }
+
+    /// As far as one move can go. The next is free.
+    pub fn first_move_towards(&self, time_ms: u64) -> u64 {
+        time_ms.min(self.disowned_above_ms.unwrap_or(u64::MAX))
+    }
 }
 
 impl State {

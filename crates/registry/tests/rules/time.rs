@@ -1,5 +1,9 @@
 //! Cluster time under clocks that all lie together.
 
+use kedge_core::{
+    format::Format,
+    session::{Confirmed, ToNode},
+};
 use kedge_registry::admin::{Action, Answer, SetTime};
 
 use crate::world::World;
@@ -146,4 +150,109 @@ fn a_recovery_from_old_disks_under_clocks_set_back_keeps_the_time() {
     let order = world.recovery(|_| {});
     assert!(matches!(world.submit(&order, 10), Answer::Done { .. }));
     assert!(world.stamp().time_ms + 1000 >= before);
+}
+
+/// The confirms that the nodes get within this time.
+fn confirms(world: &mut World, duration: u64) -> Vec<Confirmed> {
+    (world.nodes.iter_mut()).for_each(|it| it.boot.heard.clear());
+    world.run(duration);
+    let heard = world.nodes.iter().flat_map(|it| &it.boot.heard);
+    let confirms = Vec::from_iter(heard.filter_map(|it| match it {
+        ToNode::Confirmed(confirmed) => Some(Confirmed::clone(confirmed)),
+        _ => None,
+    }));
+    assert!(!confirms.is_empty());
+    confirms
+}
+
+/// Leaves out the answers that were on their way.
+fn latest_times(world: &mut World, duration: u64) -> Vec<u64> {
+    world.run(75);
+    let latest = |it: &Confirmed| it.now.map_or(it.stamp.time_ms, |it| it.latest_ms);
+    confirms(world, duration).iter().map(latest).collect()
+}
+
+#[test]
+fn no_confirm_after_an_outage_gives_the_time_at_which_it_began() {
+    for format in [Format::V3, Format::NEWEST] {
+        for (outage, restarts) in [
+            (7000, false),
+            (MINUTE, false),
+            (MINUTE, true),
+            (MONTH, false),
+        ] {
+            let mut world = World::at_format(3, format).with_members(3);
+            let back_ms = world.unix_ms() + outage as u64;
+            set_clocks(&mut world, outage, outage);
+            (0..3)
+                .filter(|_| restarts)
+                .for_each(|slot| world.start_replica(slot));
+            let times = latest_times(&mut world, 12_000);
+            let behind = back_ms.saturating_sub(times.into_iter().min().unwrap());
+            assert!(behind < 1500, "{behind} ms behind after {outage} ms");
+        }
+    }
+}
+
+#[test]
+fn time_goes_on_whatever_the_members_say_or_fail_to_say() {
+    for wall in [-MINUTE, i64::MIN] {
+        let mut world = World::serving(3);
+        world.stop_nodes(0..3);
+        stays_at(&mut world, 0, 20);
+        world.nodes_shift = wall;
+        (0..3).for_each(|node| drop(world.reboot(node)));
+        stays_at(&mut world, 0, 5);
+        assert!(confirms(&mut world, 1000).iter().all(|it| it.now.is_none()));
+    }
+}
+
+#[test]
+fn a_leap_that_the_members_dispute_leaves_the_time_in_doubt() {
+    let mut world = World::serving(3);
+    set_clocks(&mut world, 0, MONTH);
+    world.nodes_shift = 0;
+    (0..5).for_each(|slot| world.start_replica(slot));
+    let replicas_ms = world.unix_ms() + MONTH as u64;
+    assert!(
+        latest_times(&mut world, 8000)
+            .iter()
+            .all(|it| *it >= replicas_ms)
+    );
+    assert!(lead(&world) < 0);
+    set_clocks(&mut world, 0, MONTH);
+    world.run(2000);
+    assert!(confirms(&mut world, 1000).iter().all(|it| it.now.is_none()));
+}
+
+#[test]
+fn one_wrong_clock_leaves_the_time_in_doubt_only_while_another_replica_is_down() {
+    let mut world = World::with_replicas(3).with_members(3);
+    world.replicas[0].shift.1 = MONTH;
+    world.start_replica(0);
+    assert!(confirms(&mut world, 5000).iter().all(|it| it.now.is_none()));
+    world.kill_replica(1);
+    world.run(3000);
+    assert!(
+        confirms(&mut world, 2000)
+            .iter()
+            .all(|it| it.now.is_some_and(|it| it.is_wide()))
+    );
+    stays_at(&mut world, 0, 2);
+}
+
+#[test]
+fn time_moves_again_when_its_first_count_is_long_after_a_correction() {
+    let mut world = World::with_replicas(3).with_members(3);
+    set_clocks(&mut world, 0, 20_000);
+    restart(&mut world);
+    set_clocks(&mut world, 0, 0);
+    world.stop_nodes(0..3);
+    world.run(3000);
+    world.must(correction(&world));
+    set_clocks(&mut world, 0, MINUTE);
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    restart(&mut world);
+    world.run(3000);
+    stays_at(&mut world, MINUTE, 2);
 }

@@ -9,6 +9,7 @@ mod workers;
 use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
+    clock::{Span, in_doubt},
     crypto::{Signed, UnsealKey},
     error::{Code, Error},
     ids::Hash,
@@ -48,6 +49,8 @@ pub struct Notary {
 pub struct Facts<'a> {
     pub view: &'a View,
     pub time_ms: u64,
+    /// Unless `time_ms` is current.
+    pub now: Option<Span>,
 }
 
 pub enum Outcome {
@@ -82,7 +85,7 @@ impl Notary {
             let damaged = Error::new(Code::Invalid, "the registry can't open this petition");
             return (Ruling::Unheard(damaged), Outcome::Refused);
         };
-        let (verdict, outcome, minute) = match self.judge(plea, &envelope, facts) {
+        let (verdict, outcome, minute) = match self.judge_in_time(plea, &envelope, facts) {
             Ok((verdict, outcome, minute)) => (Ok(verdict), outcome, minute),
             Err(error) => {
                 let why = (error.code == Code::Forbidden).then(|| error.message.chars());
@@ -92,6 +95,23 @@ impl Notary {
         };
         let ruling = envelope.seal_verdict(&verdict, minute, &mut rand::rng());
         (ruling, outcome)
+    }
+
+    /// Where the present is a span, a verdict must hold at both of its ends.
+    fn judge_in_time(
+        &self,
+        plea: Plea,
+        envelope: &Envelope,
+        facts: Facts<'_>,
+    ) -> Result<(Verdict, Outcome, Option<Minute>), Error> {
+        let Some(span) = facts.now else {
+            return self.judge(plea, envelope, facts);
+        };
+        let at = |time_ms| self.judge(plea.clone(), envelope, Facts { time_ms, ..facts });
+        match (at(span.earliest_ms), at(span.latest_ms)) {
+            (Ok(_), Err(_)) | (Err(_), Ok(_)) => Err(in_doubt("whether this credential is valid")),
+            (verdict, _) => verdict,
+        }
     }
 
     fn judge(
@@ -138,6 +158,10 @@ impl Notary {
                 }
             }
         };
+        let left_ms = online.lifetime.as_millis() as u64 / 2;
+        if (facts.now).is_some_and(|it| it.latest_ms - it.earliest_ms > left_ms) {
+            return Err(in_doubt("when a new certificate should end"));
+        }
         let roots = &facts.view.policy.custody.roots;
         let may_certify = roots.newest() > 0 || !self.ca_certificate.is_empty();
         let root = self.keyring.newest(roots).filter(|_| may_certify);
@@ -163,7 +187,7 @@ impl Notary {
         scheme: SignatureScheme,
         signed: &[u8],
         signature: &[u8],
-        Facts { view, time_ms }: Facts<'_>,
+        Facts { view, time_ms, .. }: Facts<'_>,
     ) -> Result<Caller, Error> {
         let (leaf, rest) = (chain.split_first().filter(|_| chain.len() <= MAX_CHAIN))
             .ok_or_else(|| invalid("a chain has 1 to 8 certificates"))?;
@@ -184,7 +208,7 @@ fn log_in(
     token: &str,
     key: &[u8],
     secret: Option<Hash>,
-    Facts { view, time_ms }: Facts<'_>,
+    Facts { view, time_ms, .. }: Facts<'_>,
 ) -> Result<(Online, Caller), Error> {
     let unknown = || {
         forbid(format!(
@@ -253,7 +277,7 @@ fn publish(
     name: &CaName,
     file: &str,
     as_of_ms: u64,
-    Facts { view, time_ms }: Facts<'_>,
+    Facts { view, time_ms, .. }: Facts<'_>,
 ) -> Result<(Verdict, Outcome), Error> {
     let found =
         (view.policy.ca_named(name)).and_then(|(hash, ca)| Some((hash, ca.named.as_ref()?)));

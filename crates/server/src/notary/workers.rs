@@ -66,9 +66,12 @@ impl Workers {
                             counts.shed.inc();
                             continue;
                         }
-                        let (view, time_ms) = (&*hearing.view, hearing.time_ms);
-                        let (ruling, outcome) =
-                            notary.rule(&hearing.petition, Facts { view, time_ms });
+                        let facts = Facts {
+                            view: &hearing.view,
+                            time_ms: hearing.time_ms,
+                            now: hearing.now,
+                        };
+                        let (ruling, outcome) = notary.rule(&hearing.petition, facts);
                         match outcome {
                             Outcome::Asked => {}
                             Outcome::Certified => _ = counts.certified.inc(),

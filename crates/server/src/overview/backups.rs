@@ -9,9 +9,15 @@ const HOUR_MS: u64 = 3_600_000;
 /// A daily job, and time for it to run.
 const RECENT_HOURS: u64 = 26;
 
+/// As if there were none, unless its date is known.
 pub fn age_ms(status: &Status) -> u64 {
-    let last = status.view.policy.custody.last_backup;
-    (status.stamp.time_ms).saturating_sub(last.map_or(0, |it| it.time_ms))
+    known_age_ms(status).unwrap_or(status.stamp.time_ms)
+}
+
+/// A date in the future came from a time that the admins have since set back.
+fn known_age_ms(status: &Status) -> Option<u64> {
+    let last = status.view.policy.custody.last_backup?;
+    status.stamp.time_ms.checked_sub(last.time_ms)
 }
 
 /// Only notes: no request is at risk, and a script that waits for a safe cluster must go on.
@@ -38,9 +44,16 @@ pub fn findings(status: &Status) -> Vec<Finding> {
     }
     let newest = policy.generations.newest();
     let take_one = "run `kedge backup --out FILE`, and schedule it";
-    match custody.last_backup.map(|_| age_ms(status) / HOUR_MS) {
+    match custody
+        .last_backup
+        .map(|_| known_age_ms(status).map(|it| it / HOUR_MS))
+    {
         None => note("there is no backup of the master secret", take_one),
-        Some(hours @ RECENT_HOURS..) => {
+        Some(None) => note(
+            "the last backup was taken while cluster time was ahead, so its age is unknown",
+            take_one,
+        ),
+        Some(Some(hours @ RECENT_HOURS..)) => {
             note(&format!("the last backup is {hours} hours old"), take_one);
         }
         Some(_) if custody.last_backup.is_some_and(|it| it.generation < newest) => {

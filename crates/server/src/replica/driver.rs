@@ -50,8 +50,6 @@ pub(super) struct Driver {
     health: Arc<Health>,
     /// Linked nodes whose attestation the registry has accepted.
     attested: HashSet<IncarnationId>,
-    /// Of key nodes. Before format 3 a node may not know to renew its own.
-    certificates_end_ms: Option<u64>,
 }
 
 impl Driver {
@@ -73,7 +71,6 @@ impl Driver {
             notary,
             health,
             attested: HashSet::new(),
-            certificates_end_ms: None,
         }
     }
 
@@ -109,16 +106,7 @@ impl Driver {
             }
             if clock.since_boot >= status_due {
                 status_due = clock.since_boot + page::REFRESH;
-                let status = self.registry.status();
-
-                // Clients go by their own clocks, so one that is held back here must not shorten them.
-                let end_ms = status
-                    .stamp
-                    .time_ms
-                    .max(clock.unix_ms)
-                    .saturating_add(CERTIFICATE_LIFETIME_MS);
-                self.certificates_end_ms = (status.view.format >= Format::V3).then_some(end_ms);
-                self.health.status.set(status);
+                self.health.status.set(self.registry.status());
             }
             tokio::select! {
                 biased;
@@ -208,8 +196,10 @@ impl Driver {
     fn certify(&self, admit: Admit) -> Result<Admission> {
         let mut names = admit.names;
         names.insert(0, host_of(&admit.client_address)?.to_owned());
-        let issue =
-            |root: &Held| (root.nodes).issue_node(&admit.tls_key, &names, self.certificates_end_ms);
+        // Before format 3 a node may not know to renew its own.
+        let end_ms = (self.registry.view().format >= Format::V3)
+            .then(|| admit.time_ms.saturating_add(CERTIFICATE_LIFETIME_MS));
+        let issue = |root: &Held| (root.nodes).issue_node(&admit.tls_key, &names, end_ms);
         let later = self.roots().later.iter();
         let later = later.filter_map(|root| Some((root.number, self.keyring.open(root)?)));
         Ok(Admission {

@@ -82,6 +82,8 @@ impl Writing<'_> {
             Writer::Library(id) => (Some(id), None),
             Writer::Plain { clock_ms } => (None, clock_ms),
         };
+        let clock_ms = id.map_or(write.clock_ms, |id| id.clock_ms());
+        self.client.gate().check_date(clock_ms)?;
         let forward = Forward {
             write,
             caller: caller.clone(),

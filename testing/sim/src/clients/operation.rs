@@ -71,6 +71,11 @@ pub(crate) enum ClientEvent {
 }
 
 impl Operation {
+    /// Every other plain write does.
+    pub fn tells_time(&self, number: usize) -> bool {
+        self.id.is_some() || number.is_multiple_of(2)
+    }
+
     /// Whether its client has been told that this write changed nothing.
     pub fn has_failed(&self) -> bool {
         match self.answer {

@@ -109,12 +109,12 @@ impl World {
         };
         let caller = self.clients.all[operation.client].caller.clone();
         let gate = self.processes[pid].gate().expect("it runs");
-        let tells_time = self.clients.attempts[attempt].operation.is_multiple_of(2);
+        let tells_time = operation.tells_time(self.clients.attempts[attempt].operation);
         let dated = |mut write: TakenWrite| {
             write.clock_ms = tells_time.then(|| true_wall_ms(operation.started_at));
-            write
+            gate.check_date(write.clock_ms).map(|()| write)
         };
-        match gate.take_write(write.clone()).map(dated) {
+        match gate.take_write(write.clone()).and_then(dated) {
             Ok(write) => Ok(Some(Request::Write {
                 token: attempt as u64,
                 caller,

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use kedge_core::{
+    clock::MAX_TIME_GAP_MS,
     format::Format,
     log::{Block, Effect, Key, Space},
     write::{Action, Outcome},
@@ -19,8 +20,8 @@ use crate::{
 const DRIFT_MS: u64 = 400;
 /// A wall clock that is less wrong than this passes for a right one.
 const PLAUSIBLE_MS: u64 = 3000;
-/// Cluster time moves in steps, so it is always a little behind.
-const CAUGHT_UP_MS: u64 = 1000;
+/// What a replica takes for current, and the age of the votes by which it does.
+const STALE_MS: u64 = MAX_TIME_GAP_MS + 1000;
 /// A lifetime's slack, and the most that a sequencer's own clock can add.
 const LONGEST_SLACK_MS: u64 = 7000 + DRIFT_MS;
 
@@ -33,14 +34,10 @@ pub(crate) struct Times {
     /// Since when time may have gone back, because the admins have ordered it.
     pub excused_at: Option<Duration>,
     are_early_ends_undone: bool,
-    /// By more than erasure allows for, which is a documented limit.
+    /// By more than erasure allows for, and so that no node could tell.
     was_held_back: bool,
-    /// When the time was last behind because half of the key nodes' clocks kept it from catching up.
-    /// That excuses only being behind, and only until it has caught up.
-    vetoed_at: Option<Duration>,
-    is_vetoed: bool,
-    /// By how much a slow replica may lately have held it back, and when it was last behind.
-    slowed: (u64, Duration),
+    /// When a node was last given a time that was behind, by a registry that could not yet say so.
+    untold_at: Option<Duration>,
     /// Replicas whose hosts have told a lie that they could not see through.
     misled: BTreeSet<MachineId>,
 }
@@ -51,18 +48,12 @@ impl World {
         2 * self.oracle.times.misled.len() < self.layout.replicas
     }
 
-    /// The least time lost by the clocks of any majority of the replicas, of those that run.
-    fn majority_clock_lost_ms(&self) -> u64 {
-        let running = (self.machines[self.replicas()].iter()).filter(|it| !it.running.is_empty());
-        let mut lost = Vec::from_iter(running.map(|it| it.clock.lost(self.now)));
-        lost.sort();
-        (lost.get(self.layout.replicas / 2)).map_or(0, |it| it.as_millis() as u64)
-    }
-
     /// A replica reads its clocks. It must see through a wrong wall clock, unless it has been away.
     pub(crate) fn see_clocks(&mut self, machine: MachineId, was_away: bool) {
         let clock = &self.machines[machine].clock;
         let error_ms = clock.unix_ms(self.now).abs_diff(true_wall_ms(self.now));
+        // Until the cluster has a time, nothing shows a replica that its clock is wrong.
+        let was_away = was_away || self.oracle.history.latest_ms == 0;
         if clock.has_lied || (error_ms > 1 && (was_away || error_ms < PLAUSIBLE_MS)) {
             self.oracle.times.misled.insert(machine);
         }
@@ -72,29 +63,14 @@ impl World {
     pub(crate) fn time_never_leaps(&mut self, time_ms: u64) -> Checked {
         let history = &mut self.oracle.history;
         history.latest_ms = history.latest_ms.max(time_ms);
-        self.oracle.times.was_held_back |=
-            time_ms > 0 && time_ms + HELD_BACK_MS < true_wall_ms(self.now);
-        let is_behind = |time_ms: u64| time_ms + PLAUSIBLE_MS < true_wall_ms(self.now);
-        if time_ms > 0 && is_behind(time_ms) {
-            let clocks = self.machines[self.nodes()]
-                .iter()
-                .map(|it| it.clock.unix_ms(self.now));
-            let behind = clocks.filter(|&it| is_behind(it)).count();
-            self.oracle.times.is_vetoed |= 2 * behind >= self.nodes().len();
-        }
         let lag_ms = true_wall_ms(self.now).saturating_sub(time_ms);
-        if time_ms > 0 && lag_ms > CAUGHT_UP_MS {
-            let (last, slowest_ms) = (self.oracle.times.slowed, self.majority_clock_lost_ms());
-            let allowed_ms = last.0.max(slowest_ms.min(lag_ms));
-            self.oracle.times.slowed = (allowed_ms, self.now);
-        } else if self.now > self.oracle.times.slowed.1 + Duration::from_millis(LONGEST_SLACK_MS) {
-            self.oracle.times.slowed.0 = 0;
+        let newest = self.oracle.views.values().next_back();
+        let is_untold = newest.is_none_or(|it| it.format < Format::V4);
+        if time_ms > 0 && lag_ms > STALE_MS && is_untold {
+            self.oracle.times.untold_at = Some(self.now);
         }
-        let times = &mut self.oracle.times;
-        if times.is_vetoed {
-            times.vetoed_at = Some(self.now);
-            times.is_vetoed = time_ms + CAUGHT_UP_MS < true_wall_ms(self.now);
-        }
+        self.oracle.times.was_held_back |=
+            time_ms > 0 && lag_ms > HELD_BACK_MS && (is_untold || !self.is_time_honest());
         let lead_ms = time_ms.saturating_sub(true_wall_ms(self.now));
         require!(
             Time,
@@ -117,6 +93,15 @@ impl World {
             "operation {operation} is answered at {time_ms}, and an earlier one was at {floor_ms}"
         );
         times.floor_ms = times.floor_ms.max(time_ms);
+        let gate = self.processes[pid].gate().expect("it runs");
+        let latest_ms = gate.time_in_doubt().map_or(time_ms, |it| it.latest_ms);
+        let sent_ms = true_wall_ms(self.clients.operations[operation].started_at);
+        let is_told = (gate.standing().view.as_ref()).is_some_and(|it| it.format >= Format::V4);
+        require!(
+            Time,
+            latest_ms + STALE_MS >= sent_ms || !is_told || !self.is_time_honest(),
+            "operation {operation} was sent at {sent_ms}, and is judged by {latest_ms}"
+        );
         Ok(())
     }
 
@@ -188,16 +173,14 @@ impl World {
             },
             _ => None,
         };
-        let may_end_early = self.oracle.times.vetoed_at >= Some(operation.started_at);
-        let earliest_ms = if may_end_early {
-            0
-        } else {
-            true_wall_ms(operation.started_at) - self.oracle.times.slowed.0
-        };
-        let span = earliest_ms..=true_wall_ms(self.now) + LONGEST_SLACK_MS;
+        let span = true_wall_ms(operation.started_at)..=true_wall_ms(self.now) + LONGEST_SLACK_MS;
+        // Only its writer's clock can keep a lifetime whole if the servers are misled, or below format 4 in doubt.
+        let is_untold = self.oracle.times.untold_at >= Some(operation.started_at);
+        let may_end_early = !operation.tells_time(number) && (is_untold || !self.is_time_honest());
         let is_right = match (ttl_ms, end_ms) {
             (Some(ttl_ms), Some(end_ms)) => {
-                span.contains(&(end_ms - ttl_ms)) || !self.is_time_honest()
+                (end_ms - ttl_ms >= *span.start() || may_end_early)
+                    && (end_ms - ttl_ms <= *span.end() || !self.is_time_honest())
             }
             (ttl_ms, end_ms) => ttl_ms == end_ms,
         };

@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use kedge_core::{
+    clock::in_doubt,
     error::{Code, Error},
     format::Format,
     frames::Change,
@@ -107,10 +108,13 @@ impl Permit {
             // No block that is anchored after this head treats those secrets as there.
             let ended_before_ms = self.time_ms.saturating_sub(MAX_LIFETIME_LAG_MS);
             let mut reader = right.reader.hiding_before(ended_before_ms);
+            if self.latest_s > 0 {
+                reader = reader.watching_ends_before(1000 * u64::from(self.latest_s));
+            }
             if self.is_cached_only {
                 reader = reader.cached_only();
             }
-            let app = view.authorize(caller, self.gate.time_ms())?;
+            let app = self.gate.judge(view, caller)?;
             view.policy.role_of(app, caller)?;
             let judge = Judge {
                 policy: &view.policy,
@@ -118,14 +122,18 @@ impl Permit {
                 caller,
                 format: view.format,
             };
-            let result = read(&judge, &reader);
+            let mut result = read(&judge, &reader);
+            // † Cluster time may be behind, so that secret may have ended.
+            if reader.has_met_an_end() {
+                result = Err(in_doubt("whether a secret's lifetime has ended").into());
+            }
             // The data may be newer than the view, and a newer policy may give a name another meaning.
             let after = self.gate.standing();
             if Arc::ptr_eq(&before, &after) {
                 return Ok(result?);
             }
             let newer = after.reading()?.1;
-            newer.authorize(caller, self.gate.time_ms())?;
+            self.gate.judge(newer, caller)?;
             if newer.policy.apps == view.policy.apps {
                 return Ok(result?);
             }
@@ -145,7 +153,7 @@ impl Gate {
     ) -> Result<AppId, Error> {
         let standing = self.standing();
         let view = standing.reading()?.1;
-        let app = view.authorize(caller, self.time_ms())?;
+        let app = self.judge(view, caller)?;
         let (sight, _) = view.policy.sight(app, caller, Right::Watch, prefix)?;
         changes.retain(|it| sight.shows(&it.name));
         (changes.iter_mut()).for_each(|it| it.name.insert_str(0, sight.mount));

@@ -10,12 +10,13 @@ mod revisions;
 mod rotation;
 mod secrets;
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use decided::{Decided, WriteKey};
 use hashbrown::HashMap;
 use kedge_core::{
+    clock::Span,
     crypto::SecretKey,
     format::Format,
     ids::{AppId, AppName, Hash, Nonce},
@@ -48,8 +49,8 @@ pub(crate) struct Facts<'a> {
     pub receipts_since: u64,
     pub large_batch_bytes: usize,
     pub time_ms: u64,
-    /// `None` after an outage, when cluster time is too old to start a lifetime from.
-    pub time_lag: Option<Duration>,
+    /// `None` after an outage, until the registry has vouched for the time.
+    pub now: Option<Span>,
 }
 
 pub(super) struct Draft {
@@ -196,6 +197,7 @@ impl Draft {
             return Some(Outcome::Forbidden);
         };
         let (request, clock_ms) = (job.hashed.request_hash, job.id.clock_ms());
+        self.lifetimes.date(job, facts.now?)?;
         let usage = *self.usage(app.id, facts);
         self.lifetimes
             .on_write(app.id, (app.quota, usage), clock_ms, facts.time_ms);
@@ -224,9 +226,7 @@ impl Draft {
         if self.usage(app.id, facts).idempotency_keys >= most {
             return Some(Outcome::TooManyIdempotencyKeys);
         }
-        let expires_ms = self
-            .lifetimes
-            .end_after(IDEMPOTENCY_WINDOW.as_secs(), facts)?;
+        let expires_ms = self.lifetimes.end_after(IDEMPOTENCY_WINDOW.as_secs(), job);
         let outcome = self.write(app.id, app.quota, job, facts)?;
         // Remembering this refusal would take the room that is lacking, and bar a retry.
         if outcome == Outcome::DisksFull {

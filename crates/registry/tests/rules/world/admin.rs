@@ -35,10 +35,10 @@ impl World {
 
     pub fn call_as(&mut self, session: Session, call: Call) -> Answer {
         let id = self.begin_call(session, call);
-        self.until(1500, |it| !it.replies.is_empty());
-        let reply = self.replies.remove(0);
-        assert_eq!(reply.id, id);
-        reply.answer
+        // The answer to a call that a test only began may come first.
+        self.until(1500, |it| it.replies.iter().any(|it| it.id == id));
+        self.replies.retain(|it| it.id == id);
+        self.replies.remove(0).answer
     }
 
     pub fn call(&mut self, call: Call) -> Answer {

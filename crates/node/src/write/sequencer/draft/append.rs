@@ -61,7 +61,7 @@ impl Draft {
         let (settings, before) = (self.settings(app, facts), *self.usage(app, facts));
         let (write, old) = (&job.hashed.write, old_at.within(&self.decisions.old_steps));
         let newest = old.newest();
-        let revision = revisions::next_revision(newest.as_ref(), value, facts.now_s());
+        let revision = revisions::next_revision(newest.as_ref(), value, self.lifetimes.now_s());
         let kept = revisions::kept(None, settings, quota.versions).max(KEPT_BY_PUT);
         let (puts, mut after) = (old.then(&revision, kept, room)?, before);
         after.count_put(old, puts);
@@ -79,7 +79,7 @@ impl Draft {
             let key = Key::secret(app, &write.name);
             let mut edit = Edit {
                 record: self.record(&key, facts).unwrap_or(Record::empty(key)),
-                now_s: facts.now_s(),
+                now_s: self.lifetimes.now_s(),
                 usual: quota.versions,
             };
             edit.record.version = value.version;

@@ -1,13 +1,14 @@
 //! Lifetimes: when they end, and when what has ended may be erased.
 //!
 //! Hosts control cluster time, so it only hides a secret. To erase a secret or an idempotency key
-//! also takes a write by its own app, whose clock agrees or which needs the room.
+//! also takes a write by its own app, whose clock has passed its end.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hashbrown::HashMap;
 use kedge_core::{
+    clock::Span,
     format::Format,
     ids::AppId,
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
@@ -15,21 +16,22 @@ use kedge_core::{
     policy::Quota,
     revise::Revise,
     session::MAX_LIFETIME_LAG_MS,
+    timing::MAX_SEQUENCER_SLOW_FOR,
     write::{Action, Write},
 };
 use kedge_store::{Queue, Usage};
 
 use super::{Draft, Facts};
+use crate::message::ClientWrite;
 
 /// With a second for the age of the clocks' votes, so that no lifetime ends early.
 const SLACK_MS: u64 = MAX_LIFETIME_LAG_MS + 1000;
+/// With the registry's own allowance, as long as any term waits for an anchor.
+const DATE_HOLDS_FOR_MS: u64 = MAX_SEQUENCER_SLOW_FOR.as_millis() as u64 - MAX_LIFETIME_LAG_MS;
 /// Hosts may have held cluster time back this far when a secret's lifetime began, and still erase nothing early.
 const HELD_BACK_MS: u64 = 3_600_000;
 /// The most records that one sweep changes in each queue, and the most apps that it looks at.
 const SWEEP: usize = 2000;
-/// Apps whose writers tell no time share this many keys, and as many expired secrets.
-const SPARE_RECORDS: u64 = 1_000_000;
-const MIN_SPARE_RECORDS: u64 = 100;
 
 #[derive(Default)]
 pub(super) struct Lifetimes {
@@ -41,6 +43,8 @@ pub(super) struct Lifetimes {
     marks: HashMap<AppId, (u64, u64)>,
     /// The earliest time on which a decision in this block rests.
     rests_on_ms: Option<u64>,
+    /// Of the write in hand.
+    date_ms: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -49,8 +53,6 @@ struct Leave {
     clock_ms: u64,
     /// Keys that end by then began a whole window ago, by the writers' clocks alone.
     keys_ms: u64,
-    /// Some writer told none.
-    is_untimed: bool,
     quota: Quota,
 }
 
@@ -62,32 +64,50 @@ impl Lifetimes {
         clock_ms: Option<u64>,
         time_ms: u64,
     ) {
+        let Some(clock_ms) = clock_ms else {
+            return;
+        };
         // Most apps have nothing that could be erased, and each sweep would look at all that have written.
         let leave = match usage.idempotency_keys + usage.expired {
             0 => &mut Leave::default(),
             _ => self.leave.entry(app).or_default(),
         };
-        if let Some(clock_ms) = clock_ms {
-            let window_ms = IDEMPOTENCY_WINDOW.as_millis() as u64;
-            let mark = self.marks.entry(app).or_insert((clock_ms, time_ms));
-            // † Hosts can hold cluster time back while a key begins, so its age goes by two of the app's own readings.
-            if clock_ms >= mark.0 + window_ms && time_ms >= mark.1 {
-                leave.keys_ms = mark.1 + window_ms;
-            }
-            if clock_ms.abs_diff(mark.0) >= window_ms || time_ms < mark.1 {
-                *mark = (clock_ms, time_ms);
-            }
+        let window_ms = IDEMPOTENCY_WINDOW.as_millis() as u64;
+        let mark = self.marks.entry(app).or_insert((clock_ms, time_ms));
+        // † Hosts can hold cluster time back while a key begins, so its age goes by two of the app's own readings.
+        if clock_ms >= mark.0 + window_ms && time_ms >= mark.1 {
+            leave.keys_ms = mark.1 + window_ms;
         }
-        leave.clock_ms = leave.clock_ms.max(clock_ms.unwrap_or(0));
-        leave.is_untimed |= clock_ms.is_none();
+        if clock_ms.abs_diff(mark.0) >= window_ms || time_ms < mark.1 {
+            *mark = (clock_ms, time_ms);
+        }
+        leave.clock_ms = leave.clock_ms.max(clock_ms);
         leave.quota = quota;
     }
 
-    /// `None` while cluster time is too old to count from.
-    pub fn end_after(&mut self, seconds: u64, facts: &Facts<'_>) -> Option<u64> {
-        let from_ms = facts.time_ms + facts.time_lag?.as_millis() as u64;
-        self.rest_on(from_ms);
-        Some(from_ms + 1000 * seconds + SLACK_MS)
+    /// Dates the write in hand. `None` if it must wait, since that or its certificate's end is in doubt.
+    pub fn date(&mut self, job: &ClientWrite, now: Span) -> Option<()> {
+        let is_certified = !now.is_wide() || now.latest_ms <= job.caller.expires_ms;
+        self.date_ms = now.date_ms(job.id.clock_ms()).filter(|_| is_certified)?;
+        // † This node's host may have kept the news of an outage from it.
+        self.rest_on(self.date_ms + DATE_HOLDS_FOR_MS);
+        Some(())
+    }
+
+    pub fn now_s(&self) -> u32 {
+        (self.date_ms / 1000).try_into().unwrap_or(u32::MAX)
+    }
+
+    /// Something is to last from the write's date.
+    pub fn begin_wait(&mut self) {
+        self.rest_on(self.date_ms);
+    }
+
+    pub fn end_after(&mut self, seconds: u64, job: &ClientWrite) -> u64 {
+        self.begin_wait();
+        // † Every server's clock may be behind, and then catch up.
+        let from_ms = self.date_ms.max(job.id.clock_ms().unwrap_or(0));
+        from_ms + 1000 * seconds + SLACK_MS
     }
 
     fn rest_on(&mut self, time_ms: u64) {
@@ -116,7 +136,10 @@ impl Draft {
         let removes = matches!(write.action, Action::Delete | Action::Revise(Revise::Purge));
         match self.record(key, facts) {
             Some(record) if !record.expired => {
-                facts.time_lag?;
+                // Reads would not say whether it is there.
+                facts
+                    .now
+                    .filter(|it| !it.is_wide() || it.latest_ms < end_ms)?;
                 // † Reads hide it soon after its end, so no later block may treat it as there.
                 self.lifetimes.rest_on(end_ms);
             }
@@ -125,6 +148,17 @@ impl Draft {
             _ => {}
         }
         Some(self.record(key, facts))
+    }
+
+    /// Expired secrets that no writer's clock has let go of may take as much as the quota again.
+    pub(super) fn has_room_to_expire(
+        &mut self,
+        app: AppId,
+        quota: Quota,
+        facts: &Facts<'_>,
+    ) -> bool {
+        let usage = self.usage(app, facts);
+        usage.expired <= quota.secrets && usage.expired_bytes <= quota.bytes
     }
 
     /// Gives each app with work an equal part of a bounded effort.
@@ -166,21 +200,19 @@ impl Draft {
         }
     }
 
-    /// Up to `limit` of the app's oldest records, among those whose end has come in cluster time.
+    /// Up to `limit` of the app's oldest records, among those whose end has come by both clocks.
+    /// They are kept for longer while the app has room.
     fn erasable(&self, app: AppId, leave: Leave, limit: usize, facts: &Facts<'_>) -> Vec<Key> {
         // Counts and queues must be of one state, or what is already on its way out would count twice.
         let (usage, quota) = (facts.store.usage(app), leave.quota);
-        let spare = match leave.is_untimed {
-            true => MIN_SPARE_RECORDS.max(SPARE_RECORDS / facts.policy.apps.len().max(1) as u64),
-            false => u64::MAX,
-        };
         let most_keys = quota.secrets.max(MIN_IDEMPOTENCY_KEYS);
-        let excess_keys = (usage.idempotency_keys).saturating_sub(spare.min(most_keys * 9 / 10));
+        let excess_keys = (usage.idempotency_keys).saturating_sub(most_keys * 9 / 10);
         let excess_bytes = (usage.bytes + usage.expired_bytes).saturating_sub(quota.bytes);
         let excess_secrets = ((usage.secrets + usage.expired).saturating_sub(quota.secrets))
-            .max(excess_bytes.div_ceil((usage.expired_bytes / usage.expired.max(1)).max(1)))
-            .max(usage.expired.saturating_sub(spare));
+            .max(excess_bytes.div_ceil((usage.expired_bytes / usage.expired.max(1)).max(1)));
 
+        // † A clock that hosts can't set must agree.
+        let agreed_ms = leave.clock_ms.min(facts.time_ms);
         let mut keys = Vec::new();
         for (queue, excess, vouched_ms) in [
             (Queue::IdempotencyKeys, excess_keys, leave.keys_ms),
@@ -191,12 +223,12 @@ impl Draft {
             ),
         ] {
             let limit = limit - keys.len();
-            // † A clock that hosts can't set must agree, unless the app itself has used up the room.
-            let vouched_ms = vouched_ms.min(facts.time_ms);
-            let mut due = facts.store.due(queue, app, vouched_ms, limit);
+            let mut due = facts
+                .store
+                .due(queue, app, vouched_ms.min(agreed_ms), limit);
             let excess = excess.min(limit as u64) as usize;
             if due.len() < excess {
-                due = facts.store.due(queue, app, facts.time_ms, excess);
+                due = facts.store.due(queue, app, agreed_ms, excess);
             }
             keys.append(&mut due);
         }

@@ -30,9 +30,12 @@ impl Draft {
         let (old, version, now_s) = (
             self.record(&key, facts),
             self.header.version + 1,
-            facts.now_s(),
+            self.lifetimes.now_s(),
         );
         let clock_s = (job.id.clock_ms()).map_or(now_s, |ms| (ms / 1000) as u32);
+        if matches!(change, KeyChange::Destroy(_)) {
+            self.lifetimes.begin_wait();
+        }
         let mut record = old.clone().unwrap_or_else(|| Record::empty(key.clone()));
         if let Err(refusal) = edit(&mut record, change, [now_s, clock_s]) {
             return Some(Outcome::KeyRefused(refusal));

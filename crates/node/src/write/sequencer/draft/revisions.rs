@@ -5,6 +5,8 @@ use kedge_core::{
     revise::{KEPT_BY_PUT, KEPT_BY_REVISE, SettingsChange},
 };
 
+const MAX_SKEW_S: u32 = 4;
+
 /// A record that already has the version of the effect that is being made.
 pub(super) struct Edit {
     pub record: Record,
@@ -124,9 +126,13 @@ impl Edit {
 }
 
 pub(super) fn next_revision(newest: Option<&Revision>, value: ValueRef, now_s: u32) -> Revision {
+    // Sequencers' times differ a little. A date that is further ahead came from a time that was since set back.
+    let before_s = newest
+        .map(|it| it.created_s)
+        .filter(|it| it.saturating_sub(now_s) <= MAX_SKEW_S);
     Revision {
         number: newest.map_or(0, |it| it.number) + 1,
-        created_s: now_s.max(newest.map_or(0, |it| it.created_s)),
+        created_s: now_s.max(before_s.unwrap_or(0)),
         ..Revision::plain(value)
     }
 }

@@ -75,7 +75,7 @@ impl Draft {
                 Some(seen) => seen.with_key(key),
                 None => Record::empty(key),
             },
-            now_s: facts.now_s(),
+            now_s: self.lifetimes.now_s(),
             usual: quota.versions,
         };
         edit.record.version = version;
@@ -84,11 +84,15 @@ impl Draft {
             Action::Delete if seen.is_none() => Verdict::Leave(Outcome::NotFound),
             Action::Delete => Verdict::Erase,
             Action::Key(_) => unreachable!("it was decided above"),
+            Action::Put {
+                ttl_seconds: Some(_),
+                ..
+            } if !self.has_room_to_expire(app, quota, facts) => {
+                Verdict::Leave(Outcome::QuotaExceeded)
+            }
             Action::Put { ttl_seconds, .. } => {
-                edit.record.expires_ms = match ttl_seconds {
-                    Some(seconds) => Some(self.lifetimes.end_after((*seconds).into(), facts)?),
-                    None => None,
-                };
+                edit.record.expires_ms =
+                    ttl_seconds.map(|it| self.lifetimes.end_after(it.into(), job));
                 match facts.format {
                     Format::V1 => edit.put_plain(value),
                     _ => {
@@ -311,11 +315,4 @@ pub(super) fn spare(quota: Quota) -> Quota {
 pub(super) fn allows(quota: Quota, before: Usage, after: Usage) -> bool {
     after.secrets <= before.secrets.max(quota.secrets)
         && after.bytes <= before.bytes.max(quota.bytes)
-}
-
-impl Facts<'_> {
-    pub(super) fn now_s(&self) -> u32 {
-        let now_ms = self.time_ms + self.time_lag.unwrap_or_default().as_millis() as u64;
-        (now_ms / 1000).try_into().unwrap_or(u32::MAX)
-    }
 }

@@ -1,0 +1,69 @@
+//! What a node takes the present to be: the registry's last word, and the little time since.
+
+use std::time::Duration;
+
+use kedge_core::clock::{MAX_TIME_GAP_MS, Span};
+
+/// Cluster time moves in steps, by votes that have travelled. With this, nothing is dated before it was sent.
+const USUAL_LAG_MS: u64 = 750;
+const VOTES_AGE_MS: u64 = 250;
+/// Beyond this, a host's clock says too little about how much time has passed.
+const COUNTS_FOR: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub(crate) struct Reckoning(Option<Reading>);
+
+#[derive(Clone, Copy)]
+struct Reading {
+    /// The earliest that it was, when the answer came.
+    earliest_ms: u64,
+    at: Duration,
+    asked_at: Duration,
+    span: Option<Span>,
+}
+
+impl Reckoning {
+    pub fn on_confirmed(
+        &mut self,
+        (time_ms, span): (u64, Option<Span>),
+        asked_at: Duration,
+        at: Duration,
+    ) {
+        let said_ms = span.map_or(time_ms + USUAL_LAG_MS, |it| it.earliest_ms + VOTES_AGE_MS);
+        // The registry may have said so at any moment of the round. The last reading tells which.
+        let expected_ms = self.0.map_or(u64::MAX, |it| it.earliest_ms(at));
+        let earliest_ms = expected_ms.clamp(said_ms, said_ms + elapsed_ms(asked_at, at));
+        self.0 = Some(Reading {
+            earliest_ms,
+            at,
+            asked_at,
+            span,
+        });
+    }
+
+    /// The registry's doubt, until the cluster time `time_ms` has caught up with it.
+    pub fn doubt(&self, time_ms: u64) -> Option<Span> {
+        (self.0?.span).filter(|it| it.latest_ms > time_ms + MAX_TIME_GAP_MS)
+    }
+
+    /// † `None` after an outage, until the registry has vouched for the time again.
+    pub fn now(&self, time_ms: u64, now: Duration) -> Option<Span> {
+        let reading = self.0.filter(|it| now < it.asked_at + COUNTS_FOR)?;
+        let earliest_ms = reading.earliest_ms(now).max(time_ms);
+        let latest_ms = (self.doubt(time_ms)).map_or(0, |it| it.latest_ms + VOTES_AGE_MS);
+        Some(Span {
+            earliest_ms,
+            latest_ms: earliest_ms.max(latest_ms + elapsed_ms(reading.at, now)),
+        })
+    }
+}
+
+impl Reading {
+    fn earliest_ms(&self, now: Duration) -> u64 {
+        self.earliest_ms + elapsed_ms(self.at, now)
+    }
+}
+
+fn elapsed_ms(since: Duration, now: Duration) -> u64 {
+    now.saturating_sub(since).as_millis() as u64
+}
