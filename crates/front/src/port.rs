@@ -28,9 +28,9 @@ use crate::{
 };
 
 /// Files left for the store and the links to peers.
-const RESERVED_FILES: u64 = 1024;
+const RESERVED_FILES: usize = 4096;
 /// Every client of the largest fleet, in about 2 GiB.
-const MAX_CONNECTIONS: u64 = 1 << 16;
+const MAX_CONNECTIONS: usize = 1 << 16;
 /// How long a draining node still takes requests, while it tells each client to move.
 const DRAIN_GRACE: Duration = Duration::from_secs(2);
 const DRAIN_POLL: Duration = Duration::from_millis(10);
@@ -59,10 +59,15 @@ pub struct Front {
 }
 
 impl Front {
+    /// How many of a process's files its clients may hold.
+    pub fn clients_files(limit: usize) -> usize {
+        (limit - RESERVED_FILES.min(limit / 2)).min(MAX_CONNECTIONS)
+    }
+
     pub fn start(setup: Setup, metrics: &mut Registry) -> io::Result<Self> {
         let lanes = setup.threads.get().min(MAX_LANES);
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let files = (files - RESERVED_FILES.min(files / 2)).min(MAX_CONNECTIONS) as usize;
+        let files = Self::clients_files(files as usize);
         let handshakes = files / 8;
         let service = kedge_service::Setup {
             gate: setup.gate,

@@ -41,8 +41,15 @@ fn start(shared: bool, done: std_mpsc::Sender<()>) -> (IncarnationId, String, Ne
     );
     let listener = links.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let network = links
-        .block_on(async { Network::start(endpoint, listener, Queue(inbox), Handle::current()) });
+    let network = links.block_on(async {
+        Network::start(
+            endpoint,
+            listener,
+            usize::MAX,
+            Queue(inbox),
+            Handle::current(),
+        )
+    });
     let replies = network.clone();
     let protocol = async move {
         for _ in 0..MESSAGES {

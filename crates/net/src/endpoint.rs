@@ -3,11 +3,7 @@
 //! The cluster and the role travel inside the certificate, and the lane in ALPN, so a link can carry messages as soon
 //! as TLS is up, without a further round trip.
 
-use std::{
-    io,
-    net::{IpAddr, SocketAddr},
-    sync::Arc,
-};
+use std::{io, net::IpAddr, sync::Arc};
 
 use kedge_core::{
     crypto::Signed,
@@ -24,14 +20,11 @@ use rustls::{
     sign::{CertifiedKey, SigningKey},
 };
 use serde::{Deserialize, Serialize};
-use tokio::{
-    io::BufReader,
-    net::{TcpSocket, TcpStream, lookup_host},
-};
+use tokio::{io::BufReader, net::TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use x509_parser::{extensions::GeneralName, oid_registry::Oid, parse_x509_certificate};
 
-use crate::tls;
+use crate::{names::Names, tcp, tls};
 
 const BADGE_URI: &str = "kedge-badge:";
 /// Under the arc that anyone may use without registering. Older releases pass over it.
@@ -107,6 +100,7 @@ pub struct Endpoint {
     cluster: ClusterId,
     registry: PublicKey,
     source: Option<IpAddr>,
+    names: Names,
     vet: Option<Arc<Vet>>,
     acceptor: TlsAcceptor,
     fast: TlsConnector,
@@ -186,6 +180,7 @@ impl Endpoint {
             cluster,
             registry,
             source: None,
+            names: Names::new(),
             vet: None,
             acceptor: tls::server(&own, &[Lane::Fast.protocol(), Lane::Bulk.protocol()]).into(),
             fast: tls::client(&own, Lane::Fast.protocol()).into(),
@@ -213,7 +208,7 @@ impl Endpoint {
         address: &str,
         lane: Lane,
     ) -> Result<(Stream, Peer), LinkError> {
-        let socket = self.connect_tcp(address).await?;
+        let socket = tcp::connect(self.names.resolve(address).await?, self.source).await?;
         socket.set_nodelay(true)?;
         avoid_bbr(&socket, lane);
         let connector = match lane {
@@ -241,34 +236,6 @@ impl Endpoint {
         let (peer, lane) = self.identify(stream.get_ref().1)?;
         avoid_bbr(stream.get_ref().0.get_ref(), lane);
         Ok((stream, peer, lane))
-    }
-
-    async fn connect_tcp(&self, address: &str) -> io::Result<TcpStream> {
-        let mut outcome = Err(io::Error::other("the name has no address"));
-        for target in lookup_host(address).await? {
-            outcome = self.connect_socket(target).await;
-            if outcome.is_ok() {
-                break;
-            }
-        }
-        outcome
-    }
-
-    async fn connect_socket(&self, target: SocketAddr) -> io::Result<TcpStream> {
-        let socket = match target {
-            SocketAddr::V4(_) => TcpSocket::new_v4()?,
-            SocketAddr::V6(_) => TcpSocket::new_v6()?,
-        };
-        // Or this connection's port, if it is a stopped server's, would keep that server from starting.
-        socket.set_reuseaddr(true)?;
-        let reaches = |source: &IpAddr| {
-            source.is_ipv4() == target.is_ipv4()
-                && source.is_loopback() == target.ip().is_loopback()
-        };
-        if let Some(source) = self.source.filter(reaches) {
-            socket.bind(SocketAddr::new(source, 0))?;
-        }
-        socket.connect(target).await
     }
 
     fn identify(&self, tls: &CommonState) -> Result<(Peer, Lane), LinkError> {

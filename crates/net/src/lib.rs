@@ -9,12 +9,15 @@ mod connection;
 mod dial;
 mod endpoint;
 mod frame;
+mod handshakes;
 mod inbox;
 mod link;
+mod names;
 mod network;
 mod shared;
 mod strangers;
 mod table;
+mod tcp;
 mod tls;
 
 pub use connection::Connection;

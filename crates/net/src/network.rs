@@ -1,7 +1,7 @@
 //! All of a server's links: it accepts them, dials them on demand, and closes those that fall silent.
 
 use std::{
-    collections::{HashSet, VecDeque},
+    collections::HashSet,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -26,6 +26,7 @@ use crate::{
     dial::{HANDSHAKE_TIMEOUT, dial},
     endpoint::Stream,
     frame::{self, Parts},
+    handshakes::{Handshakes, Place},
     inbox::Inbox,
     link::{Link, TICK},
     shared::Shared,
@@ -37,8 +38,9 @@ use crate::{
 const QUEUE_BYTES: usize = 32 << 20;
 /// A stranger is sent short answers, or one long one at a time.
 const STRANGER_QUEUE_BYTES: usize = 16 << 10;
-/// Room for the largest planned cluster to dial at once. Beyond it the oldest goes, so idle sockets keep nobody out.
-const MAX_HANDSHAKES: usize = 1024;
+/// A third is for handshakes, which lets the largest planned cluster dial at once. The rest is for links, and has
+/// room for twice that cluster, all of it waiting to register.
+const MAX_STRANGERS_FILES: usize = 3072;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 const FLUSH_CHECK: Duration = Duration::from_millis(5);
 
@@ -70,10 +72,11 @@ struct Dial {
 
 impl Network {
     /// Fast links run on the caller's runtime. Bulk links and callers' handshakes run on `background`, so that
-    /// neither a state copy nor a stranger can hold them up.
+    /// neither a state copy nor a stranger can hold them up. Callers that are not known hold at most `strangers_files`.
     pub fn start<I: Inbox>(
         endpoint: Endpoint,
         listener: TcpListener,
+        strangers_files: usize,
         inbox: I,
         background: Handle,
     ) -> Self {
@@ -85,7 +88,8 @@ impl Network {
             received: AtomicU64::new(0),
             dropped: AtomicU64::new(0),
         });
-        let table = Arc::new(Mutex::new(Table::new(shared.clone())));
+        let handshakes = strangers_files.clamp(3, MAX_STRANGERS_FILES) / 3;
+        let table = Arc::new(Mutex::new(Table::new(shared.clone(), 2 * handshakes)));
         let (dials, requests) = mpsc::unbounded_channel();
         let stop = CancellationToken::new();
         let tasks = Arc::new(Tasks {
@@ -97,7 +101,8 @@ impl Network {
             foreground: Handle::current(),
             background,
         });
-        tasks.spawn(Lane::Fast, tasks.clone().accept_all(listener));
+        let handshakes = Handshakes::new(handshakes);
+        tasks.spawn(Lane::Fast, tasks.clone().accept_all(listener, handshakes));
         tasks.spawn(Lane::Fast, tasks.clone().dial_all(requests));
         tasks.spawn(Lane::Fast, tasks.clone().watch_all());
         Self {
@@ -251,27 +256,26 @@ impl<I: Inbox> Tasks<I> {
         runtime.spawn(task).abort_handle()
     }
 
-    async fn accept_all(self: Arc<Self>, listener: TcpListener) {
-        let mut handshakes = VecDeque::<AbortHandle>::new();
+    async fn accept_all(self: Arc<Self>, listener: TcpListener, mut handshakes: Handshakes) {
         loop {
             let Ok((socket, _)) = listener.accept().await else {
                 // Usually out of descriptors, which closing links give back.
                 sleep(ACCEPT_RETRY).await;
                 continue;
             };
-            handshakes.retain(|handshake| !handshake.is_finished());
-            if handshakes.len() >= MAX_HANDSHAKES
-                && let Some(oldest) = handshakes.pop_front()
-            {
-                oldest.abort();
-            }
-            handshakes.push_back(self.spawn(Lane::Bulk, self.clone().accept_one(socket)));
+            let accept = |place| self.spawn(Lane::Bulk, self.clone().accept_one(socket, place));
+            handshakes.begin(accept).await;
         }
     }
 
-    async fn accept_one(self: Arc<Self>, socket: TcpStream) {
+    async fn accept_one(self: Arc<Self>, socket: TcpStream, place: Place) {
         let started = Instant::now();
-        let accepted = timeout(HANDSHAKE_TIMEOUT, self.endpoint.accept(socket)).await;
+        let accept = async {
+            socket.peek(&mut [0]).await?;
+            place.has_spoken();
+            self.endpoint.accept(socket).await
+        };
+        let accepted = timeout(HANDSHAKE_TIMEOUT, accept).await;
         match accepted.unwrap_or(Err(LinkError::Silent)) {
             Ok((stream, peer, lane)) => {
                 let link = Arc::<Link>::default();

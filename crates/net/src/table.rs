@@ -8,8 +8,6 @@ use crate::{Lane, Peer, Role, link::Link, shared::Shared};
 
 /// Both ends may dial at once, and each may then replace a suspect link.
 const LINKS_PER_ROUTE: usize = 4;
-/// Twice the largest cluster that is planned, all of it waiting to register.
-const MAX_STRANGERS: usize = 2048;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Route {
@@ -25,6 +23,7 @@ pub(crate) struct Table {
     open: HashMap<Route, Vec<(Peer, Arc<Link>)>>,
     pub(crate) dialling: HashMap<Route, Arc<Link>>,
     shared: Arc<Shared>,
+    max_strangers: usize,
 }
 
 impl Route {
@@ -51,11 +50,12 @@ impl Route {
 }
 
 impl Table {
-    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+    pub(crate) fn new(shared: Arc<Shared>, max_strangers: usize) -> Self {
         Self {
             open: HashMap::new(),
             dialling: HashMap::new(),
             shared,
+            max_strangers,
         }
     }
 
@@ -68,7 +68,7 @@ impl Table {
         if let Some((_, oldest)) = rivals.nth(LINKS_PER_ROUTE) {
             oldest.closed.cancel();
         }
-        if self.open.len() * LINKS_PER_ROUTE > MAX_STRANGERS {
+        if self.open.len() * LINKS_PER_ROUTE > self.max_strangers {
             self.evict_idlest_stranger();
         }
     }
@@ -107,7 +107,7 @@ impl Table {
             let links = self.links();
             links.filter(|(peer, link)| !self.shared.knows(peer) && !link.closed.is_cancelled())
         };
-        if strangers().count() > MAX_STRANGERS
+        if strangers().count() > self.max_strangers
             && let Some((_, link)) = strangers().max_by_key(|(_, link)| link.idle_ticks())
         {
             link.closed.cancel();

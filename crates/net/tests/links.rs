@@ -79,6 +79,35 @@ async fn a_strangers_large_message_is_skipped_and_its_next_arrives() {
 }
 
 #[tokio::test]
+async fn silent_callers_hold_only_their_part_of_the_files_and_displace_no_handshake() {
+    let mut server = Server::with_files(|_| Badge::Node, 30).await;
+    let mut slow = TcpStream::connect(&server.address).await.unwrap();
+    // The first byte of a TLS handshake.
+    slow.write_all(&[22]).await.unwrap();
+    // Whoever is accepted after it finds that it has been read.
+    let member = Server::node().await;
+    member.send(&server, Lane::Fast, "first");
+    server.receive().await;
+    // From here on no handshake runs out of time.
+    tokio::time::pause();
+    let mut silent = Vec::new();
+    for _ in 0..50 {
+        let stream = std::net::TcpStream::connect(&server.address).unwrap();
+        stream.set_nonblocking(true).unwrap();
+        silent.push(stream);
+    }
+    let is_open = |it: &std::net::TcpStream| {
+        (it.peek(&mut [0])).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+    };
+    let began = std::time::Instant::now();
+    while silent.iter().filter(|it| is_open(it)).count() > 9 {
+        assert!(began.elapsed() < DEADLINE);
+        tokio::task::yield_now().await;
+    }
+    assert!(is_open(&slow.into_std().unwrap()));
+}
+
+#[tokio::test]
 async fn strangers_together_make_a_busy_server_hold_little_and_keep_no_member_out() {
     let (member, mut server) = (Server::node().await, Server::node().await);
     server.know(&member);
@@ -169,6 +198,7 @@ async fn what_is_sent_to_a_key_node_goes_only_by_a_link_that_was_vetted() {
     let network = Network::start(
         vetting,
         listener,
+        usize::MAX,
         Recorder(recorder, Arc::default()),
         Handle::current(),
     );
@@ -328,13 +358,17 @@ impl Server {
     }
 
     async fn start(badge: impl FnOnce(IncarnationId) -> Badge) -> Self {
+        Self::with_files(badge, usize::MAX).await
+    }
+
+    async fn with_files(badge: impl FnOnce(IncarnationId) -> Badge, files: usize) -> Self {
         let key = BootKey::generate();
         let (listener, address) = listen().await;
         let (recorder, heard) = mpsc::unbounded_channel();
         let endpoint = endpoint(&key, badge(key.id()));
         let unhandled = Arc::default();
         let recorder = Recorder(recorder, Arc::clone(&unhandled));
-        let network = Network::start(endpoint, listener, recorder, Handle::current());
+        let network = Network::start(endpoint, listener, files, recorder, Handle::current());
         Self {
             id: key.id(),
             address,

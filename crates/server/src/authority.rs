@@ -56,7 +56,8 @@ async fn serve(config: AuthorityConfig) -> Result<()> {
     );
     let (requests, mut queue) = mpsc::channel(QUEUE);
     let background = process::threads("background", process::cores().min(MAX_THREADS), 1)?;
-    let network = Network::start(endpoint, listener, Requests(requests), background);
+    let files = process::open_files_limit() / 2;
+    let network = Network::start(endpoint, listener, files, Requests(requests), background);
 
     let (granted, refused) = (Counter::<u64>::default(), Counter::<u64>::default());
     let links = network.clone();

@@ -188,3 +188,8 @@ pub fn raise_open_files_limit() {
         tracing::warn!("cannot raise the limit on open files, which bounds connections: {error}");
     }
 }
+
+pub fn open_files_limit() -> usize {
+    let limit = getrlimit(Resource::Nofile).current;
+    limit.map_or(usize::MAX, |it| it as usize)
+}

@@ -48,7 +48,13 @@ async fn an_admin_believes_only_a_process_with_a_replicas_pass() {
         let address = listener.local_addr().unwrap().to_string();
         let endpoint = Endpoint::new(&boot, badge, root.cluster(), root.registry);
         let (inbox, mut callers) = mpsc::unbounded_channel();
-        let network = Network::start(endpoint, listener, Callers(inbox), Handle::current());
+        let network = Network::start(
+            endpoint,
+            listener,
+            usize::MAX,
+            Callers(inbox),
+            Handle::current(),
+        );
         tokio::spawn(async move {
             while let Some((caller, _)) = callers.recv().await {
                 let answer = Answer::Refused("no".into());
@@ -69,7 +75,13 @@ async fn calls_at_once_each_get_their_own_answer() {
     let address = listener.local_addr().unwrap().to_string();
     let endpoint = Endpoint::new(&boot, badge, root.cluster(), root.registry);
     let (inbox, mut callers) = mpsc::unbounded_channel();
-    let network = Network::start(endpoint, listener, Callers(inbox), Handle::current());
+    let network = Network::start(
+        endpoint,
+        listener,
+        usize::MAX,
+        Callers(inbox),
+        Handle::current(),
+    );
     tokio::spawn(async move {
         while let Some(first) = callers.recv().await {
             for (caller, Request { id, call, .. }) in [callers.recv().await.unwrap(), first] {

@@ -93,9 +93,12 @@ async fn serve(config: NodeConfig) -> Result<()> {
         .dialling_from(config.peer.listen.ip());
     let (from_links, link_queue) = mpsc::channel(LINK_QUEUE);
     let desk = Desk::new(node.gate(), root, config.data.join("audit"));
+    // Of the files that clients leave, two thirds stay for the store, the members' links and the metrics port.
+    let files = process::open_files_limit();
     let network = Network::start(
         endpoint.clone(),
         peers,
+        (files - Front::clients_files(files)) / 3,
         Events(from_links, desk.clone(), vetting.clone()),
         background.clone(),
     )

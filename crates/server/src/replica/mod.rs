@@ -113,7 +113,8 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
     }
     background.spawn(beacon::serve(beacon, boot.root.cluster(), inputs.clone()));
     let inbox = Inputs(inputs.clone(), vetting.clone(), health.clone());
-    let network = Network::start(endpoint, listener, inbox, background);
+    let files = process::open_files_limit() / 2;
+    let network = Network::start(endpoint, listener, files, inbox, background);
     let _ = health.network.set(network.clone());
     tokio::spawn(driver::keep_links(network.clone(), slot, config.registry));
     let shelf = shelf::Shelf::start(&config.data, inputs.clone())?;

@@ -113,6 +113,7 @@ async fn act(setup: Setup, script: Arc<Mutex<Script>>) -> Result<()> {
         network: Network::start(
             endpoint.clone(),
             listener,
+            usize::MAX,
             Letters(letters),
             Handle::current(),
         ),

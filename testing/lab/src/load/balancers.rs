@@ -45,6 +45,9 @@ impl Balancer {
         let source = access
             .source(position, 0)
             .unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+        let mut servers = CONFIG.lines().filter(|it| it.contains(" server "));
+        let backup = servers.find_map(|it| Some(&it[it.find(" backup")?..]));
+        let backup = backup.context("the configuration has no backup server")?;
         let (mut text, mut backend) = (String::new(), "");
         for line in CONFIG.lines() {
             match line.split_whitespace().collect::<Vec<_>>()[..] {
@@ -64,7 +67,7 @@ impl Balancer {
                     let (node, probed) = (&site.address, port + 1);
                     let role = match site.region == region {
                         true => "",
-                        false if backend == "ready" => "backup",
+                        false if backend == "ready" => backup,
                         false => continue,
                     };
                     writeln!(
@@ -94,5 +97,22 @@ impl Balancer {
                 file,
             ),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::CONFIG;
+
+    /// HAProxy gives a check only `inter` to connect, and the farthest regions are 140 ms apart.
+    #[test]
+    fn the_checks_of_other_regions_have_time_to_connect() {
+        let is_backup = |line: &&str| line.contains(" server ") && line.contains(" backup");
+        let inter_ms = |line: &str| {
+            let (_, rest) = line.split_once(" inter ")?;
+            rest.split_once("ms")?.0.parse::<u32>().ok()
+        };
+        let least = CONFIG.lines().filter(is_backup).map(inter_ms).min();
+        assert!(least.unwrap() >= Some(2 * 140));
     }
 }
