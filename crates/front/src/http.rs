@@ -162,7 +162,7 @@ impl<'a> Exchange<'a> {
                 after,
                 limit,
             } => {
-                let page = client.list(&prefix, after.as_deref(), limit, call).await?;
+                let (page, _held) = client.list(&prefix, after.as_deref(), limit, call).await?;
                 Ok(render::json(&page))
             }
             Route::Keys(route) => {
@@ -217,7 +217,7 @@ impl<'a> Exchange<'a> {
             true => parse()?,
             false => client.parse_aside(call, parse).await?,
         };
-        let found = client.query(&Query::Secrets(selection), call).await?;
+        let (found, _held) = client.ask(&Query::Secrets(selection), call).await?;
         let is_short = found.weight() <= PARSED_AT_ONCE_BYTES;
         let Found::Secrets(page) = found else {
             unreachable!("a query's answer is of its kind")
@@ -257,7 +257,7 @@ impl<'a> Exchange<'a> {
         if let Query::Use(uses) = &mut query {
             uses.seen.0 = height;
         }
-        let found = client.query(&query, call).await?;
+        let (found, _held) = client.ask(&query, call).await?;
         let is_short = found.weight() <= PARSED_AT_ONCE_BYTES;
         let render = move || Ok(render::json(&route.answer(&query, found)?));
         match is_short {
@@ -271,7 +271,7 @@ impl<'a> Exchange<'a> {
             name: name.clone(),
             values: Values::Writers,
         };
-        let Found::History(history) = self.client.query(&query, self.call).await? else {
+        let (Found::History(history), _held) = self.client.ask(&query, self.call).await? else {
             unreachable!("a query's answer is of its kind")
         };
         let described = kedge_api::describe_history(&name, history.as_ref())?;

@@ -1,6 +1,8 @@
 //! Plain clients over HTTP/2. One task serves a connection and all its streams, so the answers that a
 //! round releases leave in one write.
 
+mod unread;
+
 use std::{
     future::poll_fn,
     pin::{Pin, pin},
@@ -12,9 +14,9 @@ use std::{
     time::Duration,
 };
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use futures_util::{FutureExt as _, StreamExt as _, stream::FuturesUnordered};
-use h2::{Reason, RecvStream, SendStream, server::SendResponse};
+use h2::{RecvStream, SendStream, server::SendResponse};
 use http_body_util::BodyExt as _;
 use hyper::{
     StatusCode,
@@ -24,12 +26,13 @@ use hyper::{
 };
 use kedge_api::{Body, DeriveJson, MAX_DERIVE_BODY_BYTES, Response, http1, listen, render, stamp};
 use kedge_core::error::Error;
-use kedge_service::{Call, Client, Held, Op, Order};
+use kedge_service::{Call, Client, Op, Order};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, timeout},
 };
 
+use self::unread::{Unread, Unsent};
 use crate::{
     http::Exchange,
     socket::{STALL_TIMEOUT, Stream},
@@ -66,12 +69,6 @@ struct Arrived {
     stamp: Option<u32>,
 }
 
-/// Part of an answer, which counts in its app's memory until it has been sent.
-struct Unsent {
-    bytes: Bytes,
-    _held: Option<Held>,
-}
-
 pub async fn serve(stream: Box<Stream>, client: Arc<Client>) {
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(MAX_STREAMS)
@@ -83,6 +80,7 @@ pub async fn serve(stream: Box<Stream>, client: Arc<Client>) {
         return;
     };
     let mut leave = pin!(client.ordered(Order::Leave).fuse());
+    let (unread, mut unread_timer) = (Unread::default(), None);
     let (mut streams, mut derives) = (FuturesUnordered::new(), FuturesUnordered::new());
     let (mut begun, mut overdue) = (Vec::new(), pin!(sleep(BODY_PATIENCE)));
     poll_fn(|cx| {
@@ -100,7 +98,7 @@ pub async fn serve(stream: Box<Stream>, client: Arc<Client>) {
             let (exchange, body) = (Exchange::new(&client, &head), Received::new(&head, stream));
             match exchange.is_derive() && body.go_ahead.is_none() {
                 true => begun.push((exchange, body, sender)),
-                false => streams.push(respond(&client, exchange, body, sender)),
+                false => streams.push(respond(&client, &unread, exchange, body, sender)),
             }
         }
         // Many clients send a body just after its head, in a write of its own. It is worth no future.
@@ -116,7 +114,7 @@ pub async fn serve(stream: Box<Stream>, client: Arc<Client>) {
                     arrived.senders.push((sender, body.len()));
                     arrived.bodies.extend_from_slice(&body);
                 }
-                None => streams.push(respond(&client, exchange, body, sender)),
+                None => streams.push(respond(&client, &unread, exchange, body, sender)),
             }
         }
         if is_overdue {
@@ -126,12 +124,13 @@ pub async fn serve(stream: Box<Stream>, client: Arc<Client>) {
         }
         if !arrived.senders.is_empty() {
             let call = Call::stamped(arrived.stamp);
-            derives.push(derive_all(&client, arrived, call));
+            derives.push(derive_all(&client, &unread, arrived, call));
             advance(&mut derives, cx);
         }
         if streams.len() > waiting {
             advance(&mut streams, cx);
         }
+        unread.poll(&mut unread_timer, cx);
         Poll::Pending
     })
     .await;
@@ -144,6 +143,7 @@ fn advance(futures: &mut FuturesUnordered<impl Future<Output = ()>>, cx: &mut Co
 /// They wait as one, and share one check of the caller.
 async fn derive_all(
     client: &Client,
+    unread: &Unread,
     Arrived {
         senders, bodies, ..
     }: Arrived,
@@ -153,6 +153,7 @@ async fn derive_all(
         client.answered(Op::Derive, call, answer.as_ref().err());
         let _ = send(
             client,
+            unread,
             sender,
             answer.unwrap_or_else(|it| crate::http::failure(client, &it)),
         );
@@ -186,6 +187,7 @@ async fn derive_all(
 
 async fn respond(
     client: &Client,
+    unread: &Unread,
     exchange: Exchange<'_>,
     mut body: Received,
     mut sender: SendResponse<Unsent>,
@@ -209,7 +211,7 @@ async fn respond(
         .await
     };
     let Some(response) = response else { return };
-    if let Ok(Some((stream, chunks))) = send(client, &mut sender, response) {
+    if let Ok(Some((stream, chunks))) = send(client, unread, &mut sender, response) {
         Box::pin(send_chunks(stream, chunks)).await;
     } else if !body.is_end_stream() {
         // Leaving now would reset the stream, and curl then drops the answer.
@@ -223,6 +225,7 @@ type Chunks = (SendStream<Unsent>, mpsc::Receiver<Bytes>);
 /// Returns what is still to come, if the body is not whole.
 fn send(
     client: &Client,
+    unread: &Unread,
     sender: &mut SendResponse<Unsent>,
     response: Response,
 ) -> Result<Option<Chunks>, h2::Error> {
@@ -235,20 +238,13 @@ fn send(
         (head.headers.entry(CONTENT_LENGTH)).or_insert_with(|| bytes.len().into());
     }
     let head = hyper::Response::from_parts(head, ());
-    let mut stream = sender.send_response(head, body.is_end_stream())?;
+    let stream = sender.send_response(head, body.is_end_stream())?;
     match body {
         Body::Stream(chunks) => return Ok(Some((stream, chunks))),
         Body::Whole(bytes) if bytes.is_empty() => {}
         Body::Whole(bytes) => {
-            let _held = client.hold_unsent(bytes.len().min(crate::http::SMALL_ANSWER_BYTES));
-            // Without memory, only a client that lets an answer leave at once gets it.
-            if _held.is_none() {
-                stream.reserve_capacity(bytes.len());
-            }
-            match _held.is_some() || stream.capacity() >= bytes.len() {
-                true => stream.send_data(Unsent { bytes, _held }, true)?,
-                false => stream.send_reset(Reason::ENHANCE_YOUR_CALM),
-            }
+            let held = client.hold_unsent(bytes.len().min(crate::http::SMALL_ANSWER_BYTES));
+            unread.send(stream, Unsent::new(bytes, held))?;
         }
     }
     Ok(None)
@@ -270,7 +266,7 @@ async fn send_chunks(
             opened.await.ok()??.ok()?;
         }
         let (is_last, bytes) = (chunk.is_none(), chunk.unwrap_or_default());
-        let sent = stream.send_data(Unsent { bytes, _held: None }, is_last);
+        let sent = stream.send_data(Unsent::new(bytes, None), is_last);
         sent.ok().filter(|()| !is_last)?;
     }
 }
@@ -340,19 +336,5 @@ impl hyper::body::Body for Received {
     fn size_hint(&self) -> SizeHint {
         self.declared
             .map_or_else(SizeHint::default, SizeHint::with_exact)
-    }
-}
-
-impl Buf for Unsent {
-    fn remaining(&self) -> usize {
-        self.bytes.len()
-    }
-
-    fn chunk(&self) -> &[u8] {
-        &self.bytes
-    }
-
-    fn advance(&mut self, count: usize) {
-        self.bytes.advance(count);
     }
 }

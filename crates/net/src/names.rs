@@ -18,8 +18,9 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// More than a view has slots. Beyond it, the answers that nobody is waiting for are forgotten.
 const MAX_NAMES: usize = 8192;
 
-type Answer = Result<Vec<SocketAddr>, String>;
-type LookUp = dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync;
+type Addresses = Vec<SocketAddr>;
+type Answer = Result<Addresses, String>;
+type LookUp = dyn Fn(&str) -> io::Result<Addresses> + Send + Sync;
 
 #[derive(Clone)]
 pub(crate) struct Names {
@@ -30,7 +31,7 @@ pub(crate) struct Names {
 #[derive(Default)]
 struct Name {
     running: Option<Arc<SetOnce<Answer>>>,
-    last_good: Option<Vec<SocketAddr>>,
+    last_good: Option<Addresses>,
 }
 
 impl Names {
@@ -41,7 +42,7 @@ impl Names {
         }
     }
 
-    pub(crate) async fn resolve(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
+    pub(crate) async fn resolve(&self, address: &str) -> io::Result<Addresses> {
         if let Ok(literal) = address.parse() {
             return Ok(vec![literal]);
         }
@@ -53,7 +54,7 @@ impl Names {
         Ok((answer.ok().and_then(|it| it.clone().ok())).unwrap_or(last_good))
     }
 
-    fn begin(&self, address: &str) -> io::Result<(Arc<SetOnce<Answer>>, Option<Vec<SocketAddr>>)> {
+    fn begin(&self, address: &str) -> io::Result<(Arc<SetOnce<Answer>>, Option<Addresses>)> {
         let mut known = self.known.lock();
         if known.len() >= MAX_NAMES {
             known.retain(|_, name| name.running.is_some());

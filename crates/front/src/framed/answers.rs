@@ -353,13 +353,13 @@ impl<'a> Answers<'a> {
                 let (prefix, after) = (prefix.to_owned(), after.map(String::from));
                 self.push(asked, async move {
                     let _held = held;
-                    let page = client.list(&prefix, after.as_deref(), limit, call).await?;
+                    let (page, _) = client.list(&prefix, after.as_deref(), limit, call).await?;
                     Ok(boxed(Reply::Page(page)))
                 });
             }
             Request::Query(query) => self.push(asked, async move {
                 let _held = held;
-                Ok(boxed(Reply::Found(client.query(&query, call).await?)))
+                Ok(boxed(Reply::Found(client.ask(&query, call).await?.0)))
             }),
             Request::Write { id, write } => self.push(asked, async move {
                 write.check()?;

@@ -18,7 +18,7 @@ use crate::{
     account::Rate,
     aside,
     call::Call,
-    shares::overloaded,
+    shares::{Held, overloaded},
     ticket::{Need, Ticket},
     turns::{self, Step},
 };
@@ -28,6 +28,11 @@ const NAMES_A_READ: usize = 100;
 /// A page ends with the part that passes this, so it is about as large as 1,000 of the longest names.
 const LONG_PAGE_BYTES: usize = 512 << 10;
 const ENTRY_BYTES: usize = 10;
+/// What a name in a page takes in memory and as JSON, besides its own bytes.
+const LISTED_BYTES: usize = 96;
+/// The weight of the largest page of secrets, or of a history.
+const LARGEST_FOUND_BYTES: usize =
+    limits::MAX_ANSWER_BYTES + limits::MAX_PAGE * (1024 + limits::MAX_NAME_BYTES);
 
 impl Client {
     pub async fn get(&self, name: &str, which: Which, call: Call) -> Result<(u64, Bytes), Error> {
@@ -42,13 +47,14 @@ impl Client {
         found
     }
 
+    /// Keep what it holds until the page has been dropped.
     pub async fn list(
         &self,
         prefix: &str,
         after: Option<&str>,
         limit: u32,
         call: Call,
-    ) -> Result<Page, Error> {
+    ) -> Result<(Page, Held), Error> {
         limits::check_name_part(prefix)?;
         limits::check_name_part(after.unwrap_or_default())?;
         let limit = limit as usize;
@@ -57,8 +63,12 @@ impl Client {
         let ticket = self.confirm_read(reads(limit), call).await?;
         let (mut secrets, mut bytes, mut version) = (Vec::new(), 0, None);
         let mut next = after.map(String::from);
+        turns::pause().await;
+        // All of it at once: pages that took memory as they grew would each run out before their end.
+        let names = limit * limits::MAX_NAME_BYTES;
+        let names = names.min(LONG_PAGE_BYTES + limits::MAX_PAGE * limits::MAX_NAME_BYTES);
+        let held = self.hold(names + limit * LISTED_BYTES)?;
         loop {
-            turns::pause().await;
             let (permit, room) = (ticket.permit().await?, limit - secrets.len());
             let part = room.min(limits::MAX_PAGE);
             let part = permit.list(&self.caller, prefix, next.as_deref(), part)?;
@@ -83,22 +93,33 @@ impl Client {
             };
             if next.is_none() || is_full || is_short || charge().is_err() {
                 self.record(Event::List { prefix });
-                return Ok(Page {
+                let page = Page {
                     secrets,
                     next,
                     version,
-                });
+                };
+                return Ok((page, held));
             }
+            turns::pause().await;
         }
     }
 
-    pub async fn query(&self, query: &Query, call: Call) -> Result<Found, Error> {
+    /// Keep what it holds until the answer has been dropped. That has room for its JSON too.
+    pub async fn ask(&self, query: &Query, call: Call) -> Result<(Found, Held), Error> {
         query.check()?;
-        if let Query::Use(uses) = query {
-            return self.use_keys(uses, call).await.map(Found::Used);
-        }
+        let found = match query {
+            Query::Use(uses) => Found::Used(self.use_keys(uses, call).await?),
+            _ => self.query(query, call).await?,
+        };
+        let held = self.hold_unsent(found.weight() * 7 / 3);
+        Ok((found, held.ok_or_else(overloaded)?))
+    }
+
+    pub(super) async fn query(&self, query: &Query, call: Call) -> Result<Found, Error> {
         let ticket = self.confirm_read(1, call).await?;
         turns::pause().await;
+        // Its size is not known yet, and no time is spent on an answer that may have no room.
+        drop(self.hold(LARGEST_FOUND_BYTES)?);
         let ask = |query: &Query, permit: &Permit, caller: &Caller| permit.query(caller, query);
         let found = self.read(&ticket, query, ask, Found::weight, call).await;
         if let Ok(Found::Secrets(page)) = &found {

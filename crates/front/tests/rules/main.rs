@@ -1,5 +1,7 @@
 //! The client port's safety rules, in front of a scripted node that confirms only when told to.
 
+mod memory;
+
 use std::{
     io::{self, BufRead, BufReader, Read, Write},
     net::{SocketAddr, TcpListener, TcpStream},
@@ -468,20 +470,28 @@ impl Port {
     }
 
     fn store(&mut self, name: &str, value: &'static str) {
+        self.store_all([name.to_owned()], value);
+    }
+
+    fn store_all(&mut self, names: impl IntoIterator<Item = String>, value: &'static str) {
         let (mut header, digest_key) = (
             child_of(&self.script.header).header().clone(),
             secret().digest_key(),
         );
-        header.version += 1;
-        let current = ValueRef {
-            version: header.version,
-            len: value.len() as u32,
-            hash: digest_key.value_hash(value.as_bytes()),
+        let put = |name: String| {
+            header.version += 1;
+            let current = ValueRef {
+                version: header.version,
+                len: value.len() as u32,
+                hash: digest_key.value_hash(value.as_bytes()),
+            };
+            let record = Record::plain(Key::secret(caller().app.id(), &name), current, None, None);
+            header.digest ^= digest_key.record(&record);
+            let value = value.into();
+            Effect::Put { record, value }
         };
-        let record = Record::plain(Key::secret(caller().app.id(), name), current, None, None);
-        header.digest ^= digest_key.record(&record);
-        let value = value.into();
-        let block = Block::new(header, vec![Effect::Put { record, value }], Vec::new());
+        let effects = names.into_iter().map(put).collect();
+        let block = Block::new(header, effects, Vec::new());
         self.script.spread(&block);
         self.script.anchor(&block);
         self.script.confirm();
