@@ -134,11 +134,21 @@ impl Agent {
             place.keep();
         }
         let response = match (admitted, vault::is_meant(head)) {
-            _ if vault::is_login(head) => Box::pin(vault::log_in(self.token.as_ref(), body)).await,
+            _ if vault::is_login(head) => {
+                Box::pin(vault::log_in(self.token.as_ref(), head, body)).await
+            }
             (Ok(()), false) => native::answer(&self.backend, head, body, &self.stopped).await,
             (Err(error), false) => render::error(&error),
             (Err(error), true) if !vault::is_public(head) => vault::Failure::from(error).into(),
-            (_, true) => Box::pin(vault::answer(&self.backend, head, body)).await,
+            (_, true) => {
+                Box::pin(vault::answer(
+                    &self.backend,
+                    self.token.as_ref(),
+                    head,
+                    body,
+                ))
+                .await
+            }
         };
         match head.method {
             Method::HEAD => render::without_body(response),

@@ -6,12 +6,15 @@ use std::{
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     sync::Arc,
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, Result, ensure};
 use hyper::{HeaderMap, header::AUTHORIZATION};
 use kedge_client::files;
 use kedge_core::error::{Code, Error};
+
+const CHILD: &str = "kedge.";
 
 #[derive(Clone)]
 pub(crate) struct Token {
@@ -56,8 +59,32 @@ impl Token {
         is_good.then_some(&self.text)
     }
 
+    /// One that ends at this Unix second. It needs no memory, so it outlives a restart.
+    pub fn child(&self, end_s: u64) -> String {
+        let seal = blake3::keyed_hash(self.hash.as_bytes(), &end_s.to_be_bytes());
+        format!("{CHILD}{end_s}.{seal}")
+    }
+
+    /// If this is a child: when it ends.
+    pub fn end_of(&self, token: &str) -> Option<u64> {
+        let end_s = token
+            .trim()
+            .strip_prefix(CHILD)?
+            .split_once('.')?
+            .0
+            .parse()
+            .ok()?;
+        (hash(token) == hash(&self.child(end_s))).then_some(end_s)
+    }
+
+    /// The first of the tokens shown that is good.
+    pub fn good<'a>(&self, headers: &'a HeaderMap) -> Option<&'a str> {
+        let is_alive = |token| self.end_of(token).is_some_and(|end_s| now_s() < end_s);
+        shown(headers).find(|token| hash(token) == self.hash || is_alive(token))
+    }
+
     pub fn admit(&self, headers: &HeaderMap) -> Result<(), Error> {
-        if shown(headers).any(|token| hash(token) == self.hash) {
+        if self.good(headers).is_some() {
             return Ok(());
         }
         let why = "permission denied; send the token in the agent's --token-file, as a bearer token or X-Vault-Token";
@@ -72,6 +99,10 @@ pub(crate) fn shown(headers: &HeaderMap) -> impl Iterator<Item = &str> {
         scheme.eq_ignore_ascii_case("bearer").then_some(token)
     });
     [text("x-vault-token"), bearer].into_iter().flatten()
+}
+
+pub(crate) fn now_s() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 fn hash(token: &str) -> blake3::Hash {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use hyper::StatusCode;
+use hyper::{StatusCode, http::request::Parts};
 use kedge_api::{Response, render};
 use kedge_core::error::{Code, Error};
 use serde::Serialize;
@@ -59,6 +59,24 @@ pub(super) fn unsupported(what: &str) -> Failure {
     invalid(format!("the Kedge agent does not support {what}"))
 }
 
+/// Ignoring either would hand out something other than what was asked for.
+pub(super) fn check_headers(head: &Parts) -> Result<(), Failure> {
+    let header = |name| head.headers.get(name).filter(|value| !value.is_empty());
+    if header("x-vault-wrap-ttl").is_some() {
+        return Err(unsupported("response wrapping; ask for it unwrapped"));
+    }
+    if header("x-vault-namespace").is_some_and(|namespace| namespace != "root") {
+        return Err(unsupported(
+            "namespaces; unset VAULT_NAMESPACE, since the agent's app is the namespace",
+        ));
+    }
+    Ok(())
+}
+
+pub(super) fn asks_to_list(list: Option<&str>) -> bool {
+    matches!(list, Some("true" | "True" | "1"))
+}
+
 pub(super) fn invalid(why: impl Into<String>) -> Failure {
     Failure(Error::new(Code::Invalid, why))
 }
@@ -87,6 +105,12 @@ pub(super) fn mismatch() -> Failure {
 
 /// A patch starts over this often when another write comes between its read and its write.
 pub(super) const PATCH_ATTEMPTS: usize = 16;
+
+/// Patches that start over together would meet again.
+pub(super) async fn give_way(attempt: usize) {
+    let longest = Duration::from_millis(25 * attempt as u64);
+    tokio::time::sleep(longest.mul_f64(rand::random())).await;
+}
 
 pub(super) fn contended() -> Failure {
     let why = "other writes keep changing this secret; nothing was patched, so try again";

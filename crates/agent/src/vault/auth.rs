@@ -1,4 +1,4 @@
-//! Vault's logins and tokens. There is one token, the agent's, and the agent's certificate decides the rest.
+//! Vault's logins and tokens. There is the agent's token, and children of it that end. Its certificate decides the rest.
 
 use hyper::http::request::Parts;
 use kedge_api::{Response, render};
@@ -6,10 +6,17 @@ use kedge_core::{
     error::{Code, Error},
     login::MAX_TOKEN_BYTES,
 };
-use serde_json::{Value, json};
+use serde_json::json;
 
-use super::answer::{Answer, invalid, unsupported};
-use crate::{listener::Caller, native::read_body, token::Token};
+use super::{
+    answer::{self, Answer, Failure, check_headers, invalid},
+    fields::Fields,
+};
+use crate::{
+    listener::Caller,
+    native::read_body,
+    token::{self, Token, now_s},
+};
 
 /// Where the `kubernetes` and `jwt`, `approle` and `userpass` methods put what they know.
 const PROOFS: [&str; 3] = ["jwt", "secret_id", "password"];
@@ -23,47 +30,91 @@ pub(crate) fn is_login(head: &Parts) -> bool {
     is_write && path.is_some_and(|it| it.split('/').skip(1).any(|part| part == "login"))
 }
 
-pub(crate) async fn log_in(token: Option<&Token>, body: &mut Caller) -> Response {
+pub(crate) async fn log_in(token: Option<&Token>, head: &Parts, body: &mut Caller) -> Response {
     let answer = async {
-        let fields = read_fields(body).await?;
-        let mut proofs = PROOFS.iter().filter_map(|it| fields[it].as_str());
+        check_headers(head)?;
+        let mut fields = read_fields(body).await?;
+        let mut proofs = PROOFS.iter().filter_map(|it| fields.text(it).ok()?);
         let given = token.map_or(Some(NO_TOKEN), |token| {
-            proofs.find_map(|it| token.trade(it))
+            proofs.find_map(|it| token.trade(&it))
         });
         let why = "permission denied; log in with the token in the agent's --token-file, or in its profile's token_file";
-        Answer::Ok(granted(given.ok_or(Error::new(Code::Forbidden, why))?))
+        Answer::Ok(granted(
+            given.ok_or(Error::new(Code::Forbidden, why))?,
+            None,
+        ))
     };
     answer.await.unwrap_or_else(Response::from)
 }
 
-/// `auth/token/create` and `renew-self`, from a caller that has shown the token.
-pub(super) async fn same_token(head: &Parts, body: &mut Caller) -> Answer {
-    let fields = read_fields(body).await?;
-    let has_policies = fields["policies"]
-        .as_array()
-        .is_some_and(|it| !it.is_empty());
-    if has_policies || fields["num_uses"].as_u64().is_some_and(|it| it > 0) {
-        return Err(unsupported(
-            "a token with fewer rights; run an agent whose certificate has a role",
-        ));
+/// `auth/token/create`. A child ends no later than its parent.
+pub(super) async fn create(token: Option<&Token>, head: &Parts, body: &mut Caller) -> Answer {
+    let mut fields = read_fields(body).await?;
+    let (shown, mut end_s) = own(token, head)?;
+    for limit in ["ttl", "lease", "explicit_max_ttl"] {
+        let asked = fields.seconds(limit)?.map(|it| now_s().saturating_add(it));
+        end_s = end_s.into_iter().chain(asked).min();
     }
-    let shown = crate::token::shown(&head.headers).next();
-    Ok(granted(shown.unwrap_or(NO_TOKEN)))
+    let harmless = ["display_name", "meta", "no_parent", "renewable", "type"];
+    fields.refuse_rest(&harmless).map_err(|refusal| {
+        let why = refusal.message();
+        invalid(format!(
+            "{why}; for fewer rights, run an agent whose certificate has a role"
+        ))
+    })?;
+    Ok(match token.zip(end_s) {
+        Some((token, end_s)) => granted(&token.child(end_s), Some(end_s)),
+        None => granted(shown, None),
+    })
 }
 
-async fn read_fields(body: &mut Caller) -> Result<Value, super::Failure> {
-    let body = read_body(body, 2 * MAX_TOKEN_BYTES).await?;
-    let body = if body.is_empty() { &b"{}"[..] } else { &body };
-    serde_json::from_slice(body).map_err(|_| invalid("the body is not JSON"))
+/// `auth/token/renew-self`, which changes no token's end.
+pub(super) async fn renew(token: Option<&Token>, head: &Parts, body: &mut Caller) -> Answer {
+    read_fields(body).await?;
+    match own(token, head)? {
+        (shown, None) => Ok(granted(shown, None)),
+        _ => Err(invalid("lease is not renewable")),
+    }
 }
 
-fn granted(token: &str) -> Response {
+pub(super) fn look_up(token: Option<&Token>, head: &Parts) -> Answer {
+    let (shown, end_s) = own(token, head)?;
+    Ok(answer::data(&json!({
+        "id": shown,
+        "display_name": "kedge-agent",
+        "policies": ["default"],
+        "renewable": false,
+        "ttl": seconds_until(end_s),
+        "type": "service",
+    })))
+}
+
+/// The caller's token, and when it ends.
+fn own<'a>(token: Option<&Token>, head: &'a Parts) -> Result<(&'a str, Option<u64>), Error> {
+    let Some(token) = token else {
+        return Ok((token::shown(&head.headers).next().unwrap_or(NO_TOKEN), None));
+    };
+    let ended = || Error::new(Code::Forbidden, "permission denied; this token has ended");
+    let shown = token.good(&head.headers).ok_or_else(ended)?;
+    Ok((shown, token.end_of(shown)))
+}
+
+async fn read_fields(body: &mut Caller) -> Result<Fields, Failure> {
+    Fields::parse(&read_body(body, 2 * MAX_TOKEN_BYTES).await?)
+}
+
+/// Zero is for ever.
+fn seconds_until(end_s: Option<u64>) -> u64 {
+    end_s.map_or(0, |it| it.saturating_sub(now_s()).max(1))
+}
+
+fn granted(token: &str, end_s: Option<u64>) -> Response {
     render::json(&json!({"auth": {
         "client_token": token,
         "accessor": "",
         "policies": ["default"],
         "token_policies": ["default"],
-        "lease_duration": 0,
+        "lease_duration": seconds_until(end_s),
         "renewable": false,
     }}))
 }

@@ -64,15 +64,27 @@ pub(super) async fn adopt_name(backend: &Backend, name: &str) -> Result<(), Erro
     adopt(backend, of_name(backend, name).await?).await
 }
 
-pub(super) async fn erase(backend: &Backend, name: &str) -> Result<(), Error> {
-    for (name, version) in of_name(backend, name).await? {
-        delete(backend, &copy_name(&name, version)).await?;
-    }
-    Ok(())
+/// Erases a secret with its history and its copies.
+pub(super) async fn purge(backend: &Backend, name: &str) -> Result<(), Error> {
+    let mut has_begun = false;
+    let purge = async {
+        for (name, version) in of_name(backend, name).await? {
+            delete(backend, &copy_name(&name, version)).await?;
+            has_begun = true;
+        }
+        match backend.keeps_histories().await? {
+            true => backend.revise(name, Revise::Purge).await.map(drop),
+            false => delete(backend, name).await,
+        }
+    };
+    purge.await.map_err(|error| match has_begun {
+        true => error.in_doubt("some of its versions are erased"),
+        false => error,
+    })
 }
 
 /// For good, and without complaint if it is missing.
-pub(super) async fn delete(backend: &Backend, name: &str) -> Result<(), Error> {
+async fn delete(backend: &Backend, name: &str) -> Result<(), Error> {
     let delete = Write::new(name, Action::Delete, Condition::Always);
     match backend.write(delete).await {
         Err(error) if error.code == Code::NotFound => Ok(()),

@@ -81,7 +81,7 @@ pub(super) async fn write(backend: &Backend, name: &str, fields: Fields) -> Answ
 
 pub(super) async fn patch(backend: &Backend, name: &str, fields: Fields) -> Answer {
     let patch = Put::parse(fields)?;
-    for _ in 0..PATCH_ATTEMPTS {
+    for attempt in 1..=PATCH_ATTEMPTS {
         let history = backend.client.history(name, Values::Newest).await?;
         let history = history.ok_or_else(missing)?;
         let newest = history.revisions.last();
@@ -103,7 +103,7 @@ pub(super) async fn patch(backend: &Backend, name: &str, fields: Fields) -> Answ
         };
         let unchanged = Condition::Version(newest.version);
         match store(backend, name, value, patch.cas, unchanged).await {
-            Err(error) if error.code == Code::VersionMismatch => {}
+            Err(error) if error.code == Code::VersionMismatch => answer::give_way(attempt).await,
             stored => return Ok(stored?.answer(backend, name, &patch.ignored).await),
         }
     }

@@ -6,7 +6,7 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use kedge_api::without_bom;
 use serde_json::{Value, value::RawValue};
 
-use super::answer::{Failure, invalid};
+use super::answer::{Failure, invalid, unsupported};
 use crate::document::Document;
 
 #[derive(Clone)]
@@ -100,6 +100,33 @@ impl Fields {
         versions.ok_or_else(|| invalid(why))
     }
 
+    /// Seconds, or a time such as `20m`. `None` if it is missing, `null`, empty or zero.
+    pub fn seconds(&mut self, field: &str) -> Result<Option<u64>, Failure> {
+        let seconds = self.read(field, "a time such as 20m", |value| match value.as_str() {
+            _ if is_blank(value) => Some(0),
+            Some(text) if number(value).is_none() => {
+                let time = humantime::parse_duration(text).ok()?;
+                Some(
+                    time.as_secs()
+                        .saturating_add((time.subsec_nanos() > 0).into()),
+                )
+            }
+            _ => number(value),
+        });
+        Ok(seconds?.filter(|it| *it > 0))
+    }
+
+    /// Whatever nothing has taken may limit or bind something, unless it is blank or known not to.
+    pub fn refuse_rest(&self, harmless: &[&str]) -> Result<(), Failure> {
+        let is_set =
+            |raw: &RawValue| !serde_json::from_str(raw.get()).is_ok_and(|it| is_blank(&it));
+        let mut rest = self.0.iter();
+        match rest.find(|(field, raw)| !harmless.contains(&field.as_str()) && is_set(raw)) {
+            Some((field, _)) => Err(unsupported(&format!("the field {field:?} here"))),
+            None => Ok(()),
+        }
+    }
+
     /// The fields that nothing has taken.
     pub fn rest(&self) -> Vec<String> {
         self.0.keys().cloned().collect()
@@ -117,6 +144,16 @@ impl Fields {
                 .ok_or_else(|| invalid(format!("`{field}` must be {form}")))
         };
         self.take(field).map(read).transpose()
+    }
+}
+
+/// What Vault's clients send for a field that their caller left out.
+fn is_blank(value: &Value) -> bool {
+    match value {
+        Value::Array(list) => list.is_empty(),
+        Value::Object(fields) => fields.is_empty(),
+        Value::String(text) => matches!(&text[..], "" | "0" | "0s" | "false"),
+        value => value.is_null() || *value == false || *value == 0,
     }
 }
 

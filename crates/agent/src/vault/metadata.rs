@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use super::{
     answer::{self, Answer, Failure, PATCH_ATTEMPTS, invalid, missing, time, unsupported},
     fields::Fields,
+    plain,
 };
 use crate::backend::Backend;
 use crate::document::Document;
@@ -52,10 +53,15 @@ pub(super) async fn read(backend: &Backend, name: &str) -> Answer {
 }
 
 pub(super) async fn write(backend: &Backend, name: &str, mut fields: Fields) -> Answer {
-    let labels = given_labels(&mut fields)?
+    let mut labels = given_labels(&mut fields)?
         .map(|given| merge(Labels::new(), &given.unwrap_or_default()))
         .transpose()?;
     let change = settings(fields)?;
+    if let Some(labels) = &mut labels
+        && let Some(history) = backend.client.history(name, Values::None).await?
+    {
+        *labels = plain::keep_mark(labels, &history);
+    }
     if labels.is_some() || change != SettingsChange::default() {
         let configure = Revise::Configure {
             change,
@@ -70,7 +76,7 @@ pub(super) async fn write(backend: &Backend, name: &str, mut fields: Fields) -> 
 pub(super) async fn patch(backend: &Backend, name: &str, mut fields: Fields) -> Answer {
     let given = given_labels(&mut fields)?;
     let change = settings(fields)?;
-    for _ in 0..PATCH_ATTEMPTS {
+    for attempt in 1..=PATCH_ATTEMPTS {
         let history = backend.client.history(name, Values::None).await?;
         let history = history.ok_or_else(missing)?;
         let old = serde_json::from_slice(&history.labels).unwrap_or_default();
@@ -81,11 +87,11 @@ pub(super) async fn patch(backend: &Backend, name: &str, mut fields: Fields) -> 
         };
         let configure = Revise::Configure {
             change,
-            labels,
+            labels: labels.map(|it| plain::keep_mark(&it, &history)),
             unchanged_since: Some(history.version),
         };
         match backend.revise(name, configure).await {
-            Err(error) if error.code == Code::VersionMismatch => {}
+            Err(error) if error.code == Code::VersionMismatch => answer::give_way(attempt).await,
             written => return Ok(written.map(|_| answer::done())?),
         }
     }

@@ -11,7 +11,7 @@ mod system;
 mod transit;
 
 pub(crate) use answer::Failure;
-use answer::{Answer, invalid, unsupported};
+use answer::{Answer, asks_to_list, check_headers, invalid, unsupported};
 pub(crate) use auth::{is_login, log_in};
 use fields::Fields;
 use hyper::http::request::Parts;
@@ -19,7 +19,7 @@ use kedge_api::{Response, check_coding, decode_path, decode_query};
 use kedge_core::{limits, revise::Revise};
 pub(crate) use system::is_public;
 
-use crate::{backend::Backend, listener::Caller, native::read_body};
+use crate::{backend::Backend, listener::Caller, native::read_body, token::Token};
 
 /// Holds the largest value with generous white space around it.
 const MAX_BODY_BYTES: usize = 4 * limits::MAX_VALUE_BYTES;
@@ -37,23 +37,24 @@ pub(crate) fn is_meant(head: &Parts) -> bool {
     }
 }
 
-pub(crate) async fn answer(backend: &Backend, head: &Parts, body: &mut Caller) -> Response {
-    route(backend, head, body)
+pub(crate) async fn answer(
+    backend: &Backend,
+    token: Option<&Token>,
+    head: &Parts,
+    body: &mut Caller,
+) -> Response {
+    route(backend, token, head, body)
         .await
         .unwrap_or_else(Response::from)
 }
 
-async fn route(backend: &Backend, head: &Parts, body: &mut Caller) -> Answer {
-    // Ignoring either would hand out something other than what was asked for.
-    let header = |name| head.headers.get(name).filter(|value| !value.is_empty());
-    if header("x-vault-wrap-ttl").is_some() {
-        return Err(unsupported("response wrapping; read the secret unwrapped"));
-    }
-    if header("x-vault-namespace").is_some_and(|namespace| namespace != "root") {
-        return Err(unsupported(
-            "namespaces; unset VAULT_NAMESPACE, since the agent's app is the namespace",
-        ));
-    }
+async fn route(
+    backend: &Backend,
+    token: Option<&Token>,
+    head: &Parts,
+    body: &mut Caller,
+) -> Answer {
+    check_headers(head)?;
     let method = match head.method.as_str() {
         "HEAD" => "GET",
         "PUT" => "POST",
@@ -61,8 +62,11 @@ async fn route(backend: &Backend, head: &Parts, body: &mut Caller) -> Answer {
     };
     let path = decode_path(head.uri.path())?;
     let path = path.strip_prefix("/v1/").unwrap_or_default();
-    if method == "POST" && matches!(path, "auth/token/create" | "auth/token/renew-self") {
-        return auth::same_token(head, body).await;
+    match (method, path.trim_end_matches('/')) {
+        ("POST", "auth/token/create") => return auth::create(token, head, body).await,
+        ("POST", "auth/token/renew-self") => return auth::renew(token, head, body).await,
+        ("GET", "auth/token/lookup-self") => return auth::look_up(token, head),
+        _ => {}
     }
     if let Some(rest) = path.strip_prefix("transit/") {
         return transit::answer(backend, head, method, rest, body).await;
@@ -92,7 +96,7 @@ async fn read(backend: &Backend, head: &Parts, section: &str, name: &str) -> Ans
             .map_err(|_| invalid("`version` and `depth` are whole numbers")),
     };
     let (version, depth) = (number(version)?, number(depth)?);
-    let lists = head.method == "LIST" || matches!(list.as_deref(), Some("true" | "True" | "1"));
+    let lists = head.method == "LIST" || asks_to_list(list.as_deref());
     match (section, lists) {
         ("metadata", true) => return metadata::list(backend, name).await,
         ("config", false) if name.is_empty() => return metadata::read_config(backend).await,
@@ -138,15 +142,13 @@ async fn write(
         }
         ("DELETE", "data") => Revise::Delete(None),
         ("DELETE", "metadata") => {
-            copies::erase(backend, name).await?;
-            if !backend.keeps_histories().await? {
-                copies::delete(backend, name).await?;
-                return Ok(answer::done());
-            }
-            Revise::Purge
+            copies::purge(backend, name).await?;
+            return Ok(answer::done());
         }
         _ => return Err(unknown()),
     };
+    fields.refuse_rest(&[])?;
+    plain::remember(backend, name, &revise).await?;
     backend.revise(name, revise).await?;
     Ok(answer::done())
 }

@@ -2,13 +2,26 @@
 //!
 //! Vault's clients roll back and patch by writing what they have read. Stored as JSON, that would
 //! hand Kedge's own clients `{"value":"hunter2"}` where they had `hunter2`.
+//!
+//! No client can read a value that is deleted or destroyed. So its kind is first marked, if the history
+//! would no longer tell it, by white space after the labels' JSON, which every release passes over.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use kedge_core::query::History;
+use kedge_client::{Code, Error};
+use kedge_core::{
+    query::{History, Values},
+    revise::{Revise, SettingsChange},
+};
 
-use super::answer::{Failure, invalid};
-use crate::document::{self, BINARY_FIELD, Document, TEXT_FIELD};
+use super::answer::{Failure, PATCH_ATTEMPTS, contended, give_way, invalid};
+use crate::{
+    backend::Backend,
+    document::{self, BINARY_FIELD, Document, TEXT_FIELD},
+};
+
+const WAS_PLAIN: u8 = b'\n';
+const WAS_JSON: u8 = b'\t';
 
 /// Whether the document looks like a plain value.
 pub(super) fn is_like(document: &Document) -> bool {
@@ -22,7 +35,7 @@ pub(super) fn bytes_for(
     is_edit: bool,
 ) -> Result<Bytes, Failure> {
     let mut kept = (history.revisions.iter().rev()).filter_map(|it| it.value.as_ref());
-    let is_plain = kept.clone().next().is_some_and(|it| is_plain(it));
+    let is_plain = has_plain_readers(history);
     if is_edit
         && let Some(same) = kept.find(|it| document::is_same(&document::from_value(it), document))
     {
@@ -32,6 +45,80 @@ pub(super) fn bytes_for(
         true => value_of(document),
         false => Ok(document::to_value(document).into()),
     }
+}
+
+/// Call it before a write that may take values out of reach.
+pub(super) async fn remember(
+    backend: &Backend,
+    name: &str,
+    revise: &Revise,
+) -> Result<(), Failure> {
+    if !matches!(revise, Revise::Delete(_) | Revise::Destroy(_))
+        || !backend.keeps_histories().await?
+    {
+        return Ok(());
+    }
+    for attempt in 1..=PATCH_ATTEMPTS {
+        let Some(mut history) = backend.client.history(name, Values::All).await? else {
+            return Ok(());
+        };
+        let (is_plain, newest) = (
+            has_plain_readers(&history),
+            history.revisions.last().map(|it| it.number),
+        );
+        for kept in &mut history.revisions {
+            let is_meant = *revise == Revise::Delete(None) && Some(kept.number) == newest;
+            if is_meant || revise.numbers().contains(&kept.number) {
+                kept.value = None;
+            }
+        }
+        if has_plain_readers(&history) == is_plain {
+            return Ok(());
+        }
+        let configure = Revise::Configure {
+            change: SettingsChange::default(),
+            labels: Some(marked(
+                &history.labels,
+                if is_plain { WAS_PLAIN } else { WAS_JSON },
+            )),
+            unchanged_since: Some(history.version),
+        };
+        match backend.revise(name, configure).await {
+            Err(error) if error.code == Code::VersionMismatch => give_way(attempt).await,
+            // An app that is out of room must still be able to delete.
+            Err(error) if error.code == Code::QuotaExceeded => return Ok(()),
+            // No client sees the mark, and the delete itself was not sent.
+            Err(error) if error.code == Code::OutcomeUnknown => {
+                return Err(Error::new(Code::Unavailable, "no node answered in time").into());
+            }
+            marked => return Ok(marked.map(drop)?),
+        }
+    }
+    Err(contended())
+}
+
+/// New labels, with the mark that the old ones had.
+pub(super) fn keep_mark(labels: &Bytes, history: &History) -> Bytes {
+    mark_of(history).map_or_else(|| labels.clone(), |mark| marked(labels, mark))
+}
+
+fn mark_of(history: &History) -> Option<u8> {
+    (history.labels.last().copied()).filter(|it| [WAS_PLAIN, WAS_JSON].contains(it))
+}
+
+fn marked(labels: &[u8], mark: u8) -> Bytes {
+    match labels.trim_ascii_end() {
+        b"" => [b"null", &[mark][..]].concat().into(),
+        json => [json, &[mark]].concat().into(),
+    }
+}
+
+/// By the newest value, or else by its mark, or else by the newest that can be read.
+fn has_plain_readers(history: &History) -> bool {
+    let mut kinds = (history.revisions.iter().rev()).map(|it| it.value.as_deref().map(is_plain));
+    let newest = kinds.next().flatten();
+    let marked = mark_of(history).map(|it| it == WAS_PLAIN);
+    newest.or(marked).or_else(|| kinds.flatten().next()) == Some(true)
 }
 
 pub(super) fn is_plain(value: &[u8]) -> bool {

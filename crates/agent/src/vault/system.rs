@@ -59,14 +59,6 @@ pub(super) async fn answer(backend: &Backend, head: &Parts, method: &str, path: 
                 false => response,
             }
         }
-        ("GET", "auth/token/lookup-self") => answer::data(&json!({
-            "id": head.headers.get("x-vault-token").and_then(|it| it.to_str().ok()).unwrap_or(""),
-            "display_name": "kedge-agent",
-            "policies": ["default"],
-            "renewable": false,
-            "ttl": 0,
-            "type": "service",
-        })),
         _ => {
             return Err(unsupported(
                 "this path; it serves only KV v2 at secret/, and transit at transit/",

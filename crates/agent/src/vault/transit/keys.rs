@@ -17,32 +17,52 @@ const P256_INFO: &str = "3059301306072a8648ce3d020106082a8648ce3d030107034200";
 
 pub(super) async fn create(client: &Client, name: &str, mut fields: Fields) -> Answer {
     refuse_options(&mut fields, &["derived", "convergent_encryption"])?;
-    let kind = match fields.text("type")?.as_deref() {
-        None | Some("aes256-gcm96" | "hmac") => Kind::Aes256,
+    let named = fields.text("type")?;
+    let kind = match named.as_deref() {
+        None | Some("aes256-gcm96") => Kind::Aes256,
         Some("ed25519") => Kind::Ed25519,
         Some("ecdsa-p256") => Kind::P256,
+        Some("hmac") => return for_hmacs(client, name).await,
         _ => {
             return Err(unsupported(
-                "this type of key; there are aes256-gcm96, ed25519, ecdsa-p256 and hmac",
+                "this type of key; there are aes256-gcm96, ed25519 and ecdsa-p256",
             ));
         }
     };
+    fields.refuse_rest(&["name"])?;
     match client.change_key(name, KeyChange::Create(kind)).await {
         // As in Vault, making it again changes nothing.
         Err(error) if error.code == Code::VersionMismatch => {
-            let state = client.key(name).await?.state;
-            if state.kind != kind || state.doomed_from_s.is_some() {
-                return Err(refused(error));
+            let info = client.key(name).await?;
+            match info.state.kind != kind || info.state.doomed_from_s.is_some() {
+                true => Err(refused(error)),
+                false => show(name, info),
             }
         }
-        made => drop(made?),
+        Err(error) => Err(error.into()),
+        Ok(_) => changed(client, name).await,
     }
-    read(client, name).await
 }
 
-pub(super) async fn rotate(client: &Client, name: &str) -> Answer {
+/// No key here makes only HMACs. As in Vault, one that exists stays as it is.
+async fn for_hmacs(client: &Client, name: &str) -> Answer {
+    match client.key(name).await {
+        Err(error) if error.code == Code::NotFound => Err(unsupported(
+            "the type hmac; make an aes256-gcm96 key, which also makes HMACs",
+        )),
+        info => show(name, info?),
+    }
+}
+
+pub(super) async fn rotate(client: &Client, name: &str, fields: &Fields) -> Answer {
+    fields.refuse_rest(&["name"])?;
     (client.change_key(name, KeyChange::Rotate).await).map_err(refused)?;
-    read(client, name).await
+    changed(client, name).await
+}
+
+/// The change stands, whatever becomes of this read. Older Vaults too answer with no body.
+async fn changed(client: &Client, name: &str) -> Answer {
+    Ok(read(client, name).await.unwrap_or_else(|_| answer::done()))
 }
 
 pub(super) async fn configure(client: &Client, name: &str, mut fields: Fields) -> Answer {
@@ -60,10 +80,21 @@ pub(super) async fn configure(client: &Client, name: &str, mut fields: Fields) -
     if let Some(field) = fields.rest().first() {
         return Err(unsupported(&format!("the setting {field:?}")));
     }
+    let mut has_changed = false;
     for change in retire.into_iter().chain(allow) {
-        client.change_key(name, change).await.map_err(refused)?;
+        let done = client.change_key(name, change).await;
+        done.map_err(|error| match has_changed {
+            true => error
+                .in_doubt("min_decryption_version is set, but deletion_allowed got")
+                .into(),
+            false => refused(error),
+        })?;
+        has_changed = true;
     }
-    read(client, name).await
+    match has_changed {
+        true => changed(client, name).await,
+        false => read(client, name).await,
+    }
 }
 
 /// It only announces the destruction. From then on Vault's clients don't find the key.
@@ -95,7 +126,10 @@ pub(super) async fn list(client: &Client) -> Answer {
 }
 
 pub(super) async fn read(client: &Client, name: &str) -> Answer {
-    let KeyInfo { state, versions } = client.key(name).await?;
+    show(name, client.key(name).await?)
+}
+
+fn show(name: &str, KeyInfo { state, versions }: KeyInfo) -> Answer {
     if state.doomed_from_s.is_some() {
         return Err(missing());
     }

@@ -9,7 +9,7 @@ use kedge_api::{check_coding, decode_query};
 use kedge_client::KeyOp;
 
 use super::{
-    answer::{Answer, unsupported},
+    answer::{Answer, asks_to_list, unsupported},
     fields::Fields,
 };
 use crate::{backend::Backend, listener::Caller, native::read_body};
@@ -32,12 +32,15 @@ pub(super) async fn answer(
     // The only hash that it has may end the path.
     let hashed = name.strip_suffix("/sha2-256").unwrap_or(name);
     match (method, section) {
-        ("LIST", "keys") => keys::list(client).await,
-        ("GET", "keys") if list.is_some() => keys::list(client).await,
+        ("LIST" | "GET", "keys") if method == "LIST" || asks_to_list(list.as_deref()) => match name
+        {
+            "" => keys::list(client).await,
+            _ => Err(unsupported("listing some keys; list transit/keys")),
+        },
         ("GET", "keys") => keys::read(client, name).await,
         ("DELETE", "keys") => keys::delete(client, name).await,
         ("POST", "keys") => match name.rsplit_once('/') {
-            Some((name, "rotate")) => keys::rotate(client, name).await,
+            Some((name, "rotate")) => keys::rotate(client, name, &fields).await,
             Some((name, "config")) => keys::configure(client, name, fields).await,
             Some((_, "trim" | "import" | "import_version" | "csr" | "set-certificate")) => {
                 Err(unknown())

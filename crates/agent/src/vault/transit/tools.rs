@@ -15,6 +15,13 @@ const MAX_RANDOM_BYTES: u64 = 128 << 10;
 
 pub(super) fn random(path: &str, mut fields: Fields) -> Answer {
     let in_path = path.rsplit('/').next().and_then(|it| it.parse().ok());
+    let source = fields.text("source")?.unwrap_or_default();
+    let is_known =
+        |part: &str| matches!(part, "" | "platform" | "all") || part.parse::<u64>().is_ok();
+    if !path.split('/').chain([&source[..]]).all(is_known) {
+        return Err(unsupported("sources other than platform"));
+    }
+    fields.refuse_rest(&["bytes", "format"])?;
     let count = in_path.or(fields.number("bytes")?).unwrap_or(32);
     if !(1..=MAX_RANDOM_BYTES).contains(&count) {
         return Err(invalid("`bytes` is 1 to 131,072"));
@@ -31,6 +38,7 @@ pub(super) fn hash(path: &str, mut fields: Fields) -> Answer {
         .base64("input")?
         .ok_or_else(|| invalid("`input` is missing"))?;
     let named = fields.text("algorithm")?;
+    fields.refuse_rest(&["format"])?;
     let sum = match Some(path).filter(|it| !it.is_empty()).or(named.as_deref()) {
         Some("sha2-224") => Sha224::digest(input).to_vec(),
         Some("sha2-256") | None => Sha256::digest(input).to_vec(),

@@ -15,6 +15,17 @@ use crate::vault::{
     fields::Fields,
 };
 
+/// Only a batch's answer, or an RSA key, has a use for these.
+const HARMLESS: [&str; 5] = [
+    "name",
+    "padding_scheme",
+    "reference",
+    "salt_length",
+    "signature_algorithm",
+];
+/// As in Vault, a batch takes their place.
+const REPLACED_BY_BATCH: [&str; 5] = ["ciphertext", "hmac", "input", "plaintext", "signature"];
+
 /// What holds for every item of a request.
 #[derive(Clone, Copy)]
 struct Options {
@@ -37,6 +48,9 @@ pub(super) async fn run(
     let partial = fields.number("partial_failure_response_code")?;
     let batch = fields.list("batch_input")?;
     let is_batch = batch.is_some();
+    if is_batch {
+        fields.refuse_rest(&[HARMLESS, REPLACED_BY_BATCH].concat())?;
+    }
     let mut items = batch.unwrap_or(vec![fields]);
     let signs =
         op == KeyOp::Sign || (op == KeyOp::Verify && items.iter().any(|it| it.has("signature")));
@@ -45,7 +59,11 @@ pub(super) async fn run(
         && !options.is_jws
         && client.key(key).await.map_err(refused)?.state.kind == Kind::P256;
 
-    let asked = Vec::from_iter(items.iter_mut().map(|it| options.read(op, key, it)));
+    let read = |item: &mut Fields| {
+        let asked = options.read(op, key, item)?;
+        item.refuse_rest(&HARMLESS).map(|()| asked)
+    };
+    let asked = Vec::from_iter(items.iter_mut().map(read));
     let uses = Vec::from_iter(asked.iter().flatten().cloned());
     let mut results = client.use_keys(uses.clone()).await?;
     let is_missing =
@@ -57,8 +75,19 @@ pub(super) async fn run(
             .await
         {
             Err(error) if error.code != Code::VersionMismatch => return Err(error.into()),
-            _ => results = client.use_keys(uses).await?,
+            Err(_) => results = client.use_keys(uses).await?,
+            Ok(_) => {
+                let used = client.use_keys(uses).await;
+                results = used.map_err(|it| it.in_doubt("the key was made, and its use got"))?;
+            }
         }
+    }
+    // What is wrong with the key or the caller is no one item's fault.
+    let mut errors = results.iter().filter_map(|it| it.as_ref().err());
+    if let Some(error) = errors.find(|it| matches!(it.code, Code::NotFound | Code::Forbidden))
+        && results.iter().all(Result::is_err)
+    {
+        return Err(refused(error.clone()));
     }
     let mut results = results.into_iter();
     let mut answers = asked
@@ -153,6 +182,11 @@ impl Options {
                 }
                 let version = if op == KeyOp::Rewrap { version } else { 0 };
                 return Ok(KeyUse::new(op, key, ciphertext, associated).at(version));
+            }
+            KeyOp::Verify | KeyOp::CheckHmac if !associated.is_empty() => {
+                return Err(unsupported(
+                    "`context` or `associated_data` for HMACs and signatures",
+                ));
             }
             KeyOp::Verify | KeyOp::CheckHmac => {
                 let input = bytes("input")?;

@@ -1,0 +1,21 @@
+# A password turned into JSON after Vault's delete
+
+**Found by** a model tester of the clients.
+
+**How it showed.** After `kedge put`, `vault kv delete` and `vault kv put NAME value=new`, services read `{"value":"new"}` as
+their password.
+
+**Cause.** The agent keeps a secret plain if its newest readable value is. After a delete or a destroy none may be readable, or
+only an older one of the other kind.
+
+**Fix.** Before it deletes or destroys, the agent works out whether the history would still tell the kind. If not, it first marks
+it, by one byte of white space after the labels' JSON. Every release's parser passes over that, so it needs no format. Secrets
+that were always JSON get no mark.
+
+**Not taken.** Refusing `value=` after any delete, which breaks programs that only ever used Vault's interface. Having the node
+look at the hidden value, which fails for a destroyed one.
+
+**Cost.** One more read for each delete or destroy, and for a plain secret one more write, which the audit trail shows. What an
+older agent deleted has no mark.
+
+**Test.** `test_a_secret_keeps_its_kind_while_no_value_can_be_read` in `python/tests/test_limits.py`.

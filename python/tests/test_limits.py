@@ -1,0 +1,111 @@
+"""Vault's interface does what it is asked, or refuses. It drops nothing that limits or binds."""
+
+import subprocess
+
+import hvac
+import kedge
+import pytest
+from conftest import KEDGE, agent_for, wait_until
+from hvac.exceptions import Forbidden, InvalidRequest, RateLimitExceeded
+
+
+def post(vault, path, **fields):
+    return vault.adapter.post(f"/v1/{path}", json=fields)
+
+
+@pytest.mark.parametrize(
+    "limit",
+    [{"policies": "a"}, {"policies": ["a"]}, {"num_uses": "1"}, {"period": "1h"}],
+)
+def test_a_token_with_fewer_rights_is_refused(agent, limit):
+    with pytest.raises(InvalidRequest, match="fewer rights"):
+        post(agent, "auth/token/create", **limit)
+
+
+def test_a_login_is_not_left_unwrapped(agent):
+    with pytest.raises(InvalidRequest, match="wrapping"):
+        agent.write_data("auth/x/login", data={"jwt": agent.token}, wrap_ttl="1m")
+
+
+def test_a_child_token_ends_and_cannot_outlive_itself(agent):
+    def child(parent, **limits):
+        auth = post(parent, "auth/token/create", **limits)["auth"]
+        return hvac.Client(agent.url, auth["client_token"]), auth["lease_duration"]
+
+    hour, _ = child(agent, ttl="1h", num_uses=0, period="0s", policies=[])
+    assert hour.is_authenticated() and 0 < child(hour, ttl="9h")[1] <= 3600
+    assert 0 < child(hour)[1] <= 3600
+    with pytest.raises(Forbidden):
+        post(hour, "auth/x/login", jwt=hour.token)
+    assert not hvac.Client(
+        agent.url, hour.token.replace(".", ".9", 1)
+    ).is_authenticated()
+    brief, _ = child(agent, ttl="1h", explicit_max_ttl=1)
+    wait_until(lambda: not brief.is_authenticated())
+
+
+def test_transit_refuses_what_it_would_drop(agent, folder):
+    post(agent, f"transit/keys/{folder}", type="ed25519")
+    signed = post(agent, f"transit/sign/{folder}", input="YQ==")["data"]
+    proof = {"input": "YQ==", "signature": signed["signature"]}
+    batch = {"batch_input": [{"input": "YQ==", "plaintext": ""}]}
+    for path, fields in [
+        (f"keys/{folder}-mac", {"type": "hmac", "key_size": 32}),
+        (f"keys/{folder}/configure", {"min_decryption_version": 2}),
+        (f"sign/{folder}", {"input": "YQ==", "signature_context": "Yg=="}),
+        (f"verify/{folder}", proof | {"context": "Yg=="}),
+        (f"hmac/{folder}", batch | {"context": "Yg=="}),
+        (f"hmac/{folder}-missing", batch),
+        ("random/seal/32", {}),
+    ]:
+        with pytest.raises(InvalidRequest):
+            post(agent, f"transit/{path}", **fields)
+
+
+@pytest.mark.parametrize("how", ["delete", "destroy"])
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [(["old"], "new"), (["{}", "old"], "new"), (["old", "{}"], '{"value":"new"}')],
+)
+def test_a_secret_keeps_its_kind_while_no_value_can_be_read(
+    agent, direct, folder, how, before, after
+):
+    kv = agent.secrets.kv.v2
+    for value in before:
+        direct.put(folder, value)
+    post(agent, f"secret/{how}/{folder}", versions=[len(before)])
+    assert kv.read_secret_metadata(folder)["data"]["custom_metadata"] is None
+    kv.update_metadata(folder, custom_metadata={"team": "pay"})
+    kv.create_or_update_secret(folder, {"value": "new"})
+    assert direct.get(folder).text == after
+    assert kv.read_secret_metadata(folder)["data"]["custom_metadata"] == {"team": "pay"}
+
+
+def test_a_rotation_is_not_refused_for_the_read_that_follows(cluster, folder, tmp_path):
+    profile, token, app = tmp_path / "app.toml", tmp_path / "token", f"app-{folder}"
+    for order in (
+        ["create", app],
+        ["rates", app, "--reads", "1"],
+        ["issue", app, "--write", "--out", profile],
+    ):
+        subprocess.run(
+            [KEDGE, "--profile", cluster["admin"], "app", *order], check=True
+        )
+    for node in cluster["nodes"]:
+        pem, names = profile.with_suffix(".pem"), [str(it) for it in range(1000)]
+        client = kedge.Client.direct(node["url"], ca=cluster["ca"], cert=pem)
+
+        def is_refused(client=client, names=names):
+            try:
+                return not client.read(names)
+            except kedge.Unavailable:
+                return True
+
+        wait_until(is_refused)
+    options = ["--listen", "127.0.0.1:0", "--token-file", token]
+    with agent_for(cluster, *options, profile=profile) as url:
+        vault = hvac.Client(url, token.read_text().strip())
+        for path in ("key", "key/rotate"):
+            assert post(vault, f"transit/keys/{path}").status_code == 204
+        with pytest.raises(RateLimitExceeded):
+            vault.secrets.transit.read_key("key")
