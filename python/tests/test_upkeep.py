@@ -75,6 +75,18 @@ def test_a_replaced_certificate_is_taken_up(issue, folder):
         wait_until(may_write)
 
 
+def test_renewals_go_on_after_a_full_disk(issue, monkeypatch):
+    profile, loads = issue("--renewable", "--lifetime", "20s"), []
+
+    def fail(_):
+        loads.append(None)
+        raise OSError("no space left")
+
+    with kedge.Client.login(profile, executable=KEDGE):
+        monkeypatch.setattr("kedge._login._context_of", fail)
+        wait_until(lambda: len(loads) > 1)
+
+
 def test_a_client_outlives_the_nodes_of_its_first_login(cluster, issue, tmp_path):
     nodes, wrapper = tmp_path / "nodes", tmp_path / "kedge"
     real = os.path.abspath(KEDGE)

@@ -5,7 +5,11 @@ use base64::{
     engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD},
 };
 use bytes::Bytes;
-use hyper::{Method, http::request::Parts};
+use hyper::{
+    Method,
+    header::{IF_MATCH, IF_NONE_MATCH},
+    http::request::Parts,
+};
 use kedge_core::{
     error::{Code, Error},
     limits,
@@ -92,6 +96,14 @@ impl KeyRoute {
             ("keys", "") if reads => decode_query(query, ["prefix", "after"])
                 .map(|[prefix, after]| Self::List(prefix.unwrap_or_default(), after)),
             ("keys", name) if reads => bare(secret_name(name).map(Self::Describe)),
+            ("keys", _)
+                if posts
+                    && [IF_MATCH, IF_NONE_MATCH]
+                        .iter()
+                        .any(|it| head.headers.contains_key(it)) =>
+            {
+                Err(invalid("a key's change takes no If-Match or If-None-Match"))
+            }
             ("keys", name) if posts => bare(
                 secret_name(name)
                     .and_then(|name| Ok(Self::Change(name, idempotency_key(&head.headers)?))),

@@ -194,15 +194,14 @@ impl Profile {
         self.seeds.splice(..0, found);
     }
 
-    /// The credential that the profile's files hold now.
-    pub(crate) fn reread_credential(&self) -> Result<Credential, ProfileError> {
-        match &self.path {
-            Some(path) => Self::load(path)?.read_credential(),
-            None => self.read_credential(),
-        }
+    /// As its file is now, which may name another credential.
+    pub(crate) fn reloaded(&self) -> Result<Self, ProfileError> {
+        self.path
+            .as_ref()
+            .map_or_else(|| Ok(self.clone()), Self::load)
     }
 
-    fn read_credential(&self) -> Result<Credential, ProfileError> {
+    pub(crate) fn read_credential(&self) -> Result<Credential, ProfileError> {
         let (path, pem) = self.credential_pem()?;
         Credential::from_pem(&pem).map_err(|error| ProfileError::Credential(path, error))
     }

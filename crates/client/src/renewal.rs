@@ -225,7 +225,7 @@ pub(crate) async fn follow_files(
     loop {
         sleep(RELOAD_INTERVAL).await;
         let files = profile.clone();
-        let read = tokio::task::spawn_blocking(move || files.reread_credential()).await;
+        let read = tokio::task::spawn_blocking(move || files.reloaded()?.read_credential()).await;
         let (Ok(read), true) = (read, commands.strong_count() > 0) else {
             return;
         };
@@ -281,7 +281,8 @@ async fn renew(
         error
     })?;
     let (profile, saved) = (profile.clone(), renewed.clone());
-    if let Ok(Err(error)) = tokio::task::spawn_blocking(move || profile.save_renewed(&saved)).await
+    if let Ok(Err(error)) =
+        tokio::task::spawn_blocking(move || profile.reloaded()?.save_renewed(&saved)).await
     {
         tracing::warn!("the renewed certificate lasts only until this process ends: {error}");
     }

@@ -109,6 +109,24 @@ fn a_job_that_ends_at_once_renews_and_leaves_the_file_to_its_readers() {
 }
 
 #[test]
+fn a_renewal_goes_to_the_file_that_the_profile_names_now() {
+    let cluster = Cluster::start();
+    admin(&cluster, "ca renewals on");
+    admin(&cluster, "app issue demo --renewable --out old.toml");
+    let _agent = agent(&cluster, "--profile old.toml");
+    wait_until("the agent", || cluster.path("socket").exists());
+    admin(
+        &cluster,
+        "app issue demo --renewable --lifetime 30s --out new.toml",
+    );
+    let first = fs::read(cluster.path("new.pem")).unwrap();
+    fs::rename(cluster.path("new.toml"), cluster.path("old.toml")).unwrap();
+    wait_until("a renewal", || {
+        fs::read(cluster.path("new.pem")).unwrap() != first
+    });
+}
+
+#[test]
 fn a_folder_is_open_to_its_group_comes_back_and_follows_a_new_share() {
     let cluster = Cluster::start();
     put(&cluster, "demo", "db/tls/key", "one");

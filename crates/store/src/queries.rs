@@ -21,6 +21,8 @@ use crate::{
 };
 
 const QUICK_READS: usize = 64;
+/// How often one page passes [`MAX_HIDDEN`] names, which makes two million.
+const MAX_STRETCHES: usize = 128;
 /// A writer's name is read with its value. This holds 128 of the largest.
 const READ_FOR_WRITERS: usize = 8 * MAX_ANSWER_BYTES;
 
@@ -37,6 +39,21 @@ struct Picked {
     version: u64,
     key: PackedKey,
     located: Located,
+}
+
+/// Where a pick ended early: after this name.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Stop {
+    last: String,
+    /// It has passed too many names that no read shows.
+    has_room: bool,
+}
+
+/// What one lock gave.
+struct Picks {
+    version: u64,
+    picked: Vec<Picked>,
+    stop: Option<Stop>,
 }
 
 impl Reader {
@@ -78,13 +95,12 @@ impl Reader {
         if asked.sum::<usize>() > most {
             return Err(ReadError::NotCached);
         }
-        // Every app's part is picked under this one lock, so the page is of one moment.
-        let state = self.verified()?;
-        let version = state.applied.version;
-        let mut picked = Vec::new();
-        let pick = |wanted| self.pick(&state, wanted, after, most, &mut picked);
-        let mut next = wanted.iter().filter_map(pick).min();
-        drop(state);
+        let mut picks = self.pick_all(&*self.verified()?, wanted, after, most);
+        if self.2 == Source::Disk && picks.stop.as_ref().is_some_and(|it| it.has_room) {
+            picks = self.pick_past_hidden(wanted, after)?;
+        }
+        let (version, mut picked) = (picks.version, picks.picked);
+        let mut next = picks.stop.map(|it| it.last);
 
         picked.sort_by(|a, b| a.name.cmp(&b.name));
         let mut bytes = 0;
@@ -124,7 +140,67 @@ impl Reader {
         })
     }
 
-    /// Adds up to a page of one app's secrets. If there may be more, returns the last name that it passed.
+    /// Every app's part is picked under one lock, so the page is of one moment.
+    fn pick_all(
+        &self,
+        state: &State,
+        wanted: &[Wanted<'_>],
+        after: Option<&str>,
+        most: usize,
+    ) -> Picks {
+        let mut picked = Vec::new();
+        let pick = |wanted| self.pick(state, wanted, after, most, &mut picked);
+        let stop = wanted.iter().filter_map(pick).min();
+        Picks {
+            version: state.applied.version,
+            picked,
+            stop,
+        }
+    }
+
+    /// Blocks wait for the lock, so it seeks the names in stretches. Those, and the ones that have
+    /// changed meanwhile, are then picked at one moment.
+    fn pick_past_hidden(
+        &self,
+        wanted: &[Wanted<'_>],
+        after: Option<&str>,
+    ) -> Result<Picks, ReadError> {
+        let (changed, most) = (self.note_changes(), limits::MAX_PAGE);
+        let (mut found, mut stop) = (Vec::new(), None::<Stop>);
+        for _ in 0..MAX_STRETCHES {
+            let from = stop.as_ref().map(|it| it.last.as_str()).or(after);
+            let picks = self.pick_all(&*self.verified()?, wanted, from, most);
+            stop = picks.stop;
+            let is_passed = |it: &Picked| stop.as_ref().is_none_or(|stop| it.name <= stop.last);
+            found.extend(picks.picked.into_iter().filter(is_passed).map(|it| it.key));
+            if found.len() > most || !stop.as_ref().is_some_and(|it| it.has_room) {
+                break;
+            }
+        }
+        let state = self.verified()?;
+        let changed = changed.lock();
+        let keys = || found.iter().chain(changed.earlier.keys());
+        let by_name = Vec::from_iter(wanted.iter().map(|wanted| {
+            let start = pack_parts(wanted.sight.app, Space::Secret, "");
+            let names = keys().filter_map(|key| str::from_utf8(key.strip_prefix(&start[..])?).ok());
+            let is_listed = |name: &&str| {
+                wanted.prefixes.iter().any(|it| name.starts_with(it)) && wanted.sight.shows(name)
+            };
+            Wanted {
+                sight: wanted.sight,
+                names: names
+                    .filter(is_listed)
+                    .chain(wanted.names.iter().copied())
+                    .collect(),
+                prefixes: Vec::new(),
+            }
+        }));
+        let mut picks = self.pick_all(&state, &by_name, after, most);
+        picks.stop = picks.stop.into_iter().chain(stop).min();
+        Ok(picks)
+    }
+
+    /// Adds up to a page of one app's secrets. If there may be more, says where it stopped.
     fn pick(
         &self,
         state: &State,
@@ -132,7 +208,7 @@ impl Reader {
         after: Option<&str>,
         most: usize,
         picked: &mut Vec<Picked>,
-    ) -> Option<String> {
+    ) -> Option<Stop> {
         let (sight, full) = (wanted.sight, picked.len() + most);
         let (mut last, mut hidden, mut room) = (Vec::new(), 0, MAX_ANSWER_BYTES);
         let mut is_full = false;
@@ -169,7 +245,10 @@ impl Reader {
                 }
             }
             if is_full {
-                return Some(sight.name(&last[NAME_START..]));
+                return Some(Stop {
+                    last: sight.name(&last[NAME_START..]),
+                    has_room: hidden == MAX_HIDDEN,
+                });
             }
         }
         None

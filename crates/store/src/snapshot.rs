@@ -33,6 +33,13 @@ pub struct Snapshot {
 }
 
 impl Reader {
+    /// From now on, each key that a block changes is noted in this.
+    pub(crate) fn note_changes(&self) -> Arc<Mutex<Unread>> {
+        let unread = Arc::default();
+        self.0.snapshots.lock().0.push(Arc::downgrade(&unread));
+        unread
+    }
+
     pub fn snapshot(&self, digest_key: DigestKey) -> Result<Snapshot, ReadError> {
         let mut snapshots = self.0.snapshots.lock();
         let (header, unread) = (self.verified()?.applied.clone(), Arc::default());

@@ -120,7 +120,10 @@ class Login:
         # While renewals fail the certificate stays the same, and so should the connections.
         digest = hashlib.sha256((answer["ca"] + answer["credential"]).encode()).digest()
         if digest != self._digest:
-            self._tls, self._digest = _context_of(answer), digest
+            try:
+                self._tls, self._digest = _context_of(answer), digest
+            except OSError as error:
+                raise Unavailable(f"cannot load the certificate: {error}") from None
         self.urls = [f"https://{address}" for address in answer["nodes"]]
         self._files = answer.get("files", self._files)
         self._ends_at = datetime.fromisoformat(answer["expires"]).timestamp()

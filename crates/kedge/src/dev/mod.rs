@@ -35,6 +35,8 @@ use crate::{
 pub use plan::Dev;
 
 const MANIFEST: &str = "cluster.json";
+/// It is in the folder until a restore has ended.
+const RESTORING: &str = "restoring";
 /// Far more than a start needs, even on a busy machine.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -47,6 +49,11 @@ impl Dev {
         let stopped = || stop.load(Ordering::Relaxed);
 
         let (folder, _lock) = claim(&self.dir)?;
+        ensure!(
+            !folder.join(RESTORING).try_exists()? || setup::has_cluster(&folder)?,
+            "the restore to {} did not end; run it again",
+            folder.display()
+        );
         let plan = Plan::load_or_make(&folder, &self)?;
         let layout = Layout::prepare(&folder, &plan)?;
         plan.await_free_ports(&folder)?;
@@ -82,12 +89,16 @@ pub fn restore(dir: &Path, opened: Opened<'_>) -> Result<Report> {
         registries: None,
         regions: None,
     };
-    machine::check_unused(dir)?;
+    if !dir.join(RESTORING).exists() || setup::has_cluster(dir)? {
+        machine::check_unused(dir)?;
+    }
+    // Or `kedge dev` would start an empty cluster there, if this is killed.
+    files::write_private(&dir.join(RESTORING), b"")?;
     let (folder, _lock) = claim(dir)?;
     let plan = Plan::load_or_make(&folder, &asked)?;
-    // Or `kedge dev` would start an empty cluster there.
     let mut report =
         setup::restore(&folder, &plan, opened).inspect_err(|_| _ = fs::remove_dir_all(&folder))?;
+    fs::remove_file(folder.join(RESTORING))?;
     report.text = format!(
         "Restored {} to a development cluster. Start it with:\n  kedge dev --dir {}",
         count(

@@ -142,6 +142,10 @@ pub fn restore(folder: &Path, plan: &Plan, opened: Opened<'_>) -> Result<Report>
     restore::cluster::restore(&init(&folder.join(CLUSTER), plan), nodes.collect(), opened)
 }
 
+pub fn has_cluster(folder: &Path) -> Result<bool> {
+    Ok(folder.join(CLUSTER).try_exists()?)
+}
+
 fn init(folder: &Path, plan: &Plan) -> Init {
     let shape = Shape {
         authorities: vec![plan.authority()],

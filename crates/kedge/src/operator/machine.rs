@@ -4,7 +4,6 @@ use std::{
     fmt, fs, io,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     num::NonZeroUsize,
-    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     str::FromStr,
 };
@@ -230,11 +229,7 @@ pub fn create_folder(path: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Res
     let context = || format!("cannot create {}", path.display());
     let parent = files::folder_of(&path);
     fs::create_dir_all(parent).with_context(context)?;
-    let draft = tempfile::Builder::new()
-        .prefix(".kedge-draft-")
-        .permissions(fs::Permissions::from_mode(0o700))
-        .tempdir_in(parent)
-        .with_context(context)?;
+    let (draft, _lock) = super::drafts::folder(parent).with_context(context)?;
     fill(draft.path())?;
     fs::rename(draft.path(), &path).with_context(context)?;
     fs::File::open(parent)?.sync_all()?;

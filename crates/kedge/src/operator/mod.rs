@@ -9,6 +9,7 @@ mod can;
 mod certifier;
 mod charter;
 mod delegate;
+mod drafts;
 mod format;
 pub mod init;
 pub mod issue;

@@ -261,7 +261,10 @@ impl Registry {
                 false => Call::Order,
             };
             let obstacle = match self.call(slot, call(Box::new(order.clone()))) {
-                Ok(Answer::Done { epoch }) => return Ok(epoch),
+                Ok(Answer::Done { epoch }) => {
+                    crate::exit::note_change();
+                    return Ok(epoch);
+                }
                 Ok(Answer::Pending(obstacle)) => obstacle,
                 Ok(Answer::WouldLose(loss)) => return Err(loss.into()),
                 Ok(other) => return Err(unexpected(other)),

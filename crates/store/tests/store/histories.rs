@@ -21,3 +21,25 @@ fn a_deleted_value_is_unread_but_survives_restarts_and_copies() {
     node.assert_holds(&truth);
     assert!(truth.state[&key(7)].current().is_some());
 }
+
+#[test]
+fn secrets_with_many_hidden_names_between_them_are_on_one_page() {
+    let (mut truth, numbers) = (history(0, 0), (0..17_000).map(|it| 12 * it));
+    truth.block(&Vec::from_iter(
+        numbers.clone().map(|it| Write::Count(it, 8, 2)),
+    ));
+    // The first and the last in the order of names.
+    let ends = [0, 99_996];
+    let others = numbers.filter(|it| !ends.contains(it));
+    truth.block(&Vec::from_iter(others.map(|it| Write::Hide(it, 0))));
+    let mut node = Node::tuned(1, kedge_store::Tuning::default());
+    node.follow(&truth);
+    let wanted = kedge_store::Wanted {
+        sight: key(0).app.into(),
+        names: Vec::new(),
+        prefixes: vec!["db/"],
+    };
+    let page = node.store.reader().secrets(&[wanted], None).unwrap();
+    let names = page.secrets.into_iter().map(|it| it.name);
+    assert!(names.eq(ends.map(|it| key(it).name.to_string())) && page.next.is_none());
+}

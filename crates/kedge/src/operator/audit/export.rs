@@ -4,9 +4,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fs::File,
     io::{self, BufWriter, StdoutLock, Write},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    time::{SystemTime, UNIX_EPOCH},
+    thread,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -20,6 +23,7 @@ use kedge_core::{
 };
 use kedge_registry::admin::{Member, Members, Trail};
 use kedge_server::{errand::Errand, files};
+use rustix::{fs::FileType, io::Errno};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -29,9 +33,17 @@ use crate::{
     report::{Report, one_line, timestamp},
 };
 
+/// A quarter more than a trail's room. A host that sends more has planted it.
+const MAX_TRAIL_BYTES: usize = 5 << 28;
+/// What a file takes at the least.
+const BLOCK_BYTES: usize = 4 << 10;
+/// A node reports a head before its disk has the batch.
+const DISK_PATIENCE: Duration = Duration::from_secs(10);
+const DISK_PAUSE: Duration = Duration::from_millis(500);
+
 #[derive(Args)]
 pub struct Export {
-    /// Leave out what is older: a time such as 2027-01-05T00:00:00Z, or an age such as 24h
+    /// Leave out what is older: a time such as 2027-01-05T00:00:00Z, or an age such as 24h. With a cursor, only in its first run
     #[arg(long, value_name = "TIME", value_parser = parse_since)]
     since: Option<u64>,
     /// Go on from where the last run with this file stopped, and note the new place in it
@@ -61,17 +73,26 @@ struct Run {
     cursor: Cursor,
     since_ms: u64,
     out: BufWriter<StdoutLock<'static>>,
-    gaps: usize,
+    gaps: BTreeSet<String>,
 }
 
 impl Export {
     pub fn run(self, operator: &Operator) -> Result<Report> {
+        let cluster = operator.trust().cluster();
+        let cursor = Cursor::load(self.cursor.as_deref(), cluster)?;
         let mut run = Run {
-            cursor: Cursor::load(self.cursor.as_deref(), operator.trust().cluster())?,
-            since_ms: self.since.unwrap_or(0),
+            // Whatever came after the cursor's place is due, however long the pause was.
+            since_ms: self.since.filter(|_| cursor.is_none()).unwrap_or(0),
+            cursor: cursor.unwrap_or_else(|| Cursor {
+                cluster,
+                ..Cursor::default()
+            }),
             out: BufWriter::new(io::stdout().lock()),
-            gaps: 0,
+            gaps: BTreeSet::new(),
         };
+        if ends_in_a_torn_line() {
+            writeln!(run.out)?;
+        }
         let registry = Registry::connect(operator)?;
         let members = registry.members()?;
         ensure!(
@@ -80,22 +101,29 @@ impl Export {
         );
         run.actions(&registry)?;
         let mut silent = 0;
-        // The heads come first, so that a running node's files are ahead of them.
-        for trail in registry.audit(members.nodes.iter().map(|it| it.node).collect())? {
-            let spool = tempfile::tempdir()?;
-            let seen = run.cursor.trails.entry(trail.node).or_default();
+        // The heads come first, so that a running node's files will soon be ahead of them.
+        let trails = registry.audit(members.nodes.iter().map(|it| it.node).collect())?;
+        let written_by = Instant::now() + DISK_PATIENCE;
+        for trail in trails {
             let member = members.nodes.iter().find(|it| it.node == trail.node);
-            let fetch = |it| fetch(operator, &registry, (&members, it), seen, spool.path());
-            match member.map(fetch).transpose()? {
-                Some(Err(why)) => {
+            loop {
+                let may_wait = member.is_some() && Instant::now() < written_by;
+                let spool = tempfile::tempdir()?;
+                let seen = run.cursor.trails.entry(trail.node).or_default();
+                let fetch = |it| fetch(operator, &registry, (&members, it), seen, spool.path());
+                if let Some(Err(why)) = member.map(fetch) {
                     eprintln!(
                         "kedge: node {} gave no trail: {}",
                         trail.node,
                         one_line(&why)
                     );
                     silent += 1;
+                    break;
                 }
-                _ => run.trail(&trail, spool.path())?,
+                if run.trail(&trail, spool.path(), may_wait)? {
+                    break;
+                }
+                thread::sleep(DISK_PAUSE);
             }
             run.save(self.cursor.as_deref())?;
         }
@@ -103,10 +131,10 @@ impl Export {
             run.unrecorded_writes()?;
         }
         run.save(self.cursor.as_deref())?;
-        if run.gaps > 0 {
+        if !run.gaps.is_empty() {
             eprintln!("kedge: the trail has gaps; the lines whose event is \"gap\" name them");
         }
-        Ok(Report::silent(match (run.gaps, silent) {
+        Ok(Report::silent(match (run.gaps.len(), silent) {
             (0, 0) => 0,
             (0, _) => exit::UNAVAILABLE,
             _ => 1,
@@ -114,21 +142,46 @@ impl Export {
     }
 }
 
-/// The inner error is the node's failure.
+/// No failure here keeps the other nodes' trails from being exported.
 fn fetch(
     operator: &Operator,
     registry: &Registry,
     member: (&Members, &Member),
     seen: &mut Seen,
     spool: &Path,
-) -> Result<Result<(), String>> {
-    let mut kept = BTreeSet::new();
+) -> Result<(), String> {
+    let (mut kept, mut bytes) = (BTreeSet::new(), 0);
     let fetched = registry.errand(operator, member, Errand::Audit(seen.clone()), |piece| {
+        bytes += piece.len().max(BLOCK_BYTES);
+        ensure!(
+            bytes <= MAX_TRAIL_BYTES,
+            "it sends more than a trail has room for; look in its audit folder"
+        );
         let name = kedge_audit::spool(spool, piece).context("cannot keep a node's trail")?;
         kept.extend(name.is_kept.then_some(name.chain));
         Ok(())
-    })?;
-    Ok(fetched.map(|()| seen.kept = kept))
+    });
+    fetched.map_err(|why| format!("{why:#}"))??;
+    seen.kept = kept;
+    Ok(())
+}
+
+/// Whether standard output is a file that a full disk or a kill has left in mid-line.
+fn ends_in_a_torn_line() -> bool {
+    let read_last = || {
+        let found = rustix::fs::fstat(io::stdout()).ok()?;
+        let end = u64::try_from(found.st_size).ok()?.checked_sub(1)?;
+        FileType::from_raw_mode(found.st_mode)
+            .is_file()
+            .then_some(())?;
+        let mut last = [0];
+        File::open("/dev/stdout")
+            .ok()?
+            .read_exact_at(&mut last, end)
+            .ok()?;
+        Some(last)
+    };
+    read_last().is_some_and(|last| last != *b"\n")
 }
 
 impl Run {
@@ -161,7 +214,14 @@ impl Run {
         Ok(())
     }
 
-    fn trail(&mut self, Trail { node, keys, heads }: &Trail, spool: &Path) -> Result<()> {
+    /// False if it `may_wait` for a chain's end, which the node's disk does not have yet.
+    fn trail(
+        &mut self,
+        Trail { node, keys, heads }: &Trail,
+        spool: &Path,
+        may_wait: bool,
+    ) -> Result<bool> {
+        let mut is_settled = true;
         let (mut files, mut written) = (Folder::default(), Ok(()));
         files.add(spool)?;
         let from = self.cursor.trails[node].chains.clone();
@@ -182,15 +242,18 @@ impl Run {
             seen.chains.insert(chain, end);
             for problem in problems {
                 // It may yet be found, so the chain's place stays before it.
-                if let Problem::Cut { last, .. } = problem
-                    && self.cursor.cut.insert(chain, last) == Some(last)
-                {
-                    continue;
+                if let Problem::Cut { last, .. } = problem {
+                    let is_new = self.cursor.cut.get(&chain) != Some(&last);
+                    is_settled &= !(is_new && may_wait);
+                    if !is_new || may_wait {
+                        continue;
+                    }
+                    self.cursor.cut.insert(chain, last);
                 }
                 self.gap(json!({"node": node, "chain": chain, "detail": problem.to_string()}))?;
             }
         }
-        Ok(())
+        Ok(is_settled)
     }
 
     fn is_new(&mut self, Entry { record, .. }: &Entry<'_>) -> bool {
@@ -217,9 +280,11 @@ impl Run {
     }
 
     fn gap(&mut self, mut line: Value) -> Result<()> {
-        self.gaps += 1;
         line["event"] = "gap".into();
-        self.line(&line)
+        match self.gaps.insert(line.to_string()) {
+            true => self.line(&line),
+            false => Ok(()),
+        }
     }
 
     fn line(&mut self, line: &Value) -> Result<()> {
@@ -231,19 +296,19 @@ impl Run {
             .flush()
             .context("cannot write to standard output")?;
         let Some(path) = path else { return Ok(()) };
-        // A pipe or a terminal has nothing to sync.
-        let _ = rustix::fs::fsync(self.out.get_ref());
+        match rustix::fs::fsync(self.out.get_ref()) {
+            // A pipe or a terminal has nothing to sync.
+            Err(Errno::INVAL | Errno::NOTSUP) => {}
+            synced => synced.context("cannot save standard output, so the cursor stays")?,
+        }
         files::write_private(path, &serde_json::to_vec(&self.cursor)?)
     }
 }
 
 impl Cursor {
-    fn load(path: Option<&Path>, cluster: ClusterId) -> Result<Self> {
-        let Some(path) = path.filter(|it| it.exists()) else {
-            return Ok(Self {
-                cluster,
-                ..Self::default()
-            });
+    fn load(path: Option<&Path>, cluster: ClusterId) -> Result<Option<Self>> {
+        let Some(path) = path.filter(|it| !matches!(it.try_exists(), Ok(false))) else {
+            return Ok(None);
         };
         let read = || anyhow::Ok(serde_json::from_slice::<Self>(&std::fs::read(path)?)?);
         let cursor =
@@ -253,7 +318,7 @@ impl Cursor {
             "the cursor {} is another cluster's; choose a new path",
             path.display()
         );
-        Ok(cursor)
+        Ok(Some(cursor))
     }
 }
 

@@ -82,6 +82,8 @@ fn named(error: Error, paths: &[PathBuf]) -> anyhow::Error {
 impl Files {
     pub fn open(&self, profile: Option<&Profile>) -> Result<Opened<'_>> {
         kedge_server::memory::keep_out_of_swap();
+        // Every file of a chain is open at once.
+        kedge_server::raise_open_files_limit();
         let files = Result::<Vec<_>>::from_iter(self.files.iter().map(|path| file(path)))?;
         let mut shares = Vec::new();
         for path in &self.shares {

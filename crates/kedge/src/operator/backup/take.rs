@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use kedge_backup::Base;
+use kedge_backup::{Base, Label};
 use kedge_core::{
     custody::{BackupNote, CustodyChange},
     error::{Code, Error},
@@ -19,7 +19,7 @@ use tempfile::NamedTempFile;
 
 use super::open::{self, describe};
 use crate::{
-    operator::{Operator, Registry},
+    operator::{Operator, Registry, drafts},
     report::{Report, one_line},
 };
 
@@ -45,10 +45,18 @@ pub fn take(operator: &Operator, out: &Path, after: Option<&Path>) -> Result<Rep
 
     let cannot_write = || format!("cannot write {}", out.display());
     let folder = files::folder_of(out);
-    let mut draft = fetch(operator, &registry, &members, base, || {
-        NamedTempFile::with_prefix_in(".kedge-draft-", folder)
-    })
-    .with_context(|| format!("no backup was written to {}", out.display()))?;
+    let fetch = |base| {
+        fetch(operator, &registry, &members, base, || drafts::file(folder))
+            .with_context(|| format!("no backup was written to {}", out.display()))
+    };
+    let mut draft = fetch(base.as_ref().map(Label::as_base))?;
+    let mut why_full = "the cluster was recovered after the earlier one";
+    let first = open::file(draft.path())?.label;
+    // The present holders can't open the base, and an increment is worth nothing without it.
+    if first.base.is_some() && !base.as_ref().is_some_and(|it| has_same_holders(it, &first)) {
+        drop(draft);
+        (draft, why_full) = (fetch(None)?, "the earlier one has other escrow holders");
+    }
     draft.as_file().sync_all().with_context(cannot_write)?;
     let bytes = draft.stream_position()?;
     draft.persist_noclobber(out).with_context(cannot_write)?;
@@ -58,7 +66,7 @@ pub fn take(operator: &Operator, out: &Path, after: Option<&Path>) -> Result<Rep
     let (mut text, mut json) = describe(&label);
     text += &format!("\nWrote {bytes} bytes to {}.", out.display());
     if base.is_some() && label.base.is_none() {
-        text += " It is a full backup, since the cluster was recovered after the earlier one.";
+        text += &format!(" It is a full backup, since {why_full}.");
     }
     json["bytes"] = bytes.into();
     let note = BackupNote {
@@ -74,15 +82,19 @@ pub fn take(operator: &Operator, out: &Path, after: Option<&Path>) -> Result<Rep
     Ok(Report::new(text, json))
 }
 
+fn has_same_holders(Label { escrow: a, .. }: &Label, Label { escrow: b, .. }: &Label) -> bool {
+    (&a.holders, a.threshold) == (&b.holders, b.threshold)
+}
+
 /// An increment is worth nothing without its base, so that must be whole.
-fn base_in(operator: &Operator, path: &Path) -> Result<Base> {
+fn base_in(operator: &Operator, path: &Path) -> Result<Label> {
     let label = open::checked(path)?;
     ensure!(
         label.cluster == operator.trust().cluster(),
         "{} is a backup of another cluster; take a full one of this cluster first",
         path.display()
     );
-    Ok(label.as_base())
+    Ok(label)
 }
 
 /// A node that fails is replaced by the next, from the start.

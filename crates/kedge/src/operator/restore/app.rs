@@ -1,7 +1,7 @@
 //! One app's secrets, or a prefix of them, written back as a client would write them.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     time::{Duration, SystemTime},
 };
 
@@ -9,9 +9,9 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Args;
 use futures_util::{StreamExt, stream};
-use kedge_client::{Client, Code, Condition, Error, Profile, patiently};
+use kedge_client::{Client, Code, Condition, Error, Profile, Values, patiently};
 use kedge_core::{
-    ids::AppName,
+    ids::{AppName, Hash},
     write::{Action, Write},
 };
 
@@ -33,6 +33,8 @@ use crate::{
 /// Keeps thousands a second going over a 150 ms path.
 const AT_ONCE: usize = 512;
 const CERTIFICATE_LIFETIME: Duration = Duration::from_hours(6);
+/// A lifetime that is put back ends a few seconds later than it did.
+const SAME_END_MS: u64 = 10_000;
 
 #[derive(Args)]
 pub struct Selection {
@@ -91,7 +93,7 @@ impl Selection {
         let folder = tempfile::tempdir()?;
         let profile = writer_of(app, profile, folder.path())?;
         let fates = with_client(&profile, async |client| {
-            check_app(app, &client).await?;
+            check_target(app, opened.contents.label.secret, &client).await?;
             self.write(&client, &wanted).await
         })?;
         let [created, replaced, unchanged, expired, deleted, newer] = {
@@ -128,29 +130,26 @@ impl Selection {
             .persist(|| client.list(&self.prefix))
             .await?
             .secrets;
-        let names = (present.iter().map(|it| &it.name)).chain(wanted.keys());
         let settle = async |name: &String| {
             let mut races = 0;
-            let fate = loop {
-                match patience
-                    .persist(|| self.settle(client, name, wanted.get(name)))
-                    .await
-                {
+            let settled = loop {
+                let settled = patience.persist(|| self.settle(client, name, wanted.get(name)));
+                match settled.await {
                     Err(error) if error.code == Code::VersionMismatch && races < MAX_RACES => {
                         races += 1
                     }
-                    fate => break fate,
+                    settled => break settled,
                 }
             };
-            fate.with_context(|| {
-                format!("stopped at {name:?}; the same command goes on from there")
-            })
+            settled.map_err(|it| Error::new(it.code, format!("at {name:?}: {it}")))
         };
-        let names = stream::iter(BTreeSet::from_iter(names));
-        let (mut settled, mut fates) =
-            (names.map(settle).buffer_unordered(AT_ONCE), BTreeMap::new());
-        while let Some(fate) = settled.next().await {
-            *fates.entry(fate?).or_default() += 1;
+        let others = (present.iter().map(|it| &it.name)).filter(|it| !wanted.contains_key(*it));
+        let mut fates = BTreeMap::new();
+        // The others go first, since they may have taken the room.
+        for names in [Vec::from_iter(others), Vec::from_iter(wanted.keys())] {
+            let settled = stream::iter(names).map(&settle).buffer_unordered(AT_ONCE);
+            let finished = patience.finish(settled, |fate| *fates.entry(fate).or_default() += 1);
+            (finished.await).context("stopped; the same command goes on from there")?;
         }
         Ok(fates)
     }
@@ -169,10 +168,22 @@ impl Selection {
             Err(error) if error.code == Code::NotFound => None,
             current => Some(current?),
         };
+        if let Some((wanted, _)) = wanted
+            .zip(current.as_ref())
+            .filter(|it| it.0.value == it.1.value)
+        {
+            let history = client.history(name, Values::Writers).await?;
+            let has_same_end = match (wanted.expires_ms, history.and_then(|it| it.expires_ms)) {
+                (Some(then), Some(now)) => then.abs_diff(now) <= SAME_END_MS,
+                (then, now) => then == now,
+            };
+            if has_same_end {
+                return Ok(Fate::Unchanged);
+            }
+        }
         let (fate, action) = match (wanted, &current) {
             (None, None) => return Ok(Fate::Deleted),
             (None, Some(_)) => (Fate::Deleted, Action::Delete),
-            (Some(wanted), Some(it)) if it.value == wanted.value => return Ok(Fate::Unchanged),
             (Some(Wanted { value, expires_ms }), _) => {
                 let ttl_seconds = expires_ms.map(seconds_until);
                 if ttl_seconds == Some(0) {
@@ -197,13 +208,18 @@ fn seconds_until(unix_ms: u64) -> u32 {
     left.as_secs().try_into().unwrap_or(u32::MAX)
 }
 
-/// Or one app's secrets would be written into another. Only the cluster knows a login's app, or a mapped one.
-async fn check_app(app: &AppName, client: &Client) -> Result<()> {
+/// Or one app's secrets would be written into another, or staging's into production. Only the cluster knows a login's app, or a mapped one.
+async fn check_target(app: &AppName, secret: Hash, client: &Client) -> Result<()> {
     let status = patiently(|| client.status()).await?;
     let status: serde_json::Value = serde_json::from_str(&status.json)?;
     ensure!(
         status["app"] == app.as_str(),
         "this profile does not name app {app}; use one of that app that may write, or an admin's"
+    );
+    // A cluster that was restored has another id, and the same secret.
+    ensure!(
+        status["secret_hash"] == json!(secret),
+        "the backup is of another cluster, whose master secret is {secret:.16}; nothing was changed"
     );
     Ok(())
 }

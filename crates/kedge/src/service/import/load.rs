@@ -5,7 +5,7 @@ use std::{collections::HashMap, fmt};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kedge_client::{Client, Code, Condition, Error, Selection};
+use kedge_client::{Client, Code, Condition, Error, Selection, Values};
 use kedge_core::limits::MAX_PAGE;
 use serde::Serialize;
 use tokio::sync::Semaphore;
@@ -47,7 +47,7 @@ enum Fate {
 #[derive(Clone, Copy)]
 enum Stored {
     Nothing,
-    Same,
+    Same { version: u64 },
     Other { version: u64 },
 }
 
@@ -113,12 +113,20 @@ impl Loader<'_> {
         let found: HashMap<_, _> = read.secrets.iter().map(|it| (&it.name, it)).collect();
         let stored = |entry: &Entry| match found.get(&entry.name) {
             None => Stored::Nothing,
-            Some(it) if it.value == entry.value => Stored::Same,
+            Some(it) if it.value == entry.value => Stored::Same {
+                version: it.version,
+            },
             Some(it) => Stored::Other {
                 version: it.version,
             },
         };
         Ok(entries.iter().map(stored).collect())
+    }
+
+    async fn will_end(&self, name: &str) -> Result<bool, Error> {
+        let history = || self.client.history(name, Values::Writers);
+        let history = self.patience.persist(history).await?;
+        Ok(history.is_none_or(|it| it.expires_ms.is_some()))
     }
 
     async fn settle(&self, entry: &Entry, mut stored: Stored) -> Result<Fate, Error> {
@@ -127,7 +135,12 @@ impl Loader<'_> {
         loop {
             let (condition, fate) = match stored {
                 Stored::Nothing => (Condition::Absent, Fate::Created),
-                Stored::Same => return Ok(Fate::Unchanged),
+                // With a lifetime it would be gone later, when the source may be too.
+                Stored::Same { version } if self.will_end(name).await? => {
+                    stored = Stored::Other { version };
+                    continue;
+                }
+                Stored::Same { .. } => return Ok(Fate::Unchanged),
                 Stored::Other { .. } if !self.policy.overwrite => return Ok(Fate::Conflict),
                 Stored::Other { version } => (Condition::Version(version), Fate::Replaced),
             };

@@ -172,7 +172,7 @@ fn conflicts(report: &Report) -> Result<()> {
         .map(|name| format!("{name:?}"))
         .collect();
     let why = format!(
-        "these exist with other values, and stay; pass --overwrite to replace them:{}",
+        "these exist with other values or with lifetimes, and stay; pass --overwrite to replace them:{}",
         examples(&names)
     );
     Err(Error::new(Code::VersionMismatch, why).into())

@@ -1,0 +1,146 @@
+//! An operator's job that exits with 0 has done all of its work.
+
+mod common;
+
+use std::{
+    fs,
+    process::Command,
+    thread,
+    time::{Duration, SystemTime},
+};
+
+use common::{Cluster, KEDGE, Ran, Run, wait_until};
+use serde_json::{Value, json};
+
+/// A shell's line, in which `admin` and `demo` are the command with those profiles.
+fn shell(cluster: &Cluster, line: &str) -> Ran {
+    let mut shell = Command::new("sh");
+    let define = |name| {
+        format!(
+            r#"{name}() {{ "$0" --profile dev/{} "$@"; }}"#,
+            match name {
+                "admin" => "cluster/admin.toml",
+                _ => "apps/demo.toml",
+            }
+        )
+    };
+    let line = [define("admin"), define("demo"), line.into()].join("; ");
+    shell
+        .args(["-ec", &line, KEDGE])
+        .current_dir(cluster.path(""))
+        .run()
+}
+
+#[test]
+fn after_a_change_of_holders_the_next_backup_is_full_and_a_long_chain_opens() {
+    let cluster = Cluster::start();
+    let chain =
+        "admin backup --out 0; for n in $(seq 40); do admin backup --out $n --after $((n-1)); done";
+    shell(&cluster, chain).ok();
+    shell(&cluster, "ulimit -Sn 32; admin backup verify $(seq 0 40)").ok();
+    let holder = shell(&cluster, "admin key new holder.key --json").json();
+    shell(
+        &cluster,
+        &format!("admin backup escrow {} --threshold 1", holder["key"]),
+    )
+    .ok();
+    let after =
+        |line| shell(&cluster, &format!("admin backup --json {line}")).json()["after"].take();
+    assert_eq!(after("--out full --after 40"), Value::Null);
+    assert_ne!(after("--out more --after full"), Value::Null);
+}
+
+#[test]
+fn an_app_is_restored_from_its_own_cluster_with_its_lifetimes_also_when_it_is_full() {
+    let (cluster, other) = (Cluster::start(), Cluster::start());
+    let deploy = "admin app quota demo --max-secrets 2; echo x | demo put a; echo x | demo put b; admin backup --out file; \
+        echo x | demo put a --ttl 9999; demo delete b; echo y | demo put z";
+    shell(&cluster, deploy).ok();
+    let expires = || shell(&cluster, "demo history a --json").json()["expires"].take();
+    shell(&cluster, "admin restore file --app demo --prune").ok();
+    assert_eq!(
+        (shell(&cluster, "demo list").ok(), expires()),
+        ("a\nb\n".into(), Value::Null)
+    );
+
+    shell(&cluster, "echo x | demo put a --ttl 9999").ok();
+    let import = r#"printf '{"a": "x\\n"}' | demo import -"#;
+    shell(&cluster, import).fails(4, "lifetimes");
+    shell(&cluster, &format!("{import} --overwrite")).ok();
+    assert_eq!(expires(), Value::Null);
+
+    shell(
+        &other,
+        "admin backup --out file; admin backup share file --out share",
+    )
+    .ok();
+    let [file, share] = ["file", "share"].map(|it| other.path(it).display().to_string());
+    let foreign = format!("admin restore '{file}' --share '{share}' --app demo --prune");
+    shell(&cluster, &foreign).fails(1, "another cluster");
+}
+
+#[test]
+fn a_restore_that_was_killed_starts_no_empty_cluster_and_can_be_run_again() {
+    let cluster = Cluster::start();
+    shell(
+        &cluster,
+        "admin backup --out file; mkdir copy; touch copy/restoring",
+    )
+    .ok();
+    shell(&cluster, r#"timeout 60 "$0" dev --dir copy"#).fails(1, "did not end");
+    shell(
+        &cluster,
+        "admin restore file --dev copy; test ! -e copy/restoring",
+    )
+    .ok();
+}
+
+#[test]
+fn an_export_skips_nothing_after_a_pause_a_torn_line_or_a_planted_file() {
+    let cluster = Cluster::start();
+    let export = "admin audit export --since 1s --cursor place >>trail";
+    shell(
+        &cluster,
+        &format!("{export}; echo x | demo put late; printf torn >>trail"),
+    )
+    .ok();
+    let written =
+        shell(&cluster, "demo history late --json").json()["versions"][0]["written"].take();
+    let old = SystemTime::UNIX_EPOCH + Duration::from_secs(written.as_u64().unwrap() + 3);
+    thread::sleep(old.duration_since(SystemTime::now()).unwrap_or_default());
+    let has = |name: &str| {
+        let trail = fs::read_to_string(cluster.path("trail")).unwrap();
+        let mut lines = trail.lines().filter(|it| *it != "torn");
+        lines.any(|it| serde_json::from_str::<Value>(it).unwrap()["name"] == name)
+    };
+    wait_until("the write's line", || {
+        shell(&cluster, export).code == Some(0) && has("late")
+    });
+
+    // No file may pass 64 KiB here, so the first node's trail can't be kept.
+    let nodes = &cluster.manifest.nodes;
+    let first = (0..3).min_by_key(|it| &nodes[*it].id).unwrap();
+    let name = format!("audit/{}-{:032}-{:012}.audit", nodes[first].id, 0, 0);
+    fs::write(nodes[first].data.join(name), vec![0; 1 << 20]).unwrap();
+    cluster.curl("demo", (first + 1) % 3).get("elsewhere");
+    wait_until("another node's line", || {
+        shell(&cluster, &format!("trap '' XFSZ; ulimit -f 128; {export}")).fails(5, "no trail");
+        has("elsewhere")
+    });
+}
+
+#[test]
+fn an_order_is_not_called_unavailable_for_what_follows_it() {
+    let cluster = Cluster::start();
+    shell(&cluster, "admin app create more >/dev/full").fails(6, "standard output");
+    shell(&cluster, "demo keys create key").ok();
+    let rotate = json!({"action": "rotate"}).to_string();
+    let curl = cluster.curl("demo", 0);
+    let answer = curl.request(
+        "POST",
+        "/v1/keys/key",
+        &["If-Match: \"9\""],
+        rotate.as_bytes(),
+    );
+    assert_eq!(answer.status, 400);
+}
