@@ -154,6 +154,16 @@ pub struct Report {
     /// The number and the hash of the generation that is being made, once it has that.
     #[serde(with = "crate::format::since_3")]
     pub seed: Option<(u32, crate::ids::Hash)>,
+    #[serde(with = "crate::format::since_4")]
+    pub lost: Option<Box<Lost>>,
+}
+
+/// The values that a node serves without, since a majority of members lack them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lost {
+    pub values: u64,
+    /// A few of them, each by its app and the version that wrote it. Names stay on the nodes.
+    pub first: Vec<(crate::ids::AppId, u64)>,
 }
 
 /// What a node's clients have seen in the last few seconds.

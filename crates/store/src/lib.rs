@@ -36,7 +36,7 @@ mod tuning;
 
 use std::{io, sync::Arc};
 
-pub use copy::{CopyReply, CopyRequest, Pool, UnpackJob, Unpacked};
+pub use copy::{CopyReply, CopyRequest, Inquest, Pool, UnpackJob, Unpacked};
 pub use disk::{Disk, File, FsDisk, make_folder};
 pub use index::Queue;
 pub use kedge_core::frames::Which;
@@ -66,6 +66,8 @@ impl From<io::Error> for DiskError {
 pub enum ReadError {
     #[error("the stored value is damaged or not yet copied")]
     Damaged,
+    #[error("no node that is running has the stored value")]
+    Lost,
     #[error("the state is still being copied")]
     Incomplete,
     #[error("the value is not in memory")]

@@ -8,7 +8,7 @@ use kedge_core::{
 };
 
 use crate::{
-    ReadError, Reader,
+    ReadError, Reader, Store,
     file::Source,
     index::{NAME_START, pack},
 };
@@ -19,6 +19,13 @@ const QUICK_SEEDS: usize = 8;
 /// A key's record, and some of its seeds by their numbers.
 pub type KeyRecord = (Record<()>, Vec<(u64, Bytes)>);
 
+impl Store {
+    /// The highest version that a majority has stored, or `None` while that is unknown.
+    pub fn set_saved(&mut self, version: Option<u64>) {
+        self.shared.state.write().saved = version;
+    }
+}
+
 impl Reader {
     /// The height and the version that have been applied.
     pub fn applied(&self) -> Result<(u64, u64), ReadError> {
@@ -26,16 +33,26 @@ impl Reader {
         Ok((state.applied.height, state.applied.version))
     }
 
-    /// Gives no retired version's seed. `wants` is also told whether the version is the newest.
+    /// Gives no retired version's seed, and no version that is not yet saved. `wants` is also told whether the version is the newest.
     pub fn key(
         &self,
         key: &Key,
         wants: impl Fn(&Revision, bool) -> bool,
     ) -> Result<Option<KeyRecord>, ReadError> {
         let (key, state) = (pack(key), self.verified()?);
-        let Some(entry) = state.index.get(&key) else {
+        let Some(mut entry) = state.index.get(&key) else {
             return Ok(None);
         };
+        // † What a seed has sealed or signed must not outlive it, so a majority must have stored it.
+        let saved = state.saved.ok_or(ReadError::Incomplete)?;
+        let count = (entry.held.revisions).partition_point(|it| it.version <= saved);
+        if count < entry.held.revisions.len() && self.2 == Source::Cache {
+            // Under a lease it may be a rotation that the client has heard of. A confirm waits for that.
+            return Err(ReadError::NotCached);
+        } else if count == 0 {
+            return Ok(None);
+        }
+        entry.held.revisions.truncate(count);
         let revisions = entry.held.revisions.iter().rev().enumerate();
         let wanted = revisions.filter(|(age, it)| wants(it, *age == 0));
         let locate = |(_, it): (_, &Revision)| {

@@ -78,7 +78,10 @@ impl Reader {
         let stored = match self.2 {
             // A read from the disk then finds out if it is damaged.
             Source::Cache => located.read_from(Source::Cache).ok_or(ReadError::NotCached),
-            Source::Disk => self.0.read(key, located).ok_or(ReadError::Damaged),
+            Source::Disk => self
+                .0
+                .read(key, located)
+                .ok_or_else(|| self.0.why_unread(located)),
         };
         Ok(located.placed.value.split(stored?))
     }

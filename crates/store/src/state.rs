@@ -10,7 +10,7 @@ use kedge_core::log::{Block, Head, Header, Record};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    Disk, Tuning,
+    Disk, ReadError, Tuning,
     file::{DataFile, Source},
     index::{Entry, Index, PackedKey, Place, Placed, pack},
 };
@@ -33,6 +33,12 @@ pub struct State {
     pub applied: Header,
     pub head: Head,
     pub segments: BTreeMap<u32, Arc<DataFile>>,
+    /// Counts the times at which values went missing.
+    pub losses: u64,
+    /// That count, when the missing values were last written off.
+    pub written_off: Option<u64>,
+    /// The highest version that a majority is known to have stored.
+    pub saved: Option<u64>,
 }
 
 /// Leave to read one value without the lock. It holds good even if the segment is removed meanwhile.
@@ -54,6 +60,13 @@ impl Shared {
         value
     }
 
+    pub fn why_unread(&self, located: &Located) -> ReadError {
+        match located.placed.is_missing() && self.state.read().lost_values() > 0 {
+            true => ReadError::Lost,
+            false => ReadError::Damaged,
+        }
+    }
+
     pub fn read_block(&self, place: Place) -> Option<Block> {
         let segment = self.state.read().segments.get(&place.segment)?.clone();
         segment.read_block(place.offset.into())
@@ -64,6 +77,12 @@ impl State {
     /// Whether the index holds exactly the records of the applied block's state.
     pub fn is_verified(&self) -> bool {
         self.index.totals().digest == self.applied.digest
+    }
+
+    /// How many values are missing, if all of those are written off.
+    pub fn lost_values(&self) -> u64 {
+        let is_written_off = self.written_off == Some(self.losses) && self.is_verified();
+        self.index.totals().missing_values * u64::from(is_written_off)
     }
 
     pub fn locate(&self, placed: Placed) -> Located {

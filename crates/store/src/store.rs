@@ -43,14 +43,14 @@ impl Store {
         &self.applied
     }
 
-    /// Whether the store has every record and value of the applied state, as far as it knows.
+    /// Whether the store has every record and value of the applied state, as far as it knows, but for values that are written off.
     /// A sync that starts while this holds makes all of that state durable.
     ///
     /// False during a copy or a repair, and while lost files are being written again.
     pub fn is_whole(&self) -> bool {
         let state = self.shared.state.read();
         state.is_verified()
-            && state.index.totals().missing_values == 0
+            && state.index.totals().missing_values == state.lost_values()
             && self.maintenance.is_sound(state.index.totals())
             && self.shared.damaged.lock().is_empty()
     }

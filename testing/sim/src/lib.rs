@@ -9,6 +9,8 @@ mod clients;
 #[cfg(test)]
 mod cuts;
 mod disasters;
+#[cfg(test)]
+mod disk_faults;
 mod faults;
 #[cfg(test)]
 mod fleet;

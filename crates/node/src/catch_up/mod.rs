@@ -7,12 +7,14 @@
 //! | Many blocks that peers still have | Runs of heights, from many peers at once | `replay` |
 //! | More than that, or all, or damaged values | Pieces of the state, which the store chooses | `pieces` |
 //! | Records, and so does every peer | How theirs differ | `pooling` |
+//! | Values, and so does every peer | Each member's word that it lacks them | `losses` |
 //!
 //! `peers` picks whom to ask, and holds the one budget of bytes. `source` and `blocks` answer.
 //! Whatever reads the disk, or goes through a large answer, is a [`Task`] for another thread.
 
 mod blocks;
 mod fetcher;
+mod losses;
 mod peers;
 mod pieces;
 mod pooling;
@@ -20,10 +22,14 @@ mod replay;
 mod source;
 mod task;
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use fetcher::Fetcher;
-use kedge_core::{crypto::UnsealKey, ids::IncarnationId, seats::Seats, view::SlotState};
+use kedge_core::{
+    crypto::UnsealKey, ids::IncarnationId, log::Block, seats::Seats, session::Stamp,
+    view::SlotState,
+};
+use losses::Losses;
 use peers::{Asked, Peers};
 use pieces::Pieces;
 use pooling::Pooling;
@@ -47,6 +53,9 @@ pub(crate) struct CatchUp {
     replay: Option<Replay>,
     pieces: Pieces,
     pooling: Pooling,
+    losses: Losses,
+    /// The heights of the carried blocks that the store has last been refilled from.
+    refilled: Range<u64>,
     source: Source,
 }
 
@@ -59,6 +68,14 @@ pub(crate) struct Holdings<'a> {
 impl CatchUp {
     pub fn is_data_missing(&self, now: Duration) -> bool {
         self.peers.is_data_missing(now)
+    }
+
+    /// Takes what the store lacks from blocks that the registry carries, once peers have failed.
+    pub fn refill(&mut self, blocks: &[Block], ledger: &mut Ledger, now: Duration) {
+        if self.is_data_missing(now) {
+            let height = ledger.applied().height;
+            self.refilled = height + 1 - ledger.store.refill(blocks)..height + 1;
+        }
     }
 
     /// Whether peers have failed for long enough that the registry should be asked, now.
@@ -79,7 +96,7 @@ impl CatchUp {
             }
         }
         self.pieces.reset(ledger);
-        (self.replay, self.pooling) = Default::default();
+        (self.replay, self.pooling, self.losses, self.refilled) = Default::default();
     }
 
     pub fn on_ask(
@@ -144,6 +161,14 @@ impl CatchUp {
                     replay.on_run(first, blocks);
                 }
             }
+            (Ask::Piece { request, .. }, answer, _) if request.is_inquest() => {
+                let reply = match &answer {
+                    Answer::Piece(reply) => Some(reply),
+                    _ => None,
+                };
+                self.losses.on_reply(from, reply);
+                return false;
+            }
             (Ask::Piece { request, .. }, answer, Some(ledger)) if request.is_pooling() => {
                 let reply = match answer {
                     Answer::Piece(reply) => Some(reply),
@@ -189,16 +214,20 @@ impl CatchUp {
         }
     }
 
-    /// `head` is the height of the newest confirmed head, and `prompt` who lately stored blocks in time.
+    /// `stamp` is the registry's newest, and `prompt` who lately stored blocks in time.
     pub fn advance(
         &mut self,
         Holdings { secret, mut ledger }: Holdings,
-        (head, prompt): (u64, &Seats),
+        (stamp, prompt): (&Stamp, &Seats),
         rounds: &Rounds,
         cx: &mut Context,
     ) {
-        (self.source).advance(rounds, head, secret, ledger.as_deref(), cx);
+        (self.source).advance(rounds, stamp.head.height, secret, ledger.as_deref(), cx);
         for asked in self.peers.advance(prompt, cx) {
+            if losses::is_inquest(&asked.ask) {
+                self.losses.on_reply(asked.peer, None);
+                continue;
+            }
             self.give_up(asked.ask, cx.now, ledger.as_deref_mut());
         }
         let Some(ledger) = ledger else {
@@ -209,6 +238,11 @@ impl CatchUp {
             self.fetcher.fetch_blocks(ledger, &mut self.peers, cx);
         }
         self.pooling.advance(ledger, &mut self.peers, cx);
+        let spent = match self.refilled.contains(&(stamp.stored + 1)) {
+            true => self.refilled.end - 1,
+            false => stamp.stored,
+        };
+        self.losses.advance(ledger, spent, &mut self.peers, cx);
         self.pieces.advance(ledger, &mut self.peers, cx);
         if !ledger.lacks_anchored() && ledger.store.is_whole() {
             self.peers.on_sated(ledger.has_gap());

@@ -20,6 +20,8 @@ use crate::{
 const MAX_UNPACKING: usize = 6;
 
 const BACKLOG: usize = 2;
+/// Between questions for values that are written off. A disk that has them may come back.
+const LOST_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Pieces {
@@ -28,7 +30,7 @@ pub(super) struct Pieces {
     unpacking: usize,
     /// Waits for a peer with room.
     unsent: Option<CopyRequest>,
-    /// After the disk has failed.
+    /// After the disk has failed, or a question for lost values.
     resume_at: Duration,
 }
 
@@ -45,6 +47,9 @@ impl Pieces {
 
     pub fn on_piece(&mut self, request: CopyRequest, reply: CopyReply, ledger: &mut Ledger) {
         ledger.learn(reply.head());
+        if !reply.is_empty() && ledger.store.has_lost_values() {
+            self.resume_at = Duration::ZERO;
+        }
         self.early.push((request, reply));
     }
 
@@ -71,7 +76,7 @@ impl Pieces {
             cx.start(Work::CatchUp(Task::Unpack(job)));
             self.unpacking += 1;
         }
-        while !store.is_whole()
+        while (!store.is_whole() || store.has_lost_values())
             && peers.has_room((self.early.len() + self.unpacking) * PIECE_BYTES)
             && cx.due(self.resume_at)
             && let Some(request) = self.unsent.take().or_else(|| store.next_copy_request())
@@ -81,6 +86,9 @@ impl Pieces {
                 return;
             };
             peers.ask(peer, Ask::Piece { height, request }, cx);
+            if store.has_lost_values() {
+                self.resume_at = cx.now + LOST_PAUSE;
+            }
         }
     }
 }

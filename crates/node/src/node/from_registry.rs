@@ -194,9 +194,7 @@ impl Node {
         // † As from a peer, a block is not taken under a view older than its floor.
         let blocks =
             Vec::from_iter(blocks.filter(|block| block.header().floor <= self.cx.view.epoch));
-        if self.catch_up.is_data_missing(self.cx.now) {
-            ledger.store.refill(&blocks);
-        }
+        self.catch_up.refill(&blocks, ledger, self.cx.now);
         blocks.into_iter().for_each(|block| ledger.add(block));
     }
 
@@ -278,7 +276,7 @@ impl Node {
                 })
             }
             // A registry that has forgotten a revocation gives too few keys, and a full disk then seems empty.
-            None if self.secret.as_ref().is_some_and(|secret| !secret.is_held())
+            None if self.secret.as_ref().is_some_and(Secret::is_absent)
                 && (self.knowledge.signed_view())
                     .is_none_or(|it| self.enrolment.has_keys(&it.view)) =>
             {

@@ -47,6 +47,7 @@ use crate::{
         receipts::Receipts,
         relay::Relay,
         sequencer::Inbox,
+        unsaved::Unsaved,
     },
 };
 
@@ -78,6 +79,7 @@ pub struct Node {
     /// The last head that the outputs have told of.
     shown: Option<Head>,
     receipts: Receipts,
+    unsaved: Unsaved,
     catch_up: CatchUp,
     parked: Parked,
     relay: Relay,
@@ -116,6 +118,7 @@ impl Node {
             shown: None,
             disks: Disks::default(),
             receipts: Receipts::default(),
+            unsaved: Unsaved::default(),
             catch_up: CatchUp::default(),
             parked: Parked::default(),
             relay: Relay::default(),
@@ -195,9 +198,12 @@ impl Node {
         self.knowledge.advance(&mut self.cx);
         self.open_disk();
         self.apply();
+        if let Some(ledger) = self.ledger.as_mut().filter(|it| it.height().is_some()) {
+            (self.unsaved).on_stored(self.knowledge.stored, &mut ledger.store);
+        }
         if let Some(secret) = &mut self.secret {
             let ledger = self.ledger.as_mut();
-            let news = (self.knowledge.stamp.head.height, self.relay.prompt());
+            let news = (&self.knowledge.stamp, self.relay.prompt());
             (self.catch_up).advance(
                 Holdings { secret, ledger },
                 news,
@@ -206,8 +212,9 @@ impl Node {
             );
         }
         self.publish();
-        self.permits
-            .advance(self.ledger.as_ref().and_then(Ledger::height), &mut self.cx);
+        let applied = self.ledger.as_ref().and_then(Ledger::height);
+        let readable = applied.and_then(|it| self.unsaved.readable_height(it));
+        self.permits.advance(readable, &mut self.cx);
         self.forwards.release(self.knowledge.stored, &mut self.cx);
         while let Some(admitted) = self.admission.release(self.relay.route(), &self.cx) {
             self.forward(admitted);
@@ -413,17 +420,19 @@ impl Node {
         // † A node may serve before any block follows, and a watch must not take that for no change.
         if let Some(ledger) = self
             .ledger
-            .as_ref()
+            .as_mut()
             .filter(|it| self.shown != Some(it.applied()))
         {
             self.shown = Some(ledger.applied());
             let header = ledger.store.applied().clone();
+            self.unsaved.start_at(&header, &mut ledger.store);
             self.cx.outputs.push_back(Output::Skipped(header));
         }
         for block in self.ledger.as_mut().map(Ledger::apply).unwrap_or_default() {
             self.shown = Some(block.head());
             self.cx.outputs.push_back(Output::Applied(block.clone()));
             self.forwards.on_applied(&block, &mut self.cx);
+            self.unsaved.on_applied(&block);
             self.role.step_down_if(|term| term != block.header().term);
             if let Some(sequencer) = self.role.sequencer_mut() {
                 sequencer.on_applied(&block);

@@ -145,6 +145,9 @@ impl Node {
                 .ledger
                 .as_ref()
                 .and_then(|ledger| ledger.store.copy_progress()),
+            lost: (self.ledger.as_ref())
+                .filter(|_| self.cx.view.format >= Format::V4)
+                .and_then(|ledger| ledger.store.lost().map(Box::new)),
             clock_ms: self.cx.unix_ms,
             stalled_term: self.published.stalled_term,
             audit: self.cx.gate.audit_head.load().as_deref().copied(),
@@ -252,8 +255,9 @@ impl Node {
             return error.map_or(Err(Refusal::Opening), failed);
         };
         ledger.disk_error().map_or(Ok(()), failed)?;
+        let lacks_more_than_values = ledger.lacks_anchored() || !ledger.store.has_all_records();
         require(
-            !self.catch_up.is_data_missing(self.cx.now),
+            !(lacks_more_than_values && self.catch_up.is_data_missing(self.cx.now)),
             Refusal::DataMissing,
         )?;
         require(ledger.check_readable(), Refusal::Copying)?;

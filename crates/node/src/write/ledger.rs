@@ -419,7 +419,12 @@ impl Ledger {
             cx.start(Work::Sync(job));
         }
         let is_synced = self.store.is_synced();
-        if self.asides.may_tidy() && is_synced && self.on_chain && claim.whole {
+        if self.asides.may_tidy()
+            && is_synced
+            && self.on_chain
+            && claim.whole
+            && !self.store.has_lost_values()
+        {
             cx.start(Work::Tidy(self.asides.tidy(self.applied.height)));
         }
         self.news(is_synced.then_some(claim)?)

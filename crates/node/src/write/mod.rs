@@ -7,3 +7,4 @@ pub mod ledger;
 pub mod receipts;
 pub mod relay;
 pub mod sequencer;
+pub mod unsaved;

@@ -1,5 +1,7 @@
 //! A node whose reads fail for a while, or in one place for good.
 
+mod losses;
+
 use kedge_core::{crypto::SecretKey, status::Refusal};
 
 use kedge_store::{Disk, find_sealed, write_sealed};

@@ -1,11 +1,55 @@
 //! Whether the key nodes' disks hold what is stored, and what the quotas promise.
 
-use kedge_core::status::{DiskSpace, of_most};
+use kedge_core::status::{DiskSpace, Lost, of_most};
 use kedge_registry::admin::Status;
 
-use super::finding::{Finding, Health, finding, some_of};
+use super::finding::{Finding, Health, count, finding, some_of};
 
 pub fn findings(status: &Status) -> Vec<Finding> {
+    lost_values(status)
+        .into_iter()
+        .chain(room(status))
+        .collect()
+}
+
+fn lost_values(status: &Status) -> Option<Finding> {
+    let live = status.nodes.iter().filter(|node| node.live);
+    let reports = live.filter_map(|node| Some((node.node, node.report.as_ref()?)));
+    // A node that offers a height is whole. If it is still copying, it has written off what it lacks.
+    let (nodes, reports): (Vec<_>, Vec<_>) = reports
+        .filter(|(_, it)| it.height.is_some() && it.copied.is_some())
+        .unzip();
+    let name = |(app, version): &(_, u64)| {
+        let mut apps = status.view.policy.apps.iter();
+        match apps.find(|(_, it)| it.id == *app) {
+            Some((name, _)) => format!("version {version} of app {name}"),
+            None => format!("version {version}, a generation's seed"),
+        }
+    };
+    let what = match reports.first()?.lost.as_deref() {
+        Some(Lost { values, first }) => format!(
+            "{} ({}{})",
+            count(*values as usize, "stored value"),
+            Vec::from_iter(first.iter().map(name)).join(", "),
+            if *values > first.len() as u64 {
+                ", ..."
+            } else {
+                ""
+            }
+        ),
+        None => "stored values".into(),
+    };
+    Some(finding(
+        Health::Degraded,
+        format!(
+            "{}: it lacks {what}, and so do most members; only reads of what is missing fail",
+            some_of(&nodes)
+        ),
+        "bring back a node whose disk has it, or have its app delete the secret or destroy that version; `kedge audit find` gives a version's name",
+    ))
+}
+
+fn room(status: &Status) -> Vec<Finding> {
     let live = status.nodes.iter().filter(|node| node.live);
     let disks: Vec<_> = live
         .filter_map(|node| Some((node.node, node.report.as_ref()?.disk?)))

@@ -13,7 +13,7 @@ use crate::{
     Store,
     file::{DataFile, FlushError, Kind},
     frame::{self, Change, Frame},
-    index::{END, PackedKey, Summary, pack},
+    index::{END, PackedKey, Placed, Summary, pack},
     state::Shared,
 };
 
@@ -143,6 +143,18 @@ impl Store {
         let (start, end) = (question.start.clone(), new.end);
         let mut state = self.shared.state.write();
         let mut ours = state.index.splice((&start, &end), new.built);
+        // This may be the only disk with a value that the peer lacks.
+        let lacks_values = state.index.totals().missing_values > 0;
+        for (key, entry) in ours.iter().filter(|_| lacks_values) {
+            let new = state.index.get(key);
+            let is_lacked = |it: &Placed| {
+                let theirs = new.as_ref().and_then(|new| new.placed(it.value));
+                theirs.is_some_and(|it| it.is_missing())
+            };
+            for placed in entry.placed_values().filter(is_lacked) {
+                state.index.place(key, placed.value, placed.place);
+            }
+        }
         // † What blocks have written or deleted since the copy began is newer than the peer's record.
         ours.retain(|(key, _)| self.copy.is_recent(key));
         let recent = self.copy.comparison.as_ref().map(|it| &it.recent);

@@ -26,6 +26,9 @@ pub struct CopyRequest {
     /// Set at a source that is still copying, and has these ranges already.
     #[serde(skip)]
     pub(super) is_covered: bool,
+    /// Set at the asker, for an [`Inquest`](super::Inquest).
+    #[serde(skip)]
+    pub(super) is_inquest: bool,
     /// For a [`Pool`](super::Pool), which wants the source's records even if it lacks some.
     #[serde(with = "since_3")]
     pub(super) is_pooling: bool,
@@ -37,8 +40,13 @@ impl CopyRequest {
             id,
             wanted,
             is_covered: false,
+            is_inquest: false,
             is_pooling: false,
         }
+    }
+
+    pub fn is_inquest(&self) -> bool {
+        self.is_inquest
     }
 
     pub fn is_pooling(&self) -> bool {

@@ -5,6 +5,7 @@
 //! key that one of them wrote is already right, and every other key is as the peer has it.
 //! Large differences come as spans, with their values. Any value that is still missing comes last.
 
+mod lost;
 mod merge;
 mod messages;
 mod pool;
@@ -20,6 +21,7 @@ use std::{
 };
 
 use kedge_core::log::Block;
+pub use lost::Inquest;
 pub use messages::{CopyReply, CopyRequest};
 use messages::{Question, Wanted};
 pub use pool::Pool;

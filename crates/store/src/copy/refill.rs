@@ -8,15 +8,18 @@ use crate::{Store, frame::Change, index::pack};
 
 impl Store {
     /// Takes what the store lacks from those of `blocks` that lead, without a gap, to the applied one.
-    pub fn refill(&mut self, blocks: &[Block]) {
+    /// Returns how many those are.
+    pub fn refill(&mut self, blocks: &[Block]) -> u64 {
         let by_hash = BTreeMap::from_iter(blocks.iter().map(|it| (it.head().hash, it)));
         // Past a gap, a block could bring back a key that a later one deleted.
         let chain = std::iter::successors(by_hash.get(&self.applied.head().hash), |block| {
             by_hash.get(&block.header().parent)
         });
+        let count = chain.clone().count() as u64;
         let newest_first = Vec::from_iter(chain.flat_map(|block| block.effects().iter().rev()));
         self.refill_records(&newest_first);
         self.refill_values(&newest_first);
+        count
     }
 
     fn refill_records(&mut self, newest_first: &[&Effect]) {

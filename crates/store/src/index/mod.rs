@@ -19,7 +19,7 @@ use std::{
 
 use ends::Ends;
 pub use ends::Queue;
-pub use entry::{END, Entry, NAME_START, PackedKey, Place, Placed, pack, pack_parts};
+pub use entry::{END, Entry, NAME_START, PackedKey, Place, Placed, owner, pack, pack_parts};
 use kedge_core::log::{Digest, DigestKey, Key, Record, ValueRef};
 use leaf::Leaf;
 pub use leaf::SavedLeaf;

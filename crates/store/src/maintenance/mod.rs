@@ -200,7 +200,9 @@ impl Store {
                 self.maintenance.salvage.doubt(place.segment);
             }
             // Several readers may have reported one value.
-            self.maintenance.damage_found += state.index.totals().missing_values - known;
+            let found = state.index.totals().missing_values - known;
+            self.maintenance.damage_found += found;
+            state.losses += found;
         }
     }
 

@@ -108,8 +108,9 @@ impl Salvage {
 impl Store {
     /// For when records have come without their values' places.
     pub(crate) fn doubt_all_segments(&mut self) {
-        let state = self.shared.state.read();
+        let mut state = self.shared.state.write();
         if state.is_verified() && state.index.totals().missing_values > 0 {
+            state.losses += 1;
             (state.segments.keys()).for_each(|id| self.maintenance.salvage.doubt(*id));
         }
     }

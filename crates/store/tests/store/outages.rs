@@ -104,3 +104,22 @@ fn what_a_failed_sync_left_in_the_cache_is_not_taken_for_stored() {
     node.crash();
     assert_eq!(node.store.stored_headers(), vouched);
 }
+
+#[test]
+fn a_span_that_lacks_a_value_does_not_cost_the_one_that_is_here() {
+    let mut truth = history(10, 1);
+    let mut node = Node::with(2, &truth);
+    let mut source = Node::with(1, &truth);
+    source.disk.corrupt(&source.files("log")[0], 1000);
+    source.settle();
+    truth.block(&puts(10..200));
+    source.follow(&truth);
+    assert_eq!(source.store.missing_values(), 1);
+    node.store.allow_spans();
+    node.store.begin_copy(&truth.header);
+    while let Some(request) = node.store.next_copy_request() {
+        let (reply, _) = source.answer(&request).unwrap();
+        node.store.merge(request, reply);
+    }
+    node.assert_holds(&truth);
+}

@@ -239,6 +239,12 @@ impl From<Failure> for Error {
             Failure::Store(error @ ReadError::NotCached) => {
                 Self::new(Code::Overloaded, error.to_string())
             }
+            Failure::Store(error @ ReadError::Lost) => Self::new(
+                Code::Unavailable,
+                format!(
+                    "{error}; ask an admin to bring back a disk that has it, or write the secret again, or delete it"
+                ),
+            ),
             Failure::Store(error) => Self::new(
                 Code::Unavailable,
                 format!("this node is repairing its data ({error}); try another node"),

@@ -252,6 +252,7 @@ impl Node {
                 height: height.filter(|_| progress.is_none()),
                 refusal: progress,
                 copied: None,
+                lost: None,
                 clock_ms: unix_ms + self.script.clock_ahead_ms,
                 stalled_term: self.script.stalled_term,
                 audit: self.script.audit,

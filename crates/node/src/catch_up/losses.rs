@@ -1,0 +1,127 @@
+//! Finding out that values are lost, so that the node goes on without them.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kedge_core::{ids::IncarnationId, view::SlotState};
+use kedge_store::{CopyReply, Inquest};
+
+use super::peers::Peers;
+use crate::{context::Context, message::Ask, write::ledger::Ledger};
+
+/// Refusals in a row, of which one says little.
+const AFTER_FAILURES: u32 = 2;
+/// For the other members, once a majority has answered, and between attempts.
+const PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Losses {
+    attempt: Option<Attempt>,
+    retry_at: Duration,
+}
+
+struct Attempt {
+    inquest: Inquest,
+    /// The applied one, when it began.
+    height: u64,
+    /// The members that have yet to say that they lack them all.
+    open: BTreeMap<IncarnationId, Inquest>,
+    lacking: Vec<IncarnationId>,
+    has_majority_since: Option<Duration>,
+}
+
+impl Losses {
+    /// Up to the height `spent`, the registry carries no block that could bring a value back.
+    pub fn advance(
+        &mut self,
+        ledger: &mut Ledger,
+        spent: u64,
+        peers: &mut Peers,
+        cx: &mut Context,
+    ) {
+        let store = &ledger.store;
+        let lacks_values =
+            store.missing_values() > 0 && store.has_all_records() && !store.has_lost_values();
+        let Some(height) = ledger.height().filter(|_| lacks_values) else {
+            return self.attempt = None;
+        };
+        self.attempt.take_if(|it| it.inquest.is_outdated(store));
+        let asked = peers.asked().filter(|it| is_inquest(&it.ask));
+        let asked = Vec::from_iter(asked.map(|it| it.peer));
+        let members = cx
+            .view
+            .slots
+            .values()
+            .filter(|it| it.state == SlotState::Member);
+        let member_count = members.clone().count();
+        let members = Vec::from_iter(members.filter_map(|it| Some(it.incarnation.as_ref()?.id)));
+        if self.attempt.is_none()
+            && asked.is_empty()
+            && (peers.failures >= AFTER_FAILURES || members == [cx.me])
+            && cx.every(&mut self.retry_at, PAUSE)
+        {
+            let inquest = store.inquest();
+            let others = members.iter().filter(|it| **it != cx.me);
+            self.attempt = Some(Attempt {
+                open: others.map(|it| (*it, inquest.clone())).collect(),
+                lacking: vec![cx.me],
+                has_majority_since: None,
+                inquest,
+                height,
+            });
+        }
+        let Some(attempt) = &mut self.attempt else {
+            return;
+        };
+        attempt.open.retain(|peer, inquest| {
+            let Some(seat) = cx.seat_of(peer) else {
+                return false;
+            };
+            if asked.contains(peer) || !peers.has_room(0) {
+                return true;
+            }
+            let Some(request) = inquest.request(store) else {
+                attempt.lacking.push(*peer);
+                return false;
+            };
+            peers.ask((seat, *peer), Ask::Piece { height, request }, cx);
+            true
+        });
+        let lacking = attempt.lacking.iter().filter(|it| members.contains(it));
+        // † A minority that is cut off must not call a value lost, and vouch for a state without it.
+        if 2 * lacking.count() <= member_count {
+            self.attempt.take_if(|it| it.open.is_empty());
+            return;
+        }
+        let since = *attempt.has_majority_since.get_or_insert(cx.now);
+        // † An ack would let the registry drop what may be the last copy.
+        let is_carried = attempt.height > spent;
+        if !is_carried && (attempt.open.is_empty() || cx.due(since + PAUSE)) {
+            tracing::error!(
+                values = store.missing_values(),
+                "most members lack values that this node lacks too, so it goes on without them: see `kedge status`"
+            );
+            ledger.store.write_off(&attempt.inquest);
+            self.attempt = None;
+        }
+    }
+
+    /// `None` if the peer has refused, or is silent.
+    pub fn on_reply(&mut self, peer: IncarnationId, reply: Option<&CopyReply>) {
+        let Some(Attempt { open, .. }) = &mut self.attempt else {
+            return;
+        };
+        match open.get_mut(&peer).zip(reply) {
+            Some((inquest, reply)) => {
+                // The ordinary questions will come to this peer.
+                if !inquest.take(reply) {
+                    self.attempt = None;
+                }
+            }
+            None => drop(open.remove(&peer)),
+        }
+    }
+}
+
+pub(super) fn is_inquest(ask: &Ask) -> bool {
+    matches!(ask, Ask::Piece { request, .. } if request.is_inquest())
+}

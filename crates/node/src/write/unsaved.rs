@@ -1,0 +1,56 @@
+//! The applied blocks that no majority may have stored yet, since the registry carries them.
+//!
+//! A named key's seed in such a block is not used. Reads wait for it instead of going without, since another
+//! node may have acknowledged its rotation by now.
+
+use std::collections::VecDeque;
+
+use kedge_core::log::{Block, Entry, Header, Space};
+use kedge_store::Store;
+
+#[derive(Default)]
+pub(crate) struct Unsaved(VecDeque<Applied>);
+
+struct Applied {
+    term: u64,
+    height: u64,
+    version: u64,
+    may_bring_seed: bool,
+}
+
+impl Unsaved {
+    /// For a state that was opened or jumped to, whose last blocks this node has not seen.
+    pub fn start_at(&mut self, header: &Header, store: &mut Store) {
+        store.set_saved(None);
+        self.0.clear();
+        self.push(header, true);
+    }
+
+    pub fn on_applied(&mut self, block: &Block) {
+        let brings_seed = |it: Entry<'_>| it.key().1 == Space::Key && it.brought().is_some();
+        self.push(block.header(), block.entries().any(brings_seed));
+    }
+
+    /// `stored` is the newest term, and the height in its chain that a majority has stored.
+    pub fn on_stored(&mut self, (term, height): (u64, u64), store: &mut Store) {
+        let is_stored = |it: &mut Applied| it.term <= term && it.height <= height;
+        if let Some(last) = std::iter::from_fn(|| self.0.pop_front_if(is_stored)).last() {
+            store.set_saved(Some(last.version));
+        }
+    }
+
+    /// Reads whose confirmed head is higher must wait.
+    pub fn readable_height(&self, applied: u64) -> Option<u64> {
+        let first = self.0.iter().find(|it| it.may_bring_seed);
+        first.map_or(Some(applied), |it| it.height.checked_sub(1))
+    }
+
+    fn push(&mut self, header: &Header, may_bring_seed: bool) {
+        self.0.push_back(Applied {
+            term: header.term,
+            height: header.height,
+            version: header.version,
+            may_bring_seed,
+        });
+    }
+}

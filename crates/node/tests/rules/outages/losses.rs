@@ -1,0 +1,77 @@
+//! When a node goes on without a value that it has lost.
+
+use kedge_core::{
+    seats::Seat,
+    session::ToNode,
+    write::{Action, Condition, Write},
+};
+use kedge_node::{Answer, Ask, Event, Message, Output, Request};
+use kedge_testkit::{script::*, store};
+
+/// The node has applied a block with a value, which is on no disk any longer.
+fn with_a_lost_value(is_stored: bool) -> Script {
+    let mut script = Script::sequencing();
+    let write = Write::new("name", Action::put("value"), Condition::Always);
+    script.handle(Event::Request(Request::Write {
+        token: 0,
+        caller: caller().into(),
+        floor: script.view.epoch,
+        id: None,
+        write: script.node.gate().take_write(write).unwrap(),
+    }));
+    script.pass(MOMENT);
+    let block = script.last_block().unwrap();
+    match is_stored {
+        true => script.anchor(&block),
+        false => script.carry(&block),
+    }
+    script.begin_term(OTHER);
+    for name in script
+        .disk
+        .contents()
+        .keys()
+        .filter(|it| it.starts_with("log"))
+    {
+        script.disk.edit(name, |bytes| bytes.fill(0));
+    }
+    script
+}
+
+/// These peers say for a while that they lack it too. Returns whether the node then vouches for a whole state.
+fn is_whole_beside(script: &mut Script, peers: &[Seat]) -> bool {
+    let empty = store::Node::new(1);
+    for _ in 0..300 {
+        script.pass(10 * MOMENT);
+        script.tell(ToNode::Notice(script.stamp));
+        for output in std::mem::take(&mut script.outputs) {
+            let Output::Peer { to, envelope, .. } = output else {
+                continue;
+            };
+            let Message::Ask { id, ask } = envelope.message else {
+                continue;
+            };
+            let answer = match ask {
+                Ask::Piece { request, .. } if peers.iter().any(|it| script.process(*it) == to) => {
+                    Answer::Piece(empty.answer(&request).unwrap().0)
+                }
+                _ => Answer::Lacking,
+            };
+            script.hear(to, Message::Answer { id, answer });
+        }
+    }
+    script.fence().disk.unwrap().tip.is_some()
+}
+
+#[test]
+fn a_value_is_written_off_only_if_a_majority_lacks_it() {
+    assert!(!is_whole_beside(&mut with_a_lost_value(true), &[]));
+    assert!(is_whole_beside(&mut with_a_lost_value(true), &[OTHER]));
+}
+
+#[test]
+fn a_value_is_not_written_off_while_the_registry_may_carry_it() {
+    assert!(!is_whole_beside(
+        &mut with_a_lost_value(false),
+        &[SEQUENCER, OTHER]
+    ));
+}

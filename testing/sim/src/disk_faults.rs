@@ -1,0 +1,110 @@
+//! Faults that strike every key node's disk at once.
+
+use std::time::Duration;
+
+use kedge_core::write::{Action, Condition, Write};
+use kedge_testkit::{BadReads, MemDisk};
+
+use crate::{
+    clients::{Kind, PROBE_CLIENT, Served},
+    disasters::{copy_disks, restart_from},
+    progress::PATIENCE,
+    regressions::cluster,
+    violation::Checked,
+    world::{Ending, MachineId, World},
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+const LARGE: usize = 6000;
+
+#[test]
+fn reads_that_fail_everywhere_for_a_while_lose_nothing() -> Checked {
+    for (seed, restarts) in (0..).zip([[false; 2], [true, false], [false, true], [true; 2]]) {
+        let mut world = cluster(3, seed)?;
+        for (reads, restarts) in [Some(BadReads::Fail), None].into_iter().zip(restarts) {
+            for machine in world.nodes() {
+                world.machines[machine].tampered_at = Some(world.now);
+                world.machines[machine].disk.set_bad_reads(reads);
+                if restarts {
+                    world.end_all(machine, Ending::PowerLoss);
+                    world.boot(machine);
+                }
+            }
+            world.run_for(20 * SECOND)?;
+        }
+        world.demand_progress(PATIENCE)?;
+        world.p7_goes_quiet()?;
+    }
+    Ok(())
+}
+
+/// Stores the secret `junk`, and alters its value on every disk. Returns the disks as they were before that.
+fn lose_a_value(world: &mut World) -> Checked<Vec<(MachineId, MemDisk)>> {
+    world.set_load(None);
+    world.run_for(2 * SECOND)?;
+    world.begin(
+        PROBE_CLIENT,
+        Kind::Write(world.put("junk".into(), LARGE)),
+        None,
+    );
+    world.run_for(SECOND)?;
+    let whole = copy_disks(world, world.nodes());
+    for (machine, disk) in copy_disks(world, world.nodes()) {
+        for (name, bytes) in disk.contents() {
+            let field = |at: usize| u32::from_le_bytes(bytes[at..][..4].try_into().unwrap());
+            let mut at = 0;
+            while name.starts_with("log-") && at < bytes.len() {
+                let [frame, values] = [8, 12].map(|it| field(at + it) as usize);
+                at += 16 + frame + values;
+                if values >= LARGE {
+                    disk.corrupt(&name, (at - LARGE / 2) as u64);
+                }
+            }
+        }
+        restart_from(world, machine, &disk);
+    }
+    Ok(whole)
+}
+
+fn reads_junk(world: &mut World) -> Checked<bool> {
+    let number = world.begin(PROBE_CLIENT, Kind::Get("junk".into()), None);
+    world.run_for(3 * SECOND)?;
+    Ok(matches!(
+        world.clients.operations[number].answer,
+        Some(Served::Value(Some(_)))
+    ))
+}
+
+#[test]
+fn a_value_that_every_disk_has_lost_stops_only_its_own_reads_until_it_is_deleted() -> Checked {
+    let mut world = cluster(3, 0)?;
+    lose_a_value(&mut world)?;
+    world.demand_progress(PATIENCE)?;
+    assert!(!reads_junk(&mut world)?);
+    let joiner = world.add_node();
+    world.boot(joiner);
+    world.demand_progress(PATIENCE)?;
+    let delete = Write::new("junk", Action::Delete, Condition::Always);
+    world.begin(PROBE_CLIENT, Kind::Write(delete), None);
+    world.p7_goes_quiet()
+}
+
+#[test]
+fn a_lost_value_comes_back_with_a_disk_that_has_it() -> Checked {
+    let mut world = cluster(3, 0)?;
+    let (machine, whole) = lose_a_value(&mut world)?.remove(0);
+    world.end_all(machine, Ending::Kill);
+    world.run_for(15 * SECOND)?;
+    let number = world.begin(
+        PROBE_CLIENT,
+        Kind::Write(world.put("other".into(), 10)),
+        None,
+    );
+    assert!(!reads_junk(&mut world)?);
+    assert!(world.clients.operations[number].answer.is_some());
+    restart_from(&mut world, machine, &whole);
+    world.demand_progress(PATIENCE)?;
+    world.p7_goes_quiet()?;
+    assert!(reads_junk(&mut world)?);
+    Ok(())
+}
