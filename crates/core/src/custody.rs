@@ -24,6 +24,9 @@ pub struct Custody {
     /// Keys that were admins or delegates, and have been told to go.
     pub dismissed: BTreeSet<PublicKey>,
     pub roots: Roots,
+    /// Dismissed keys that were certifiers of these apps again, in the cluster that this one was restored from.
+    #[serde(with = "crate::format::since_4")]
+    pub upheld: BTreeSet<(PublicKey, AppName)>,
 }
 
 /// Any `threshold` of the holders can open a backup together.
@@ -77,7 +80,26 @@ impl Custody {
 
     /// Whether what `certifier` had certified for the app may still be renewed.
     pub fn stands_by(&self, certifier: &PublicKey, app: &AppName) -> bool {
-        !self.dismissed.contains(certifier) || self.has(certifier, &Duty::Certify(app.clone()))
+        !self.dismissed.contains(certifier)
+            || self.has(certifier, &Duty::Certify(app.clone()))
+            || self.upheld.contains(&(*certifier, app.clone()))
+    }
+
+    /// A restored cluster has no delegates, and renews just what the old one did.
+    pub fn inherit(&mut self, old: &Self) {
+        self.dismissed.clone_from(&old.dismissed);
+        self.upheld.clone_from(&old.upheld);
+        for (key, duties) in old
+            .delegates
+            .iter()
+            .filter(|it| old.dismissed.contains(it.0))
+        {
+            self.upheld
+                .extend(duties.iter().filter_map(|duty| match duty {
+                    Duty::Certify(app) => Some((*key, app.clone())),
+                    _ => None,
+                }));
+        }
     }
 
     pub fn apply(&mut self, change: CustodyChange) {
@@ -88,6 +110,7 @@ impl Custody {
             }
             CustodyChange::Dismiss(key) => {
                 self.delegates.remove(&key);
+                self.upheld.retain(|it| it.0 != key);
                 self.dismissed.insert(key);
             }
             CustodyChange::BackedUp(note) => self.last_backup = Some(note),

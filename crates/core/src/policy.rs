@@ -324,8 +324,10 @@ impl Policy {
                 "this instance has been revoked; ask for a certificate under a new instance name",
             );
         }
-        let serials = || self.revoked_clients.get(&Scope::App(app.id));
-        if (caller.chain.serial).is_some_and(|id| serials().is_some_and(|it| it.contains(id))) {
+        // † A serial number is in both, since a new mapping can give its certificate another app.
+        let tables = [Scope::App(app.id), Scope::Uris].map(|it| self.revoked_clients.get(&it));
+        let tables = || tables.iter().flatten();
+        if (caller.chain.serial).is_some_and(|id| tables().any(|it| it.contains(id))) {
             return forbid("this certificate has been revoked; ask for a new one");
         }
         if !self.client_cas.contains_key(&caller.ca) || self.has_revoked_issuer(caller) {
@@ -341,9 +343,7 @@ impl Policy {
             );
         }
         self.remapped(caller)?;
-        if time_ms > caller.expires_ms
-            || revoked.is_some_and(|it| it.has_outlived(caller.expires_ms))
-        {
+        if time_ms > caller.expires_ms || tables().any(|it| it.has_outlived(caller.expires_ms)) {
             return forbid("this certificate has expired; ask for a new one");
         }
         Ok(app)

@@ -60,6 +60,12 @@ impl Roots {
         (self.all_node_cas(first)).filter(|it| it.0 >= self.retired_below)
     }
 
+    /// Whether this node CA is a retired root's. Any that is no later root's counts as the first's.
+    pub fn has_retired(&self, node_ca: &[u8]) -> bool {
+        let root = self.later.iter().find(|it| it.node_ca == node_ca);
+        root.map_or(0, |it| it.number) < self.retired_below
+    }
+
     /// Those of the retired ones too.
     pub fn all_node_cas<'a>(&'a self, first: &'a [u8]) -> impl Iterator<Item = (u32, &'a [u8])> {
         let later = self.later.iter().map(|it| (it.number, &it.node_ca[..]));

@@ -19,6 +19,9 @@ use crate::checked::Remembering;
 
 /// Cluster time trails by a second or so, and a certificate may be used as soon as it is issued.
 const EARLY_USE_MS: u64 = 60_000;
+/// Each order of the certificates that share a name is a path to try, on a thread that serves others.
+const MAX_INTERMEDIATES: usize = 16;
+const MAX_OF_ONE_NAME: usize = 3;
 
 /// Why the registry issued a certificate, as its subject says.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,7 +75,10 @@ impl Grounds {
                 cas.map(|(_, der)| root(key, der)).collect()
             }
             Self::Renewal(_) => {
-                let renewers = ca.renewers.iter().map(Vec::as_slice);
+                // The newest root renews, also for a CA that was revoked when that root was made.
+                let roots = policy.custody.roots.node_cas(registry_ca);
+                let later = roots.filter(|it| it.0 > 0 && ca.renews()).map(|it| it.1);
+                let renewers = ca.renewers.iter().map(Vec::as_slice).chain(later);
                 renewers
                     .map(|der| root(ClientId::of(RENEWABLE), der))
                     .collect()
@@ -109,6 +115,7 @@ pub fn identify(
     let remembering = Vec::from_iter(algorithms.iter().copied().map(Remembering));
     let algorithms = &Vec::from_iter(remembering.iter().map(|it| it as _))[..];
     let terms = Terms::of(leaf)?;
+    let issuer_names = issuer_names(&terms, intermediates)?;
     let time_ms = terms
         .starts_ms
         .clamp(time_ms, time_ms.saturating_add(EARLY_USE_MS));
@@ -132,6 +139,9 @@ pub fn identify(
         let is_renewal = anchor_id == Some(ClientId::of(RENEWABLE));
         let time_ms = time_ms.max(if is_renewal { terms.starts_ms } else { 0 });
         let time = UnixTime::since_unix_epoch(Duration::from_millis(time_ms));
+        if !issuer_names.iter().any(|it| it.ends_with(&anchor.subject)) {
+            continue;
+        }
         let (anchors, usage) = ([anchor], KeyUsage::client_auth());
         let path = match leaf.verify_for_usage(
             algorithms,
@@ -144,12 +154,19 @@ pub fn identify(
         ) {
             Ok(path) => path,
             Err(webpki::Error::UnknownIssuer) => continue,
+            Err(
+                error @ (webpki::Error::MaximumPathBuildCallsExceeded
+                | webpki::Error::MaximumSignatureChecksExceeded),
+            ) => return Err(certificate_error(error)),
             Err(error) => {
                 failure = certificate_error(error);
                 continue;
             }
         };
-        let ca_terms = Terms::of(root)?;
+        // Another CA's keeper may have published a damaged copy of this root.
+        let Ok(ca_terms) = Terms::of(root) else {
+            continue;
+        };
         let mut expires_ms = terms.ends_ms.min(ca_terms.ends_ms);
         // The library ignores key usage, and the path length of the CA that it trusts.
         let mut is_allowed = terms.may_sign
@@ -176,7 +193,10 @@ pub fn identify(
             .filter_map(|it| ClientId::of_ca(&it.der()))
             .collect();
         caller.chain.serial = Some(ClientId::of(&ClientId::serial_name(leaf.serial())));
-        (caller.chain.anchor, caller.expires_ms) = (anchor_id, expires_ms);
+        // A bundle's root goes by its key, under whichever name it vouched.
+        let is_bundled = ca.named.is_some() && ca.tokens().is_none();
+        let key = is_bundled.then(|| ClientId::of_ca(root)).flatten();
+        (caller.chain.anchor, caller.expires_ms) = (key.or(anchor_id), expires_ms);
         // † A CA's renewers include retired roots, and a restored cluster's those from before its first.
         let mut registry_cas = policy.custody.roots.all_node_cas(registry_ca);
         let number = registry_cas.find(|it| it.1 == root).map(|it| it.0);
@@ -191,8 +211,31 @@ pub fn identify(
     nearest.ok_or(failure)
 }
 
+/// Those that the chain names, in DER. Refuses a chain that would take long to search.
+fn issuer_names(
+    leaf: &Terms,
+    intermediates: &[CertificateDer<'_>],
+) -> Result<Vec<Vec<u8>>, CertificateError> {
+    let too_long = || certificate_error(webpki::Error::MaximumPathDepthExceeded);
+    if intermediates.len() > MAX_INTERMEDIATES {
+        return Err(too_long());
+    }
+    let (mut issuers, mut subjects) = (vec![leaf.issuer.clone()], Vec::new());
+    for der in intermediates {
+        let (_, parsed) = parse_x509_certificate(der).map_err(|_| CertificateError::BadEncoding)?;
+        let subject = parsed.subject().as_raw().to_vec();
+        if subjects.iter().filter(|it| **it == subject).count() == MAX_OF_ONE_NAME {
+            return Err(too_long());
+        }
+        subjects.push(subject);
+        issuers.push(parsed.issuer().as_raw().to_vec());
+    }
+    Ok(issuers)
+}
+
 /// When a certificate is valid, and for what.
 struct Terms {
+    issuer: Vec<u8>,
     starts_ms: u64,
     ends_ms: u64,
     may_sign: bool,
@@ -211,6 +254,7 @@ impl Terms {
         let path_length = constraints.and_then(|it| it.value.path_len_constraint);
         let ms = |time: ASN1Time| time.timestamp().max(0) as u64 * 1000;
         Ok(Self {
+            issuer: certificate.issuer().as_raw().into(),
             grounds: Grounds::of_subject(certificate.subject()),
             starts_ms: ms(certificate.validity().not_before),
             ends_ms: ms(certificate.validity().not_after),

@@ -322,6 +322,12 @@ impl Registry {
                 None if let Some(loss) = self.loss_for(&order.signed.order) => {
                     Some(Answer::WouldLose(loss))
                 }
+                // It would be from the root that is being replaced.
+                None if matches!(order.signed.order.action, Action::Certify(_))
+                    && state.view.policy.custody.roots.is_due() =>
+                {
+                    None
+                }
                 None if let Action::Certify(certify) = &order.signed.order.action => {
                     let secret = state.view.secret.anchored_hash();
                     // † A repeat gets a certificate from today's root, so it needs today's leave.

@@ -13,7 +13,7 @@ use kedge_node::{ANSWER_BUDGET, Budget};
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::Instant};
 
-use crate::{aside, shares::Share};
+use crate::{allowance::Allowances, aside, shares::Share};
 
 /// Each second at each node, for keys, reads and writes. Backstops: below them, the shares protect.
 const DEFAULT_RATES: [u32; 3] = [10_000_000, 1_000_000, 100_000];
@@ -32,6 +32,7 @@ pub enum Rate {
 pub struct Account {
     pub connections: Share,
     pub disk: Arc<Semaphore>,
+    pub allowances: Allowances,
     /// Since the node's last review.
     pub refused: AtomicU64,
     pub busy_us: AtomicU64,
@@ -51,6 +52,7 @@ impl Account {
         Self {
             connections,
             disk: Arc::new(Semaphore::new(aside::READS_AN_APP)),
+            allowances: Allowances::default(),
             refused: AtomicU64::new(0),
             busy_us: AtomicU64::new(0),
             spending: Mutex::new(Spending {

@@ -6,6 +6,7 @@
 //! `docs/sharing.md` lists all that apps share, and each app's part of it.
 
 mod account;
+mod allowance;
 mod aside;
 mod audit;
 mod call;

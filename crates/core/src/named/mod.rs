@@ -220,6 +220,11 @@ impl From<KeyRefusal> for Error {
 }
 
 impl KeyOp {
+    /// Whether it opens a ciphertext, or makes or tests something that only the key's holder could make.
+    pub fn needs_confirm(self) -> bool {
+        !matches!(self, Self::Encrypt | Self::DataKey | Self::Verify)
+    }
+
     pub fn right(self) -> Right {
         match self {
             Self::Encrypt | Self::DataKey => Right::Encrypt,

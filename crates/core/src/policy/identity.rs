@@ -20,6 +20,7 @@ use crate::{
 };
 
 const MAX_URI_BYTES: usize = 2048;
+const SERIAL_PREFIX: &str = "serial:";
 
 /// The one URI of a client's certificate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -176,17 +177,15 @@ impl Policy {
     /// † The nearest CA's mappings decide, also for a client that came in by its root before they did.
     pub(super) fn has_nearer_ca(&self, caller: &Caller) -> bool {
         let below = &caller.chain.issuers;
-        let decides = |ca: &Arc<ClientCa>| {
-            ca.key().is_some_and(|key| below.contains(&key))
-                && ca.uris.grant(&caller.instance).is_some()
-        };
+        let decides =
+            |ca: &Arc<ClientCa>| ca.is_among(below) && ca.uris.grant(&caller.instance).is_some();
         !below.is_empty() && self.client_cas.values().any(decides)
     }
 
     /// † A revoked intermediate's clients must not come in by way of its root.
     pub(super) fn has_revoked_issuer(&self, caller: &Caller) -> bool {
         let issuers = &caller.chain.issuers;
-        let is_issuer = |ca: &Arc<ClientCa>| ca.key().is_some_and(|key| issuers.contains(&key));
+        let is_issuer = |ca: &Arc<ClientCa>| ca.is_among(issuers);
         !issuers.is_empty() && self.revoked_cas.values().any(is_issuer)
     }
 }
@@ -206,6 +205,14 @@ impl ClientCa {
     pub fn key(&self) -> Option<ClientId> {
         *self.key.0.get_or_init(|| ClientId::of_ca(&self.der))
     }
+
+    /// Whether one of these keys is its own, or in its bundle.
+    fn is_among(&self, keys: &[ClientId]) -> bool {
+        match &self.named {
+            Some(named) => keys.iter().any(|it| named.anchors.contains_key(it)),
+            None => self.key().is_some_and(|key| keys.contains(&key)),
+        }
+    }
 }
 
 impl ClientId {
@@ -216,10 +223,14 @@ impl ClientId {
         Some(Self::of(&hex::encode(key.subject_public_key_info)))
     }
 
+    pub fn is_serial_name(name: &str) -> bool {
+        name.starts_with(SERIAL_PREFIX) && !name.contains("://")
+    }
+
     /// The name under which a serial number is revoked, among its app's instances.
     pub fn serial_name(serial: &[u8]) -> String {
         let digits = hex::encode(serial);
-        format!("serial:{}", digits.trim_start_matches('0'))
+        format!("{SERIAL_PREFIX}{}", digits.trim_start_matches('0'))
     }
 }
 

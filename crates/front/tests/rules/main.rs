@@ -1,5 +1,6 @@
 //! The client port's safety rules, in front of a scripted node that confirms only when told to.
 
+mod leases;
 mod memory;
 
 use std::{
@@ -474,23 +475,28 @@ impl Port {
     }
 
     fn store_all(&mut self, names: impl IntoIterator<Item = String>, value: &'static str) {
+        let key = |name: String| Key::secret(caller().app.id(), &name);
+        self.store_under(names.into_iter().map(key), value);
+    }
+
+    fn store_under(&mut self, keys: impl IntoIterator<Item = Key>, value: &'static str) {
         let (mut header, digest_key) = (
             child_of(&self.script.header).header().clone(),
             secret().digest_key(),
         );
-        let put = |name: String| {
+        let put = |key: Key| {
             header.version += 1;
             let current = ValueRef {
                 version: header.version,
                 len: value.len() as u32,
                 hash: digest_key.value_hash(value.as_bytes()),
             };
-            let record = Record::plain(Key::secret(caller().app.id(), &name), current, None, None);
+            let record = Record::plain(key, current, None, None);
             header.digest ^= digest_key.record(&record);
             let value = value.into();
             Effect::Put { record, value }
         };
-        let effects = names.into_iter().map(put).collect();
+        let effects = keys.into_iter().map(put).collect();
         let block = Block::new(header, effects, Vec::new());
         self.script.spread(&block);
         self.script.anchor(&block);

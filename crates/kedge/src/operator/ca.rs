@@ -155,7 +155,7 @@ fn other_way_in(view: &View, id: &Hash) -> Option<String> {
             Some("has the same key")
         } else if has_issued(own, other) {
             Some("is an intermediate under it")
-        } else if (view.format < Format::V3 || ca.named.is_some()) && has_issued(other, own) {
+        } else if view.format < Format::V3 && has_issued(other, own) {
             Some("is its root")
         } else {
             None

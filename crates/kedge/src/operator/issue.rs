@@ -13,6 +13,7 @@ use kedge_core::{
     format::Format,
     ids::{AppName, Nonce},
     policy::{Access, RoleName},
+    roots::Roots,
 };
 use kedge_server::{
     files,
@@ -258,19 +259,18 @@ pub fn blank_profile(operator: &Operator) -> Result<Profile> {
 }
 
 /// For a profile's `node_cas`.
-pub fn later_cas(operator: &Operator) -> Result<Vec<Vec<u8>>> {
-    let roots = Registry::roots(operator).context("cannot learn the registry's newest root")?;
+pub fn later_cas(operator: &Operator, roots: &Roots) -> Vec<Vec<u8>> {
     let cas = roots
         .node_cas(&operator.trust().node_ca)
         .filter(|_| roots.newest() > 0);
-    Ok(cas.map(|it| it.1.into()).collect())
+    cas.map(|it| it.1.into()).collect()
 }
 
 fn write_profile(operator: &Operator, path: &Path, pem: &Path) -> Result<()> {
     let mut profile = blank_profile(operator)?;
     // What `client-ca.key` certifies may be for an older library, which reads no such profile.
     if operator.client_ca_key()?.is_none() {
-        profile.node_cas = later_cas(operator)?;
+        profile.node_cas = later_cas(operator, &Registry::roots(operator)?);
     }
     profile.credential = pem.file_name().map(|name| name.to_string_lossy().into());
     files::write_private(path, profile.to_toml().as_bytes())

@@ -135,7 +135,7 @@ impl WriteProfile {
             "the cluster has no master secret yet; start its key nodes"
         );
         let mut profile = issue::blank_profile(operator)?;
-        profile.node_cas = issue::later_cas(operator)?;
+        profile.node_cas = issue::later_cas(operator, &Registry::roots(operator)?);
         profile.login = Some(Login {
             issuer: name,
             token_file,

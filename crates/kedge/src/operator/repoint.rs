@@ -8,7 +8,7 @@ use kedge_client::Profile;
 use kedge_server::files;
 use serde_json::json;
 
-use super::{Operator, issue};
+use super::{Operator, Registry, issue, root};
 use crate::report::{Report, count};
 
 #[derive(Args)]
@@ -30,7 +30,12 @@ impl Repoint {
             );
             profiles.push((path.canonicalize()?, profile));
         }
-        let (new, cas) = (issue::blank_profile(operator)?, issue::later_cas(operator)?);
+        let roots = Registry::roots(operator)?;
+        let (new, cas) = (
+            issue::blank_profile(operator)?,
+            issue::later_cas(operator, &roots),
+        );
+        root::note_moved(operator, &roots);
         for (path, mut profile) in profiles {
             if profile.trust_root != new.trust_root {
                 (profile.seeds, profile.trust_root) = (new.seeds.clone(), new.trust_root.clone());
@@ -40,12 +45,13 @@ impl Repoint {
         }
         let (moved, cluster) = (self.profiles.len(), operator.trust().cluster());
         let text = format!(
-            "Moved {} to cluster {cluster:.16}. Restart the clients.",
-            count(moved, "profile")
+            "Moved {} to root {} of cluster {cluster:.16}. Restart the clients.",
+            count(moved, "profile"),
+            roots.newest()
         );
         Ok(Report::new(
             text,
-            json!({"moved": moved, "cluster": cluster}),
+            json!({"moved": moved, "cluster": cluster, "root": roots.newest()}),
         ))
     }
 }

@@ -1,18 +1,20 @@
 //! `kedge root`: replaces the registry's root, and retires the earlier ones.
 
 use std::{
+    path::PathBuf,
     thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
 use kedge_core::{
     custody::CustodyChange,
     roots::{RootChange, Roots},
 };
 use kedge_registry::admin::Action;
-use kedge_server::x509::certificate_pem;
+use kedge_server::{files::Stored, x509::certificate_pem};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::{Operator, Registry, proposal};
@@ -46,6 +48,7 @@ impl Command {
         let change = match self {
             Self::List => return Ok(list(roots, &policy.replicas)),
             Self::Ca => {
+                note_moved(operator, roots);
                 let cas = roots.node_cas(&trust.node_ca);
                 let pem: String = cas.map(|it| certificate_pem(it.1)).collect();
                 return Ok(Report::new(pem.trim_end(), json!({"ca": pem})));
@@ -56,6 +59,15 @@ impl Command {
                     roots.newest() > 0,
                     "there is only one root; run `kedge root replace` first"
                 );
+                if let Some(moved) =
+                    moved_to(operator)?.filter(|it| (1..roots.newest()).contains(it))
+                {
+                    bail!(
+                        "nothing was retired: clients were last moved to root {moved}, and the registry has made root {} since. \
+                         Retiring would cut them off, so move them again first: see docs/custody.md",
+                        roots.newest()
+                    );
+                }
                 RootChange::Retire(roots.newest())
             }
         };
@@ -65,6 +77,30 @@ impl Command {
             &status,
         )
     }
+}
+
+/// In the profile's folder: the root that `repoint` or `root ca` last gave clients.
+#[derive(Serialize, Deserialize)]
+struct Moved(u32);
+
+impl Stored for Moved {
+    const KIND: &'static str = "moved clients";
+}
+
+fn moved_path(operator: &Operator) -> PathBuf {
+    operator.resolve(format!("moved-{:.8}.pem", operator.trust().cluster()).as_ref())
+}
+
+pub(super) fn note_moved(operator: &Operator, roots: &Roots) {
+    if let Err(error) = Moved(roots.newest()).write(&moved_path(operator)) {
+        eprintln!("kedge: cannot note which root the clients have: {error:#}");
+    }
+}
+
+fn moved_to(operator: &Operator) -> Result<Option<u32>> {
+    let path = moved_path(operator);
+    let moved = path.try_exists()?.then(|| Moved::read(&path)).transpose()?;
+    Ok(moved.map(|it| it.0))
 }
 
 fn list(roots: &Roots, replicas: &[kedge_core::ids::NodeId]) -> Report {

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use kedge_core::{
+    format::Format,
     ids::{AppName, Hash, NodeId, PublicKey},
     policy::{ClientId, Expiry, Scope, Subject},
 };
@@ -48,7 +49,7 @@ pub(crate) enum Target {
 }
 
 impl Target {
-    pub fn of(revocation: Revocation) -> Self {
+    pub fn of(revocation: Revocation, format: Format) -> Self {
         let (app, instances, expiry) = match revocation {
             Revocation::App(name) => return Self::Subject(Subject::App(name)),
             Revocation::Node(node) => return Self::Subject(Subject::Node(node)),
@@ -58,7 +59,7 @@ impl Target {
             Revocation::Instance(app, name) => (app, Instances::Named(vec![name]), Expiry::NEVER),
             Revocation::Instances(app, instances, expiry) => (app, instances, expiry),
         };
-        let ids = instances.into_ids(&app);
+        let ids = instances.into_ids(&app, format);
         Self::Clients(app, ids, expiry)
     }
 }
@@ -69,15 +70,24 @@ impl Instances {
         let named = Self::Named(names);
         match bytes <= MAX_NAMED_BYTES {
             true => named,
-            false => Self::Hashed(named.into_ids(app)),
+            false => Self::Hashed(named.into_ids(app, Format::NEWEST)),
         }
     }
 
-    pub(crate) fn into_ids(self, app: &AppName) -> BTreeMap<Scope, Vec<ClientId>> {
-        match self {
-            Self::Named(names) => ClientId::by_scope(app.id(), names.iter().map(String::as_str)),
-            Self::Hashed(ids) => ids,
+    pub(crate) fn into_ids(self, app: &AppName, format: Format) -> BTreeMap<Scope, Vec<ClientId>> {
+        let names = match self {
+            Self::Named(names) => names,
+            Self::Hashed(ids) => return ids,
+        };
+        let mut ids = ClientId::by_scope(app.id(), names.iter().map(String::as_str));
+        // A serial number is revoked in every app, as a URI is.
+        for name in names
+            .iter()
+            .filter(|it| format >= Format::V4 && ClientId::is_serial_name(it))
+        {
+            ids.entry(Scope::Uris).or_default().push(ClientId::of(name));
         }
+        ids
     }
 }
 

@@ -32,7 +32,7 @@ impl State {
         if self.view.format == Format::V1 {
             self.revoke_in_format_1(revocation);
         } else {
-            match Target::of(revocation) {
+            match Target::of(revocation, self.view.format) {
                 Target::Subject(subject) => {
                     self.check_room_for(&subject, signers)?;
                     self.pronounce(subject, true);
@@ -59,7 +59,7 @@ impl State {
         // While a recovery is due, the revocation may be known only to the key nodes.
         let check = |is_revoked| require(is_revoked, format!("{unknown} is not revoked"));
         let is_due = !self.is_open();
-        match Target::of(revocation) {
+        match Target::of(revocation, self.view.format) {
             Target::Subject(subject) => {
                 if let Subject::App(name) = &subject {
                     self.check_not_destroyed(name)?;

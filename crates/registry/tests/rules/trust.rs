@@ -7,6 +7,7 @@ use kedge_core::{
     format::Format,
     ids::{AppName, Hash, NodeId, PublicKey},
     policy::{ClientId, Expiry, Scope},
+    roots::RootChange,
     status::Refusal,
     trust::{AdminSet, Endorsed, Succession},
 };
@@ -178,9 +179,8 @@ fn a_withdrawn_escrow_is_refused() {
     }
 }
 
-#[test]
-fn a_dismissed_certifier_gets_nothing_by_repeating_an_order() {
-    let mut world = World::with_replicas(3);
+/// By the first admin, as a certifier.
+fn certification(world: &mut World) -> Endorsed<Order> {
     world.must(create(&["pay"]));
     let certifier = world.keys.admins[0].public();
     let grant = CustodyChange::Grant(certifier, [Duty::Certify(pay())].into());
@@ -196,7 +196,13 @@ fn a_dismissed_certifier_gets_nothing_by_repeating_an_order() {
         certifier,
         key: Vec::new(),
     }));
-    let order = world.keys.sign(order, &world.keys.admins[..1]);
+    world.keys.sign(order, &world.keys.admins[..1])
+}
+
+#[test]
+fn a_dismissed_certifier_gets_nothing_by_repeating_an_order() {
+    let mut world = World::with_replicas(3);
+    let (order, certifier) = (certification(&mut world), world.keys.admins[0].public());
     assert_eq!(refusal(&mut world, &order), None);
     assert_eq!(refusal(&mut world, &order), None);
     world.must(Action::Custody(CustodyChange::Dismiss(certifier)));
@@ -268,4 +274,28 @@ fn one_admin_cannot_fill_the_list_of_revoked_nodes() {
             None
         );
     }
+}
+
+#[test]
+fn a_serial_number_is_revoked_and_restored_in_every_app() {
+    let mut world = World::serving(3);
+    world.must(create(&["pay"]));
+    let name = ClientId::serial_name(&[7; 9]);
+    let is_barred = |world: &World| {
+        let tables = &world.view().policy.revoked_clients;
+        (tables.get(&Scope::Uris)).is_some_and(|it| it.contains(ClientId::of(&name)))
+    };
+    world.must(Action::Revoke(Revocation::Instance(pay(), name.clone())));
+    world.until(500, is_barred);
+    world.must(Action::Restore(Revocation::Instance(pay(), name.clone())));
+    world.until(500, |it| !is_barred(it));
+}
+
+#[test]
+fn no_client_is_certified_under_a_root_that_is_being_replaced() {
+    let mut world = World::with_replicas(3);
+    let order = certification(&mut world);
+    world.must(Action::Custody(CustodyChange::Roots(RootChange::Order)));
+    let answer = world.submit(&order, 1);
+    assert!(matches!(answer, Answer::Pending(_)), "{answer:?}");
 }

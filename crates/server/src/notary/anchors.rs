@@ -1,12 +1,20 @@
 //! Reading a CA's roots or an issuer's keys, from the files that their owners publish.
 
+use std::cmp::Reverse;
+
 use anyhow::{Context, Result, anyhow, ensure};
-use base64::{Engine, prelude::BASE64_STANDARD};
+use base64::{
+    Engine,
+    prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD},
+};
 use jsonwebtoken::{
     DecodingKey,
-    jwk::{AlgorithmParameters, Jwk, ThumbprintHash},
+    jwk::{AlgorithmParameters, EllipticCurve, Jwk, ThumbprintHash},
 };
-use kedge_core::policy::{Anchors, ClientId, check_anchors};
+use kedge_core::{
+    ids::Hash,
+    policy::{Anchors, ClientId, check_anchors},
+};
 use serde_json::Value;
 
 /// PEM certificates, or a SPIFFE bundle.
@@ -23,16 +31,34 @@ pub fn of_bundle(text: &str) -> Result<Anchors> {
             root.subject()
         );
         let end = root.validity().not_after.timestamp();
+        let key = ClientId::of_ca(&der).context("a certificate is damaged")?;
         Ok((
-            end,
-            ClientId::of_ca(&der).context("a certificate is damaged")?,
+            key,
+            Hash::of_bytes(root.subject().as_raw()),
+            Reverse(end),
             der,
         ))
     };
     let mut roots: Vec<_> = roots.into_iter().map(anchor).collect::<Result<_>>()?;
-    // Of two for one key, the one that lasts longer stays.
+    // An anchor is a key and a name. Of two that are alike, the one that lasts longer stays.
     roots.sort();
-    checked(roots.into_iter().map(|(_, id, der)| (id, der)).collect())
+    roots.dedup_by(|a, b| (a.0, a.1) == (b.0, b.1));
+    let mut anchors = Anchors::new();
+    for (key, name, _, der) in roots {
+        insert(&mut anchors, key, name, der);
+    }
+    checked(anchors)
+}
+
+/// A key's first entry goes by the key alone, as certificates and open connections name it.
+fn insert(anchors: &mut Anchors, key: ClientId, variant: Hash, anchor: Vec<u8>) {
+    let id = match anchors.get(&key) {
+        Some(first) if *first != anchor => {
+            ClientId(Hash::of("kedge anchor", &(key, variant)).truncated())
+        }
+        _ => key,
+    };
+    anchors.insert(id, anchor);
 }
 
 /// A JSON Web Key Set. Keys that are not for signatures are left out.
@@ -53,7 +79,7 @@ pub fn of_issuer(text: &str) -> Result<Anchors> {
         // Chains are long, and nothing reads them.
         key.as_object_mut().and_then(|it| it.remove("x5c"));
         let jwk: Jwk = serde_json::from_value(key).context("a key is damaged")?;
-        if matches!(jwk.algorithm, AlgorithmParameters::Other(_)) {
+        if !can_verify(&jwk) {
             continue;
         }
         DecodingKey::from_jwk(&jwk).context("a key is damaged")?;
@@ -62,9 +88,35 @@ pub fn of_issuer(text: &str) -> Result<Anchors> {
             jwk.thumbprint(ThumbprintHash::SHA256)?,
             jwk.common.key_id
         );
-        anchors.insert(ClientId::of(&name), serde_json::to_vec(&jwk)?);
+        let algorithm = Hash::of("kedge algorithm", &jwk.common.key_algorithm);
+        insert(
+            &mut anchors,
+            ClientId::of(&name),
+            algorithm,
+            serde_json::to_vec(&jwk)?,
+        );
     }
     checked(anchors)
+}
+
+/// A set with no such key is refused, since nobody could log in with it.
+fn can_verify(jwk: &Jwk) -> bool {
+    match &jwk.algorithm {
+        AlgorithmParameters::RSA(key) => {
+            rsa_number(&key.n).is_none_or(|it| (256..=1024).contains(&it.len()))
+        }
+        AlgorithmParameters::EllipticCurve(key) => {
+            matches!(key.curve, EllipticCurve::P256 | EllipticCurve::P384)
+        }
+        AlgorithmParameters::OctetKeyPair(key) => key.curve == EllipticCurve::Ed25519,
+        _ => false,
+    }
+}
+
+/// Without the zero byte that some issuers put in front, against RFC 7518.
+pub(super) fn rsa_number(text: &str) -> Option<Vec<u8>> {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+    Some(bytes.into_iter().skip_while(|it| *it == 0).collect())
 }
 
 /// At least one.

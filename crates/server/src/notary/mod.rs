@@ -169,6 +169,16 @@ impl Notary {
         let certificate = (root.nodes)
             .issue_online(&online, facts.time_ms)
             .map_err(invalid)?;
+        // Its client replaces the one that works with it.
+        let (leaf, cas) = (
+            certificate[..].into(),
+            (&*facts.view.policy, &self.ca_certificate[..]),
+        );
+        identity::identify(cas, &leaf, &[], facts.time_ms, self.algorithms.all).map_err(|why| {
+            forbid(format!(
+                "the cluster would refuse the new certificate: {why}"
+            ))
+        })?;
         let minute = Minute::Certified {
             app,
             instance,

@@ -1,11 +1,17 @@
 //! From a signed token to the URI of its client.
 
-use jsonwebtoken::{AlgorithmFamily, DecodingKey, Validation, errors::ErrorKind, jwk::Jwk};
+use jsonwebtoken::{
+    AlgorithmFamily, DecodingKey, Validation,
+    errors::ErrorKind,
+    jwk::{AlgorithmParameters, Jwk},
+};
 use kedge_core::{
     login::MAX_TOKEN_BYTES,
     policy::{ClientId, Named, Tokens, uri_prefix},
 };
 use serde_json::Value;
+
+use super::anchors::rsa_number;
 
 /// A Kubernetes token's namespace, service account and pod.
 pub const KUBERNETES_CLAIMS: [&str; 3] = [
@@ -49,6 +55,12 @@ pub fn verify(
         };
         let text = match claim {
             Some(Value::String(text)) if !text.is_empty() => text.clone(),
+            // It has been rounded, so it may stand for several clients.
+            Some(Value::Number(number)) if number.is_f64() => {
+                return Err(format!(
+                    "the token's claim {name:?} is no whole number of 64 bits; name a claim that is text"
+                ));
+            }
             Some(plain @ (Value::Number(_) | Value::Bool(_))) => plain.to_string(),
             _ => return Err(format!("the token has no text in its claim {name:?}")),
         };
@@ -97,6 +109,11 @@ fn key_for(jwk: &[u8], header: &jsonwebtoken::Header) -> Option<DecodingKey> {
     let is_named =
         (jwk.common.key_id.as_ref().zip(header.kid.as_ref())).is_none_or(|(a, b)| a == b);
     let is_for_it = (jwk.common.key_algorithm).is_none_or(|it| it == header.alg.into());
-    let key = DecodingKey::from_jwk(&jwk).ok()?;
+    let key = match &jwk.algorithm {
+        AlgorithmParameters::RSA(key) => {
+            DecodingKey::from_rsa_raw_components(&rsa_number(&key.n)?, &rsa_number(&key.e)?)
+        }
+        _ => DecodingKey::from_jwk(&jwk).ok()?,
+    };
     (is_named && is_for_it && key.family() == header.alg.family()).then_some(key)
 }

@@ -29,6 +29,10 @@ const RISKS_BEFORE: &[(Format, &str)] = &[
         Format::V4,
         "one admin can fill the lists of what is revoked",
     ),
+    (
+        Format::V4,
+        "a new mapping can revive a revoked serial number",
+    ),
     (Format::V4, "`admin set` may not end earlier issuers"),
 ];
 

@@ -195,7 +195,12 @@ impl Client {
         if lease == 0 || !self.admit_keys(count)? {
             return Ok(None);
         }
-        let keys = self.gate().leased(&self.caller, lease, count, unix_ms);
+        let confirm = || self.lane.rounds.confirm(Need::View);
+        let refills = self.gate().budget().refills;
+        let keys = match self.allowance.lock().spend(count, refills, confirm) {
+            true => self.gate().leased(&self.caller, lease, count, unix_ms),
+            false => Ok(None),
+        };
         if !matches!(keys, Ok(Some(_))) {
             self.app.account.refund_keys(count);
         }

@@ -41,7 +41,9 @@ pub use self::{
     writes::{Writer, Writing},
 };
 use crate::{
-    Leasing, aside,
+    Leasing,
+    allowance::Allowance,
+    aside,
     call::Call,
     lane::{App, Lane},
     metrics::Op,
@@ -65,6 +67,7 @@ pub struct Client {
     order: AtomicU8,
     ordered: Notify,
     stamps: Mutex<Option<Box<Stamps>>>,
+    allowance: Arc<Mutex<Allowance>>,
     _place: Held,
 }
 
@@ -117,6 +120,7 @@ impl Client {
         _place: Held,
     ) -> Self {
         Self {
+            allowance: app.account.allowances.of(&caller.instance),
             app,
             was_barred,
             is_a_sessions: false,

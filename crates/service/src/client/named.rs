@@ -1,4 +1,4 @@
-//! Uses of named keys: at once under a lease, or else after a confirm.
+//! Uses of named keys: after a confirm, or at once under a lease if they only encrypt or verify.
 
 use kedge_audit::Event;
 use kedge_core::{
@@ -32,7 +32,9 @@ impl Client {
     ) -> Result<Vec<Result<Used, Error>>, Error> {
         let uses = &asked.uses[..];
         let mut unlocked = Vec::with_capacity(uses.len());
-        for part in uses.chunks(FOUND_AT_ONCE) {
+        // † The client names its own lease, and a revoked one can have a node that hears no news.
+        let needs_confirm = uses.iter().any(|it| it.op.needs_confirm());
+        for part in uses.chunks(FOUND_AT_ONCE).filter(|_| !needs_confirm) {
             if !unlocked.is_empty() {
                 turns::pause().await;
             }

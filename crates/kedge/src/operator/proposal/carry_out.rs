@@ -174,7 +174,8 @@ fn finish_replica(
     .join(machine::CONFIG);
     let text = format!(
         "The slot's old machine is shut out. Move the folder to {address}, and start it there:\n  \
-         kedge serve registry {}",
+         kedge serve registry {}\n\
+         From format 3 the registry also makes a new root, to which clients must move before `kedge root retire`.",
         quoted(out.join(machine::CONFIG))
     );
     let json = json!({"id": papers.node(), "config": config.to_string_lossy()});

@@ -11,7 +11,7 @@ use kedge_backup::Saved;
 use kedge_core::{
     attest::{Role, sealing_key},
     log::{ERA_SHIFT, Header},
-    policy::Policy,
+    policy::{Policy, UriScheme},
     view::{SecretState, Slot, SlotState, View},
 };
 use kedge_registry::Beginning;
@@ -136,13 +136,25 @@ fn inherit(view: &mut View, old: &Policy, registry_ca: &[u8]) {
         custody: new.custody,
         ..old.clone()
     };
+    let roots = &old.custody.roots;
     let cas = (policy.client_cas.values_mut()).chain(policy.revoked_cas.values_mut());
     for ca in cas.filter(|it| it.renews()) {
-        Arc::make_mut(ca).renewers.push(registry_ca.into());
+        let renewers = &mut Arc::make_mut(ca).renewers;
+        let unlisted =
+            (roots.later.iter().map(|it| it.node_ca.clone())).filter(|it| !renewers.contains(it));
+        renewers.extend(Vec::from_iter(unlisted));
+        // The new cluster's roots start afresh, and would not know them as retired.
+        renewers.retain(|it| !roots.has_retired(it));
+        renewers.push(registry_ca.into());
     }
-    policy.client_cas.extend(new.client_cas);
+    // Renewals are on or off for all of a cluster's own CAs together.
+    let renews = (old.client_cas.values()).any(|it| it.uris == UriScheme::Native && it.renews());
+    for (hash, mut own) in new.client_cas {
+        (Arc::make_mut(&mut own).renewers).extend(renews.then(|| registry_ca.into()));
+        policy.client_cas.insert(hash, own);
+    }
     policy.generations.edit().branch(&mut rand::rng());
-    policy.custody.edit().dismissed = old.custody.dismissed.clone();
+    policy.custody.edit().inherit(&old.custody);
     // Those that were allowed need the new admins' signatures, and a revocation stays.
     (policy.releases).retain(|_, state| *state == kedge_core::policy::ReleaseState::Revoked);
     view.policy = Arc::new(policy);
@@ -185,4 +197,54 @@ fn next_batch(opened: &mut Opened<'_>) -> Result<Option<Arc<Vec<Saved>>>> {
         batch.push((record, values));
     }
     Ok((!batch.is_empty()).then(|| Arc::new(batch)))
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_core::{
+        custody::{CustodyChange, Duty},
+        format::Format,
+        ids::{AppName, Hash, PublicKey},
+        policy::{ClientCa, PolicyChange},
+        roots::{Root, RootChange},
+        trust::TrustRoot,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_restored_cluster_renews_just_what_the_old_one_did() {
+        let trust = TrustRoot::empty(Format::NEWEST);
+        let (mut old, mut view) = (Policy::first(&trust), View::first(&trust));
+        old.client_cas.clear();
+        let mut own = ClientCa::new(b"old".into(), UriScheme::Native);
+        own.renewers = vec![b"first".into()];
+        old.apply(PolicyChange::AddClientCa(own));
+        let later = Root {
+            number: 1,
+            node_ca: b"later".into(),
+            client_ca: Vec::new(),
+            copies: Default::default(),
+        };
+        let (key, [pay, ops]) = (
+            PublicKey([1; 32]),
+            ["pay", "ops"].map(|it| it.parse::<AppName>().unwrap()),
+        );
+        for change in [
+            CustodyChange::Roots(RootChange::Add(later)),
+            CustodyChange::Roots(RootChange::Retire(1)),
+            CustodyChange::Dismiss(key),
+            CustodyChange::Grant(key, [Duty::Certify(pay.clone())].into()),
+        ] {
+            old.apply(PolicyChange::Custody(change));
+        }
+
+        inherit(&mut view, &old, b"new");
+        let renewers = |der| &view.policy.client_cas[&Hash::of_bytes(der)].renewers;
+        assert_eq!(*renewers(b"old"), [&b"later"[..], b"new"]);
+        assert_eq!(*renewers(&trust.client_ca), [b"new"]);
+        let custody = &view.policy.custody;
+        assert!(custody.stands_by(&key, &pay) && !custody.stands_by(&key, &ops));
+        assert!(custody.delegates.is_empty());
+    }
 }

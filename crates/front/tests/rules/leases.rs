@@ -1,0 +1,85 @@
+//! What a client gets on its own word that it holds a lease.
+
+use kedge_core::{
+    derive::DeriveRequest,
+    named::{KeyOp, KeyUse, KeyUses},
+    query::Query,
+};
+
+use super::*;
+
+/// Sends one frame under a lease. Each confirm meanwhile gets `refusal`, or else is granted.
+fn is_answered(port: &mut Port, request: frames::Request<'_>, refusal: Option<Refusal>) -> bool {
+    let (mut stream, mut bytes) = (port.connect(vec![frames::ALPN.into()]), Vec::new());
+    let (id, epoch) = (1, 1);
+    frames::encode(&frames::RequestFrame { id, epoch, request }, &mut bytes);
+    stream.write_all(&bytes).unwrap();
+    thread::scope(|scope| {
+        let answer = scope.spawn(|| {
+            loop {
+                let mut length = [0; 4];
+                stream.read_exact(&mut length).unwrap();
+                let mut body = vec![0; u32::from_le_bytes(length) as usize];
+                stream.read_exact(&mut body).unwrap();
+                let frame: frames::ReplyFrame = wire::decode(&body).unwrap();
+                if frame.id == id {
+                    return !matches!(frame.reply, frames::Reply::Error(_));
+                }
+            }
+        });
+        while !answer.is_finished() {
+            match (port.requests.recv_timeout(script::MOMENT), refusal.clone()) {
+                (Ok(Request::Confirm { token, .. }), Some(refusal)) => {
+                    let result = Err(refusal);
+                    port.front.reply(Reply::Confirmed { token, result });
+                }
+                (Ok(request), _) => port.grant(request),
+                _ => {}
+            }
+        }
+        answer.join().unwrap()
+    })
+}
+
+#[test]
+fn a_client_gets_only_a_few_thousand_keys_between_confirms_however_often_it_connects() {
+    let mut port = Port::start();
+    port.script.unix_ms = u64::MAX / 2;
+    port.script.pass(script::MOMENT);
+    port.script.confirm();
+    let batch = || {
+        frames::Request::Batch(vec![
+            DeriveRequest {
+                path: "a",
+                context: "",
+                length: 32,
+                generation: 0
+            };
+            1000
+        ])
+    };
+    let cut_off = || Some(Refusal::NoRegistry);
+    let answered = [(); 6].map(|()| is_answered(&mut port, batch(), cut_off()));
+    assert_eq!(answered, [true, true, true, true, false, false]);
+    assert!(is_answered(&mut port, batch(), None));
+}
+
+#[test]
+fn no_lease_spares_a_decryption_or_a_signature_its_confirm() {
+    let mut port = Port::start();
+    port.script.unix_ms = u64::MAX / 2;
+    port.store_under(
+        [Key::named(caller().app.id(), "k")],
+        "a seed of just thirty-two bytes.",
+    );
+    let mut is_leased = |op| {
+        let uses = vec![
+            KeyUse::new(KeyOp::Encrypt, "k", "", ""),
+            KeyUse::new(op, "k", "a", ""),
+        ];
+        let request = frames::Request::Query(Query::Use(KeyUses { uses, seen: (0, 0) }));
+        is_answered(&mut port, request, Some(Refusal::NoRegistry))
+    };
+    let ops = [KeyOp::Encrypt, KeyOp::Hmac, KeyOp::Sign];
+    assert_eq!(ops.map(&mut is_leased), [true, false, false]);
+}
