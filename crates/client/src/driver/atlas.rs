@@ -86,6 +86,10 @@ impl Atlas {
         })
     }
 
+    pub fn has_address(&self, address: &str) -> bool {
+        self.roster.0.iter().any(|entry| entry.address == address)
+    }
+
     /// True until the first lease.
     pub fn is_blank(&self) -> bool {
         self.roster.0.is_empty()

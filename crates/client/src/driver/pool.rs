@@ -196,6 +196,7 @@ impl Pool {
     /// Links to nodes that are not in the roster are closed.
     pub fn set_roster(&mut self, roster: Arc<Roster>, now: Instant) {
         (self.directions, self.beacon) = (None, None);
+        self.call_off_search();
         self.vouched = Vec::new();
         self.seeds.forget_listed();
         self.links.iter_mut().for_each(|link| link.offered = None);
@@ -241,6 +242,7 @@ impl Pool {
             self.budget.found(0);
             self.dial_budget.served();
             self.atlas.forgive(link.connection.incarnation);
+            self.call_off_search();
         }
         self.note_distance(index);
     }

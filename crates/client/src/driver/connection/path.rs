@@ -20,6 +20,8 @@ use super::carrier::Carrier;
 /// Datagrams have no congestion control, so a client has only this much weight out at a node. The answers
 /// then fit a socket's default buffer, unless most are large. More takes a connection.
 const WINDOW: usize = 256;
+/// With its headers, this fits the 576 bytes that every path must carry.
+const SHORT_BYTES: usize = 480;
 /// The last datagram may have been lost or dropped.
 const LONGEST_GATHERING: Duration = Duration::from_millis(150);
 /// The most that are read before other connections and callers get a turn.
@@ -133,6 +135,10 @@ impl Path {
     pub fn sent(&self, id: u64) -> Option<Instant> {
         let asked = self.asked.iter().find(|asked| asked.id == id);
         asked.map(|asked| asked.sent)
+    }
+
+    pub fn is_long(&self, id: u64) -> bool {
+        (self.asked.iter()).any(|asked| asked.id == id && asked.frame.len() > SHORT_BYTES)
     }
 
     /// For how long the node has said nothing, although it was asked.

@@ -115,6 +115,17 @@ impl Connection {
         }
     }
 
+    /// Whether this request, which may have been lost, filled most of a datagram or more.
+    pub fn is_long(&self, id: u64) -> bool {
+        self.path.as_ref().is_some_and(|path| path.is_long(id))
+    }
+
+    /// Sends it again on a stream, which then stays until a new path has been proven.
+    pub fn move_to_stream(&mut self, id: u64) {
+        (self.path.iter_mut()).for_each(|path| path.hand_over(id, &mut self.outbox));
+        self.keep_stream();
+    }
+
     /// For how long requests in datagrams have had no reply at all.
     pub fn unheard(&self, now: Instant) -> Duration {
         let path = self.path.as_ref().filter(|_| self.is_resting());

@@ -1,8 +1,8 @@
 //! Dials, and the one budget that they all come out of.
 //!
 //! Invariants: whatever happens, a client costs the cluster no more handshakes than [`RESERVE`], and
-//! then one each [`REFILL`] or [`ANSWERS_A_DIAL`]. A dial for a new link is never called off, since
-//! the node may have paid for it already.
+//! then one each [`REFILL`] or [`ANSWERS_A_DIAL`]. A dial for a new link is called off only if the
+//! silence that caused it ends, since otherwise the node may have paid for it already.
 
 use std::{
     pin::Pin,
@@ -40,6 +40,8 @@ pub(super) struct Dial {
     /// The node that should be there, and its region. Unknown for a seed.
     pub target: Option<(IncarnationId, usize)>,
     pub need: Need,
+    /// Made while every link was silent.
+    pub is_for_silence: bool,
     offered: Option<Challenge>,
     future: Pin<Box<dyn Future<Output = Result<Box<Connection>, Undialled>> + Send>>,
 }
@@ -139,7 +141,7 @@ impl Pool {
             {
                 // With one dial in 3 s, a client that hears nobody would meet the same silent nodes for ever.
                 let is_silent = matches!(&result, Err(it) if matches!(it.miss, Miss::Failed));
-                match is_silent && self.links.iter().all(|link| link.silence(now) > SILENCE) {
+                match is_silent && self.are_all_silent(now) {
                     true => self.atlas.pass_over(expected, now),
                     false => self.atlas.shun(expected, now),
                 }
@@ -157,6 +159,15 @@ impl Pool {
             }
         }
         self.dials.len() < before
+    }
+
+    fn are_all_silent(&self, now: Instant) -> bool {
+        self.links.iter().all(|link| link.silence(now) > SILENCE)
+    }
+
+    /// A link serves after all, so the nodes were only stalled or swamped, and have not come to these yet.
+    pub(super) fn call_off_search(&mut self) {
+        self.dials.retain(|dial| !dial.is_for_silence);
     }
 
     pub(super) fn dial_in(&mut self, region: usize, need: Need, now: Instant) {
@@ -195,6 +206,7 @@ impl Pool {
             address,
             target,
             need,
+            is_for_silence: !self.links.is_empty() && self.are_all_silent(now),
             offered,
             future: Box::pin(future),
         });

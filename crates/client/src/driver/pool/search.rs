@@ -6,13 +6,13 @@ use kedge_core::hello::Need;
 use rand::RngExt;
 use tokio::time::Instant;
 
-use super::{MAX_LINKS, Pool, STALL};
+use super::{MAX_LINKS, Pool, SILENCE, STALL};
 use crate::{
     driver::{
         beacon::{Beacon, News},
         link::{Health, Link, LinkId},
     },
-    surroundings::random,
+    surroundings::{jittered, random},
 };
 
 /// The most links for a client whose lease has lapsed, which has no sign that any node serves.
@@ -100,10 +100,15 @@ impl Pool {
         }
         // The whole roster may have been replaced since a lease last held.
         let is_adrift = has_lapsed && (is_full || self.has_lost_all(now));
-        // A seed may be dialled twice, since it may be a load balancer.
-        if (self.atlas.is_blank() || is_adrift && random(|rng| rng.random()))
-            && let Some(seed) = self.seeds.next()
-        {
+        // A seed may be dialled twice, since it may be a load balancer. The roster's own have their turns.
+        let is_new = |address: &str| !self.atlas.has_address(address);
+        let seed = match self.atlas.is_blank() {
+            true => self.seeds.next(is_new),
+            false if is_adrift => (self.seeds.next_listed(is_new))
+                .or_else(|| random(|rng| rng.random::<bool>()).then(|| self.seeds.next(is_new))?),
+            false => None,
+        };
+        if let Some(seed) = seed {
             return self.dial(seed, None, need, now);
         }
         match self.least_tried_region(now) {
@@ -118,12 +123,20 @@ impl Pool {
                 if let Some(entry) = self.atlas.any() {
                     self.dial_node(entry.incarnation, need, now);
                 }
+                // Each has just failed. If sessions are silent too, the cause may be overload, which dials feed.
+                let is_ignored =
+                    |it: &Link| it.connection.is_resting() && it.silence(now) > SILENCE;
+                if !self.links.is_empty() && self.links.iter().all(is_ignored) {
+                    self.dial_budget.paused_until = now + jittered(STALL / 2);
+                }
             }
         }
     }
 
+    /// A node that has been revoked or removed refuses for good, and still answers pings.
     fn has_lost_all(&self, now: Instant) -> bool {
-        self.links.iter().all(|link| link.silence(now) > STALL)
+        let is_lost = |link: &Link| link.silence(now) > STALL || link.health >= Health::Refusing;
+        self.links.iter().all(is_lost)
     }
 
     /// A node that has turned the client away is alive, so streams that are still silent are no hope. A

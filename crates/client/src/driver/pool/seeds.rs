@@ -58,16 +58,23 @@ impl Seeds {
         self.listed = None;
     }
 
-    pub fn next(&mut self) -> Option<String> {
-        let count = self.nodes().count();
+    pub fn next_listed(&mut self, is_wanted: impl Fn(&str) -> bool) -> Option<String> {
+        let listed = self.listed.as_mut()?;
+        std::iter::from_fn(|| listed.pop()).find(|address| is_wanted(address))
+    }
+
+    pub fn next(&mut self, is_wanted: impl Fn(&str) -> bool) -> Option<String> {
+        let count = self.nodes().filter(|seed| is_wanted(seed)).count();
         if (self.is_listeds_turn || count == 0)
-            && let Some(address) = self.listed.as_mut().and_then(Vec::pop)
+            && let Some(address) = self.next_listed(&is_wanted)
         {
             self.is_listeds_turn = false;
             return Some(address);
         }
         self.is_listeds_turn = true;
-        let seed = self.nodes().nth(self.tried.checked_rem(count)?).cloned();
+        let mut wanted = self.nodes().filter(|seed| is_wanted(seed));
+        let seed = wanted.nth(self.tried.checked_rem(count)?).cloned();
+        drop(wanted);
         self.tried += 1;
         seed
     }
