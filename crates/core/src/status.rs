@@ -156,6 +156,9 @@ pub struct Report {
     pub seed: Option<(u32, crate::ids::Hash)>,
     #[serde(with = "crate::format::since_4")]
     pub lost: Option<Box<Lost>>,
+    /// How many folders its `set-aside/` has, once it is whole.
+    #[serde(with = "crate::format::since_4")]
+    pub asides: u8,
 }
 
 /// The values that a node serves without, since a majority of members lack them.

@@ -3,7 +3,7 @@
 //! | Label | Made | Removed |
 //! |---|---|---|
 //! | `recovery-ERA-HEIGHT-HASH` | On hearing of a recovery | Once the recovered chain has passed through the same state. Otherwise only by hand |
-//! | `copy-ERA-HEIGHT` | Before a copy over a usable state, whose source may die half way | Once a later state of that era is whole and on disk |
+//! | `copy-ERA-HEIGHT` | Before a copy over a usable state, whose source may die half way | Once a later state of that era is whole and on disk, or the disk can't hold both |
 
 use std::sync::Arc;
 
@@ -78,6 +78,16 @@ impl Asides {
         self.may_have_copies || !self.cleared.is_empty()
     }
 
+    /// For a copy that a peer is answering, and that could never end beside the state from before it.
+    pub fn make_room(&mut self) -> Option<Tidying> {
+        std::mem::take(&mut self.may_have_copies).then(|| Tidying {
+            disk: self.disk.clone(),
+            cleared: Vec::new(),
+            era: self.era,
+            height: u64::MAX,
+        })
+    }
+
     /// For once the state at `height`, anchored in the present era, is whole and on disk.
     pub fn tidy(&mut self, height: u64) -> Tidying {
         self.may_have_copies = false;
@@ -100,7 +110,9 @@ impl Tidying {
         let labels = self.disk.list_aside().unwrap_or_default();
         for label in labels.into_iter().filter(is_superseded) {
             match self.disk.remove_aside(&label) {
-                Ok(()) => tracing::info!("removed set-aside/{label}, of which nothing is lost"),
+                Ok(()) => {
+                    tracing::info!("removed set-aside/{label}, whose place a later state takes")
+                }
                 Err(error) => tracing::warn!("cannot remove set-aside/{label}: {error}"),
             }
         }

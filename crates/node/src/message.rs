@@ -76,13 +76,7 @@ impl Envelope {
                 writes.iter().map(Forwarded::weight).sum()
             }
             Message::Spread(spread) => spread.block.as_ref().map_or(0, |block| block.bytes().len()),
-            Message::Answer { answer, .. } => match answer {
-                Answer::Blocks { blocks, .. } | Answer::Run(blocks) => {
-                    blocks.iter().map(|block| 256 + block.bytes().len()).sum()
-                }
-                Answer::Piece(reply) => reply.weight(),
-                _ => 0,
-            },
+            Message::Answer { answer, .. } => answer.weight(),
             _ => 0,
         }
     }
@@ -259,6 +253,18 @@ impl Ask {
             Self::Secret { .. } | Self::Blocks { .. } => 0,
             Self::Piece { .. } => PIECE_BYTES,
             Self::Run { .. } => RUN_BYTES,
+        }
+    }
+}
+
+impl Answer {
+    pub(crate) fn weight(&self) -> usize {
+        match self {
+            Self::Blocks { blocks, .. } | Self::Run(blocks) => {
+                blocks.iter().map(|block| 256 + block.bytes().len()).sum()
+            }
+            Self::Piece(reply) => reply.weight(),
+            _ => 0,
         }
     }
 }

@@ -8,10 +8,11 @@ use kedge_core::{
     write::Receipt,
 };
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{
     chain::History,
-    index::{Index, PackedKey, Place, SavedLeaf},
+    index::{Index, PackedKey, Place, Placed, SavedLeaf},
 };
 
 /// Replaying a frame over a state that already includes it does no harm.
@@ -197,7 +198,40 @@ pub fn apply_block(index: &mut Index, block: &Block, places: &[Place], is_exact:
 }
 
 pub fn apply_values(index: &mut Index, values: &[(PackedKey, ValueRef)], places: &[Place]) {
-    for ((key, value), place) in values.iter().zip(places) {
-        index.place(key, *value, *place);
+    by_key(values, places).for_each(|(key, copies)| index.place(key, &copies));
+}
+
+/// Each run of one key's values, with their places.
+pub fn by_key<'a>(
+    values: &'a [(PackedKey, ValueRef)],
+    places: &'a [Place],
+) -> impl Iterator<Item = (&'a [u8], SmallVec<[Placed; 2]>)> {
+    let mut places = places.iter();
+    values.chunk_by(|a, b| a.0 == b.0).map(move |run| {
+        let copies = run.iter().zip(places.by_ref());
+        let copies = copies.map(|(&(_, value), &place)| Placed { value, place });
+        (&run[0].0[..], copies.collect())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each rewrite of a long history decodes all of it.
+    #[test]
+    fn a_keys_moved_values_are_noted_at_once() {
+        let (len, hash) = (1, [0; 16]);
+        let value = |version| {
+            (
+                vec![u8::from(version > 1000)],
+                ValueRef { version, len, hash },
+            )
+        };
+        let values = Vec::from_iter((1..=1002).map(value));
+        let places = Vec::from_iter((1..=1002).map(|offset| Place { segment: 1, offset }));
+        let runs = Vec::from_iter(by_key(&values, &places).map(|(_, copies)| copies));
+        assert_eq!(Vec::from_iter(runs.iter().map(|it| it.len())), [1000, 2]);
+        assert!((runs.iter().flatten()).all(|it| it.value.version == it.place.offset.into()));
     }
 }

@@ -80,6 +80,10 @@ pub struct Usage {
     pub secrets: u64,
     /// By [`Record::charged_bytes`].
     pub bytes: u64,
+    /// The part of that in older versions than the two newest, of secrets that don't say how many to keep.
+    pub unasked_bytes: u64,
+    /// Of all its values, whatever the quota makes of them.
+    pub stored_bytes: u64,
     pub idempotency_keys: u64,
     /// Secrets that have expired and are still kept, which count in neither figure above.
     pub expired: u64,
@@ -91,6 +95,13 @@ impl Usage {
     pub fn count<K>(&mut self, space: Space, record: &Record<K>, sign: i64) {
         let add =
             |total: &mut u64, amount: u64| *total = total.wrapping_add_signed(sign * amount as i64);
+        add(
+            &mut self.stored_bytes,
+            record.values().map(|it| u64::from(it.len)).sum(),
+        );
+        if space == Space::Secret && !record.expired {
+            add(&mut self.unasked_bytes, record.unasked_bytes());
+        }
         match space {
             Space::Secret if record.expired => {
                 add(&mut self.expired, 1);

@@ -176,6 +176,16 @@ impl<K> Record<K> {
         let all = self.values().map(len).sum();
         charged_bytes(all, free.map_or(0, len), self.revisions.len())
     }
+
+    /// The part of that in the versions before the two newest, unless its own settings ask for them.
+    pub fn unasked_bytes(&self) -> u64 {
+        if (self.details.as_ref()).is_some_and(|it| it.settings.keep > 0) {
+            return 0;
+        }
+        let len = |it: &Revision| it.value.map_or(0, |value| value.secret_len() as u64);
+        let older = self.revisions.iter().rev().skip(2);
+        older.map(|it| len(it) + REVISION_BYTES).sum()
+    }
 }
 
 pub(super) fn charged_bytes(all: u64, free: u64, revisions: usize) -> u64 {

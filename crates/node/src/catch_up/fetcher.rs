@@ -71,7 +71,7 @@ impl Fetcher {
         let is_the_same = |ask: &Ask| matches!(ask, Ask::Blocks { tip: then, .. } if *then == tip);
         let open = peers.asked().filter(|it| is_the_same(&it.ask)).count();
         if (ledger.height().is_none() || cx.due(since + GRACE + cx.reordering()))
-            && cx.every(&mut self.next_ask, HEDGE * (1 << open.min(3)))
+            && cx.every(&mut self.next_ask, peers.wait(HEDGE * (1 << open.min(3))))
         {
             let supplier = self.supplier.take();
             self.has_asked_supplier = supplier.is_some();

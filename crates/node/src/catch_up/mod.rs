@@ -124,10 +124,14 @@ impl CatchUp {
         unseal_key: &UnsealKey,
         cx: &mut Context,
     ) -> bool {
+        self.peers.time_answer(id, from, answer.weight(), cx.now);
         let Some(Asked { ask, .. }) = self.peers.take(id, from, cx.now) else {
             return false;
         };
         let mut jumped = false;
+        let tip_before = ledger.as_deref().map(Ledger::tip);
+        // On a slow link, the repeats of a question are answered long after it.
+        let mut is_repeat = false;
         match (ask, answer, ledger) {
             (Ask::Secret { nonce }, Answer::Secret(sealed), _)
                 if secret.receive(&sealed, &from, nonce, unseal_key, cx) => {}
@@ -141,6 +145,7 @@ impl CatchUp {
                 }
                 blocks.into_iter().for_each(|block| ledger.add(block));
                 ledger.learn(anchored);
+                is_repeat = Some(tip) != tip_before && Some(ledger.tip()) == tip_before;
                 self.fetcher.on_blocks(from, ledger.tip());
             }
             (Ask::Blocks { applied, .. }, Answer::CopyFrom(header), Some(ledger)) => {
@@ -200,7 +205,9 @@ impl CatchUp {
             }
         }
         self.peers.on_success();
-        self.fetcher.ask_by(Duration::ZERO);
+        if !is_repeat {
+            self.fetcher.ask_by(Duration::ZERO);
+        }
         jumped
     }
 
@@ -234,7 +241,10 @@ impl CatchUp {
             return self.fetcher.fetch_secret(secret, &mut self.peers, cx);
         };
         (self.replay).take_if(|replay| !replay.advance(ledger, &mut self.peers, cx));
-        if self.replay.as_ref().is_none_or(|it| it.is_stalled(cx)) {
+        // Blocks that the disk can't take would be dropped, and asked for again at once.
+        let takes_blocks = ledger.disk_error().is_none() && ledger.store.has_room();
+        self.replay.take_if(|_| ledger.disk_error().is_some());
+        if takes_blocks && (self.replay.as_ref()).is_none_or(|it| it.is_stalled(&self.peers, cx)) {
             self.fetcher.fetch_blocks(ledger, &mut self.peers, cx);
         }
         self.pooling.advance(ledger, &mut self.peers, cx);

@@ -16,7 +16,11 @@ use crate::{
 
 /// After this long, another peer is asked for the secret or a few blocks too. The first answer still counts.
 pub const HEDGE: Duration = Duration::from_millis(350);
-pub const PATIENCE: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_secs(5);
+/// An answer of this size shows how slow a link is, and a smaller one only how slow its peer.
+const LARGE_ANSWER_BYTES: usize = 512 << 10;
+/// For the largest answer, this is a link of 30 KB a second.
+const MAX_SLOWNESS: Duration = Duration::from_secs(130);
 const PAUSE: Duration = Duration::from_millis(10);
 pub const MAX_PAUSE: Duration = Duration::from_millis(300);
 /// Refusals in a row after which other regions and joiners are asked too.
@@ -36,6 +40,10 @@ const PEER_WINDOW: usize = 24 << 20;
 pub(super) struct Peers {
     next_id: u64,
     asked: BTreeMap<u64, Asked>,
+    /// When those were asked that have lately been given up.
+    given_up: BTreeMap<u64, (IncarnationId, Duration)>,
+    /// How long large answers have lately taken, if that was not timely. No question is repeated sooner.
+    slowness: Duration,
     window: usize,
     prompt: Seats,
     /// Those who left a question unanswered, and until when they are passed over.
@@ -58,6 +66,8 @@ impl Default for Peers {
         Self {
             next_id: 0,
             asked: BTreeMap::new(),
+            given_up: BTreeMap::new(),
+            slowness: Duration::ZERO,
             window: FIRST_WINDOW,
             prompt: Seats::default(),
             silent: BTreeMap::new(),
@@ -95,6 +105,26 @@ impl Peers {
         self.asked.insert(id, Asked { peer, ask, at });
     }
 
+    /// `usual`, or longer on a slow link, where a repeat would only queue behind the first answer.
+    pub fn wait(&self, usual: Duration) -> Duration {
+        usual.max(2 * self.slowness)
+    }
+
+    pub fn patience(&self) -> Duration {
+        self.wait(PATIENCE)
+    }
+
+    /// Learns the link's pace from an answer, even from one that comes too late to be used.
+    pub fn time_answer(&mut self, id: u64, from: IncarnationId, bytes: usize, now: Duration) {
+        let open = self.asked.get(&id).map(|it| (it.peer, it.at));
+        let asked = open.or_else(|| self.given_up.remove(&id));
+        if let Some((_, at)) = asked.filter(|it| it.0 == from && bytes >= LARGE_ANSWER_BYTES) {
+            let taken = Some(now - at).filter(|it| *it > TIMELY).unwrap_or_default();
+            self.slowness = taken.max(self.slowness / 2).min(MAX_SLOWNESS);
+            self.silent.remove(&from);
+        }
+    }
+
     /// The open question with this id, if it was put to this peer.
     pub fn take(&mut self, id: u64, from: IncarnationId, now: Duration) -> Option<Asked> {
         if self.asked.get(&id).is_none_or(|asked| asked.peer != from) {
@@ -118,18 +148,24 @@ impl Peers {
         if self.prompt != *prompt {
             self.prompt = prompt.clone();
         }
+        let patience = self.patience();
         let is_lost = |asked: &Asked, cx: &mut Context| {
-            cx.seat_of(&asked.peer).is_none() || cx.due(asked.at + PATIENCE)
+            cx.seat_of(&asked.peer).is_none() || cx.due(asked.at + patience)
         };
-        let lost = self.asked.extract_if(.., |_, asked| is_lost(asked, cx));
-        let lost: Vec<_> = lost.map(|(_, asked)| asked).collect();
-        for asked in &lost {
+        let lost: Vec<_> = self
+            .asked
+            .extract_if(.., |_, asked| is_lost(asked, cx))
+            .collect();
+        for (id, asked) in &lost {
+            self.given_up.insert(*id, (asked.peer, asked.at));
             self.silent.insert(asked.peer, cx.now + 4 * PATIENCE);
             self.window = (self.window.saturating_sub(asked.ask.budget())).max(WINDOWS.0);
         }
         self.silent.retain(|_, until| cx.now < *until);
         self.resting.retain(|_, until| cx.now < *until);
-        lost
+        self.given_up
+            .retain(|_, (_, at)| cx.now < *at + MAX_SLOWNESS);
+        lost.into_iter().map(|(_, asked)| asked).collect()
     }
 
     pub fn on_success(&mut self) {
@@ -138,7 +174,7 @@ impl Peers {
 
     /// This node has all that is known to be anchored.
     pub fn on_sated(&mut self, has_gap: bool) {
-        (self.lacking, self.window) = (None, FIRST_WINDOW);
+        (self.lacking, self.window, self.slowness) = (None, FIRST_WINDOW, Duration::ZERO);
         if !has_gap {
             self.failures = 0;
         }

@@ -10,7 +10,7 @@ use kedge_core::{
     log::{Block, Head},
 };
 
-use super::peers::{PATIENCE, Peers};
+use super::peers::Peers;
 use crate::{
     context::Context,
     message::{Ask, RUN_BYTES},
@@ -63,7 +63,8 @@ impl Replay {
     /// Returns false once it is over. If it has failed, an ordinary question finds out why.
     pub fn advance(&mut self, ledger: &mut Ledger, peers: &mut Peers, cx: &mut Context) -> bool {
         let applied = ledger.applied().height;
-        if applied < self.given.0 || applied >= self.last || cx.due(self.given.1 + PATIENCE) {
+        if applied < self.given.0 || applied >= self.last || cx.due(self.given.1 + peers.patience())
+        {
             return false;
         }
         self.given.0 = applied;
@@ -75,8 +76,8 @@ impl Replay {
     }
 
     /// Whether its peers may be out of reach, so that others should be tried beside them.
-    pub fn is_stalled(&self, cx: &mut Context) -> bool {
-        cx.due(self.given.1 + OVERDUE)
+    pub fn is_stalled(&self, peers: &Peers, cx: &mut Context) -> bool {
+        cx.due(self.given.1 + peers.wait(OVERDUE))
     }
 
     fn give_run(&mut self, ledger: &mut Ledger, cx: &mut Context) {
@@ -106,7 +107,7 @@ impl Replay {
         let mut slow = Vec::new();
         for asked in peers.asked() {
             if let Ask::Run { first, last } = asked.ask {
-                match (first..=last).contains(&needed) && cx.due(asked.at + OVERDUE) {
+                match (first..=last).contains(&needed) && cx.due(asked.at + peers.wait(OVERDUE)) {
                     true => slow.push(asked.peer),
                     false => covered.push((first, last + 1)),
                 }

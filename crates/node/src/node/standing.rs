@@ -135,6 +135,8 @@ impl Node {
             sync_ms: it.usual_sync.as_millis() as u64,
             confirm_ms: self.rounds.usual().as_millis() as u64,
         });
+        let store = self.ledger.as_ref().map(|it| &*it.store);
+        let store = store.filter(|_| self.cx.view.format >= Format::V4);
         Report {
             served: served.map(|it| Box::new(Served::clone(&it))),
             waits: waits.unwrap_or_default(),
@@ -145,9 +147,8 @@ impl Node {
                 .ledger
                 .as_ref()
                 .and_then(|ledger| ledger.store.copy_progress()),
-            lost: (self.ledger.as_ref())
-                .filter(|_| self.cx.view.format >= Format::V4)
-                .and_then(|ledger| ledger.store.lost().map(Box::new)),
+            lost: store.and_then(|it| it.lost().map(Box::new)),
+            asides: (store.filter(|it| it.is_whole())).map_or(0, |it| it.asides()),
             clock_ms: self.cx.unix_ms,
             stalled_term: self.published.stalled_term,
             audit: self.cx.gate.audit_head.load().as_deref().copied(),

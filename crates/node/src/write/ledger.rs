@@ -386,6 +386,12 @@ impl Ledger {
             cx.start(Work::Maintain(job));
         }
         if is_due {
+            if self.store.needs_room_to_copy()
+                && !self.store.is_setting_aside()
+                && let Some(tidying) = self.asides.make_room()
+            {
+                cx.start(Work::Tidy(tidying));
+            }
             if cx.every(&mut self.next_warning, WARNING_PERIOD)
                 && let Some((count, error)) = self.store.take_failed_reads()
             {

@@ -1,7 +1,13 @@
 //! Whom a node asks for blocks that the tree did not bring.
 
-use kedge_core::{ids::IncarnationId, log::Block, status::Refusal};
-use kedge_node::{Answer, Message};
+use std::collections::BTreeMap;
+
+use kedge_core::{
+    ids::IncarnationId,
+    log::{Block, Notes},
+    status::Refusal,
+};
+use kedge_node::{Answer, Ask, Message, Output};
 
 use kedge_testkit::script::*;
 
@@ -51,6 +57,64 @@ fn data_is_missing_only_if_it_is_anchored() {
         }
         let expected = is_anchored.then_some(Refusal::DataMissing);
         assert_eq!(script.refusal(), expected);
+    }
+}
+
+#[test]
+fn a_node_whose_disk_is_full_asks_for_no_blocks_until_it_has_room() {
+    let (mut script, [_, second, third]) = missing_the_second();
+    script.disk.set_full(true);
+    script.spread(&child_of(third.header()));
+    script.anchor(&second);
+    script.confirm();
+    script.outputs.clear();
+    script.pass(3 * SECOND);
+    assert!(
+        !script
+            .sent()
+            .any(|(_, it)| matches!(it, Message::Ask { .. }))
+    );
+    script.disk.set_full(false);
+    script.await_question();
+}
+
+/// Each peer's link takes 8 s for an answer, one after another.
+#[test]
+fn a_node_catches_up_over_a_link_that_is_slower_than_its_first_patience() {
+    let mut script = Script::serving();
+    let (first, mut chain) = (script.header.height, Vec::new());
+    for _ in 0..5 {
+        let notes = Notes {
+            audit: vec![0; 1 << 20].into(),
+            ..Notes::default()
+        };
+        chain.push(Block::of(
+            child_of(&script.header).header().clone(),
+            &[],
+            notes,
+        ));
+        script.anchor(chain.last().unwrap());
+    }
+    script.confirm();
+    let (mut free_at, mut underway) = (BTreeMap::new(), Vec::new());
+    while !script.has_applied(&chain[4]) {
+        assert!(script.now < 150 * SECOND, "it never catches up");
+        for output in std::mem::take(&mut script.outputs) {
+            if let Output::Peer { to, envelope, .. } = output
+                && let Message::Ask { id, ask } = envelope.message
+                && let Ask::Blocks { tip, .. } = ask
+            {
+                let at = free_at.entry(to).or_default();
+                *at = script.now.max(*at) + 8 * SECOND;
+                let block = &chain[(tip.height - first) as usize];
+                underway.push((*at, to, blocks(&script, id, block)));
+            }
+        }
+        script.pass(10 * MOMENT);
+        let now = script.now;
+        for (_, from, message) in underway.extract_if(.., |it| it.0 <= now) {
+            script.hear(from, message);
+        }
     }
 }
 

@@ -6,10 +6,24 @@ use kedge_registry::admin::Status;
 use super::finding::{Finding, Health, count, finding, some_of};
 
 pub fn findings(status: &Status) -> Vec<Finding> {
-    lost_values(status)
-        .into_iter()
-        .chain(room(status))
-        .collect()
+    let notes = [lost_values(status), asides(status)].into_iter().flatten();
+    notes.chain(room(status)).collect()
+}
+
+fn asides(status: &Status) -> Option<Finding> {
+    let live = status.nodes.iter().filter(|node| node.live);
+    let keeping = live.filter(|node| node.report.as_ref().is_some_and(|it| it.asides > 0));
+    let nodes = Vec::from_iter(keeping.map(|node| node.node));
+    (!nodes.is_empty()).then(|| {
+        finding(
+            Health::Safe,
+            format!(
+                "{}: its data/set-aside/ keeps an earlier state, which takes room and has secrets and keys that may be destroyed since",
+                some_of(&nodes)
+            ),
+            "remove that folder once you want nothing from it that a recovery left out",
+        )
+    })
 }
 
 fn lost_values(status: &Status) -> Option<Finding> {

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Tuning, index::Place};
 
+/// Beyond those that its bytes need. Each boot begins one, and each is held open.
+const SPARE_SEGMENTS: usize = 16;
+
 /// Where a frame lies, with its values.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Extent {
@@ -59,7 +62,8 @@ impl History {
     pub(super) fn push(&mut self, extent: Extent, tuning: &Tuning, share: u64) {
         self.add(extent);
         self.trim(tuning.history_bytes.max(share));
-        while self.blocks.len() > tuning.history_blocks {
+        let most_segments = SPARE_SEGMENTS + 2 * (self.bytes / tuning.segment_bytes) as usize;
+        while self.blocks.len() > tuning.history_blocks || self.by_segment.len() > most_segments {
             self.pop();
         }
     }

@@ -151,9 +151,8 @@ impl Store {
                 let theirs = new.as_ref().and_then(|new| new.placed(it.value));
                 theirs.is_some_and(|it| it.is_missing())
             };
-            for placed in entry.placed_values().filter(is_lacked) {
-                state.index.place(key, placed.value, placed.place);
-            }
+            let lacked = Vec::from_iter(entry.placed_values().filter(is_lacked));
+            state.index.place(key, &lacked);
         }
         // † What blocks have written or deleted since the copy began is newer than the peer's record.
         ours.retain(|(key, _)| self.copy.is_recent(key));
@@ -266,6 +265,7 @@ impl Store {
         let (wanted, values): (Vec<_>, Vec<_>) = values.into_iter().unzip();
         if !wanted.is_empty() {
             self.copy.copied_bytes += self.write_values(wanted, &values);
+            self.copy.is_fed = true;
             self.on_values_from_peer();
             self.copy.is_resting = false;
         }

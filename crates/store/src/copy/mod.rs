@@ -39,6 +39,7 @@ use crate::{
 const FAN_OUT: usize = 16;
 /// Comparing the parts of one range takes as long as taking in this many records.
 const SPLIT_COST: usize = 128;
+const FEW_VALUES: u64 = 64;
 /// The comparison's share of the progress, in thousandths, without spans and with them.
 const RECORDS_SHARE: [u64; 2] = [100, 950];
 
@@ -57,7 +58,7 @@ pub(crate) struct Copy {
     /// what no peer has does not spin.
     is_resting: bool,
     most_missing: u64,
-    /// Whether a peer has answered in this comparison, and so has the records.
+    /// Whether a peer has given some of what is now lacking.
     pub is_fed: bool,
     pub copied_bytes: u64,
     /// Whether peers know spans.
@@ -145,6 +146,7 @@ impl Store {
         }
         let (wanted, count) = match self.copy.comparison {
             Some(_) => self.next_ranges()?,
+            None if self.awaits_room() => return None,
             None => (self.copy.retries.pop().or_else(|| self.next_values())?, 0),
         };
         let id = self.copy.next_id;
@@ -237,6 +239,13 @@ impl Store {
         }
     }
 
+    /// Whether values must wait for upkeep, which a disk that is quite full would stop. A repair's few need not.
+    fn awaits_room(&self) -> bool {
+        self.missing_values() > FEW_VALUES
+            && self.needs_room_to_copy()
+            && self.space().is_some_and(|it| it.used < it.capacity)
+    }
+
     fn next_ranges(&mut self) -> Option<(Wanted, u64)> {
         if self.copy.comparison.as_ref()?.open.is_empty() && self.copy.may_start_pass() {
             let comparison = self.copy.comparison.as_mut()?;
@@ -245,7 +254,10 @@ impl Store {
             }
             self.ask_again([Question::everything()]);
         }
+        let needs_room = self.needs_room_to_copy();
         let open = &mut self.copy.comparison.as_mut()?.open;
+        // Only the records tell which of the old values can go, so they come first.
+        (open.iter_mut().filter(|_| needs_room)).for_each(|question| question.above = None);
         let (mut questions, mut cost, mut count) = (Vec::<Question>::new(), 0, 0u64);
         while let Some(question) = open.pop_if(|question| {
             cost += if question.list || question.above.is_some() {

@@ -20,7 +20,7 @@ use std::{
 use ends::Ends;
 pub use ends::Queue;
 pub use entry::{END, Entry, NAME_START, PackedKey, Place, Placed, owner, pack, pack_parts};
-use kedge_core::log::{Digest, DigestKey, Key, Record, ValueRef};
+use kedge_core::log::{Digest, DigestKey, Key, Record};
 use leaf::Leaf;
 pub use leaf::SavedLeaf;
 pub use parts::Parts;
@@ -81,16 +81,19 @@ impl Index {
         });
     }
 
-    /// Notes a copy of a value, if the key still has that value.
-    pub fn place(&mut self, key: &[u8], value: ValueRef, place: Place) {
-        if place != Place::MISSING {
-            self.move_slot(key, place, |placed| placed.value == value);
-        }
+    /// Notes copies of values, if the key still has those. A long history is rewritten once for all of them.
+    pub fn place(&mut self, key: &[u8], copies: &[Placed]) {
+        self.move_slots(key, |placed| {
+            let mut copies = copies.iter().filter(|it| !it.is_missing());
+            Some(copies.rfind(|it| it.value == placed.value)?.place)
+        });
     }
 
-    /// Notes that a value can't be read, unless it has moved since.
-    pub fn forget(&mut self, key: &[u8], place: Place) {
-        self.move_slot(key, Place::MISSING, |placed| placed.place == place);
+    /// Notes that values can't be read, unless they have moved since.
+    pub fn forget(&mut self, key: &[u8], places: &[Place]) {
+        self.move_slots(key, |it| {
+            places.contains(&it.place).then_some(Place::MISSING)
+        });
     }
 
     /// Visits the entries from `start` on, for as long as `visit` returns true.
@@ -181,23 +184,20 @@ impl Index {
             let lost = entry
                 .placed_values()
                 .filter(|placed| !placed.is_missing() && !exists(*placed));
-            gone.extend(lost.map(|placed| (key.to_vec(), placed.place)));
+            let places = Vec::from_iter(lost.map(|placed| placed.place));
+            gone.extend((!places.is_empty()).then(|| (key.to_vec(), places)));
         });
         self.totals.digest ^= leaf.digest;
         self.insert_leaf(saved.bound.as_slice().into(), leaf);
         gone.into_iter()
-            .for_each(|(key, place)| self.forget(&key, place));
+            .for_each(|(key, places)| self.forget(&key, &places));
     }
 
-    fn move_slot(&mut self, key: &[u8], place: Place, is_meant: impl Fn(&Placed) -> bool) {
+    fn move_slots(&mut self, key: &[u8], new_place: impl Fn(&Placed) -> Option<Place>) {
         self.update(key, Some(Digest::default()), |old| {
             let mut entry = old?.clone();
             for (placed, new) in old?.placed_values().zip(&mut entry.places) {
-                *new = if is_meant(&placed) {
-                    place
-                } else {
-                    placed.place
-                };
+                *new = new_place(&placed).unwrap_or(placed.place);
             }
             Some(entry)
         });

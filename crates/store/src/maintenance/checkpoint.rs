@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Each boot starts a segment, so a node that only ever crashes would collect them.
-const MAX_REPLAY_SEGMENTS: u64 = 64;
+const MAX_REPLAY_SEGMENTS: u64 = 32;
 /// However small the index, a restart may replay this many changes.
 const MIN_REPLAY_WEIGHT: u64 = 200_000;
 /// A copy writes the whole state to the log, and saving the index all along would double the work.

@@ -10,6 +10,9 @@ const GARBAGE_DIVISOR: u64 = 4;
 /// A round walks the whole index, so it takes on an eighth of the log at once.
 const ROUND_DIVISOR: u64 = 8;
 
+/// Restarts leave tiny segments, and each is held open.
+const MAX_TINY_SEGMENTS: usize = 16;
+
 #[derive(Default)]
 pub(super) struct Compaction {
     /// The segments being emptied, and where in the index that goes on.
@@ -94,7 +97,8 @@ impl Store {
             return Some(lost);
         }
         // Each file counts for a little more than its size, so that tiny ones are merged too.
-        let cost = |segment: &DataFile| segment.size() + self.shared.tuning.slack_bytes / 64;
+        let tiny = self.shared.tuning.slack_bytes / 64;
+        let cost = |segment: &DataFile| segment.size() + tiny;
         let mut old = self.old_segments(&state);
         old.retain(|segment| used(&state, segment.id) > 0);
         let garbage: u64 = old
@@ -104,7 +108,9 @@ impl Store {
         let in_use: u64 = state.index.totals().by_segment.values().sum();
         let usual = self.shared.tuning.slack_bytes.max(in_use / GARBAGE_DIVISOR);
         if garbage <= usual.min(allowance.garbage) {
-            old.retain(|segment| self.maintenance.turnover.due.contains(&segment.id));
+            let has_many = old.iter().filter(|it| it.size() < tiny).count() > MAX_TINY_SEGMENTS;
+            let due = &self.maintenance.turnover.due;
+            old.retain(|it| due.contains(&it.id) || (has_many && it.size() < tiny));
         }
         old.sort_by_key(|segment| {
             (

@@ -52,6 +52,7 @@ pub(super) enum Outcome {
         names: Vec<String>,
         /// The bytes that are free, and those in the files.
         space: Option<(u64, u64)>,
+        asides: Option<u8>,
     },
     CheckpointWritten(Arc<DataFile>, bool),
     CheckpointCommitted(Arc<DataFile>, bool),
@@ -84,6 +85,7 @@ impl MaintenanceJob {
                     lost: files,
                     space,
                     names: disk.list().unwrap_or_default(),
+                    asides: disk.list_aside().ok().map(|it| it.len().min(255) as u8),
                 }
             }
             Task::WriteCheckpoint(file, start) => {

@@ -44,6 +44,7 @@ pub(crate) struct Maintenance {
     damage_found: u64,
     /// What the store's files take, and what is free besides.
     space: Option<u64>,
+    asides: u8,
     trash: (Vec<String>, Vec<Arc<DataFile>>),
     /// The store's only measure of time: the calls of `maintain` that did not follow a `finish`.
     ticks: u64,
@@ -122,7 +123,13 @@ impl Store {
             self.maintenance.has_just_finished,
         ) = (false, true);
         match done.0 {
-            Outcome::Audited { lost, names, space } => {
+            Outcome::Audited {
+                lost,
+                names,
+                space,
+                asides,
+            } => {
+                self.maintenance.asides = asides.unwrap_or(self.maintenance.asides);
                 self.audited(&lost, names);
                 if let Some((free, ours)) = space {
                     self.space_measured(free, ours);
@@ -150,6 +157,15 @@ impl Store {
         let files = self.files().into_iter().map(|file| file.name.clone());
         let names = files.chain(others.iter().map(ToString::to_string));
         self.log.set_aside(label, names.collect());
+    }
+
+    pub fn is_setting_aside(&self) -> bool {
+        self.log.is_setting_aside()
+    }
+
+    /// How many folders `set-aside/` had at the last look.
+    pub fn asides(&self) -> u8 {
+        self.maintenance.asides
     }
 
     /// How many reads the disk has refused since the last call, and one of its reasons.
@@ -195,9 +211,10 @@ impl Store {
             self.maintenance.scrub.due = 0;
             let mut state = self.shared.state.write();
             let known = state.index.totals().missing_values;
-            for (key, place) in &damaged {
-                state.index.forget(key, *place);
-                self.maintenance.salvage.doubt(place.segment);
+            for of_key in damaged.chunk_by(|a, b| a.0 == b.0) {
+                let places = Vec::from_iter(of_key.iter().map(|(_, place)| *place));
+                state.index.forget(&of_key[0].0, &places);
+                (places.iter()).for_each(|it| self.maintenance.salvage.doubt(it.segment));
             }
             // Several readers may have reported one value.
             let found = state.index.totals().missing_values - known;

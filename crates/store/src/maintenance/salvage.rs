@@ -126,6 +126,7 @@ impl Store {
 
     pub(super) fn end_needless_search(&mut self) {
         if self.missing_values() == 0 && self.has_all_records() {
+            self.copy.is_fed = false;
             self.maintenance.salvage = Salvage {
                 due: self.maintenance.ticks + PEERS_TICKS,
                 ..Salvage::default()

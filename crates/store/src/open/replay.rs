@@ -7,6 +7,7 @@ use std::{ops::Range, sync::Arc};
 
 use kedge_core::log::{DigestKey, Head, Header, ValueRef};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::threads::Threads;
 use crate::{
@@ -41,7 +42,7 @@ enum Step {
 /// What a step does to one key.
 enum Edit<'a> {
     Change(&'a Change, Place),
-    Value(&'a [u8], ValueRef, Place),
+    Values(&'a [u8], SmallVec<[Placed; 2]>),
 }
 
 struct Recovery<'a> {
@@ -216,8 +217,8 @@ impl Recovery<'_> {
                     }
                 }
                 Step::Values(values, places) => {
-                    for ((key, value), place) in values.iter().zip(places) {
-                        edits[self.parts.of(key)].push(Edit::Value(key, *value, *place));
+                    for (key, copies) in frame::by_key(values, places) {
+                        edits[self.parts.of(key)].push(Edit::Values(key, copies));
                     }
                 }
             }
@@ -228,7 +229,7 @@ impl Recovery<'_> {
             for edit in edits {
                 match edit {
                     Edit::Change(change, place) => change.apply(index, place),
-                    Edit::Value(key, value, place) => index.place(key, value, place),
+                    Edit::Values(key, copies) => index.place(key, &copies),
                 }
             }
         });

@@ -89,3 +89,46 @@ fn checkpoints_under_a_flood_write_little_again() {
     }
     assert!(node.store.written_bytes() < bytes * 5 / 4);
 }
+
+#[test]
+fn restarts_leave_few_segments() {
+    let (mut truth, mut node) = (
+        Truth::default(),
+        Node::tuned(1, kedge_store::Tuning::default()),
+    );
+    for count in 0..200 {
+        truth.block(&puts([count]));
+        node.follow(&truth);
+        (0..3).for_each(|_| node.tick());
+        node.reopen();
+        assert!(node.files("log").len() < 80, "after {count}");
+    }
+    node.follow(&truth);
+    node.assert_holds(&truth);
+}
+
+#[test]
+fn a_copy_of_quite_other_data_fits_a_disk_of_the_documented_size() {
+    let big = |keys: std::ops::Range<u32>| Vec::from_iter(keys.map(|n| Write::Put(n, 2000)));
+    let mut truth = Truth::default();
+    big(0..1000).chunks(4).for_each(|it| drop(truth.block(it)));
+    let mut node = Node::with(2, &truth);
+    let size = node.disk.used_bytes() * 8 / 5;
+    node.disk.set_size(size);
+    node.settle();
+    for (n, write) in (0..).zip(big(1000..2000)) {
+        truth.block(&[Write::Delete(n), write]);
+    }
+    let source = Node::with(1, &truth);
+    node.store.allow_spans();
+    node.store.begin_copy(&truth.header);
+    for _ in 0..5000 {
+        if let Some(request) = node.store.next_copy_request() {
+            let (reply, _) = source.answer(&request).unwrap();
+            node.store.merge(request, reply);
+        }
+        node.tick();
+        assert!(node.disk.used_bytes() < size);
+    }
+    node.assert_holds(&truth);
+}

@@ -253,6 +253,7 @@ impl Node {
                 refusal: progress,
                 copied: None,
                 lost: None,
+                asides: 0,
                 clock_ms: unix_ms + self.script.clock_ahead_ms,
                 stalled_term: self.script.stalled_term,
                 audit: self.script.audit,
