@@ -9,6 +9,8 @@
 **Fix.** A record with over 56 MiB of values is sent as a list of one, without them, and its values come in batches as any missing ones do. Spans count every revision. A link logs a message that is too large.
 The bound is no lower because 0.3.0 takes only a span for an answer, and must still copy what it could.
 
+The registry's state could outgrow a link too: a view may have about 50 MiB, and a recovery keeps it twice. So a link now carries 128 MiB.
+
 **Cost.** None for other records. No new format.
 
 **Test.** `store/tests/store/sizes.rs`.

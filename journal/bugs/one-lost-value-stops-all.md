@@ -11,7 +11,8 @@ That decides nothing for good: reads of those values fail, the node asks for the
 Three things guard the last copy. A value that the registry may still carry is not written off before the carried blocks have been tried, since an ack would let the registry drop them. A span from a peer
 that lacks a value keeps the place of the asker's own. And a state that was set aside before a copy stays while values are lost.
 
-`status` shows the nodes, and from format 4 the count and a few versions with their apps.
+`status` shows the nodes, and from format 4 the count and a few versions with their apps. From format 4 a backup goes on too: it saves those versions as destroyed, its label says how many they are, and
+the backup after it is a full one. An older label could not say so, so before the raise a backup still fails.
 
 **What was weighed.** Waiting for every member would let one dead node stop the rest. Having the sequencer mark the value as destroyed would make a passing outage final.
 

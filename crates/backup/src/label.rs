@@ -29,6 +29,9 @@ pub struct Label {
     /// The backup that an increment follows.
     pub base: Option<Nonce>,
     pub escrow: Escrow,
+    /// How many values its node had lost. Their versions are saved as destroyed.
+    #[serde(with = "kedge_core::format::since_4")]
+    pub lost_values: u64,
 }
 
 /// What a key node must know of a backup, to make the increment that follows it.

@@ -85,18 +85,27 @@ impl LogFile {
 
     /// The records up to the first that is damaged: to the group, damage is a rollback.
     pub fn open(&self, file: &[u8]) -> Result<Vec<Vec<u8>>, StartError> {
-        match (Self::open_with(&self.key, file)?, &self.first_key) {
-            (records, Some(key)) if records.is_empty() => Self::open_with(key, file),
-            (records, _) => Ok(records),
+        let records = match (Self::open_with(&self.key, file)?, &self.first_key) {
+            (records, Some(key)) if records.is_empty() => Self::open_with(key, file)?,
+            (records, _) => records,
+        };
+        match file.strip_prefix(MAGIC).and_then(<[u8]>::first) {
+            // A later release may seal its records in another way.
+            Some(&format) if records.is_empty() && format > Format::NEWEST.0 => {
+                Err(StartError::Format(format))
+            }
+            _ => Ok(records),
         }
     }
 
     fn open_with(key: &SecretKey, file: &[u8]) -> Result<Vec<Vec<u8>>, StartError> {
         let (salt, mut rest) = match file.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
-            Some((&format, rest)) if Format(format).is_known() => {
-                rest.split_first_chunk().unwrap_or((&[0; 16], &[]))
+            // The next release's raise may be in the records, and not yet in their snapshot.
+            Some((&format, _)) if format == Format::NEWEST.0 + 1 => {
+                return Err(StartError::Format(format));
             }
-            Some((&version, _)) => return Err(StartError::Format(version)),
+            // Any other that is unknown is damage, unless the snapshot has it too.
+            Some((_, rest)) => rest.split_first_chunk().unwrap_or((&[0; 16], &[])),
             None => return Ok(Vec::new()),
         };
         let cipher = cipher(key, Nonce(*salt));
@@ -180,11 +189,12 @@ mod tests {
             assert!(records[..1].starts_with(&log.open(&file[..at]).unwrap()));
             let mut flipped = file.clone();
             flipped[at] ^= 0x40;
-            match log.open(&flipped) {
-                Ok(read) => assert!(records[..1].starts_with(&read)),
-                Err(_) => assert_eq!(at, MAGIC.len()),
-            }
+            let read = log.open(&flipped).unwrap();
+            assert!(records[..1].starts_with(&read) || (at == MAGIC.len() && read == records));
         }
+        let mut newer = file.clone();
+        newer[MAGIC.len()] = Format::NEWEST.0 + 1;
+        assert!(log.open(&newer).is_err());
         let other = LogFile::new(Format::NEWEST, &root, &SecretKey::random(&mut rng));
         assert!(other.open(&file).unwrap().is_empty());
     }

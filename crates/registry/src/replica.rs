@@ -99,6 +99,9 @@ impl Registry {
         };
         let group = Replica::new(place, State::blank(&trust), &log_file.open(log)?)?;
         let view = &group.machine().view;
+        if !view.format.is_known() {
+            return Err(StartError::Format(view.format.0));
+        }
         log_file.raise(view.format);
         let pass = ReplicaPass {
             slot: me.slot,

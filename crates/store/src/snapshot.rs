@@ -30,6 +30,10 @@ pub struct Snapshot {
     unread: Arc<Mutex<Unread>>,
     digest_key: DigestKey,
     digest: Digest,
+    /// How many more missing values may be left out.
+    excused: u64,
+    /// How many were lost when it began.
+    lost: u64,
 }
 
 impl Reader {
@@ -42,7 +46,10 @@ impl Reader {
 
     pub fn snapshot(&self, digest_key: DigestKey) -> Result<Snapshot, ReadError> {
         let mut snapshots = self.0.snapshots.lock();
-        let (header, unread) = (self.verified()?.applied.clone(), Arc::default());
+        let (header, lost) = self
+            .verified()
+            .map(|it| (it.applied.clone(), it.lost_values()))?;
+        let unread = Arc::default();
         snapshots.0.push(Arc::downgrade(&unread));
         Ok(Snapshot {
             header,
@@ -50,11 +57,18 @@ impl Reader {
             unread,
             digest_key,
             digest: Digest::default(),
+            excused: 0,
+            lost,
         })
     }
 }
 
 impl Snapshot {
+    /// Makes values that are lost come as destroyed, instead of failing their pages. Returns how many there are.
+    pub fn leave_out_lost(&mut self) -> u64 {
+        self.excused = self.lost;
+        self.lost
+    }
     /// At least about `bytes` of the next records, in the order of their keys, or `None` after the last. Those above version
     /// `since` come with one value for each of [`Record::values`].
     #[expect(clippy::type_complexity, reason = "a name would only hide the pair")]
@@ -82,6 +96,16 @@ impl Snapshot {
             self.digest ^= self.digest_key.record(&held.record);
             if held.record.version <= since {
                 held.values.clear();
+            }
+            for lost in held.values.extract_if(.., |it| it.placed.is_missing()) {
+                self.excused = self.excused.checked_sub(1).ok_or(ReadError::Damaged)?;
+                let Record {
+                    revisions, details, ..
+                } = &mut held.record;
+                let revisions = revisions.iter_mut().map(|it| &mut it.value);
+                for value in revisions.chain(details.iter_mut().map(|it| &mut it.labels)) {
+                    value.take_if(|it| *it == lost.placed.value);
+                }
             }
         }
         let mut values = self.read(&page)?.into_iter();

@@ -1,7 +1,7 @@
 //! A backup of this node's state, which leaves the process only sealed to the escrow holders.
 
 use kedge_backup::{Base, Label, Writer};
-use kedge_core::{ids::Nonce, trust::TrustRoot};
+use kedge_core::{format::Format, ids::Nonce, trust::TrustRoot};
 use kedge_store::Snapshot;
 use rand::CryptoRng;
 
@@ -32,11 +32,11 @@ impl Gate {
         let before = self.standing().clone();
         let right = before.to_read.as_ref().map_err(refused)?;
         let snapshot = right.reader.snapshot(right.digest_key.clone());
-        let snapshot = snapshot.map_err(|error| error.to_string())?;
+        let mut snapshot = snapshot.map_err(|error| error.to_string())?;
         // Read after the state, so that the policy is no older than the data.
         let standing = self.standing().clone();
         let secret = standing.to_derive.as_ref().map_err(refused)?;
-        let (secret, header) = (secret.deriver.secret(), &snapshot.header);
+        let (secret, header) = (secret.deriver.secret(), snapshot.header.clone());
         let Some(view) = standing.view.as_ref().filter(|_| header.height >= height) else {
             return Ok(None);
         };
@@ -54,6 +54,11 @@ impl Gate {
             time_ms: self.time_ms(),
             base: base.map(|it| it.id),
             escrow,
+            // An older label could not say that the backup lacks them.
+            lost_values: match view.format >= Format::V4 {
+                true => snapshot.leave_out_lost(),
+                false => 0,
+            },
         };
         let writer = Writer::new(&label, secret, view.policy.clone(), rng);
         Ok(Some(Backup {

@@ -103,7 +103,7 @@ fn a_store_with_a_bad_sector_is_opened_without_it_only_beside_a_majority() {
     assert!(!matches!(script.refusal(), Some(Refusal::Disk(_))));
 }
 
-/// Two million revoked clients take 31 MiB, and apps and roles 8 MiB each. A link carries 64 MiB.
+/// Two million revoked clients take 31 MiB, and apps and roles 8 MiB each.
 #[test]
 fn the_largest_view_is_read_back() {
     let (disk, keys) = (MemDisk::new(), [SecretKey::from_bytes([1; 32])]);

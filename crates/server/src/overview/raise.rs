@@ -13,6 +13,7 @@ const RISKS_BEFORE: &[(Format, &str)] = &[
         "every admin's profile holds the registry's root",
     ),
     (Format::V3, "no backup can be taken"),
+    (Format::V4, "a value that every disk has lost stops backups"),
     (
         Format::V3,
         "scattered damage on every disk stops the cluster for good",

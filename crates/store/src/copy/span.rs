@@ -14,7 +14,7 @@ use crate::{
 const CHUNK: usize = 512;
 
 /// A record with more bytes of values comes without them, and they are fetched a batch at a time. With a
-/// batch before it, this fits a link's 64 MiB. It is no lower since 0.3.0 takes only a span for an answer.
+/// batch before it, this fits the 64 MiB of 0.3.0's links. It is no lower since that release takes only a span for an answer.
 const MAX_RECORD_VALUES_BYTES: usize = 56 << 20;
 
 /// A value to read: where it is, whose it is, and where it goes in the reply.

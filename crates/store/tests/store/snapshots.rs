@@ -52,3 +52,31 @@ fn a_snapshot_fails_if_a_copy_changes_the_state_under_it() {
         std::iter::repeat_with(|| snapshot.next_page(0, 0)).find(|it| !matches!(it, Ok(Some(_))));
     assert_eq!(ending, Some(Err(ReadError::Incomplete)));
 }
+
+#[test]
+fn a_value_that_is_written_off_comes_as_destroyed_if_that_is_asked_for() {
+    let truth = history(15, 1);
+    let mut node = Node::with(1, &truth);
+    node.disk.corrupt(&node.files("log")[0], 1500);
+    node.settle();
+    let page = |node: &Node, leaves_out: bool| {
+        let mut snapshot = snapshot(node);
+        if leaves_out {
+            snapshot.leave_out_lost();
+        }
+        snapshot.next_page(0, 0)
+    };
+    assert_eq!(page(&node, true), Err(ReadError::Damaged));
+    node.store.write_off(&node.store.inquest());
+    assert_eq!(page(&node, false), Err(ReadError::Damaged));
+    let page = page(&node, true).unwrap().unwrap();
+    let values = page.iter().flat_map(|(_, values)| values);
+    assert_eq!((page.len(), values.count()), (15, 14));
+
+    let mut restored = Node::new(2);
+    restored.store.load(&page).unwrap();
+    let store = std::mem::replace(&mut restored.store, Node::new(3).store);
+    store.finish_loading(truth.header.version).unwrap();
+    restored.crash();
+    assert!(restored.store.is_whole());
+}

@@ -197,13 +197,20 @@ pub fn describe(label: &Label) -> (String, Value) {
     let kind = base.map_or("Full backup".into(), |base| {
         format!("Increment after {base:.8}, backup")
     });
-    let text = format!(
+    let mut text = format!(
         "{kind} {id:.8} of cluster {cluster:.16} at {time}: block {height}, version {version}, \
          master secret {secret:.16}. It opens with {} of {} escrow holders.",
         escrow.threshold,
         escrow.holders.len()
     );
+    if label.lost_values > 0 {
+        text += &format!(
+            " It is incomplete: the cluster had lost {} of its values, which it may hold only as destroyed. Keep the backups from before it.",
+            label.lost_values
+        );
+    }
     let json = json!({
+        "lost_values": label.lost_values,
         "id": id, "after": base, "cluster": cluster, "secret_hash": secret, "time": time,
         "height": height, "version": version, "threshold": escrow.threshold, "holders": escrow.holders,
     });

@@ -49,8 +49,13 @@ pub fn take(operator: &Operator, out: &Path, after: Option<&Path>) -> Result<Rep
         fetch(operator, &registry, &members, base, || drafts::file(folder))
             .with_context(|| format!("no backup was written to {}", out.display()))
     };
-    let mut draft = fetch(base.as_ref().map(Label::as_base))?;
-    let mut why_full = "the cluster was recovered after the earlier one";
+    // A lost value may have come back, and an increment would go on without it.
+    let complete = base.as_ref().filter(|it| it.lost_values == 0);
+    let mut draft = fetch(complete.map(Label::as_base))?;
+    let mut why_full = match complete {
+        Some(_) => "the cluster was recovered after the earlier one",
+        None => "the earlier one lacks values",
+    };
     let first = open::file(draft.path())?.label;
     // The present holders can't open the base, and an increment is worth nothing without it.
     if first.base.is_some() && !base.as_ref().is_some_and(|it| has_same_holders(it, &first)) {
