@@ -11,8 +11,11 @@ when room was short.
 **Fix.** Both now need a writer's clock that has passed the end. Memory is bounded by refusal instead: no new lifetime once an app's expired secrets
 exceed its quota, and no new key at the existing limit. Both errors name the `Date` header.
 
+A put over a secret that had wrongly expired also erased its history. It now keeps it, if the writer's clock is well before the end.
+
 **Cost.** An app that never sends `Date` keeps its expired secrets, up to about twice its quota, and all its keys. Then it is refused until one write tells the time.
 No format changes.
 
 **Tests.** Node: `lifetimes::a_plain_write_erases_no_key_and_no_secret_however_many_apps_share_the_cluster`,
-`expired_secrets_free_their_quota_and_give_way_oldest_first_by_their_writers_clock`, `writers_that_tell_no_time_erase_nothing_and_get_no_more_lifetimes_once_the_room_is_used`.
+`expired_secrets_free_their_quota_and_give_way_oldest_first_by_their_writers_clock`, `a_put_keeps_the_history_of_a_secret_that_only_the_servers_clocks_have_ended`,
+`writers_that_tell_no_time_erase_nothing_and_get_no_more_lifetimes_once_the_room_is_used`.

@@ -14,7 +14,8 @@ certificates and logins none.
 lower and an upper bound of the median. If the log's time is over 1.5 s behind the upper one, then just after a break it holds confirms and
 petitions, and gives them a new round once time has moved. If the gap stays, a confirm names the span (format 4), and a node answers 503 for whatever ends
 within it. The nodes' own waits are gone. A sequencer dates a write by its last confirm, decides none 4 s after it, and names each
-write's date to the registry, which anchors no block 6 s later.
+write's date to the registry, which anchors no block 6 s later. A node that still derives under leases, but has lost the registry, takes the time
+to be up to 8 s later than it last heard.
 
 Votes can be stale too. A replica that was paused, or hears another leap ahead, forgets the votes that it had, and a paused one sends its own
 before anything else. For 2.4 s after a break, others' votes do not outvote its own. That also ends the simulator's seed 24570, in

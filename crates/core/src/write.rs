@@ -203,6 +203,8 @@ pub enum Outcome {
     /// Format 2's. Clients get it as an error, which those of every release can read.
     DisksFull,
     KeyRefused(KeyRefusal),
+    /// Format 4's, and like [`Self::DisksFull`] an error to clients.
+    TimeInDoubt,
 }
 
 impl Outcome {
@@ -234,6 +236,11 @@ impl Outcome {
                 "check-and-set parameter required for this call",
             ),
             Self::KeyRefused(refusal) => return Err(refusal.into()),
+            Self::TimeInDoubt => {
+                return Err(crate::clock::in_doubt(
+                    "whether this secret's lifetime has ended",
+                ));
+            }
             Self::NotFound => (Code::NotFound, "no secret has this name"),
             Self::QuotaExceeded => (
                 Code::QuotaExceeded,

@@ -80,6 +80,17 @@ impl Reader {
         Ok(details.map(|it| it.settings).unwrap_or_default())
     }
 
+    /// Up to `limit` of the records in this key's app and space, from it on.
+    pub fn records_from(&self, from: &Key, limit: usize) -> Vec<Record> {
+        let (start, mut records) = (pack(from), Vec::new());
+        self.0.state.read().index.scan(&start, |key, entry| {
+            let is_wanted = key.starts_with(&start[..NAME_START]) && records.len() < limit;
+            records.extend(is_wanted.then(|| entry.record(key)));
+            is_wanted
+        });
+        records
+    }
+
     /// One page. `after` and the page's names have their sights' mounts.
     pub fn secrets(
         &self,

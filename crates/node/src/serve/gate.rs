@@ -11,6 +11,7 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst},
     },
+    time::Duration,
 };
 
 use arc_swap::{ArcSwap, ArcSwapOption, Guard};
@@ -26,6 +27,7 @@ use kedge_core::{
     log::DigestKey,
     policy::{App, Caller, Place, Right, Role},
     status::{Refusal, Served},
+    timing::MAX_REGISTRY_SILENCE,
     view::View,
     write::{Action, Write},
 };
@@ -187,10 +189,17 @@ impl Gate {
 
     /// The caller's app, if it may ask at all whatever the time is.
     fn judge<'a>(&self, view: &'a View, caller: &Caller) -> Result<&'a App, Error> {
-        let doubt = self.time_in_doubt();
-        let app = view.authorize(caller, self.time_ms())?;
+        let (doubt, time_ms) = (self.time_in_doubt(), self.time_ms());
+        let app = view.authorize(caller, time_ms)?;
+        // Leases outlast the news of the time.
+        let unheard = if self.is_out_of_touch() {
+            MAX_REGISTRY_SILENCE
+        } else {
+            Duration::ZERO
+        };
+        let latest_ms = doubt.map_or(time_ms, |it| it.latest_ms) + unheard.as_millis() as u64;
         // † Cluster time may be behind.
-        if doubt.is_some_and(|it| it.latest_ms > caller.expires_ms) {
+        if latest_ms > caller.expires_ms {
             return Err(in_doubt("whether this certificate has expired"));
         }
         Ok(app)

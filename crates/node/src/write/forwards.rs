@@ -220,7 +220,9 @@ impl Forwards {
                 continue;
             };
             let mut result = match receipt.outcome {
-                full @ Outcome::DisksFull => full.into_result().map(|_| full),
+                refused @ (Outcome::DisksFull | Outcome::TimeInDoubt) => {
+                    refused.into_result().map(|_| refused)
+                }
                 outcome => Ok(outcome),
             };
             if let Some(Client { job, .. }) = &mut waiting.client {

@@ -433,8 +433,8 @@ fn what_ends_while_the_time_is_in_doubt_is_neither_served_nor_called_ended() {
         Code::Unavailable
     );
 
-    assert_eq!(scene.date_of(put("brief", None)), None);
     scene.clock_ms = Some(START + 5_000_000);
+    assert_eq!(scene.write(put("brief", None)), Outcome::TimeInDoubt);
     assert_eq!(scene.date_of(put("name", None)), scene.clock_ms);
     scene.caller = short;
     assert_eq!(scene.date_of(put("name", None)), None);
@@ -443,4 +443,54 @@ fn what_ends_while_the_time_is_in_doubt_is_neither_served_nor_called_ended() {
 
     scene.now = None;
     assert_eq!(scene.names(&["brief"]), ["brief", "lasting", "name"]);
+}
+
+#[test]
+fn keys_that_began_while_time_was_ahead_go_once_their_app_has_seen_a_window_pass() {
+    let mut scene = Scene::new();
+    scene.set_time(START + 20 * DAY);
+    for batch in 0..3 {
+        scene.forward((0..1000).map(|n| keyed(&format!("{batch}/{n}"), put("name", None))));
+        scene.run();
+    }
+    let mut erased_after = |minutes: u64| {
+        scene.clock_ms = Some(START + minutes * 60_000);
+        scene.set_time(START + minutes * 60_000);
+        scene.forward([keyed(&minutes.to_string(), put("name", None))]);
+        let blocks = [scene.run(), scene.run()].concat();
+        erased(&blocks).len()
+    };
+    assert_eq!([0, 14, 15].map(&mut erased_after), [0, 0, 3000]);
+}
+
+#[test]
+fn a_put_keeps_the_history_of_a_secret_that_only_the_servers_clocks_have_ended() {
+    for (clock_ms, is_kept) in [(START, true), (START + DAY, false)] {
+        let mut scene = Scene::new();
+        scene.write(put("token", Some(3600)));
+        scene.set_time(START + DAY);
+        scene.run();
+        scene.clock_ms = Some(clock_ms);
+        scene.write(put("token", None));
+        assert_eq!(scene.names(&["token"]), ["token"]);
+        let previous = scene.permit().get(&caller(), "token", Which::Previous);
+        assert_eq!(previous.is_ok(), is_kept);
+    }
+}
+
+#[test]
+fn a_node_without_news_gives_no_key_to_a_certificate_that_may_have_expired_since() {
+    let mut scene = Scene::new();
+    let gate = scene.script.node.gate();
+    let code = |expires_ms| {
+        let caller = Caller {
+            expires_ms,
+            ..caller()
+        };
+        gate.authorize_derives(&caller).err().map(|it| it.code)
+    };
+    assert_eq!(code(START + 2000), None);
+    scene.script.pass(5 * SECOND);
+    assert_eq!(code(START + 2000), Some(Code::Unavailable));
+    assert_eq!(code(START + DAY), None);
 }

@@ -182,21 +182,39 @@ fn a_head_from_a_term_that_only_the_tree_has_told_of_is_reported_with_that_term(
 #[test]
 fn a_node_asks_for_a_new_certificate_every_hour() {
     let mut script = Script::serving();
-    let asks = |script: &mut Script| {
-        let (id, nonce, ready) = (0, Default::default(), true);
-        (0..3).for_each(|slot| {
-            script.handle(kedge_node::Event::Registry {
-                slot,
-                message: ToNode::Pong { id, nonce, ready },
-            })
-        });
-        script.pass(SECOND);
-        script
-            .outputs
-            .iter()
-            .any(|it| matches!(it, kedge_node::Output::Attest(_)))
-    };
-    assert!(!asks(&mut script));
+    assert!(!asks_for_a_certificate(&mut script));
     script.now += 3600 * SECOND;
-    assert!(asks(&mut script));
+    assert!(asks_for_a_certificate(&mut script));
+}
+
+#[test]
+fn a_node_renews_its_certificate_when_cluster_time_is_set_either_way() {
+    const DAY_MS: u64 = 86_400_000;
+    for (time_ms, renews) in [
+        (50 * DAY_MS + 1000, false),
+        (DAY_MS, true),
+        (100 * DAY_MS, true),
+    ] {
+        let mut script = Script::serving();
+        script.stamp.time_ms = 50 * DAY_MS;
+        script.confirm();
+        script.stamp.time_ms = time_ms;
+        script.confirm();
+        assert_eq!(asks_for_a_certificate(&mut script), renews);
+    }
+}
+
+fn asks_for_a_certificate(script: &mut Script) -> bool {
+    let (id, nonce, ready) = (0, Default::default(), true);
+    (0..3).for_each(|slot| {
+        script.handle(kedge_node::Event::Registry {
+            slot,
+            message: ToNode::Pong { id, nonce, ready },
+        })
+    });
+    script.pass(SECOND);
+    script
+        .outputs
+        .iter()
+        .any(|it| matches!(it, kedge_node::Output::Attest(_)))
 }

@@ -8,7 +8,6 @@ use kedge_core::{
     clock::{MAX_TIME_GAP_MS, Span},
     format::Format,
     session::MAX_LIFETIME_LAG_MS,
-    timing::LIVE_FOR,
     view::SlotState,
 };
 
@@ -81,9 +80,11 @@ impl Time {
         if self.corrected.0 != state.corrections.count {
             (self.corrected, self.last) = ((state.corrections.count, cx.now), None);
         }
+        let members = members_clock(cx);
         self.count = replicas_votes(cx).map(|votes| {
             let paced = (self.last).map_or(Duration::ZERO, |(time, at)| time + cx.since(at));
-            let agreed = (paced.max(Duration::from_millis(state.time_ms))).max(members_clock(cx));
+            let agreed = (paced.max(Duration::from_millis(state.time_ms)))
+                .max(members.unwrap_or(Duration::MAX));
             // † Members' clocks can stop a leap, but not time itself.
             let is_disputed = votes.reached_by_most >= agreed.saturating_add(OUTAGE);
             let time = if is_disputed {
@@ -99,7 +100,10 @@ impl Time {
                 steady_since: (self.count.filter(is_even)).map_or(cx.now, |it| it.steady_since),
             }
         });
-        self.last = self.count.map(|it| (it.time, cx.now)).or(self.last);
+        // An empty or old state knows of no members, whose word may yet come.
+        if let Some(count) = self.count.filter(|_| members.is_some()) {
+            self.last = Some((count.time, cx.now));
+        }
     }
 
     pub fn review(&self, cx: &Context) -> Option<Command> {
@@ -194,24 +198,21 @@ fn replicas_votes(cx: &Context) -> Option<Votes> {
     })
 }
 
-/// The highest time that a majority of the members has reached.
-fn members_clock(cx: &Context) -> Duration {
+/// The highest time that a majority of the members has reached. `None` if there is nobody to wait for.
+fn members_clock(cx: &Context) -> Option<Duration> {
     let state = cx.state();
     // Before genesis every slot votes, so that the first members start with the time.
     let has_members = state.view.secret.is_anchored();
     let mut voters = state.count(|slot| slot.state == SlotState::Member || !has_members);
     let nodes = cx.census.seated.values();
     let nodes = nodes.filter(|node| node.is_member() || !has_members);
-    let votes = in_order(nodes.filter_map(|node| Some(node.live_report(cx.now)?.clock_ms)));
-    // While blocks are anchored, the silent ones are not on their way back.
-    let is_serving = (cx.census.anchored_at).is_some_and(|at| cx.since(at) < LIVE_FOR);
-    if is_serving && votes.len() <= voters / 2 {
+    let reports = nodes.filter_map(|node| node.live_report(cx.now));
+    let votes = in_order(reports.clone().map(|it| it.clock_ms));
+    // While some member serves, the silent ones may never be heard.
+    if votes.len() <= voters / 2 && reports.clone().any(|it| it.refusal.is_none()) {
         voters = votes.len();
     }
-    match voters {
-        0 => Duration::MAX,
-        _ => votes.into_iter().nth_back(voters / 2).unwrap_or_default(),
-    }
+    (voters > 0).then(|| votes.into_iter().nth_back(voters / 2).unwrap_or_default())
 }
 
 /// A vote of 0 is none.

@@ -256,3 +256,23 @@ fn time_moves_again_when_its_first_count_is_long_after_a_correction() {
     world.run(3000);
     stays_at(&mut world, MINUTE, 2);
 }
+
+#[test]
+fn the_members_stop_a_leap_even_if_they_come_back_late() {
+    for has_disk in [true, false] {
+        let mut world = World::with_replicas(3).with_members(3);
+        world.stop_nodes(0..3);
+        world.run(1000);
+        set_clocks(&mut world, 0, MONTH);
+        world.nodes_shift = 0;
+        world.replicas[0].disk.retain(|_| has_disk);
+        restart(&mut world);
+        (0..3).for_each(|node| drop(world.reboot(node)));
+        world.run(2000);
+        for slot in [1, 2] {
+            world.start_replica(slot);
+            world.run(5000);
+        }
+        stays_at(&mut world, 0, 2);
+    }
+}

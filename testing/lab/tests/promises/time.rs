@@ -53,3 +53,49 @@ fn a_faked_outage_hides_a_secret_and_the_admin_brings_it_back() -> Result<()> {
     wait::for_ok("the secret is back", || Ok(library.get("token")?))?;
     expect(&library, "token", Some("value"))
 }
+
+#[test]
+fn a_backup_that_was_dated_ahead_does_not_pass_for_a_new_one() -> Result<()> {
+    let mut cluster = Cluster::start(Spec::new(3))?;
+    let servers = [cluster.replicas(), cluster.nodes()].concat();
+    cluster.kill_servers(&servers);
+    for &server in &servers {
+        (cluster[server].shim()).skew_wall_clock(f64::from(DAY / 2))?;
+    }
+    cluster.start_servers(&servers)?;
+    put(&cluster.library(&cluster.app(APP)?)?, "name", "")?;
+    admin(&cluster, &["backup", "--out", "backup"])?;
+    for &server in &servers {
+        cluster[server].shim().mend_clocks()?;
+    }
+    admin(&cluster, &["time", "set"])?;
+    wait::for_ok("status doubts the backup's age", || {
+        let status = cluster.operator.run(&["status"])?;
+        ensure!(status.contains("its age is unknown"), "{status}");
+        Ok(())
+    })
+}
+
+#[test]
+fn replicas_that_boot_with_clocks_ahead_hide_nothing_and_status_says_so() -> Result<()> {
+    let mut cluster = Cluster::start(Spec::new(3))?;
+    let app = cluster.app(APP)?;
+    put(&cluster.library(&app)?, "name", "value")?;
+    let replicas = cluster.replicas();
+    cluster.kill_servers(&replicas);
+    for &replica in &replicas {
+        (cluster[replica].shim()).skew_wall_clock(f64::from(DAY / 2))?;
+    }
+    cluster.start_servers(&replicas)?;
+    wait::for_ok("status names the doubt", || {
+        let status = cluster.operator.run(&["status"])?;
+        ensure!(
+            status.contains("the servers' clocks say anything"),
+            "{status}"
+        );
+        Ok(())
+    })?;
+    let library = cluster.library(&app)?;
+    put(&library, "name", "newer")?;
+    expect(&library, "name", Some("newer"))
+}

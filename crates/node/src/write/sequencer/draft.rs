@@ -199,8 +199,12 @@ impl Draft {
         let (request, clock_ms) = (job.hashed.request_hash, job.id.clock_ms());
         self.lifetimes.date(job, facts.now?)?;
         let usage = *self.usage(app.id, facts);
-        self.lifetimes
-            .on_write(app.id, (app.quota, usage), clock_ms, facts.time_ms);
+        self.lifetimes.on_write(
+            app.id,
+            (app.quota, usage),
+            clock_ms,
+            (facts.time_ms, self.header.version),
+        );
         let Some(name) = &job.hashed.write.idempotency_key else {
             return self.write(app.id, app.quota, job, facts);
         };
@@ -229,7 +233,7 @@ impl Draft {
         let expires_ms = self.lifetimes.end_after(IDEMPOTENCY_WINDOW.as_secs(), job);
         let outcome = self.write(app.id, app.quota, job, facts)?;
         // Remembering this refusal would take the room that is lacking, and bar a retry.
-        if outcome == Outcome::DisksFull {
+        if matches!(outcome, Outcome::DisksFull | Outcome::TimeInDoubt) {
             return Some(outcome);
         }
         let answer = Bytes::from(wire::encode(&(request, outcome)));

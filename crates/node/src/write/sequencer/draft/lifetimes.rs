@@ -12,11 +12,11 @@ use kedge_core::{
     format::Format,
     ids::AppId,
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
-    log::{Effect, Key, Record},
+    log::{Effect, Key, Record, Space},
     policy::Quota,
     revise::Revise,
     session::MAX_LIFETIME_LAG_MS,
-    timing::MAX_SEQUENCER_SLOW_FOR,
+    timing::{MAX_SEQUENCER_SLOW_FOR, RECEIPTS_KEPT_FOR},
     write::{Action, Write},
 };
 use kedge_store::{Queue, Usage};
@@ -30,8 +30,12 @@ const SLACK_MS: u64 = MAX_LIFETIME_LAG_MS + 1000;
 const DATE_HOLDS_FOR_MS: u64 = MAX_SEQUENCER_SLOW_FOR.as_millis() as u64 - MAX_LIFETIME_LAG_MS;
 /// Hosts may have held cluster time back this far when a secret's lifetime began, and still erase nothing early.
 const HELD_BACK_MS: u64 = 3_600_000;
+/// A write tells the time of its first attempt.
+const LONGEST_RETRY_MS: u64 = RECEIPTS_KEPT_FOR.as_millis() as u64;
 /// The most records that one sweep changes in each queue, and the most apps that it looks at.
 const SWEEP: usize = 2000;
+/// Fewer take no room that an app would miss.
+const MIN_KEYS_TO_SEARCH: u64 = MIN_IDEMPOTENCY_KEYS / 100;
 
 #[derive(Default)]
 pub(super) struct Lifetimes {
@@ -39,8 +43,10 @@ pub(super) struct Lifetimes {
     next_app: [AppId; 3],
     /// From the apps that have written since they last had nothing to erase.
     leave: BTreeMap<AppId, Leave>,
-    /// For each app, a writer's clock and cluster time at one moment.
-    marks: HashMap<AppId, (u64, u64)>,
+    /// For each app, a writer's clock, cluster time and the log's version at one moment.
+    marks: HashMap<AppId, (u64, u64, u64)>,
+    /// Searches for keys whose ends came from a wrong time: where each goes on, and the last version that is old enough.
+    searches: BTreeMap<AppId, (Key, u64)>,
     /// The earliest time on which a decision in this block rests.
     rests_on_ms: Option<u64>,
     /// Of the write in hand.
@@ -62,7 +68,7 @@ impl Lifetimes {
         app: AppId,
         (quota, usage): (Quota, Usage),
         clock_ms: Option<u64>,
-        time_ms: u64,
+        (time_ms, version): (u64, u64),
     ) {
         let Some(clock_ms) = clock_ms else {
             return;
@@ -73,13 +79,20 @@ impl Lifetimes {
             _ => self.leave.entry(app).or_default(),
         };
         let window_ms = IDEMPOTENCY_WINDOW.as_millis() as u64;
-        let mark = self.marks.entry(app).or_insert((clock_ms, time_ms));
+        let mark = self
+            .marks
+            .entry(app)
+            .or_insert((clock_ms, time_ms, version));
         // † Hosts can hold cluster time back while a key begins, so its age goes by two of the app's own readings.
         if clock_ms >= mark.0 + window_ms && time_ms >= mark.1 {
             leave.keys_ms = mark.1 + window_ms;
+            if usage.idempotency_keys > MIN_KEYS_TO_SEARCH && time_ms + SLACK_MS >= leave.keys_ms {
+                let (space, name) = (Space::Idempotency, "".into());
+                (self.searches.entry(app)).or_insert((Key { app, space, name }, mark.2));
+            }
         }
         if clock_ms.abs_diff(mark.0) >= window_ms || time_ms < mark.1 {
-            *mark = (clock_ms, time_ms);
+            *mark = (clock_ms, time_ms, version);
         }
         leave.clock_ms = leave.clock_ms.max(clock_ms);
         leave.quota = quota;
@@ -115,13 +128,21 @@ impl Lifetimes {
     }
 }
 
+/// Whether a put is to keep an expired secret's history, since by its writer's clock nothing has ended.
+pub(super) fn outlives(expired: &Record, job: &ClientWrite) -> bool {
+    let clock_ms = job.id.clock_ms().map(|it| it + LONGEST_RETRY_MS);
+    matches!(job.hashed.write.action, Action::Put { .. })
+        && clock_ms.is_some()
+        && clock_ms < expired.expires_ms
+}
+
 impl Draft {
     /// The registry must not anchor the last block long after this time.
     pub fn take_lifetimes_from_ms(&mut self) -> Option<u64> {
         self.lifetimes.rests_on_ms.take()
     }
 
-    /// A secret's record, with its lifetime brought up to date for a write. `None` if it can't be yet.
+    /// A secret's record, with its lifetime brought up to date for a write. `None` if that is in doubt.
     pub(super) fn settle(
         &mut self,
         key: &Key,
@@ -136,10 +157,10 @@ impl Draft {
         let removes = matches!(write.action, Action::Delete | Action::Revise(Revise::Purge));
         match self.record(key, facts) {
             Some(record) if !record.expired => {
-                // Reads would not say whether it is there.
-                facts
-                    .now
-                    .filter(|it| !it.is_wide() || it.latest_ms < end_ms)?;
+                // It has ended by its writer's clock, but the earliest of the servers' can't hide it yet.
+                if facts.now?.is_wide() && self.lifetimes.date_ms >= end_ms {
+                    return None;
+                }
                 // † Reads hide it soon after its end, so no later block may treat it as there.
                 self.lifetimes.rest_on(end_ms);
             }
@@ -164,6 +185,7 @@ impl Draft {
     /// Gives each app with work an equal part of a bounded effort.
     pub fn sweep(&mut self, facts: &Facts<'_>) {
         self.purge(facts);
+        self.erase_misdated_keys(facts);
         for (turn, queue) in [Queue::Live, Queue::Revivable].into_iter().enumerate() {
             let next = &mut self.lifetimes.next_app[turn];
             let apps;
@@ -196,6 +218,25 @@ impl Draft {
                 {
                     self.erase(record, facts);
                 }
+            }
+        }
+    }
+
+    /// A key that began while a clock was ahead would hold its app's allowance until that time comes.
+    fn erase_misdated_keys(&mut self, facts: &Facts<'_>) {
+        let Some((app, (from, old_version))) = self.lifetimes.searches.pop_first() else {
+            return;
+        };
+        let records = facts.store.reader().records_from(&from, SWEEP);
+        if let Some(last) = records.get(SWEEP - 1) {
+            (self.lifetimes.searches).insert(app, (last.key.clone(), old_version));
+        }
+        let latest_end_ms = facts.time_ms + IDEMPOTENCY_WINDOW.as_millis() as u64;
+        for record in records {
+            let is_misdated =
+                record.version <= old_version && record.expires_ms > Some(latest_end_ms);
+            if is_misdated && self.overlay.get(record.key.parts()).is_none() {
+                self.erase(record, facts);
             }
         }
     }

@@ -13,7 +13,7 @@ use kedge_core::{
 
 use kedge_store::Usage;
 
-use super::{Draft, Facts, revisions::Edit};
+use super::{Draft, Facts, lifetimes::outlives, revisions::Edit};
 use crate::{HashedWrite, message::ClientWrite};
 
 /// Roughly what each kept revision adds to a block.
@@ -49,7 +49,9 @@ impl Draft {
             Action::Revise(Revise::ConfigureApp(_)) => Key::settings(app),
             _ => Key::secret(app, &write.name),
         };
-        let old = self.settle(&key, write, facts)?;
+        let Some(old) = self.settle(&key, write, facts) else {
+            return Some(Outcome::TimeInDoubt);
+        };
         let seen = old.as_ref().filter(|old| !old.expired);
         let current = seen.and_then(Record::current).map(|it| it.version);
         if !write.condition.holds(current) {
@@ -71,8 +73,11 @@ impl Draft {
             false => (value.shortened(), bytes),
         };
         let mut edit = Edit {
-            record: match seen {
-                Some(seen) => seen.with_key(key),
+            record: match old.as_ref().filter(|it| !it.expired || outlives(it, job)) {
+                Some(kept) => Record {
+                    expired: false,
+                    ..kept.with_key(key)
+                },
                 None => Record::empty(key),
             },
             now_s: self.lifetimes.now_s(),
