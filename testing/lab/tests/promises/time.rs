@@ -64,7 +64,8 @@ fn a_backup_that_was_dated_ahead_does_not_pass_for_a_new_one() -> Result<()> {
     }
     cluster.start_servers(&servers)?;
     put(&cluster.library(&cluster.app(APP)?)?, "name", "")?;
-    admin(&cluster, &["backup", "--out", "backup"])?;
+    let file = cluster.folder().join("backup");
+    admin(&cluster, &["backup", "--out", &file.to_string_lossy()])?;
     for &server in &servers {
         cluster[server].shim().mend_clocks()?;
     }
