@@ -190,7 +190,13 @@ impl Notary {
             .map_err(explain)?;
         let key = match self.trust.petition_key.get() {
             Some(key) => key,
-            None => match ask(&mut stream, &Petition::Key).await.map_err(explain)? {
+            None => match ask(
+                &mut stream,
+                &self.trust.signer.map_or(Petition::Key, Petition::KeyOf),
+            )
+            .await
+            .map_err(explain)?
+            {
                 Ruling::Key(key) => {
                     // † Or a node that was broken into could have the token sealed to itself.
                     let key = key.verify(&self.trust.registry, &self.trust.cluster);

@@ -41,7 +41,10 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 #[derive(Debug)]
 pub struct Trust {
     pub(crate) cluster: ClusterId,
+    /// Signs leases, the beacon's word and the petition key.
     pub(crate) registry: PublicKey,
+    /// The same, if it is a later root's.
+    pub(crate) signer: Option<PublicKey>,
     pub(crate) petition_key: OnceLock<PetitionKey>,
     nodes: Arc<NodeVerifier>,
     rosters: Mutex<VecDeque<(Hash, Arc<Roster>)>>,
@@ -59,9 +62,12 @@ impl Trust {
         // † Whoever had an earlier root can pose as a key node under its CA.
         ca.add(later.unwrap_or(&root.node_ca).into())?;
         let named = later.map(|_| ca.subjects());
+        let signer = later.and_then(kedge_core::roots::signer_in);
         Ok(Arc::new(Self {
             cluster: root.cluster(),
-            registry: root.registry,
+            // † With the first root and a revoked node's keys, anyone could vouch for that node.
+            registry: signer.unwrap_or(root.registry),
+            signer,
             petition_key: OnceLock::new(),
             nodes: Arc::new(NodeVerifier(ca, named)),
             rosters: Mutex::default(),

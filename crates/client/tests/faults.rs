@@ -287,6 +287,22 @@ async fn a_replayed_or_forged_lease_or_a_false_roster_is_refused() {
 }
 
 #[tokio::test]
+async fn a_client_of_a_later_root_takes_no_lease_from_the_first() {
+    let cluster = Cluster::start(&["a"]).await;
+    let trust = kedge_client::Trust::with_ca(&cluster.root, Some(&cluster.root.node_ca)).unwrap();
+    let client = impatient(kedge_client::Config {
+        trust,
+        ..cluster.config()
+    });
+    until("a refusal", async || {
+        let answer = client.put("a", "b").await;
+        answer.unwrap_err().message.contains("did not sign")
+    })
+    .await;
+    assert_eq!(cluster.nodes[0].seen.lock().requests, 0);
+}
+
+#[tokio::test]
 async fn a_registry_that_went_back_is_refused() {
     let went_back = async |epochs, blocks| {
         let cluster = Cluster::start(&["a"]).await;

@@ -27,6 +27,9 @@ pub struct Query {
     pub nonce: Nonce,
     /// The addresses that the client is dialling, by [`place`].
     pub places: Vec<[u8; 8]>,
+    /// The [later root](crate::roots::signer_uri) that must sign the answer.
+    #[serde(with = "crate::format::since_4")]
+    pub signer: Option<PublicKey>,
 }
 
 /// What a replica says of itself, after a batch of queries has arrived.
@@ -209,6 +212,7 @@ mod tests {
             cluster: ClusterId::default(),
             nonce: Nonce::default(),
             places: vec![place("a:1")],
+            signer: None,
         };
         assert_eq!(Query::decode(&wire::encode(&query)), None);
         assert_eq!(Query::decode(&query.encode()), Some(query));

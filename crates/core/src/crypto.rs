@@ -201,6 +201,11 @@ impl<T: Statement> Signed<T> {
     pub fn unverified(&self) -> &T {
         &self.statement
     }
+
+    /// The same statement, as another key has signed it.
+    pub fn with(self, signature: Signature) -> Self {
+        Self { signature, ..self }
+    }
 }
 
 type Kem = hpke::kem::X25519HkdfSha256;

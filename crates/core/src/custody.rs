@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     crypto::Statement,
+    guard::Guard,
     ids::{AppName, Hash, Nonce, PublicKey},
     policy::Policy,
     roots::{RootChange, Roots},
@@ -27,6 +28,9 @@ pub struct Custody {
     /// Dismissed keys that were certifiers of these apps again, in the cluster that this one was restored from.
     #[serde(with = "crate::format::since_4")]
     pub upheld: BTreeSet<(PublicKey, AppName)>,
+    /// New data is stored under the last.
+    #[serde(with = "crate::format::since_4")]
+    pub guards: Vec<Guard>,
 }
 
 /// Any `threshold` of the holders can open a backup together.
@@ -71,6 +75,8 @@ pub enum CustodyChange {
     Dismiss(PublicKey),
     BackedUp(BackupNote),
     Roots(RootChange),
+    /// The registry's own.
+    Guard(Guard),
 }
 
 impl Custody {
@@ -115,6 +121,7 @@ impl Custody {
             }
             CustodyChange::BackedUp(note) => self.last_backup = Some(note),
             CustodyChange::Roots(change) => self.roots.apply(change),
+            CustodyChange::Guard(guard) => self.guards.push(guard),
         }
     }
 }
@@ -184,6 +191,7 @@ impl fmt::Display for CustodyChange {
         match self {
             Self::Escrow(escrow) => escrow.statement.fmt(f),
             Self::Roots(change) => change.fmt(f),
+            Self::Guard(_) => f.write_str("do what only the registry may do with the disks' keys"),
             Self::Grant(key, duties) => {
                 let duties = Vec::from_iter(duties.iter().map(Duty::to_string));
                 write!(f, "let key {key} {}", duties.join(", "))

@@ -58,7 +58,13 @@ pub enum Request<'a> {
     /// Answered by [`Reply::Keys`], with no confirm. One bad request fails them all.
     Batch(#[serde(borrow)] Vec<DeriveRequest<'a>>),
     /// Answered by [`Reply::Lease`]. `roster` is the hash of the one that the client holds.
-    Lease { nonce: Nonce, roster: Option<Hash> },
+    Lease {
+        nonce: Nonce,
+        roster: Option<Hash>,
+        /// The [later root](crate::roots::signer_uri) that must sign it.
+        #[serde(with = "crate::format::since_4")]
+        signer: Option<crate::ids::PublicKey>,
+    },
     /// Answered by [`Reply::Secret`].
     Get { name: &'a str, which: Which },
     /// Answered by [`Reply::Page`].

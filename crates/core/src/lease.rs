@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    crypto::{BadSignature, Signed, Statement},
+    crypto::{BadSignature, Signature, Signed, Statement},
     ids::{ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
     view::{SlotState, View},
 };
@@ -36,15 +36,28 @@ pub struct Lease {
     pub terms: Signed<LeaseTerms>,
     /// From the holder's leaf up to `terms.nonces`.
     pub path: MerklePath,
+    /// The terms' signatures by [later roots](crate::roots::signer_uri). A client gets none of these, but [`Self::signed_by`].
+    #[serde(with = "crate::format::since_4")]
+    pub later: Vec<(PublicKey, Signature)>,
 }
 
 impl Lease {
+    /// With only the signature that a client asks for, which without a name is the first root's.
+    pub fn signed_by(mut self, signer: Option<PublicKey>) -> Option<Self> {
+        let later = std::mem::take(&mut self.later);
+        if let Some(signer) = signer {
+            self.terms = self.terms.with(later.iter().find(|it| it.0 == signer)?.1);
+        }
+        Some(self)
+    }
+
     /// The lease of a leaf below this one, which `lower` connects to it.
     pub fn for_leaf(&self, mut lower: MerklePath) -> Self {
         lower.0.extend_from_slice(&self.path.0);
         Self {
             terms: self.terms.clone(),
             path: lower,
+            later: self.later.clone(),
         }
     }
 

@@ -26,6 +26,7 @@ pub mod frames;
 pub mod frozen;
 pub mod generations;
 pub mod genesis;
+pub mod guard;
 pub mod hello;
 pub mod ids;
 pub mod lease;

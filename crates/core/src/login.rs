@@ -39,6 +39,8 @@ pub enum Petition {
         key: Sealed,
         plea: Bytes,
     },
+    /// As `Key`, for the key of the [later root](crate::roots::signer_uri) with this signer.
+    KeyOf(crate::ids::PublicKey),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -12,7 +12,28 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{crypto::Sealed, ids::NodeId};
+use crate::{
+    crypto::Sealed,
+    ids::{NodeId, PublicKey},
+};
+
+const SIGNER_MARK: &str = "kedge-signer:";
+
+/// A root that is made from format 4 on has this URI in its node CA's certificate. So a client that trusts
+/// that CA takes leases, the beacon's word and a petition key from that root alone.
+pub fn signer_uri(key: &PublicKey) -> String {
+    format!("{SIGNER_MARK}{key}")
+}
+
+/// The reverse of [`signer_uri`], for a certificate that is trusted as a whole.
+pub fn signer_in(node_ca: &[u8]) -> Option<PublicKey> {
+    let mark = SIGNER_MARK.as_bytes();
+    let start = node_ca.windows(mark.len()).position(|it| it == mark)? + mark.len();
+    str::from_utf8(node_ca.get(start..start + 64)?)
+        .ok()?
+        .parse()
+        .ok()
+}
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roots {

@@ -210,6 +210,9 @@ pub struct Admission {
     /// The same from each [later root](crate::roots), by its number.
     #[serde(with = "crate::format::since_3")]
     pub later: Vec<(u32, Vec<u8>)>,
+    /// The view's. A node opens its disk before it has a view.
+    #[serde(with = "crate::format::since_4")]
+    pub guards: Vec<crate::guard::Guard>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

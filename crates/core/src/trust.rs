@@ -311,7 +311,7 @@ impl<T: Statement> Endorsed<T> {
     }
 }
 
-/// The secret from which all of the registry's keys derive. Of a [later one](crate::roots), only the CAs are used.
+/// The secret from which all of the registry's keys derive. Of a [later one](crate::roots), only those for clients are used.
 #[derive(Debug, Clone)]
 pub struct RegistryRoot(SecretKey);
 

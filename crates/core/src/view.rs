@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     crypto::{Signed, Statement},
     format::{Format, since_2},
+    guard::Guard,
     ids::{Hash, IncarnationId, NodeId, PublicKey, SealKey},
     policy::{self, Policy, PolicyChange},
     seats::{Seat, Seats},
@@ -194,6 +195,18 @@ impl View {
         let mut merged = self.clone();
         merged.keep_revocations(older);
         merged.policy == self.policy
+    }
+
+    /// Who may be a replica now. `None` while no admin or replica has ever left.
+    pub fn guard(&self) -> Option<Guard> {
+        let policy = &self.policy;
+        let guard = Guard {
+            key_generation: self.key_generation,
+            admins: policy.successions.last().map(|it| it.admins.hash()),
+            replicas: policy.replicas.clone(),
+            former_replicas: policy.custody.roots.former_replicas.clone(),
+        };
+        (guard.admins.is_some() || !guard.former_replicas.is_empty()).then_some(guard)
     }
 
     /// Whether the slot's platform, or its issuer, is revoked.

@@ -96,7 +96,7 @@ proptest! {
         let (key, cluster) = (SigningKey::from_seed(&SecretKey::from_bytes([3; 32])), ClusterId([4; 32]));
         let terms = LeaseTerms { nonces: tree.root(), era: 0, epoch: 1, height: 0, roster: Hash::default() };
         let leaf = index.index(nonces.len());
-        let lease = Lease { terms: key.sign(&cluster, terms), path: tree.path(leaf) };
+        let lease = Lease { terms: key.sign(&cluster, terms), path: tree.path(leaf), later: Vec::new() };
         prop_assert!(lease.verify(&nonces[leaf], &key.public(), &cluster).is_ok());
         prop_assert!(lease.verify(&Nonce([200; 16]), &key.public(), &cluster).is_err());
         prop_assert!(lease.verify(&nonces[leaf], &key.public(), &ClusterId([5; 32])).is_err());

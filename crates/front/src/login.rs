@@ -24,7 +24,7 @@ pub async fn serve(mut stream: Box<Stream>, from: IpAddr, lane: &Lane) -> io::Re
             .read_to_end(&mut bytes)
             .await?;
         let petition: Petition = wire::decode(&bytes).map_err(io::Error::other)?;
-        let is_last = !matches!(petition, Petition::Key);
+        let is_last = matches!(petition, Petition::Sealed { .. });
         let ruling = lane.petition(from, petition).await;
         stream.write_all(&framed(&ruling)).await?;
         stream.flush().await?;

@@ -26,6 +26,7 @@ fn a_replica_answers_from_the_address_that_was_asked() {
         cluster: profile.trust_root.cluster(),
         nonce: Nonce(rand::random()),
         places: Vec::new(),
+        signer: None,
     };
     // Like a firewall, a connected socket takes datagrams from one address only.
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();

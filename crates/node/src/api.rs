@@ -123,6 +123,7 @@ pub enum Request {
 }
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "most are confirms")]
 pub enum Reply {
     Confirmed {
         token: u64,

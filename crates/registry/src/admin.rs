@@ -288,6 +288,7 @@ impl Action {
             | Self::Recover(_)
             | Self::RaiseFormat(_) => Format::needed_by(self),
             Self::SetTime(_) => Format::V2,
+            Self::Custody(CustodyChange::Guard(_)) => Format::V4,
             Self::Custody(_) | Self::Certify(_) | Self::Rotate | Self::Retire(..) => Format::V3,
             Self::Withdraw(_) | Self::Prune { .. } => Format::V3,
         }

@@ -61,6 +61,7 @@ pub struct Hearing {
 pub struct Admit {
     pub node: NodeId,
     pub node_keys: Vec<SecretKey>,
+    pub guards: Vec<kedge_core::guard::Guard>,
     /// The SubjectPublicKeyInfo to certify.
     pub tls_key: Vec<u8>,
     /// The certificate is for this address's host, and for `names`.

@@ -1,7 +1,7 @@
 //! A replica's answers to its [beacon](kedge_core::beacon). Only [`Registry::bearing`] runs on the
 //! replica's thread, once for a batch of queries.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use kedge_core::{
     beacon::{self, Answer, DATAGRAM_BYTES, Finding, MAX_NODES, Query, Stand, Testimony},
@@ -26,6 +26,7 @@ pub struct Bearing {
     view: Arc<View>,
     region: String,
     key: SigningKey,
+    later: Vec<SigningKey>,
     cluster: ClusterId,
 }
 
@@ -45,13 +46,19 @@ impl Registry {
             view: state.view.clone(),
             region: self.me.region.clone(),
             key: self.publisher.key().clone(),
+            later: Vec::new(),
             cluster: self.trust.cluster(),
         }
     }
 }
 
 impl Bearing {
-    /// A datagram for each query, in order, under one signature.
+    /// The keys of the later roots, which only the driver can open.
+    pub fn with_signers(self, later: Vec<SigningKey>) -> Self {
+        Self { later, ..self }
+    }
+
+    /// A datagram for each query, in order, under one signature of each root that is asked for.
     pub fn answer(&self, queries: &[Query], rng: &mut impl Rng) -> Vec<Vec<u8>> {
         let mut roster = Roster::of(&self.view).0;
         let slots = self.view.slots.values();
@@ -79,10 +86,14 @@ impl Bearing {
             findings: tree.root(),
             stand: self.stand.clone(),
         };
-        let testimony = self.key.sign(&self.cluster, testimony);
-        let encode = |(leaf, finding)| {
+        let mut signed = BTreeMap::new();
+        let encode = |(leaf, finding): (usize, _)| {
+            let mut later = self.later.iter();
+            let key = later.find(|it| Some(it.public()) == queries[leaf].signer);
+            let key = key.unwrap_or(&self.key);
+            let sign = || key.sign(&self.cluster, testimony.clone());
             let datagram = wire::encode(&Answer {
-                testimony: testimony.clone(),
+                testimony: signed.entry(key.public()).or_insert_with(sign).clone(),
                 path: tree.path(leaf),
                 finding,
             });

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use kedge_core::{
-    ids::{IncarnationId, PublicKey},
+    format::Format,
+    ids::{ClusterId, IncarnationId, PublicKey},
     roots::RootChange,
     view::View,
 };
@@ -19,11 +20,17 @@ pub struct Keepers {
     pub coming: Vec<PublicKey>,
     /// Whether this replica is the one to make a new root.
     pub may_make: bool,
+    /// Whether every server can pass on what a new root [signs](kedge_core::roots::signer_uri).
+    pub names_signer: bool,
 }
 
 impl Registry {
     pub fn view(&self) -> &Arc<View> {
         &self.state().view
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.trust.cluster()
     }
 
     pub fn keepers(&self) -> Keepers {
@@ -46,6 +53,7 @@ impl Registry {
             present: present.map(|it| it.key).collect(),
             coming,
             may_make: self.is_leading(),
+            names_signer: self.view().format >= Format::V4,
         }
     }
 

@@ -398,6 +398,7 @@ impl Registry {
         let admit = Admit {
             node,
             node_keys: self.root.node_keys(&node, self.state().view.key_generation),
+            guards: self.state().view.policy.custody.guards.clone(),
             tls_key: registration.tls_key.clone(),
             client_address: registration.client_address.clone(),
             names: registration.names.clone(),

@@ -16,7 +16,7 @@ impl Registry {
     /// From a node that has a slot.
     pub(crate) fn petition(&mut self, from: IncarnationId, id: u64, petition: Box<Petition>) {
         match *petition {
-            Petition::Key => self.hold_hearing(from, id, Petition::Key, 0, None),
+            Petition::Key | Petition::KeyOf(_) => self.hold_hearing(from, id, *petition, 0, None),
             // Without a round, a replica that is behind would let a revoked client log in.
             Petition::Sealed { .. } => self.rounds.push(Question {
                 from,

@@ -86,6 +86,7 @@ impl Publisher {
             Some(Lease {
                 terms: terms.clone(),
                 path: tree.path(leaf),
+                later: Vec::new(),
             })
         })
     }

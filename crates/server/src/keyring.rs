@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::Result;
 use kedge_core::{
-    crypto::{Sealed, UnsealKey},
+    crypto::{Sealed, SigningKey, UnsealKey},
     ids::{NodeId, PublicKey},
-    roots::{Root, RootChange, Roots},
+    roots::{Root, RootChange, Roots, signer_in},
     trust::RegistryRoot,
 };
 use kedge_registry::Keepers;
@@ -28,6 +28,8 @@ pub(crate) struct Held {
     root: RegistryRoot,
     pub nodes: Ca,
     pub clients: Ca,
+    pub signer: SigningKey,
+    pub petition_key: UnsealKey,
 }
 
 impl Held {
@@ -35,6 +37,8 @@ impl Held {
         Arc::new(Self {
             nodes: Ca::for_nodes(&root),
             clients: Ca::for_clients(&root.client_ca_seed()),
+            signer: root.signing_key(),
+            petition_key: root.petition_key(),
             root,
         })
     }
@@ -74,6 +78,12 @@ impl Keyring {
         (roots.later.last()).map_or_else(|| Some(self.first.clone()), |it| self.open(it))
     }
 
+    /// The later roots that clients may hold the registry's word to, newest first.
+    pub(crate) fn signers(&self, roots: &Roots) -> Vec<Arc<Held>> {
+        let named = (roots.later.iter().rev()).filter(|it| signer_in(&it.node_ca).is_some());
+        named.filter_map(|it| self.open(it)).collect()
+    }
+
     /// What this replica can add to `roots`.
     pub(crate) fn changes(&self, roots: &Roots, keepers: &Keepers) -> Result<Vec<RootChange>> {
         let mut changes = Vec::new();
@@ -91,7 +101,10 @@ impl Keyring {
             let copies = keepers.present.iter().map(|key| held.seal_to(key));
             changes.push(RootChange::Add(Root {
                 number: roots.ordered,
-                node_ca: held.nodes.certificate()?,
+                node_ca: match keepers.names_signer {
+                    true => held.nodes.certificate_naming(&held.signer.public())?,
+                    false => held.nodes.certificate()?,
+                },
                 client_ca: held.clients.certificate()?,
                 copies: copies.collect::<Result<_>>()?,
             }));

@@ -8,8 +8,9 @@ use std::{collections::HashMap, sync::Arc};
 use kedge_core::{
     attest::{self, Attestation, Evidence},
     format::Format,
+    guard::{Guard, ReplicaPapers},
     ids::{IncarnationId, NodeId},
-    trust::{AdminSet, Succession, TrustRoot},
+    trust::{Succession, TrustRoot},
     wire,
 };
 use kedge_net::{Endpoint, Peer, Role};
@@ -36,8 +37,9 @@ struct Known {
     /// The longest seen, for evidence that had no room for all of its own.
     successions: Vec<Succession>,
     registry: Option<Arc<RegistryMemo>>,
-    /// With the admin sets through which each platform is certified.
-    processes: HashMap<IncarnationId, (NodeId, Vec<AdminSet>)>,
+    processes: HashMap<IncarnationId, ReplicaPapers>,
+    /// Those that this process has disk keys for. No file or view takes one back.
+    guards: Vec<Guard>,
 }
 
 /// For a link's certificate. Successions for which it has no room are only counted.
@@ -95,13 +97,33 @@ impl Vetting {
         self.known.lock().judge(peer).is_ok()
     }
 
+    pub(crate) fn papers_of(&self, peer: &Peer) -> Option<ReplicaPapers> {
+        self.known.lock().processes.get(&peer.id).cloned()
+    }
+
+    #[cfg(test)]
+    pub(crate) fn suppose(&self, process: IncarnationId, papers: ReplicaPapers) {
+        self.known.lock().processes.insert(process, papers);
+    }
+
+    /// Holds every replica to it from now on. Returns whether it is new.
+    pub(crate) fn enforce(&self, guard: &Guard) -> bool {
+        let mut known = self.known.lock();
+        let is_new = !known.guards.contains(guard);
+        if is_new {
+            known.format = known.format.max(Format::V4);
+            known.guards.push(guard.clone());
+        }
+        is_new
+    }
+
     /// † Before format 3 the authority's key alone could attest a process as any platform's.
     pub(crate) fn may_register(&self, process: &IncarnationId, attestation: &Attestation) -> bool {
         let platform = NodeId::of_platform(&attestation.certificate.unverified().key);
         let known = self.known.lock();
         self.trust.charter.format >= Format::V3
             || known.format < Format::V3
-            || (known.processes.get(process)).is_some_and(|it| it.0 == platform)
+            || (known.processes.get(process)).is_some_and(|it| it.platform == platform)
     }
 
     /// `shown` is from the certificate of the link's key.
@@ -138,8 +160,8 @@ impl Vetting {
         }
         if role != attest::Role::Node || self.registers_nodes {
             let [chain, _] = evidence.successions_mut();
-            let admins = chain.drain(..).map(|it| it.admins).collect();
-            known.processes.insert(peer.id, (platform, admins));
+            let admins = chain.iter().map(|it| it.admins.hash()).collect();
+            (known.processes).insert(peer.id, ReplicaPapers { platform, admins });
         }
         Ok(known.judge(peer)?)
     }
@@ -151,7 +173,12 @@ impl Known {
         let (Role::Replica { slot }, true) = (peer.role, self.format >= Format::V3) else {
             return Ok(());
         };
-        let (platform, admins) = (self.processes.get(&peer.id)).ok_or("it shows no evidence")?;
+        let papers @ ReplicaPapers { platform, admins } =
+            (self.processes.get(&peer.id)).ok_or("it shows no evidence")?;
+        // † A host can delete what the folder remembers.
+        if !self.guards.iter().all(|it| it.admits(papers)) {
+            return Err("this node's disk has keys from after its time");
+        }
         let Some(memo) = &self.registry else {
             return Ok(());
         };
@@ -161,7 +188,7 @@ impl Known {
             // † It has the root, and so has whoever has its platform's key.
             _ if memo.roots.former_replicas.contains(platform) => Err("it has lost its slot"),
             // † Whoever ran `init` may have had all of the first admins' keys.
-            _ if present.is_some_and(|it| !admins.contains(it)) => {
+            _ if present.is_some_and(|it| !admins.contains(&it.hash())) => {
                 Err("it has no slot, and former admins certified it")
             }
             _ => Ok(()),

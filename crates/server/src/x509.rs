@@ -10,6 +10,7 @@ use kedge_core::{
     ids::{AppName, Hash, PublicKey},
     login::{BACKDATE, RENEWABLE},
     policy::{Access, RoleName, bind_uri},
+    roots::signer_uri,
     trust::RegistryRoot,
 };
 use kedge_front::identity::Grounds;
@@ -76,6 +77,13 @@ impl Ca {
     /// The CA's own certificate in DER. Its signature differs at each call, so keep the first.
     pub fn certificate(&self) -> Result<Vec<u8>> {
         Ok(self.params.self_signed(&self.key)?.der().to_vec())
+    }
+
+    /// As [`Self::certificate`], for a root that also signs leases with this key.
+    pub fn certificate_naming(&self, signer: &PublicKey) -> Result<Vec<u8>> {
+        let mut params = self.params.clone();
+        params.subject_alt_names = vec![SanType::URI(signer_uri(signer).try_into()?)];
+        Ok(params.self_signed(&self.key)?.der().to_vec())
     }
 
     /// A key node's certificate in DER.

@@ -88,9 +88,6 @@ impl Service {
     }
 
     pub fn ruled(&self, id: u64, ruling: Ruling) {
-        if let Ruling::Key(_) = ruling {
-            self.petitions.key.get_or_init(|| ruling.clone());
-        }
         if let Some(waiter) = self.petitions.waiting.lock().remove(&id) {
             let _ = waiter.send(ruling);
         }
@@ -102,7 +99,11 @@ impl Service {
             let why = "logins and renewals need format 3; an admin can run `kedge format raise`";
             return Err(Error::new(Code::Invalid, why));
         }
-        if let (Petition::Key, Some(key)) = (&petition, self.petitions.key.get()) {
+        if matches!(petition, Petition::KeyOf(_)) && format < Some(Format::V4) {
+            return Err(Refusal::CatchingUp.into());
+        }
+        let is_for_key = matches!(petition, Petition::Key);
+        if let Some(key) = self.petitions.key.get().filter(|_| is_for_key) {
             return Ok(key.clone());
         }
         let (petitions, own) = (&self.petitions, self.petitions.places_of(from));
@@ -115,6 +116,10 @@ impl Service {
         let waiting = Waiting(petitions, petitions.next_id.fetch_add(1, Relaxed));
         petitions.waiting.lock().insert(waiting.1, waiter);
         (self.to_node)(Request::Petition(waiting.1, Box::new(petition)));
-        ruling.await.map_err(|_| Refusal::NoRegistry.into())
+        let ruling = ruling.await.map_err(|_| Refusal::NoRegistry)?;
+        if is_for_key && matches!(ruling, Ruling::Key(_)) {
+            petitions.key.get_or_init(|| ruling.clone());
+        }
+        Ok(ruling)
     }
 }

@@ -223,6 +223,7 @@ impl Script {
         (self.node, self.now) = (start_node(&self.disk, self.view.epoch), Duration::ZERO);
         self.outputs.clear();
         self.tell(ToNode::Admitted(Admission {
+            guards: self.view.policy.custody.guards.clone(),
             later: Vec::new(),
             node_keys: vec![key(6)],
             certificate: Vec::new(),

@@ -108,6 +108,7 @@ async fn count(
         let asked = Query {
             cluster: trust.cluster,
             nonce: challenge.nonce,
+            signer: trust.signer,
             places: places.borrow_and_update().clone(),
         };
         query.send_replace(asked.encode());

@@ -130,7 +130,12 @@ impl Leaseholder {
         self.asked.push((link.id, challenge));
         let nonce = challenge.nonce;
         let roster = self.held.as_ref().map(|held| held.terms.roster);
-        Request::Lease { nonce, roster }
+        let signer = self.trust.signer;
+        Request::Lease {
+            nonce,
+            roster,
+            signer,
+        }
     }
 
     /// Returns the roster that now holds.

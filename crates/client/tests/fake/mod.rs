@@ -52,6 +52,9 @@ impl Cluster {
     pub async fn start(regions: &[&str]) -> Self {
         let mut params = CertificateParams::default();
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        // For a client that takes this for a later root's CA. No node has that root's signature.
+        let signer = kedge_core::roots::signer_uri(&Default::default());
+        params.subject_alt_names = vec![rcgen::SanType::URI(signer.try_into().unwrap())];
         let ca = CertifiedIssuer::self_signed(params, new_key()).unwrap();
         let registry = SigningKey::from_seed(&SecretKey::random(&mut rand::rng()));
         let root = TrustRoot {

@@ -305,6 +305,7 @@ impl Node {
         let lease = Lease {
             terms: signer.sign(&self.cluster, terms),
             path: MerklePath::default(),
+            later: Vec::new(),
         };
         let roster = RosterUpdate::Whole(match mood {
             Mood::ForgesRoster => Roster(vec![self.entry.clone()]),

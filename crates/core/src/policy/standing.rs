@@ -84,6 +84,7 @@ impl Policy {
         if self.custody.roots != other.custody.roots {
             self.custody.edit().roots.keep(&other.custody.roots);
         }
+        self.keep_guards(other);
         for (subject, &standing) in other.standings.iter() {
             // † The later word wins, so a recovery undoes neither a revocation nor a restoration.
             if self.standings.get(subject) < Some(&standing) {
@@ -95,6 +96,17 @@ impl Policy {
         for (scope, theirs) in &other.revoked_clients {
             if !destroyed.contains(scope) {
                 self.revoked_clients.entry(*scope).or_default().keep(theirs);
+            }
+        }
+    }
+
+    /// Disks may have data under the guards of another history. One whose admins this history never
+    /// had is left out, since it would bar every later replica.
+    fn keep_guards(&mut self, other: &Self) {
+        for guard in &other.custody.guards {
+            let has_admins = |hash| self.successions.iter().any(|it| it.admins.hash() == hash);
+            if !self.custody.guards.contains(guard) && guard.admins.is_none_or(has_admins) {
+                self.custody.edit().guards.insert(0, guard.clone());
             }
         }
     }

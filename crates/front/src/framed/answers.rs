@@ -370,11 +370,17 @@ impl<'a> Answers<'a> {
                     .await?;
                 Ok(boxed(Reply::Written(outcome)))
             }),
-            Request::Lease { nonce, roster } => {
+            Request::Lease {
+                nonce,
+                roster,
+                signer,
+            } => {
                 let begun = self.leasing.take();
                 self.push(asked, async move {
                     let _held = held;
                     let (lease, roster) = client.lease(nonce, roster, begun).await?;
+                    let why = "this node's replica does not have the root that the client's profile names";
+                    let lease = (lease.signed_by(signer)).ok_or_else(|| Error::new(Code::Unavailable, why))?;
                     Ok(boxed(Reply::Lease { lease, roster }))
                 });
             }

@@ -203,6 +203,7 @@ fn a_renewal_waits_for_the_node_to_come_back() {
     let request = frames::Request::Lease {
         nonce: Nonce([7; 16]),
         roster: Some(Default::default()),
+        signer: None,
     };
     let (mut stream, mut bytes) = (port.connect(vec![frames::ALPN.into()]), Vec::new());
     frames::encode(

@@ -137,7 +137,7 @@ impl Registry {
     pub fn roots(operator: &Operator) -> Result<Roots> {
         let (registry, deadline) = (Self::connect(operator)?, Instant::now() + PATIENCE);
         loop {
-            let roots = match registry.call(None, Call::Status)? {
+            let roots = match registry.settled(Call::Status)? {
                 Answer::Status(status) if status.confirmed => {
                     operator.memory()?.note(&status.view);
                     Some(status.view.policy.custody.roots.clone())

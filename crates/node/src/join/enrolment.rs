@@ -12,6 +12,7 @@ use kedge_core::{
     view::View,
 };
 
+use super::disk_keys::DiskKeys;
 use crate::{Output, Setup, context::Context, replicas::Replicas};
 
 /// Short, since a joiner learns that the window has opened only by asking.
@@ -20,11 +21,6 @@ const RETRY: Duration = Duration::from_millis(400);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// The certificate lasts 30 days, so clocks and outages have room.
 const RENEWAL: Duration = Duration::from_secs(3600);
-
-/// Takes both the platform and the registry's word.
-pub fn disk_key(sealing_key: &SecretKey, node_key: &SecretKey) -> SecretKey {
-    sealing_key.subkey("kedge disk key", node_key.expose())
-}
 
 pub(crate) struct Enrolment {
     /// `None` while this process has a slot.
@@ -38,8 +34,9 @@ pub(crate) struct Enrolment {
     admitted_ms: u64,
     /// The newest root that has certified it.
     certified_by: u32,
-    /// One for each generation.
-    disk_keys: Vec<SecretKey>,
+    /// Of the last view whose guards it took.
+    epoch: u64,
+    disk_keys: DiskKeys,
 }
 
 impl Enrolment {
@@ -52,7 +49,8 @@ impl Enrolment {
             admitted_at: Duration::ZERO,
             admitted_ms: 0,
             certified_by: 0,
-            disk_keys: Vec::new(),
+            epoch: 0,
+            disk_keys: DiskKeys::default(),
         }
     }
 
@@ -66,11 +64,11 @@ impl Enrolment {
     }
 
     pub fn disk_keys(&self) -> &[SecretKey] {
-        &self.disk_keys
+        self.disk_keys.all()
     }
 
     pub fn has_keys(&self, view: &View) -> bool {
-        self.disk_keys.len() > view.key_generation as usize
+        self.disk_keys.has_those_of(view)
     }
 
     pub fn on_attested(&mut self, attestation: Attestation) {
@@ -82,9 +80,7 @@ impl Enrolment {
         self.answered();
         (self.refusal, self.admitted_at) = (None, cx.now);
         self.admitted_ms = cx.gate.time_ms();
-        let new_keys = admission.node_keys.iter().skip(self.disk_keys.len());
-        self.disk_keys
-            .extend(new_keys.map(|key| disk_key(&setup.sealing_key, key)));
+        (self.disk_keys).add(&setup.sealing_key, &admission.node_keys, &admission.guards);
         let audit_keys = AuditKey::all(&admission.node_keys).collect();
         cx.gate.audit_keys.store(Arc::new(audit_keys));
         self.certified_by = admission.later.last().map_or(0, |it| it.0);
@@ -98,7 +94,7 @@ impl Enrolment {
         self.answered();
         self.refusal = Some(refusal);
         if self.is_over() {
-            self.disk_keys.clear();
+            self.disk_keys = DiskKeys::default();
         }
     }
 
@@ -109,6 +105,11 @@ impl Enrolment {
     }
 
     pub fn advance(&mut self, setup: &Setup, replicas: &mut Replicas, cx: &mut Context) {
+        // From the view, since a host could keep a new admission from it.
+        let guards = &cx.view.policy.custody.guards;
+        if cx.view.epoch != std::mem::replace(&mut self.epoch, cx.view.epoch) {
+            self.disk_keys.add(&setup.sealing_key, &[], guards);
+        }
         let has_keys = self.has_keys(&cx.view);
         if self.admitted_ms == 0 {
             self.admitted_ms = cx.gate.time_ms();

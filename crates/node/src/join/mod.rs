@@ -1,6 +1,7 @@
 //! A new node registers (`enrolment`) and gets the master `secret`. Then it catches up.
 
-pub mod enrolment;
+pub(crate) mod disk_keys;
+pub(crate) mod enrolment;
 pub mod restored;
 pub mod secret;
 pub mod seeds;

@@ -95,6 +95,7 @@ fn a_disk_that_needs_newer_keys_than_a_restored_registry_gave_is_read_once_they_
     let admit = |script: &mut Script| {
         let (node_keys, certificate) = (vec![key(6), key(7)], Vec::new());
         script.tell(ToNode::Admitted(Admission {
+            guards: Vec::new(),
             later: Vec::new(),
             node_keys,
             certificate,
@@ -117,6 +118,7 @@ fn a_node_that_knows_of_keys_it_was_not_given_does_not_call_its_disk_empty() {
     let mut script = Script::serving();
     let admit = |script: &mut Script| {
         script.tell(ToNode::Admitted(Admission {
+            guards: Vec::new(),
             later: Vec::new(),
             node_keys: vec![key(6), key(7)],
             certificate: Vec::new(),
@@ -132,4 +134,35 @@ fn a_node_that_knows_of_keys_it_was_not_given_does_not_call_its_disk_empty() {
     admit(&mut script);
     let tip = script.fence().disk.unwrap().tip;
     assert_eq!(tip, Some(script.header.clone()));
+}
+
+#[test]
+fn what_is_stored_under_a_guard_opens_only_with_that_guard() {
+    use kedge_core::{
+        custody::CustodyChange, ids::NodeId, policy::PolicyChange, roots::RootChange, view::View,
+    };
+    let mut script = Script::serving();
+    let before = script.header.clone();
+    let departure = CustodyChange::Roots(RootChange::Depart(NodeId([9; 16])));
+    script.change_policy(PolicyChange::Custody(departure));
+    let guard = script.view.guard().unwrap();
+    script.change_policy(PolicyChange::Custody(CustodyChange::Guard(guard)));
+    script.confirm();
+    script.commit();
+    script.pass(6 * SECOND);
+    assert_ne!(script.header, before);
+
+    let guarded = script.view.clone();
+    script.view.policy = View::first(&kedge_testkit::script::root()).policy;
+    script.reboot();
+    assert!(
+        script.fence().disk.is_none(),
+        "it calls its disk empty, or opens it"
+    );
+    script.view = guarded;
+    script.reboot();
+    assert_eq!(
+        script.fence().disk.unwrap().tip,
+        Some(script.header.clone())
+    );
 }

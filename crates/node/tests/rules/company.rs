@@ -162,7 +162,11 @@ fn the_round_that_ends_an_outage_brings_the_leases_and_they_wait_for_a_majority(
     };
     let (registry, cluster) = (SigningKey::from_seed(&key(2)), root().cluster());
     let (terms, path) = (registry.sign(&cluster, terms), Default::default());
-    let lease = Some(Lease { terms, path });
+    let lease = Some(Lease {
+        terms,
+        path,
+        later: Vec::new(),
+    });
     script.answer(Confirmed {
         lease,
         ..script.confirmed(id)

@@ -9,7 +9,7 @@ use kedge_core::{
     log::Head,
     policy::{Policy, PolicyChange},
     trust::{AdminSet, TrustRoot},
-    view::View,
+    view::{Change, View},
 };
 
 use super::{
@@ -69,9 +69,24 @@ impl State {
         leavers.retain(|key| self.view.format >= Format::V3 && !next.keys.contains(key));
         if !leavers.is_empty() {
             self.order_root();
+            self.change_audit_keys();
         }
         for key in leavers {
             self.set(PolicyChange::Custody(CustodyChange::Dismiss(key)));
+        }
+    }
+
+    /// After a change of who may be a replica.
+    pub(super) fn guard_disks(&mut self) {
+        if let Some(guard) = self.view.guard().filter(|_| self.view.format >= Format::V4) {
+            self.set(PolicyChange::Custody(CustodyChange::Guard(guard)));
+        }
+    }
+
+    /// One who could read the audit trails keeps their keys, so later records get new ones.
+    fn change_audit_keys(&mut self) {
+        if self.view.format >= Format::V4 {
+            self.change(Change::RotateKeys);
         }
     }
 
@@ -110,10 +125,16 @@ impl State {
                     "delegates have 1 to 100,000 duties in all",
                 )?;
             }
-            CustodyChange::Dismiss(key) => require(
-                custody.delegates.contains_key(key),
-                format!("key {key} has no duty: see `kedge delegate list`"),
-            )?,
+            CustodyChange::Dismiss(key) => {
+                require(
+                    custody.delegates.contains_key(key),
+                    format!("key {key} has no duty: see `kedge delegate list`"),
+                )?;
+                if custody.has(key, &Duty::Audit) {
+                    self.change_audit_keys();
+                }
+            }
+            CustodyChange::Guard(_) => return Err("only the registry makes its guards".into()),
             CustodyChange::Roots(change) => self.obey_on_roots(change, first_ca)?,
             // Or one wrong note would silence the warning for years.
             CustodyChange::BackedUp(note) => note.time_ms = note.time_ms.min(self.time_ms),

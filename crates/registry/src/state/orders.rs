@@ -234,6 +234,7 @@ impl State {
                 check_succession(&succession, &signed.appointers, &self.view)?;
                 self.see_off(&succession.admins);
                 self.set(PolicyChange::Admins(succession));
+                self.guard_disks();
             }
             Action::ReplaceReplica { slot, platform } => {
                 require(
@@ -247,6 +248,7 @@ impl State {
                 )?;
                 self.set(PolicyChange::Replica { slot, platform });
                 self.see_off_replica(policy.replicas[usize::from(slot)]);
+                self.guard_disks();
             }
             Action::SetMinNodes(count) => {
                 require(count > 0, "min_nodes must be at least 1")?;
@@ -274,6 +276,9 @@ impl State {
                 self.change(Change::Format(format));
                 if had_admins_the_root {
                     self.order_root();
+                }
+                if policy.custody.guards.is_empty() {
+                    self.guard_disks();
                 }
             }
             Action::Revoke(revocation) => self.revoke(revocation, &signed.signers)?,

@@ -14,6 +14,7 @@ fn vouched(world: &World, slots: &[usize], roster: &Roster) -> Option<Vec<NodeId
     let queries = [Query {
         cluster: trust.cluster(),
         nonce: Nonce([7; 16]),
+        signer: None,
         places: roster.0.iter().map(|it| place(&it.address)).collect(),
     }];
     slots.iter().find_map(|&slot| {

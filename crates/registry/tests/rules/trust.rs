@@ -5,11 +5,13 @@ use kedge_core::{
     crypto::SigningKey,
     custody::{CustodyChange, Duty, Escrow},
     format::Format,
+    guard::ReplicaPapers,
     ids::{AppName, Hash, NodeId, PublicKey},
     policy::{ClientId, Expiry, Scope},
     roots::RootChange,
     status::Refusal,
     trust::{AdminSet, Endorsed, Succession},
+    view::View,
 };
 use kedge_registry::admin::*;
 use kedge_testkit::keys::*;
@@ -298,4 +300,50 @@ fn no_client_is_certified_under_a_root_that_is_being_replaced() {
     world.must(Action::Custody(CustodyChange::Roots(RootChange::Order)));
     let answer = world.submit(&order, 1);
     assert!(matches!(answer, Answer::Pending(_)), "{answer:?}");
+}
+
+#[test]
+fn disks_get_a_guard_that_bars_former_admins_replicas_and_no_later_one() {
+    let mut world = World::with_replicas(3);
+    leave_out_the_third(&mut world);
+    let [former, next, other] = [
+        world.keys.trust.replicas[0],
+        NodeId([1; 16]),
+        NodeId([2; 16]),
+    ];
+    world.must(Action::ReplaceReplica {
+        slot: 0,
+        platform: next,
+    });
+    world.run(500);
+    let (view, present) = (world.view(), vec![world.view().policy.admins.hash()]);
+    let guards = &view.policy.custody.guards;
+    let admits = |platform, admins| {
+        let papers = ReplicaPapers { platform, admins };
+        guards.iter().all(|it| it.admits(&papers))
+    };
+    assert!(admits(view.policy.replicas[1], Vec::new()) && admits(other, present.clone()));
+    assert!(!admits(former, present) && !admits(other, Vec::new()));
+
+    let mut older = View::clone(&view);
+    std::sync::Arc::make_mut(&mut older.policy)
+        .custody
+        .edit()
+        .guards
+        .clear();
+    older.keep_revocations(&view);
+    assert_eq!(older.policy.custody.guards.len(), 2);
+}
+
+#[test]
+fn a_dismissed_auditor_has_no_key_to_later_records() {
+    let (mut world, auditor) = (World::serving(3), key("auditor", 0).public());
+    world.must(Action::Custody(CustodyChange::Grant(
+        auditor,
+        [Duty::Audit].into(),
+    )));
+    world.must(Action::Custody(CustodyChange::Dismiss(auditor)));
+    world.until(3000, |it| {
+        it.nodes.iter().all(|node| node.boot.keys.len() == 2)
+    });
 }

@@ -12,7 +12,7 @@ use tokio::{
     sync::{mpsc, watch},
 };
 
-use super::log::StandingLog;
+use super::{guarding::Guarding, log::StandingLog};
 use crate::genesis::Memory;
 use crate::{errand::desk::Desk, metrics, process::Timer, vetting::Vetting};
 
@@ -39,12 +39,14 @@ pub(super) struct Driver {
     known_epoch: Option<u64>,
     log: StandingLog,
     memory: Memory,
+    guarding: Guarding,
 }
 
 impl Driver {
     pub(super) fn new(node: Node, outlets: Outlets, memory: Memory) -> Self {
         Self {
             gate: node.gate().clone(),
+            guarding: Guarding::new(outlets.vetting.clone()),
             node,
             outlets,
             memory,
@@ -56,13 +58,21 @@ impl Driver {
     /// Returns once the node has stopped.
     pub(super) async fn run(
         mut self,
-        mut links: mpsc::Receiver<(Event, Charge)>,
+        mut links: mpsc::Receiver<(Peer, Event, Charge)>,
         mut local: mpsc::UnboundedReceiver<Event>,
     ) {
         let (mut timer, mut from_links, mut from_here) = (Timer::new(), Vec::new(), Vec::new());
         loop {
             let clock = timer.now();
-            let received = from_links.drain(..).map(|(event, _charge)| event);
+            let received = from_links
+                .drain(..)
+                .filter_map(|(from, mut event, _charge)| {
+                    let passes = match &mut event {
+                        Event::Registry { message, .. } => self.guarding.passes(&from, message),
+                        _ => true,
+                    };
+                    passes.then_some(event)
+                });
             for event in received.chain(from_here.drain(..)) {
                 match event {
                     Event::Registry {
@@ -74,7 +84,10 @@ impl Driver {
                     event => self.node.handle(clock, event),
                 }
             }
-            while let Some(output) = self.node.poll(clock) {
+            while let Some(mut output) = self.node.poll(clock) {
+                if let Output::Registry { message, .. } = &mut output {
+                    self.guarding.amend(message);
+                }
                 match output {
                     Output::Stopped => return,
                     Output::Flush => tokio::task::yield_now().await,
@@ -95,6 +108,7 @@ impl Driver {
 
     fn follow_standing(&mut self, now: Duration) {
         let standing = self.gate.standing();
+        (standing.view.iter()).for_each(|view| self.guarding.follow(view));
         if let Some(view) = &standing.view
             && self.known_epoch.replace(view.epoch) != Some(view.epoch)
         {
@@ -160,7 +174,7 @@ impl Outlets {
 }
 
 pub(super) struct Events(
-    pub mpsc::Sender<(Event, Charge)>,
+    pub mpsc::Sender<(Peer, Event, Charge)>,
     pub Arc<Desk>,
     pub Arc<Vetting>,
 );
@@ -184,7 +198,7 @@ impl Inbox for Events {
             Role::Authority => return,
         };
         match event {
-            Ok(event) => _ = self.0.send((event, charge)).await,
+            Ok(event) => _ = self.0.send((Peer { id, role }, event, charge)).await,
             Err(error) => metrics::note_unreadable(Peer { id, role }, &error),
         }
     }
@@ -192,7 +206,7 @@ impl Inbox for Events {
     async fn unlinked(&self, peer: Peer) {
         if let Role::Replica { slot } = peer.role {
             let event = Event::ReplicaUnlinked { slot };
-            _ = self.0.send((event, Charge::default())).await;
+            _ = self.0.send((peer, event, Charge::default())).await;
         }
     }
 }

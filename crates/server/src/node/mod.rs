@@ -10,6 +10,7 @@
 //! | the front's | clients |
 
 mod driver;
+mod guarding;
 mod log;
 
 use std::{net::SocketAddr, num::NonZeroUsize, path::Path, sync::Arc, time::Duration};

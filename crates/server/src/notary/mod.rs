@@ -39,6 +39,7 @@ const MAX_LEAD_MS: u64 = 300_000;
 pub struct Notary {
     keyring: Arc<Keyring>,
     ca_certificate: Vec<u8>,
+    cluster: kedge_core::ids::ClusterId,
     key: UnsealKey,
     public: Signed<PetitionKey>,
     algorithms: WebPkiSupportedAlgorithms,
@@ -67,6 +68,7 @@ impl Notary {
             public: (root.signing_key()).sign(&cluster, PetitionKey(key.public())),
             keyring: Keyring::new(root, None),
             ca_certificate: trust.ca_for_clients().into(),
+            cluster,
             key,
             algorithms: aws_lc_rs::default_provider().signature_verification_algorithms,
         }
@@ -78,10 +80,27 @@ impl Notary {
     }
 
     pub fn rule(&self, petition: &Petition, facts: Facts<'_>) -> (Ruling, Outcome) {
-        let Petition::Sealed { key, plea } = petition else {
-            return (Ruling::Key(self.public.clone()), Outcome::Asked);
+        let later = self.keyring.signers(&facts.view.policy.custody.roots);
+        let (key, plea) = match petition {
+            Petition::Key => return (Ruling::Key(self.public.clone()), Outcome::Asked),
+            Petition::KeyOf(signer) => {
+                let root = later.iter().find(|it| it.signer.public() == *signer);
+                let ruling = match root {
+                    Some(root) => Ruling::Key(
+                        root.signer
+                            .sign(&self.cluster, PetitionKey(root.petition_key.public())),
+                    ),
+                    None => Ruling::Unheard(Error::new(Code::Unavailable, LACKS_ROOT)),
+                };
+                return (ruling, Outcome::Asked);
+            }
+            Petition::Sealed { key, plea } => (key, plea),
         };
-        let Some((envelope, plea)) = Envelope::open_plea(key, plea, &self.key) else {
+        let mut keys = [&self.key]
+            .into_iter()
+            .chain(later.iter().map(|it| &it.petition_key));
+        let Some((envelope, plea)) = keys.find_map(|own| Envelope::open_plea(key, plea, own))
+        else {
             let damaged = Error::new(Code::Invalid, "the registry can't open this petition");
             return (Ruling::Unheard(damaged), Outcome::Refused);
         };

@@ -4,8 +4,10 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use kedge_core::{
+    crypto::SigningKey,
     format::Format,
-    ids::IncarnationId,
+    ids::{ClusterId, IncarnationId},
+    lease::Lease,
     roots::Roots,
     session::{Admission, ToNode},
     status::Refusal,
@@ -50,6 +52,8 @@ pub(super) struct Driver {
     health: Arc<Health>,
     /// Linked nodes whose attestation the registry has accepted.
     attested: HashSet<IncarnationId>,
+    cluster: ClusterId,
+    last_lease: Option<Lease>,
 }
 
 impl Driver {
@@ -63,6 +67,8 @@ impl Driver {
         health: Arc<Health>,
     ) -> Self {
         Self {
+            cluster: registry.cluster(),
+            last_lease: None,
             registry,
             network,
             log,
@@ -146,7 +152,9 @@ impl Driver {
                 self.registry.tried_authority(address, attests)
             }
             Input::Shelved(name, file) => self.registry.shelved(name, file),
-            Input::Bearing(reply) => _ = reply.send(self.registry.bearing()),
+            Input::Bearing(reply) => {
+                _ = reply.send(self.registry.bearing().with_signers(self.signers()))
+            }
             Input::Publish(publication) => self.registry.publish(publication),
             Input::HandOver => self.registry.hand_over(),
         }
@@ -166,7 +174,12 @@ impl Driver {
 
     fn act(&mut self, output: Output) {
         match output {
-            Output::ToNode(to, message) => self.tell_node(to, &message),
+            Output::ToNode(to, mut message) => {
+                if let ToNode::Confirmed(confirmed) = &mut message {
+                    (confirmed.lease.iter_mut()).for_each(|it| self.countersign(it));
+                }
+                self.tell_node(to, &message);
+            }
             Output::Admit(to, admit) => {
                 let answer = match self.certify(*admit) {
                     Ok(admission) => ToNode::Admitted(admission),
@@ -193,6 +206,26 @@ impl Driver {
         }
     }
 
+    fn signers(&self) -> Vec<SigningKey> {
+        let roots = self.keyring.signers(self.roots());
+        roots.iter().map(|it| it.signer.clone()).collect()
+    }
+
+    /// The leases of one round share their terms.
+    fn countersign(&mut self, lease: &mut Lease) {
+        if let Some(last) = self
+            .last_lease
+            .as_ref()
+            .filter(|it| it.terms == lease.terms)
+        {
+            return lease.later.clone_from(&last.later);
+        }
+        let (cluster, terms) = (self.cluster, lease.terms.unverified());
+        let sign = |key: SigningKey| (key.public(), key.signature(&cluster, terms));
+        lease.later = self.signers().into_iter().map(sign).collect();
+        self.last_lease = Some(lease.clone());
+    }
+
     fn certify(&self, admit: Admit) -> Result<Admission> {
         let mut names = admit.names;
         names.insert(0, host_of(&admit.client_address)?.to_owned());
@@ -208,6 +241,7 @@ impl Driver {
                 .map(|(number, root)| Ok((number, issue(&root)?)))
                 .collect::<Result<_>>()?,
             node_keys: admit.node_keys,
+            guards: admit.guards,
         })
     }
 

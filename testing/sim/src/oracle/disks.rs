@@ -162,7 +162,13 @@ impl World {
         let process = self.processes.iter().find(|it| it.machine == machine)?;
         let generation = self.release + 1;
         let node_keys = (self.keys.root).node_keys(&self.machines[machine].node, generation);
-        let disk_key = |key| kedge_node::disk_key(&process.sealing_key, key);
-        Some(node_keys.iter().map(disk_key).collect())
+        let views = self
+            .processes
+            .iter()
+            .filter_map(|it| Some(it.registry()?.view()));
+        let mut keys = kedge_node::DiskKeys::default();
+        keys.add(&process.sealing_key, &node_keys, &[]);
+        views.for_each(|it| keys.add(&process.sealing_key, &[], &it.policy.custody.guards));
+        Some(keys.all().to_vec())
     }
 }

@@ -159,6 +159,7 @@ impl World {
                 let admitted = ToNode::Admitted(Admission {
                     later: Vec::new(),
                     node_keys: admit.node_keys,
+                    guards: admit.guards,
                     certificate: Vec::new(),
                 });
                 self.send(pid, self.pids[&to], &admitted);

@@ -134,6 +134,7 @@ fn only_what_a_client_will_ask_again_goes_stale() {
     let lease = Request::Lease {
         nonce: Default::default(),
         roster: None,
+        signer: None,
     };
     let derives = encoded(&[derive.clone(), derive.clone()]);
     assert_eq!(stale_derives(&derives, STALE), None);

@@ -442,6 +442,7 @@ impl World {
                 let admission = Admission {
                     later: Vec::new(),
                     node_keys: admit.node_keys,
+                    guards: admit.guards,
                     certificate: Vec::new(),
                 };
                 (to, ToNode::Admitted(admission))

@@ -1,0 +1,62 @@
+//! The keys to this node's disk: one for each of the registry's per-node keys, alone and under each [guard](kedge_core::guard).
+
+use kedge_core::{crypto::SecretKey, guard::Guard, view::View};
+
+/// Takes both the platform and the registry's word.
+pub fn disk_key(sealing_key: &SecretKey, node_key: &SecretKey) -> SecretKey {
+    sealing_key.subkey("kedge disk key", node_key.expose())
+}
+
+#[derive(Default)]
+pub struct DiskKeys {
+    /// One for each generation.
+    bare: Vec<SecretKey>,
+    /// The last is the present one.
+    guards: Vec<Guard>,
+    /// It only grows, and new data is stored under the last.
+    all: Vec<SecretKey>,
+}
+
+impl DiskKeys {
+    pub fn all(&self) -> &[SecretKey] {
+        &self.all
+    }
+
+    pub fn has_those_of(&self, view: &View) -> bool {
+        self.bare.len() > view.key_generation as usize
+            && (view.policy.custody.guards.iter()).all(|it| self.guards.contains(it))
+    }
+
+    /// Whoever calls this must hold every replica to `guards`, from now on and for the view in hand.
+    pub fn add(&mut self, sealing_key: &SecretKey, node_keys: &[SecretKey], guards: &[Guard]) {
+        let (had_keys, known) = (self.bare.len(), self.guards.clone());
+        let new = node_keys.iter().skip(had_keys);
+        self.bare.extend(new.map(|key| disk_key(sealing_key, key)));
+        if guards.iter().any(|it| !known.contains(it)) {
+            self.guards.retain(|it| !guards.contains(it));
+            self.guards.extend_from_slice(guards);
+        } else if self.bare.len() == had_keys {
+            return;
+        }
+        self.all.extend_from_slice(&self.bare[had_keys..]);
+        for guard in &self.guards {
+            let from = guard.key_generation as usize;
+            let from = if known.contains(guard) {
+                from.max(had_keys)
+            } else {
+                from
+            };
+            self.all
+                .extend(self.bare.iter().skip(from).map(|key| guard.mix_into(key)));
+        }
+        let generations = self.bare.len();
+        let present = (self.guards.iter()).rfind(|it| (it.key_generation as usize) < generations);
+        if let Some((guard, key)) = present.zip(self.bare.last()) {
+            // † The first root alone, which former admins have had, must not open new data.
+            let key = guard.mix_into(key);
+            if self.all.last().is_none_or(|it| it.expose() != key.expose()) {
+                self.all.push(key);
+            }
+        }
+    }
+}
