@@ -1,6 +1,7 @@
 //! Plain clients over HTTP/2. One task serves a connection and all its streams, so the answers that a
 //! round releases leave in one write.
 
+mod fragments;
 mod unread;
 
 use std::{
@@ -75,7 +76,7 @@ pub async fn serve(stream: Box<Stream>, client: Arc<Client>) {
         .max_header_list_size(listen::MAX_HEAD_BYTES as u32)
         .initial_connection_window_size(WINDOW_BYTES)
         .initial_window_size(WINDOW_BYTES)
-        .handshake(stream);
+        .handshake(fragments::Guarded::new(stream));
     let Ok(mut connection) = handshake.await else {
         return;
     };
