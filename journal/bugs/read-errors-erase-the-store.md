@@ -14,7 +14,7 @@ asking whether anyone had given a replacement. A start that could not read its c
   give nothing, the store searches those segments itself (`maintenance/salvage.rs`). Frames name their values, so this works after a restart too.
 - A store that lacks records, or whose open had to skip something and which has applied nothing since, commits no checkpoint and removes no file. The exception is a
   disk that is too full for a copy which a peer is answering.
-- An open fails while a read does, and is tried each second. It goes on without those bytes after five tries if a majority is storing blocks, or after two minutes if few reads fail.
+- An open fails while a read does, or while no frame at all opens, and is tried each second. It goes on without those bytes after five tries if a majority is storing blocks, or after two minutes if few reads fail.
 
 A failed sync leaves its bytes in Linux's cache, marked clean, so a restart took them for stored. An open now drops the last segment from the cache first.
 

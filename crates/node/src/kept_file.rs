@@ -28,6 +28,7 @@ pub(crate) struct KeptFile<T> {
     failures: u32,
     /// Whether no read has told what the file holds, and nothing has taken its place.
     is_unread: bool,
+    was_set: bool,
     next_check: Duration,
 }
 
@@ -44,6 +45,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
             error: None,
             failures: 0,
             is_unread: true,
+            was_set: false,
             next_check: Duration::ZERO,
         };
         file.read();
@@ -55,6 +57,9 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
         self.note(found.as_ref().err().cloned());
         self.is_unread = found.is_err();
         self.value = found.ok().flatten().map(Arc::new);
+        if self.value.is_some() {
+            self.next_check = Duration::ZERO;
+        }
     }
 
     fn note(&mut self, error: Option<DiskError>) {
@@ -77,9 +82,11 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
         self.is_unread && self.failures <= WORN_AFTER
     }
 
-    /// Reads it again if it is unread. Returns whether it found it now.
+    /// Reads it again until it has a value, since a disk can also give wrong bytes for a while. Returns whether it found it now.
     pub fn retry(&mut self, cx: &mut Context) -> bool {
-        let is_due = self.is_unread && cx.every(&mut self.next_check, RETRY);
+        let period = if self.is_unread { RETRY } else { CHECK_PERIOD };
+        let is_due =
+            self.value.is_none() && !self.was_set && cx.every(&mut self.next_check, period);
         if is_due {
             self.read();
         }
@@ -101,7 +108,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
 
     pub fn set(&mut self, value: Option<T>) {
         (self.value, self.changed, self.durable) = (value.map(Arc::new), true, false);
-        self.is_unread = false;
+        (self.is_unread, self.was_set) = (false, true);
     }
 
     pub fn is_durable(&self) -> bool {

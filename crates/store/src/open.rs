@@ -34,6 +34,9 @@ const SAMPLED_AT_OPEN: usize = 1024;
 /// A few bad sectors, each of which is read several times.
 const FEW_FAILED_READS: u64 = 256;
 
+/// If no frame opens in this much, storage that is away is a likelier cause than damage.
+const GARBLED_BYTES: u64 = 4 << 10;
+
 /// Which failed reads an open takes for damage. It removes no file for that, but its state must then come from peers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Tolerate {
@@ -90,6 +93,9 @@ impl Store {
             ends_unread,
         } = replay::recover(checkpoint.as_deref(), &segments, &digest_key, &tuning);
         let applied = state.applied.clone();
+        let bytes: u64 = segments.iter().map(|it| it.durable()).sum();
+        let is_garbled =
+            !is_clean && applied.height == 0 && replay.weight == 0 && bytes >= GARBLED_BYTES;
         let shared = Arc::new(Shared {
             disk,
             tuning,
@@ -116,6 +122,9 @@ impl Store {
             applied,
             chain,
         };
+        if is_garbled && tolerate == Tolerate::NoFailedReads {
+            return Err(io::Error::other("its files read as nothing that was written").into());
+        }
         if let Some((count, error)) = store.take_failed_reads() {
             let is_damage = match tolerate {
                 Tolerate::NoFailedReads => false,

@@ -11,7 +11,7 @@ use kedge_core::{
     query::Values as Wanted,
     wire,
 };
-use kedge_store::{CopyReply, CopyRequest, Disk, Store, Tuning, Which};
+use kedge_store::{CopyReply, CopyRequest, Disk, Store, Tolerate, Tuning, Which};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -245,8 +245,10 @@ impl Node {
     pub fn reopen(&mut self) {
         let (disk, seed): (Arc<dyn Disk>, _) =
             (self.disk.clone(), SecretKey::random(&mut self.rng));
+        let (tuning, tolerate) = (self.tuning.clone(), Tolerate::FewFailedReads);
         self.store =
-            Store::open_tuned(disk, &self.keys, digest_key(), &seed, self.tuning.clone()).unwrap();
+            Store::open_tolerating(disk, &self.keys, digest_key(), &seed, tuning, tolerate)
+                .unwrap();
         let glanced = kedge_store::last_applied(&*self.disk, &self.keys).unwrap();
         assert_eq!(glanced, *self.store.applied());
     }

@@ -68,6 +68,17 @@ fn a_view_that_could_not_be_read_at_the_boot_still_shows_a_rollback() {
 }
 
 #[test]
+fn a_node_that_boots_while_reads_give_zeros_finds_its_files_afterwards() {
+    let mut script = Script::serving();
+    script.disk.set_bad_reads(Some(BadReads::GiveZeros));
+    script.reboot();
+    run(&mut script, 10, false);
+    script.disk.set_bad_reads(None);
+    run(&mut script, 6, false);
+    assert_eq!(script.fence().disk.unwrap().tip, Some(script.header));
+}
+
+#[test]
 fn a_secret_that_an_earlier_release_set_aside_is_found_at_the_boot() {
     let mut script = Script::serving();
     script

@@ -61,6 +61,8 @@ fn an_open_fails_while_reads_do() {
     assert!(open(&node, Tolerate::NoFailedReads).is_none());
     assert!(open(&node, Tolerate::FewFailedReads).is_none());
     assert!(kedge_store::last_applied(&*node.disk, &node.keys).is_err());
+    node.disk.set_bad_reads(Some(BadReads::GiveZeros));
+    assert!(open(&node, Tolerate::NoFailedReads).is_none());
 }
 
 #[test]
