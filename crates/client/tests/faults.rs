@@ -322,6 +322,36 @@ async fn a_registry_that_went_back_is_refused() {
 }
 
 #[tokio::test]
+async fn a_lease_from_a_new_branch_is_taken_only_if_that_has_what_the_client_wrote() {
+    let restarted = async |has_write: bool| {
+        let cluster = Cluster::start(&["a"]).await;
+        let client = impatient(cluster.config());
+        until("it writes", async || client.put("db", "new").await.is_ok()).await;
+        let leases = {
+            let mut state = cluster.state.lock();
+            state.epoch += 1 << 24;
+            state.forgot_after = Some(if has_write { u64::MAX } else { 0 });
+            cluster.nodes[0].seen.lock().leases
+        };
+        let is_behind = |error: kedge_client::Error| error.message.contains("is behind");
+        match has_write {
+            true => {
+                let renewed = async || cluster.nodes[0].seen.lock().leases > leases + 2;
+                until("it renews", renewed).await;
+                until("it is served", async || client.ready().await.is_ok()).await;
+            }
+            false => {
+                until("it refuses", async || {
+                    client.ready().await.is_err_and(is_behind)
+                })
+                .await
+            }
+        }
+    };
+    tokio::join!(restarted(true), restarted(false));
+}
+
+#[tokio::test]
 async fn strangers_are_told_apart_from_outages() {
     let (ours, theirs) = (Cluster::start(&["a"]).await, Cluster::start(&["a"]).await);
     let credential = Credential::from_pem(&theirs.pem()).unwrap();

@@ -39,6 +39,9 @@ pub const KEEPALIVE: Duration = Duration::from_secs(10);
 /// A watch gets a reply at least this often.
 pub const WATCH_HEARTBEAT: Duration = Duration::from_secs(1);
 
+/// The message of an error that a new lease mends.
+pub const LEASE_IS_STALE: &str = "the registry has restarted since this client's lease; renew it";
+
 const PREFIX_BYTES: usize = size_of::<u32>();
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +67,9 @@ pub enum Request<'a> {
         /// The [later root](crate::roots::signer_uri) that must sign it.
         #[serde(with = "crate::format::since_4")]
         signer: Option<crate::ids::PublicKey>,
+        /// The highest version that it has been given. Only for a cluster that is known to be at format 4.
+        #[serde(with = "crate::format::since_4")]
+        seen: Option<u64>,
     },
     /// Answered by [`Reply::Secret`].
     Get { name: &'a str, which: Which },

@@ -15,6 +15,7 @@
 pub mod attest;
 pub mod audit;
 pub mod beacon;
+pub mod branches;
 pub mod carry;
 pub mod clock;
 pub mod crypto;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     attest::Attestation,
+    branches::Mark,
     carry::CarriedBlock,
     clock::Span,
     crypto::SecretKey,
@@ -58,6 +59,9 @@ pub enum ToRegistry {
         blocks: Vec<CarriedBlock>,
         /// As in [`Anchor`].
         lifetimes_from_ms: Option<u64>,
+        /// The highest in the last block.
+        #[serde(with = "since_4")]
+        version: Option<u64>,
     },
     /// Answered by [`ToNode::Carried`], after a quorum round.
     FetchCarried,
@@ -69,6 +73,8 @@ pub enum ToRegistry {
     Follow,
     /// From a client, at format 3. Answered by [`ToNode::Ruling`], and never repeated.
     Petition(u64, Box<Petition>),
+    /// At format 4: the node remembers this, and the registry does not. Repeated for each confirm.
+    Object(Mark),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -126,6 +132,9 @@ pub struct Fenced {
     pub stamp: Option<Stamp>,
     /// `None` until it has its keys and has checked its disk.
     pub disk: Option<DiskReport>,
+    /// A newer view, of a branch on which no majority is known to have stored a block.
+    #[serde(with = "since_4")]
+    pub unproven: Option<SignedView>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,6 +149,12 @@ pub struct DiskReport {
     /// The highest version of an applied block. Another chain may have given out those above it too.
     #[serde(with = "since_3")]
     pub applied_version: Option<u64>,
+    /// That of `anchored`.
+    #[serde(with = "since_4")]
+    pub applied: Option<Header>,
+    /// The newest generation of keys that it was read with.
+    #[serde(with = "since_4")]
+    pub key_generation: Option<u32>,
 }
 
 /// The last block of a term that a chain has.
@@ -176,6 +191,8 @@ pub enum ToNode {
     Carried(Vec<CarriedBlock>),
     Reach(Reach),
     Ruling(u64, Box<Ruling>),
+    /// At format 4, in place of a confirm: a node has objected, and only a recovery ends that.
+    Disputed,
 }
 
 pub const FOLLOW_FOR: Duration = Duration::from_millis(1500);
@@ -245,11 +262,17 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    pub fn mark(&self) -> Mark {
+        Mark {
+            era: self.era,
+            epoch: self.epoch,
+            term: self.term,
+            head: self.head,
+        }
+    }
+
     /// Whether a registry that says this now must have forgotten `seen`.
     pub fn is_behind(&self, seen: &Self) -> bool {
-        let forked = self.head.height == seen.head.height && self.head != seen.head;
-        let fell =
-            self.epoch < seen.epoch || self.term < seen.term || self.head.height < seen.head.height;
-        self.era < seen.era || (self.era == seen.era && (fell || forked))
+        self.mark().is_behind(&seen.mark())
     }
 }

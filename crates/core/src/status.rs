@@ -48,6 +48,9 @@ pub enum Refusal {
     Removed,
     #[error("it is shutting down")]
     Stopping,
+    /// From format 4.
+    #[error("the registry is behind what another node has already seen")]
+    Disputed,
 }
 
 impl Refusal {
@@ -77,7 +80,7 @@ impl Refusal {
             Self::NoMajority => {
                 "bring back key nodes, or run `kedge node remove` on those that are gone for good"
             }
-            Self::RegistryRolledBack => "run `kedge recover`",
+            Self::RegistryRolledBack | Self::Disputed => "run `kedge recover`",
             Self::Disk(_) => "free space on the disk, or replace it",
             Self::Revoked => "stop it, or if that was a mistake, restore it and restart it",
             Self::Replaced => "stop it, and check who booted this platform twice",

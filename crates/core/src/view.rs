@@ -8,8 +8,9 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    branches::{Branches, Mark},
     crypto::{Signed, Statement},
-    format::{Format, since_2},
+    format::{Format, since_2, since_4},
     guard::Guard,
     ids::{Hash, IncarnationId, NodeId, PublicKey, SealKey},
     policy::{self, Policy, PolicyChange},
@@ -32,6 +33,8 @@ pub struct View {
     pub secret: SecretState,
     /// The newest generation of per-node keys. Revoking a release raises it.
     pub key_generation: u32,
+    #[serde(with = "since_4")]
+    pub branches: Branches,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,7 +149,18 @@ impl View {
             slots: BTreeMap::new(),
             secret: SecretState::Unclaimed,
             key_generation: 0,
+            branches: Branches::default(),
         }
+    }
+
+    /// Whether `seen` is of this era, and of a history that this view has parted from.
+    pub fn has_dropped(&self, seen: &Mark) -> bool {
+        seen.era == self.era && self.branches.has_dropped(seen)
+    }
+
+    /// Whether a recovery in this view's history has ended that era.
+    pub fn has_left(&self, era: u32) -> bool {
+        era < self.era && self.branches.has_been_in(era)
     }
 
     /// Makes one batch of changes, as one epoch.

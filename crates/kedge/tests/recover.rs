@@ -185,7 +185,16 @@ fn two_survivors_of_five_keep_what_they_hold_when_the_registry_is_empty() {
     restart(&mut cluster, &all[..5]);
     await_advice(&cluster, "--accept-empty");
 
-    (cluster.admin(&["recover", "--accept-empty", "--accept-loss"])).ok();
+    // The power may have failed before either disk marked the second write as anchored.
+    let recover = ["recover", "--accept-empty", "--accept-loss"];
+    let first = cluster.admin(&recover);
+    match first.stderr.split_once("--lose ") {
+        Some((_, said)) => {
+            let loss = ["--lose", said.split('`').next().unwrap()];
+            cluster.admin(&[&recover[..], &loss].concat()).ok()
+        }
+        None => first.ok(),
+    };
     (cluster.admin(&["node", "remove", &all[5].id, &all[6].id, &all[7].id])).ok();
     (0..2).for_each(|node| expect(&cluster, node, "name", "value"));
 }

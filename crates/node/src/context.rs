@@ -45,6 +45,8 @@ pub(crate) struct Context {
     pub striped_at: Option<Duration>,
     pub outputs: VecDeque<Output>,
     pub wake: Duration,
+    /// How many have been started, and have not finished.
+    pub jobs: usize,
 }
 
 impl Context {
@@ -67,6 +69,7 @@ impl Context {
             striped_at: None,
             outputs: VecDeque::new(),
             wake: Duration::ZERO,
+            jobs: 0,
         }
     }
 
@@ -157,6 +160,7 @@ impl Context {
     }
 
     pub fn start(&mut self, work: Work) {
+        self.jobs += 1;
         self.outputs.push_back(Output::Job(Job(work)));
     }
 

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
+    branches::Mark,
     crypto::SecretKey,
     format::Format,
     genesis::Genesis,
@@ -28,7 +29,7 @@ pub(crate) struct Knowledge {
     pub stamp: Stamp,
     /// The newest signed view, of this boot or an earlier one, for `recover`.
     file: KeptFile<SignedView>,
-    /// A newer one, which waits for this boot's first anchor.
+    /// A newer one, which waits for an anchor that bears it out.
     unkept: Option<SignedView>,
     /// When the whole view may next be written, and shown.
     keep_at: Duration,
@@ -38,6 +39,12 @@ pub(crate) struct Knowledge {
     genesis: Genesis,
     /// The era in which the registry was caught behind. Nothing it says in that era counts again.
     rolled_back: Option<u32>,
+    /// What this node remembers that the registry lacked then.
+    objection: Option<Mark>,
+    /// The newest that the registry has offered a view of, whether or not this node took it.
+    offered_format: Format,
+    /// Whether the registry's last word was that another node has objected.
+    pub is_disputed: bool,
     /// The head at the first confirm of this era or after a silence, which this node must apply before it serves.
     pub first_height: Option<u64>,
     /// The registry's epoch when this node first heard of its term.
@@ -88,6 +95,9 @@ impl Knowledge {
             file_key,
             registry: setup.root.registry,
             rolled_back: None,
+            objection: None,
+            offered_format: Format::V1,
+            is_disputed: false,
             first_height: None,
             term_epoch: 0,
             head_term: 0,
@@ -136,21 +146,33 @@ impl Knowledge {
         self.file.get()
     }
 
-    /// For a recovery. `None` also while a large view was shown a moment ago.
-    pub fn view_to_show(&mut self, now: Duration) -> Option<SignedView> {
-        let signed = self.file.get().filter(|_| now >= self.show_at)?;
-        self.show_at = now + pause_after(&signed.view);
-        Some(signed.clone())
+    /// For a recovery: the newest view that an anchor has borne out, and any newer one. Neither
+    /// while a large view was shown a moment ago.
+    pub fn views_to_show(&mut self, now: Duration) -> [Option<SignedView>; 2] {
+        let Some(newest) = self.newest_view().filter(|_| now >= self.show_at).cloned() else {
+            return [None, None];
+        };
+        self.show_at = now + pause_after(&newest.view);
+        if self.unkept.is_none() || self.is_borne_out(&newest.view) {
+            return [Some(newest), None];
+        }
+        let unproven = Some(newest).filter(|it| it.view.format >= Format::V4);
+        [self.file.get().cloned(), unproven]
     }
 
-    /// That of the newest view, in this boot or an earlier one.
+    fn newest_view(&self) -> Option<&SignedView> {
+        self.unkept.as_ref().or(self.file.get())
+    }
+
+    /// The newest that the cluster is known to have had, in this boot or an earlier one.
     pub fn format(&self) -> Format {
-        self.file.get().map_or(Format::V1, |it| it.view.format)
+        let views = self.file.get().into_iter().chain(&self.unkept);
+        (views.map(|it| it.view.format)).fold(self.offered_format, Ord::max)
     }
 
     /// The least that the registry can say in a round that starts now.
     pub fn least_stamp(&self) -> Stamp {
-        match self.signed_view().map(|signed| &signed.view) {
+        match self.newest_view().map(|signed| &signed.view) {
             Some(view) if view.era > self.stamp.era => blank(view.era, view.epoch),
             Some(view) => Stamp {
                 epoch: self.stamp.epoch.max(view.epoch),
@@ -164,26 +186,61 @@ impl Knowledge {
         self.rolled_back.is_some()
     }
 
+    /// For a registry that can read it.
+    pub fn objection(&self) -> Option<Mark> {
+        self.objection.filter(|_| self.format() >= Format::V4)
+    }
+
+    pub fn on_offered(&mut self, update: Option<&ViewUpdate>) {
+        if let Some(ViewUpdate::Whole(signed)) = update {
+            self.offered_format = self.offered_format.max(signed.view.format);
+        }
+    }
+
     /// † Whether a confirmed stamp may be believed, given what was known when its round started.
     pub fn check(&mut self, stamp: &Stamp, known: &Known) -> bool {
         if self.file.is_awaited() {
             return false;
         }
-        // The saved view may have been read since.
-        let saved = (self.first_height.is_none()).then(|| self.least_stamp());
-        let all = [Some(known.memory), saved, known.log_end, known.store];
-        if let Some(seen) = all.iter().flatten().find(|seen| stamp.is_behind(seen)) {
-            if !self.is_rolled_back() {
-                tracing::error!(said = ?stamp, ?seen, "the registry has been rolled back");
-            }
-            self.rolled_back = self.rolled_back.max(Some(stamp.era));
+        if let Some(seen) = self.marks(known).find(|seen| stamp.mark().is_behind(seen)) {
+            self.object(stamp.era, seen);
         }
-        self.rolled_back.take_if(|era| stamp.era > *era);
+        if self.rolled_back.take_if(|era| stamp.era > *era).is_some() {
+            self.objection = None;
+        }
         !self.is_rolled_back()
     }
 
+    /// † Whether the view descends from all that was known. Higher numbers don't show that.
+    pub fn check_descent(&mut self, view: &View, known: &Known) -> bool {
+        if let Some(seen) = self.marks(known).find(|seen| view.has_dropped(seen)) {
+            self.object(view.era, seen);
+        }
+        !self.is_rolled_back()
+    }
+
+    fn marks(&self, known: &Known) -> impl Iterator<Item = Mark> + use<> {
+        // The saved view may have been read since.
+        let saved = self.file.get().filter(|_| self.first_height.is_none());
+        let saved = saved.map(|it| blank(it.view.era, it.view.epoch));
+        let all = [Some(known.memory), saved, known.log_end, known.store];
+        all.into_iter().flatten().map(|it| it.mark())
+    }
+
+    fn object(&mut self, era: u32, seen: Mark) {
+        if !self.is_rolled_back() {
+            tracing::error!(era, ?seen, "the registry has been rolled back");
+        }
+        (self.rolled_back, self.objection) = (self.rolled_back.max(Some(era)), Some(seen));
+    }
+
     /// Returns the view that `update` leads to, if that is newer than this node's and truly sealed.
-    pub fn next_view(&mut self, update: ViewUpdate, cx: &Context) -> Option<Arc<View>> {
+    pub fn next_view(
+        &mut self,
+        update: ViewUpdate,
+        known: &Known,
+        cx: &Context,
+    ) -> Option<Arc<View>> {
         let is_whole = matches!(update, ViewUpdate::Whole(_));
         let signed = match update {
             ViewUpdate::Whole(signed) => signed,
@@ -193,10 +250,10 @@ impl Knowledge {
                 seal,
             } => {
                 let mut view = (*cx.view).clone();
-                let known = usize::try_from(view.epoch.checked_sub(after)?).ok()?;
+                let had = usize::try_from(view.epoch.checked_sub(after)?).ok()?;
                 batches
                     .iter()
-                    .skip(known)
+                    .skip(had)
                     .for_each(|batch| view.advance(batch));
                 SignedView {
                     view: Arc::new(view),
@@ -208,8 +265,12 @@ impl Knowledge {
             return None;
         }
         let seal = signed.seal.verify(&self.registry, &cx.cluster).ok()?;
+        let is_sealed = *seal == signed.view.seal();
+        if is_sealed && !self.check_descent(&signed.view, known) {
+            return None;
+        }
         // † Changes that lead from this node's view to another than the sealed one are from a fork.
-        if *seal != signed.view.seal() || self.is_retold(&signed.view, is_whole, cx) {
+        if !is_sealed || self.is_retold(&signed.view, is_whole, cx) {
             tracing::error!(epoch = seal.epoch, "the registry has been rolled back");
             self.rolled_back = self.rolled_back.max(Some(signed.view.era));
             return None;
@@ -311,6 +372,21 @@ impl Knowledge {
         self.file.on_kept(result, now);
     }
 
+    /// † Reboots raise a rolled-back registry's epoch too. Only a new anchor shows that a majority
+    /// still follows it, so until then its view must not replace the one that `recover` needs.
+    fn is_borne_out(&self, view: &View) -> bool {
+        let has_history = self.stamp.head.height > 0
+            || self.file.is_unread()
+            || (self.signed_view()).is_some_and(|kept| kept.view.secret.is_anchored());
+        let has_anchor = match view.branches.last() {
+            Some(branch) => {
+                self.stamp.era == view.era && self.stamp.stored > branch.after.head.height
+            }
+            None => self.stored_at.is_some() || !has_history,
+        };
+        has_anchor && !self.is_rolled_back()
+    }
+
     pub fn advance(&mut self, cx: &mut Context) {
         if self.file.retry(cx) {
             let secret = self
@@ -319,14 +395,7 @@ impl Knowledge {
                 .and_then(|it| it.view.secret.anchored_hash());
             self.genesis = secret.map_or(self.genesis, Genesis::Made);
         }
-        // † Reboots raise a rolled-back registry's epoch too. Only a new anchor shows that a majority
-        // still follows it, so until then its view must not replace the one that `recover` needs.
-        let has_history = self.stamp.head.height > 0
-            || self.file.is_unread()
-            || self
-                .signed_view()
-                .is_some_and(|kept| kept.view.secret.is_anchored());
-        let may_keep = self.stored_at.is_some() || !has_history;
+        let may_keep = (self.unkept.as_ref()).is_some_and(|it| self.is_borne_out(&it.view));
         // Neither a storm of revocations nor routine orders beside a long list may keep the disk busy.
         let may_wait = |new: &View| {
             self.file.get().is_some_and(|SignedView { view, .. }| {

@@ -160,7 +160,12 @@ impl Seated {
     /// Whether its acks would count: a member's need a verified state, and a joiner's do not.
     pub fn is_storing(&self, now: Duration) -> bool {
         let says_so = |report: &Report| match report.refusal {
-            Some(Refusal::Disk(_) | Refusal::Fenced | Refusal::RegistryRolledBack) => false,
+            Some(
+                Refusal::Disk(_)
+                | Refusal::Fenced
+                | Refusal::RegistryRolledBack
+                | Refusal::Disputed,
+            ) => false,
             Some(Refusal::Copying | Refusal::CatchingUp) if !self.is_member() => true,
             Some(Refusal::Stopping) => self.is_member(),
             _ => report.height.is_some(),

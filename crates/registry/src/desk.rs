@@ -41,6 +41,7 @@ const MAX_SUCCESSIONS: usize = 256;
 /// Group numbers count seconds from the start of 2026, and so last until 2094.
 const FIRST_GROUP_SECOND: u64 = 1_767_225_600;
 
+const ON_PROBATION: &str = "the registry has restarted, and takes this order once a majority of key nodes store blocks again";
 const NO_ADMIN: &str =
     "this key is not one of the cluster's admins, nor a delegate for this: use another profile";
 
@@ -359,7 +360,7 @@ impl Registry {
         if let Err(why) = checked.and_then(|()| self.check_readers(&mut order.signed)) {
             return Some(Answer::Refused(why));
         }
-        if !is_recovery {
+        if !is_recovery && !self.state().defers(&order.signed.order.action) {
             self.submit(order, RESEND_AFTER);
         }
         None
@@ -382,6 +383,7 @@ impl Registry {
     fn obstacle_to(&self, order: &Pending) -> String {
         match self.state().record_of(&order.hash) {
             Some(_) if self.state().is_open() => NOT_TAKEN_UP.into(),
+            None if self.state().defers(&order.signed.order.action) => ON_PROBATION.into(),
             _ => self.obstacle(),
         }
     }

@@ -84,4 +84,5 @@ pub(crate) enum Errand {
     Insist(u64),
     Shelved(u8, Hash),
     Publish(Box<kedge_core::login::Publication>),
+    Object(NodeId, kedge_core::branches::Mark),
 }

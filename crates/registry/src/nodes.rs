@@ -156,10 +156,24 @@ impl Registry {
                 term,
                 blocks,
                 lifetimes_from_ms,
-            } => self.anchor(
-                from,
-                Errand::Carry(Carry { from, term, blocks }, lifetimes_from_ms),
-            ),
+                version,
+            } => {
+                let carry = Carry {
+                    from,
+                    term,
+                    blocks,
+                    version,
+                };
+                self.anchor(from, Errand::Carry(carry, lifetimes_from_ms))
+            }
+            ToRegistry::Object(seen) => {
+                if let Some(node) = self
+                    .platform_of(&from)
+                    .filter(|it| self.state().heeds(it, &seen))
+                {
+                    self.tell_leader(Errand::Object(node, seen));
+                }
+            }
         }
     }
 
@@ -257,7 +271,13 @@ impl Registry {
     fn fenced(&mut self, from: IncarnationId, is_seated: bool, fenced: Box<Fenced>) {
         match self.platform_of(&from) {
             Some(node) if self.state().attempt() == Some(fenced.attempt) => {
-                self.tell_leader(Errand::Fenced(node, from, fenced));
+                // Without a slot, the leader would not know of a revoked issuer or release.
+                let applicant = self.nodes.applicants.get(&from).filter(|_| !is_seated);
+                let view = &self.state().view;
+                let verdict = applicant.map(|it| it.candidate(view.format).check(view, false));
+                if verdict != Some(Err(Refusal::Revoked)) {
+                    self.tell_leader(Errand::Fenced(node, from, fenced));
+                }
                 if !is_seated {
                     self.ask(from, false, Ask::Standing);
                 }
@@ -294,6 +314,9 @@ impl Registry {
 
     /// `stamp` is from a round that began after the questions came, and the view is as new.
     pub(crate) fn answer_nodes(&mut self, mut stamp: Stamp, mut questions: Vec<Question>) {
+        if stamp.epoch < self.state().view.branches.since_epoch() {
+            return questions.into_iter().for_each(|it| self.rounds.push(it));
+        }
         stamp.leader = self.leader_slot();
         let freshness = self.freshness(stamp.time_ms);
         for question in questions.extract_if(.., |it| it.ask.awaits_time(freshness, &self.time)) {
@@ -370,8 +393,13 @@ impl Registry {
         if let Some(attempt) = attempt.filter(|_| self.platform_of(&from).is_some()) {
             self.tell(from, ToNode::Fence { attempt });
         }
+        let is_disputed = attempt.is_none() && self.state().is_disputed();
+        if is_disputed {
+            self.tell(from, ToNode::Disputed);
+        }
         match question.ask {
             _ if !is_seated => self.deny(from),
+            Ask::Confirm { .. } if is_disputed => {}
             Ask::Confirm { .. } => return attempt.is_some(),
             Ask::Petition(id, ref petition) if self.state().is_open() => {
                 self.hold_hearing(from, id, (**petition).clone(), time_ms, now);

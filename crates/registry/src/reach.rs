@@ -61,7 +61,9 @@ impl Graph {
 
     pub fn review(&mut self, view: &View, now: Duration) {
         (self.stuck).retain(|&seat, (links, at)| {
-            now < *at + COUNTS_FOR && view.seated_since(seat, links.epoch)
+            // Whoever has yet to see the present branch may object to it.
+            let is_current = links.epoch >= view.branches.since_epoch();
+            now < *at + COUNTS_FOR && is_current && view.seated_since(seat, links.epoch)
         });
         // † A disk that is not yet checked may show the registry to be behind, which matters to reads.
         let neighbours = self.neighbours(view, |links| !links.is_unchecked);

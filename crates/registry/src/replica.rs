@@ -323,7 +323,9 @@ impl Registry {
             applied >= outcome.position
                 || (applied.term == outcome.position.term && epoch == outcome.stamp.epoch)
         };
-        if let Some((stamp, questions)) = self.rounds.finish(knows) {
+        // † A key node can check a new group only against its branch.
+        let is_named = !self.state().needs_branch(self.group.group());
+        if is_named && let Some((stamp, questions)) = self.rounds.finish(knows) {
             self.confirmed_at = Some(self.now());
             self.answer_nodes(stamp, questions);
         }
@@ -377,7 +379,8 @@ impl Registry {
             }
             Event::StartedLeading { term } => {
                 tracing::info!(term, "leading the registry");
-                self.leader = Some(Leader::new(self.state(), &self.census, now));
+                let rng = ChaCha20Rng::from_rng(&mut self.rng);
+                self.leader = Some(Leader::new(self.state(), &self.census, rng, now));
             }
             Event::StoppedLeading => self.leader = None,
             Event::Restored { .. } | Event::Abandoned(_) => {}

@@ -60,6 +60,7 @@ impl Registry {
             time_in_doubt: (self.freshness(state.time_ms).span())
                 .filter(|it| it.is_wide() && state.view.format >= kedge_core::format::Format::V4),
             recovery: self.recovery_progress(),
+            objectors: state.descent.objections.keys().copied().collect(),
             authorities: (self.authorities.iter())
                 .map(|(address, &(attests, at))| AuthorityStatus {
                     address: address.clone(),

@@ -90,10 +90,13 @@ fn reboots_do_not_hide_a_rolled_back_registry() -> Checked {
         }
         world.run_for(3 * SECOND)?;
         for pid in world.in_service() {
-            assert_eq!(
-                world.processes[pid].refusal(),
-                Some(Refusal::RegistryRolledBack)
+            // One that boots after the first objection gets no confirm to judge.
+            let refusal = world.processes[pid].refusal();
+            let says_so = matches!(
+                refusal,
+                Some(Refusal::RegistryRolledBack | Refusal::Disputed)
             );
+            assert!(says_so, "{refusal:?}");
         }
         order_recovery(&mut world, false);
         world.demand_progress(PATIENCE)?;

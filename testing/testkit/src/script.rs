@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use crate::MemDisk;
 use kedge_core::{
+    branches::{Branch, Cause, Version},
     crypto::{Sealed, SecretKey, SigningKey, UnsealKey},
     derive::MasterSecret,
     format::Format,
@@ -222,12 +223,43 @@ impl Script {
         self.replace(ME);
         (self.node, self.now) = (start_node(&self.disk, self.view.epoch), Duration::ZERO);
         self.outputs.clear();
+        self.admit(1);
+    }
+
+    /// With this many generations of keys.
+    pub fn admit(&mut self, keys: u8) {
         self.tell(ToNode::Admitted(Admission {
             guards: self.view.policy.custody.guards.clone(),
             later: Vec::new(),
-            node_keys: vec![key(6)],
+            node_keys: (6..6 + keys).map(key).collect(),
             certificate: Vec::new(),
         }));
+    }
+
+    /// As a new group does. `leap` is over 2^20.
+    pub fn start_cold(&mut self, leap: u64) {
+        let after = self.stamp.mark();
+        self.view.epoch += leap;
+        (self.stamp.epoch, self.stamp.term) = (self.view.epoch, self.stamp.term + leap);
+        self.view.branches.0.push(Branch {
+            cause: Cause::ColdStart,
+            era: self.view.era,
+            epoch: self.view.epoch,
+            term: self.stamp.term,
+            after,
+            version: Version::Exactly(self.header.version),
+        });
+    }
+
+    /// Gives the node a block of the present term, and anchors it.
+    pub fn commit_in_term(&mut self) {
+        let block = block(Header {
+            term: self.stamp.term,
+            floor: self.view.epoch,
+            ..child_of(&self.header).header().clone()
+        });
+        self.spread(&block);
+        self.anchor(&block);
     }
 
     pub fn begin_term(&mut self, sequencer: Seat) {
@@ -298,6 +330,7 @@ impl Script {
     pub fn fence(&mut self) -> Fenced {
         let attempt = Nonce::default();
         self.tell(ToNode::Fence { attempt });
+        self.admit(1);
         self.await_new(|output| match output {
             Output::Registry {
                 message: ToRegistry::Fenced(fenced),

@@ -4,9 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     beacon::Vouched,
+    branches::LEAPS,
     error::Code,
-    frames::{Request, RosterUpdate},
+    frames::{Reply, Request, RosterUpdate},
     lease::{LEASE_LIFETIME, LEASE_RENEWAL, Lease, LeaseTerms, Roster},
+    log::ERA_SHIFT,
+    query::Found,
 };
 use rand::RngExt;
 use tokio::time::Instant;
@@ -34,6 +37,10 @@ pub(super) struct Leaseholder {
     began: Instant,
     /// That renewal's nonces. Each attempt has its own, so a late success is still a long lease.
     asked: Vec<(LinkId, Challenge)>,
+    /// The highest version that this client has been given, in the era of its lease.
+    seen: u64,
+    /// Whether the next lease is from a new branch of the registry, which must have that version.
+    is_in_doubt: bool,
     /// Why the last attempt failed.
     pub trouble: Option<Error>,
 }
@@ -54,6 +61,8 @@ impl Leaseholder {
             renew_at: Some(now),
             began: now,
             asked: Vec::new(),
+            seen: 0,
+            is_in_doubt: false,
             trouble: None,
         }
     }
@@ -119,6 +128,15 @@ impl Leaseholder {
         self.renew_at = self.renew_at.map(|_| now);
     }
 
+    pub fn note(&mut self, reply: &Reply<'_>) {
+        self.seen = self.seen.max(version_in(reply).unwrap_or(0));
+    }
+
+    pub fn on_new_branch(&mut self, now: Instant) {
+        self.is_in_doubt = true;
+        self.retry_now(now);
+    }
+
     pub fn renewal_failed(&mut self, now: Instant) {
         self.asked.clear();
         self.renew_at = Some(now.max(self.began + jittered(RETRY)));
@@ -130,22 +148,24 @@ impl Leaseholder {
         self.asked.push((link.id, challenge));
         let nonce = challenge.nonce;
         let roster = self.held.as_ref().map(|held| held.terms.roster);
+        let seen = self.is_in_doubt.then_some(self.seen);
         let signer = self.trust.signer;
         Request::Lease {
             nonce,
             roster,
             signer,
+            seen,
         }
     }
 
-    /// Returns the roster that now holds.
+    /// Returns the roster that now holds, or `None` for a new branch that must be asked about first.
     pub fn accept(
         &mut self,
         link: LinkId,
         lease: &Lease,
         update: &RosterUpdate,
         now: Instant,
-    ) -> Result<Arc<Roster>, Error> {
+    ) -> Result<Option<Arc<Roster>>, Error> {
         let refuse = |why: &str| Error::new(Code::Unavailable, why);
         let forged =
             || refuse("a node sent a lease that the registry did not sign for this client");
@@ -158,6 +178,13 @@ impl Leaseholder {
             return Err(refuse(
                 "the registry is behind what this client has seen; an admin must run `kedge recover`",
             ));
+        }
+        // † Its epoch and height may have passed those that this client saw on another.
+        if !self.is_in_doubt && held.is_some_and(|held| has_leapt(&terms, &held.terms)) {
+            return Ok(None);
+        }
+        if held.is_some_and(|held| held.terms.era != terms.era) {
+            self.seen = 0;
         }
         let roster = match held {
             Some(held) if held.terms.roster == terms.roster => Some(held.roster.clone()),
@@ -178,13 +205,33 @@ impl Leaseholder {
             ends: made + LEASE_LIFETIME,
         });
         self.asked.clear();
-        self.trouble = None;
+        (self.trouble, self.is_in_doubt) = (None, false);
         self.check();
-        Ok(roster)
+        Ok(Some(roster))
     }
 }
 
 /// Only a recovery, which raises the era, may lower the height.
 fn is_behind(new: &LeaseTerms, seen: &LeaseTerms) -> bool {
     new.epoch < seen.epoch || (new.era, new.height) < (seen.era, seen.height)
+}
+
+/// Only a registry at format 4 leaps so far.
+fn has_leapt(new: &LeaseTerms, seen: &LeaseTerms) -> bool {
+    match new.era == seen.era {
+        true => new.epoch - seen.epoch >= LEAPS.start,
+        false => new.epoch >> ERA_SHIFT > 0,
+    }
+}
+
+fn version_in(reply: &Reply<'_>) -> Option<u64> {
+    match reply {
+        Reply::Secret { version, .. } => Some(*version),
+        Reply::Page(page) | Reply::Found(Found::Names(page)) => Some(page.version),
+        Reply::Found(Found::Secrets(secrets)) => Some(secrets.version),
+        Reply::Found(Found::History(history)) => history.as_ref().map(|it| it.version),
+        Reply::Written(outcome) => outcome.into_result().ok(),
+        Reply::Changes { changes, .. } => changes.last().map(|it| it.version),
+        _ => None,
+    }
 }

@@ -8,7 +8,7 @@ use std::{
 
 use kedge_core::{
     error::Code,
-    frames::{self, Change, Reply, ReplyFrame, Request},
+    frames::{self, Change, LEASE_IS_STALE, Reply, ReplyFrame, Request},
     write::Outcome,
 };
 use tokio::{sync::mpsc, time::Instant};
@@ -99,6 +99,13 @@ impl Driver {
         // Only a node in a roster that is leased now may answer.
         let member = link.node().filter(|_| self.lease.is_good());
         let link = link.id;
+        if member.is_some() {
+            self.lease.note(&reply);
+        }
+        let is_stale = matches!(&reply, Reply::Error(error) if error.message == LEASE_IS_STALE);
+        if is_stale && member.is_some() {
+            self.lease.on_new_branch(now);
+        }
         match reply {
             Reply::GoingAway => return self.pool.going_away(index, now),
             Reply::Directions(addresses) => return self.pool.directed(addresses),
@@ -125,7 +132,7 @@ impl Driver {
             (Reply::Error(error), _) => {
                 if !refused {
                     call.won(link, &mut self.pool, now);
-                } else if error.code != Code::Overloaded {
+                } else if error.code != Code::Overloaded && !is_stale {
                     self.pool.blame(index, pace, Health::Refusing, now);
                 }
                 return self.attempt_failed(id, link, Error::from(error).by(node), now);
@@ -175,7 +182,11 @@ impl Driver {
             _ => return self.reject(index, "its reply does not fit the request"),
         };
         match accepted {
-            Ok(roster) => {
+            Ok(None) => {
+                self.finish(id, Err(Error::new(Code::Unavailable, LEASE_IS_STALE)), now);
+                self.lease.on_new_branch(now);
+            }
+            Ok(Some(roster)) => {
                 if let Some(call) = self.calls.get_mut(&id) {
                     call.won(link, &mut self.pool, now);
                 }

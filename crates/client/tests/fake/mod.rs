@@ -37,6 +37,8 @@ pub struct Cluster {
 pub struct State {
     pub epoch: u64,
     pub height: u64,
+    /// The highest version that a client may have seen, if the registry has gone back.
+    pub forgot_after: Option<u64>,
     pub roster: Roster,
     pub changes: Vec<Change>,
     /// Write ids born below this height are too old to check.
@@ -66,6 +68,7 @@ impl Cluster {
         let state = State {
             epoch: 1,
             height: 10,
+            forgot_after: None,
             roster: Roster::default(),
             changes: vec![],
             receipts_from: 0,

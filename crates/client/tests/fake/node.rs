@@ -252,6 +252,11 @@ impl Node {
             (Request::Lease { .. }, Mood::ReplaysLeases) => {
                 self.lease(&state, Nonce::default(), mood)
             }
+            (Request::Lease { seen, .. }, _)
+                if state.forgot_after.is_some_and(|it| seen > Some(it)) =>
+            {
+                Reply::Error(Error::new(Code::Unavailable, "the cluster is behind"))
+            }
             (Request::Lease { nonce, .. }, _) => self.lease(&state, nonce, mood),
             (Request::Derive(_), Mood::ShortKeys) => Reply::Keys(b"short"),
             (Request::Derive(derive), _) => {

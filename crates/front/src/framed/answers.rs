@@ -220,6 +220,7 @@ impl<'a> Answers<'a> {
         let (id, start) = (asked.id, self.out.len());
         self.was_used = true;
         let watch = result.and_then(|later| {
+            self.check_branch(asked, &later)?;
             let watch = self.reply_later(id, later);
             self.hold_reply(start).map(|()| watch)
         });
@@ -243,6 +244,16 @@ impl<'a> Answers<'a> {
     pub fn fail(&mut self, Asked { id, op, call }: Asked, error: Error) {
         self.client.answered(op, call, Some(&error));
         self.reply(id, Reply::Error(error));
+    }
+
+    /// The registry may have started cold while the request waited.
+    fn check_branch(&self, Asked { op, call, .. }: Asked, later: &Later) -> Result<(), Error> {
+        match (op, later) {
+            (Op::Lease, _) | (_, Later::Keys(_) | Later::Cancelled) => Ok(()),
+            (Op::Put | Op::Delete, _) => (self.client.check_branch(call))
+                .map_err(|error| Error::new(Code::OutcomeUnknown, error.message)),
+            _ => self.client.check_branch(call),
+        }
     }
 
     /// Returns the watch, if the reply is from one that goes on.
@@ -363,6 +374,7 @@ impl<'a> Answers<'a> {
             }),
             Request::Write { id, write } => self.push(asked, async move {
                 write.check()?;
+                client.check_branch(call)?;
                 let writing = client.begin_write(Verb::of(&write.action), &write.name, call);
                 let outcome = writing
                     .await?
@@ -374,6 +386,7 @@ impl<'a> Answers<'a> {
                 nonce,
                 roster,
                 signer,
+                seen,
             } => {
                 let begun = self.leasing.take();
                 self.push(asked, async move {
@@ -381,6 +394,7 @@ impl<'a> Answers<'a> {
                     let (lease, roster) = client.lease(nonce, roster, begun).await?;
                     let why = "this node's replica does not have the root that the client's profile names";
                     let lease = (lease.signed_by(signer)).ok_or_else(|| Error::new(Code::Unavailable, why))?;
+                    client.check_memory(call, seen.unwrap_or(0))?;
                     Ok(boxed(Reply::Lease { lease, roster }))
                 });
             }

@@ -1,5 +1,6 @@
 //! The client port's safety rules, in front of a scripted node that confirms only when told to.
 
+mod branches;
 mod leases;
 mod memory;
 
@@ -201,6 +202,7 @@ fn a_renewal_waits_for_the_node_to_come_back() {
     port.script.pass(10 * script::SECOND);
     assert_eq!(port.script.refusal(), Some(Refusal::NoRegistry));
     let request = frames::Request::Lease {
+        seen: None,
         nonce: Nonce([7; 16]),
         roster: Some(Default::default()),
         signer: None,

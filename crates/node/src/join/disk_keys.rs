@@ -22,6 +22,10 @@ impl DiskKeys {
         &self.all
     }
 
+    pub fn newest_generation(&self) -> Option<u32> {
+        (self.bare.len() as u32).checked_sub(1)
+    }
+
     pub fn has_those_of(&self, view: &View) -> bool {
         self.bare.len() > view.key_generation as usize
             && (view.policy.custody.guards.iter()).all(|it| self.guards.contains(it))

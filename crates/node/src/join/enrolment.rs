@@ -37,6 +37,8 @@ pub(crate) struct Enrolment {
     /// Of the last view whose guards it took.
     epoch: u64,
     disk_keys: DiskKeys,
+    /// Whether to ask for them, although the view calls for no more.
+    is_wanted: bool,
 }
 
 impl Enrolment {
@@ -51,6 +53,7 @@ impl Enrolment {
             certified_by: 0,
             epoch: 0,
             disk_keys: DiskKeys::default(),
+            is_wanted: false,
         }
     }
 
@@ -71,6 +74,14 @@ impl Enrolment {
         self.disk_keys.has_those_of(view)
     }
 
+    pub fn key_generation(&self) -> Option<u32> {
+        self.disk_keys.newest_generation()
+    }
+
+    pub fn ask_again(&mut self) {
+        self.is_wanted = true;
+    }
+
     pub fn on_attested(&mut self, attestation: Attestation) {
         self.attestation = Some(attestation);
         self.next_try = Duration::ZERO;
@@ -78,7 +89,7 @@ impl Enrolment {
 
     pub fn on_admitted(&mut self, admission: Admission, setup: &Setup, cx: &mut Context) {
         self.answered();
-        (self.refusal, self.admitted_at) = (None, cx.now);
+        (self.refusal, self.admitted_at, self.is_wanted) = (None, cx.now, false);
         self.admitted_ms = cx.gate.time_ms();
         (self.disk_keys).add(&setup.sealing_key, &admission.node_keys, &admission.guards);
         let audit_keys = AuditKey::all(&admission.node_keys).collect();
@@ -110,7 +121,7 @@ impl Enrolment {
         if cx.view.epoch != std::mem::replace(&mut self.epoch, cx.view.epoch) {
             self.disk_keys.add(&setup.sealing_key, &[], guards);
         }
-        let has_keys = self.has_keys(&cx.view);
+        let has_keys = self.has_keys(&cx.view) && !self.is_wanted;
         if self.admitted_ms == 0 {
             self.admitted_ms = cx.gate.time_ms();
         }

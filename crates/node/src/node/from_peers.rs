@@ -52,6 +52,7 @@ impl Node {
         // † Only a process in the view is heard.
         if is_known
             && letter.envelope.era == self.cx.view.era
+            && !self.cx.view.branches.disowns(letter.envelope.epoch)
             && self.cx.seat.is_some()
             && !self.knowledge.is_rolled_back()
         {

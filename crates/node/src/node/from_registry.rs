@@ -6,27 +6,23 @@ use std::{
 };
 
 use kedge_core::{
+    branches::are_near,
     carry::CarriedBlock,
     format::Format,
-    session::{Confirmed, DiskReport, Fenced, Stamp, ToNode, ToRegistry},
+    session::{Confirmed, Stamp, ToNode, ToRegistry},
     status::Refusal,
-    view::View,
+    view::{View, ViewUpdate},
 };
 
-use super::{
-    Node,
-    role::{Fence, Role},
-};
+use super::{Node, reaching::Reaching, role::Role};
 use crate::{
     join::secret::Secret,
     knowledge::{Known, least_stamp_after},
-    write::ledger::Ledger,
     write::relay::Relay,
 };
 
 /// Just over the longest round trip.
 const CARRIED_RETRY: Duration = Duration::from_millis(160);
-const FENCE_RETRY: Duration = Duration::from_millis(300);
 
 impl Node {
     pub(super) fn confirm(&mut self) {
@@ -63,9 +59,13 @@ impl Node {
             ToNode::Admitted(admission) => {
                 self.enrolment
                     .on_admitted(admission, &self.setup, &mut self.cx);
+                if let Role::Fenced(fence) = &mut self.role {
+                    fence.has_keys = true;
+                }
                 self.rounds.want();
             }
             ToNode::Ruling(..) => {}
+            ToNode::Disputed => self.knowledge.is_disputed = true,
             ToNode::Denied(refusal) => self.enrolment.on_denied(refusal),
             ToNode::Confirmed(confirmed) => self.on_confirmed(slot, *confirmed),
             ToNode::Notice(stamp) => {
@@ -74,7 +74,10 @@ impl Node {
                 }
                 // † It has had no round, so it may be from a registry that was rolled back.
                 let is_behind = stamp.head.height < self.knowledge.stamp.head.height;
-                if is_behind && stamp.term > self.knowledge.stamp.term {
+                // † Its numbers say nothing of another branch's, until a view has shown how the two relate.
+                let is_of_this_branch = stamp.epoch >= self.cx.view.branches.since_epoch()
+                    && are_near(stamp.epoch, self.cx.view.epoch);
+                if !is_of_this_branch || (is_behind && stamp.term > self.knowledge.stamp.term) {
                     self.rounds.want();
                 } else if self.knowledge.first_height.is_some() && !self.knowledge.is_rolled_back()
                 {
@@ -83,22 +86,7 @@ impl Node {
             }
             ToNode::Reach(reach) => self.on_reach(reach),
             ToNode::Carried(blocks) => self.on_carried(&blocks),
-            ToNode::Fence { attempt } => {
-                self.enrolment.answered();
-                match &mut self.role {
-                    Role::Fenced(fence) if fence.attempt == attempt => fence.slot = slot,
-                    _ => {
-                        self.role = Role::Fenced(Fence {
-                            attempt,
-                            slot,
-                            next_report: Duration::ZERO,
-                            term_ends: None,
-                        });
-                        self.ledger.iter_mut().for_each(Ledger::on_fence);
-                        self.relay = Relay::default();
-                    }
-                }
-            }
+            ToNode::Fence { attempt } => self.on_fence(attempt, slot),
             ToNode::Unfence { attempt } => {
                 if matches!(&self.role, Role::Fenced(fence) if fence.attempt == attempt) {
                     self.role = Role::Follower;
@@ -122,12 +110,13 @@ impl Node {
             return;
         };
         self.replicas.forgive(slot);
-        if !self.knowledge.check(&stamp, &round.known) {
+        self.knowledge.is_disputed = false;
+        if !self.believes(&stamp, view, &round.known) {
             self.role.step_down();
+            if let Some(seen) = self.knowledge.objection() {
+                self.cx.tell_registry(slot, ToRegistry::Object(seen));
+            }
             return;
-        }
-        if let Some(view) = view.and_then(|update| self.knowledge.next_view(update, &self.cx)) {
-            self.on_view(view);
         }
         if self.cx.view.epoch < stamp.epoch || self.cx.view.era != stamp.era {
             self.rounds.want();
@@ -155,6 +144,18 @@ impl Node {
             &mut self.cx,
         );
         self.unpark();
+    }
+
+    /// Takes the view that comes with a confirm, unless the registry has forgotten what was known.
+    fn believes(&mut self, stamp: &Stamp, update: Option<ViewUpdate>, known: &Known) -> bool {
+        self.knowledge.on_offered(update.as_ref());
+        if !self.knowledge.check(stamp, known) {
+            return false;
+        }
+        if let Some(view) = update.and_then(|it| self.knowledge.next_view(it, known, &self.cx)) {
+            self.on_view(view);
+        }
+        self.knowledge.check_descent(&self.cx.view, known)
     }
 
     /// The registry may be the only one that has the head's block.
@@ -210,6 +211,9 @@ impl Node {
                 ledger.on_era();
             }
         }
+        if self.cx.view.branches.last() != old.branches.last() {
+            self.reaching = Reaching::beginning(self.cx.now);
+        }
         if let Some(ledger) = &mut self.ledger {
             ledger.enter_era(self.cx.view.era);
         }
@@ -253,49 +257,5 @@ impl Node {
         !self.role.is_fenced()
             && !self.knowledge.is_rolled_back()
             && self.enrolment.refusal().is_none()
-    }
-
-    pub(super) fn answer_fence(&mut self) {
-        let Role::Fenced(fence) = &mut self.role else {
-            return;
-        };
-        if !self.cx.every(&mut fence.next_report, FENCE_RETRY) {
-            return;
-        }
-        let stamp = self.knowledge.testimony();
-        let disk = match &self.ledger {
-            Some(ledger) => {
-                fence.term_ends.take_if(|(tip, _)| *tip != ledger.tip());
-                let read = || (ledger.tip(), ledger.term_ends());
-                Some(DiskReport {
-                    anchored: ledger.applied(),
-                    tip: ledger.store.is_whole().then(|| ledger.tip_header().clone()),
-                    term_ends: fence.term_ends.get_or_insert_with(read).1.clone(),
-                    applied_version: (self.knowledge.format() >= Format::V3)
-                        .then(|| ledger.store.applied().version),
-                })
-            }
-            // A registry that has forgotten a revocation gives too few keys, and a full disk then seems empty.
-            None if self.secret.as_ref().is_some_and(Secret::is_absent)
-                && (self.knowledge.signed_view())
-                    .is_none_or(|it| self.enrolment.has_keys(&it.view)) =>
-            {
-                Some(DiskReport {
-                    anchored: self.knowledge.stamp.head,
-                    tip: None,
-                    term_ends: Vec::new(),
-                    applied_version: None,
-                })
-            }
-            None => None,
-        };
-        let fenced = Fenced {
-            attempt: fence.attempt,
-            view: self.knowledge.view_to_show(self.cx.now),
-            stamp,
-            disk,
-        };
-        self.cx
-            .tell_registry(fence.slot, ToRegistry::Fenced(Box::new(fenced)));
     }
 }

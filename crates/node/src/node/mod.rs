@@ -1,6 +1,7 @@
 //! The node's parts, and the order in which they move.
 
 mod disks;
+mod fence;
 mod from_peers;
 mod from_registry;
 mod reaching;
@@ -196,6 +197,7 @@ impl Node {
         self.enrolment
             .advance(&self.setup, &mut self.replicas, &mut self.cx);
         self.knowledge.advance(&mut self.cx);
+        self.reopen_for_fence();
         self.open_disk();
         self.apply();
         if let Some(ledger) = self.ledger.as_mut().filter(|it| it.height().is_some()) {
@@ -327,6 +329,7 @@ impl Node {
 
     fn on_finished(&mut self, finished: Finished) {
         let now = self.cx.now;
+        self.cx.jobs -= 1;
         match (finished, &mut self.ledger) {
             (
                 Finished::Kept {
@@ -389,7 +392,12 @@ impl Node {
         });
         secret.try_keys(keys);
         secret.advance(newest, &self.replicas, &mut self.cx);
+        // The store would pass over its newest files, and begin others in their place.
+        let lacks_keys = (self.knowledge.signed_view()).is_some_and(|it| {
+            it.view.era >= self.cx.view.era && !self.enrolment.has_keys(&it.view)
+        });
         if !self.opening.is_started()
+            && !lacks_keys
             && let Some(secret) = secret.anchored()
             && let Some(tolerate) = (self.opening).start(self.knowledge.stamp.stored, &mut self.cx)
         {

@@ -40,9 +40,23 @@ pub(super) struct Reaching {
     pinged_at: Option<Duration>,
     /// The better linked half of the majority that the registry last found this node in, and when it was asked.
     majority: Option<(Seats, Duration)>,
+    /// When this node took up the registry's present branch.
+    began_at: Duration,
 }
 
 impl Reaching {
+    pub fn beginning(began_at: Duration) -> Self {
+        Self {
+            began_at,
+            ..Self::default()
+        }
+    }
+
+    /// Whether the registry has found it in a majority at any time on this branch.
+    pub fn has_reached(&self) -> bool {
+        self.majority.is_some()
+    }
+
     pub fn on_spread(&mut self, spread: &Spread, is_heard: bool, now: Duration) {
         if is_heard && (spread.term, spread.stored) > self.progress {
             (self.progress, self.progress_at) = ((spread.term, spread.stored), now);
@@ -215,6 +229,9 @@ impl Node {
 
     pub(super) fn on_reach(&mut self, reach: Reach) {
         let asked_at = Duration::from_micros(reach.id);
+        if asked_at < self.reaching.began_at {
+            return;
+        }
         let (company, at) = (
             &mut self.published.company,
             asked_at.saturating_sub(REACH_LAG),

@@ -51,6 +51,8 @@ pub(super) struct Fence {
     pub attempt: Nonce,
     pub slot: u8,
     pub next_report: Duration,
+    /// Whether the registry has given this node its keys during this recovery.
+    pub has_keys: bool,
     /// With the tip that they were read for.
     pub term_ends: Option<(Head, Vec<TermEnd>)>,
 }

@@ -5,6 +5,7 @@ mod company;
 use std::sync::atomic::Ordering::SeqCst;
 
 use kedge_core::{
+    branches::Cause,
     format::Format,
     status::{Refusal, Report, Served, Waits},
 };
@@ -191,7 +192,8 @@ impl Node {
             data,
             Some(Refusal::Opening | Refusal::CatchingUp | Refusal::Copying)
         );
-        let apart = self.is_apart().then_some(Refusal::NoMajority);
+        let apart =
+            (self.is_apart() || !self.has_majority_on_branch()).then_some(Refusal::NoMajority);
         let has_disk = !matches!(data, Some(Refusal::Disk(_)));
         let to_read = data.or(company).or(apart);
         let start = Some((self.cx.view.era, self.knowledge.first_height));
@@ -227,6 +229,7 @@ impl Node {
             !self.knowledge.is_rolled_back(),
             Refusal::RegistryRolledBack,
         )?;
+        require(!self.knowledge.is_disputed, Refusal::Disputed)?;
         enrolment?;
         require(
             self.knowledge.confirmed_at.is_some() && self.cx.seat.is_some(),
@@ -263,6 +266,14 @@ impl Node {
         )?;
         require(ledger.check_readable(), Refusal::Copying)?;
         require(is_caught_up, Refusal::CatchingUp)
+    }
+
+    /// † A majority from before a cold start says nothing of the registry that has come back.
+    fn has_majority_on_branch(&self) -> bool {
+        let branch = self.cx.view.branches.last();
+        (branch.filter(|it| it.cause == Cause::ColdStart)).is_none_or(|it| {
+            self.knowledge.stamp.stored > it.after.head.height || self.reaching.has_reached()
+        })
     }
 
     /// Whether this node is one of a majority.

@@ -37,6 +37,8 @@ pub(crate) struct Ledger {
     /// Whether a confirm that started after the disk was read has found the registry not behind it.
     pub is_checked: bool,
     asides: Asides,
+    /// How many keys the store was opened with, and how many it has now.
+    pub opened_with: usize,
     key_count: usize,
     applied: Head,
     /// This process has stored every block above this height.
@@ -84,6 +86,7 @@ impl Ledger {
             asides: Asides::new(opened.disk, opened.store.applied()),
             store: opened.store,
             is_checked: false,
+            opened_with: opened.key_count,
             key_count: opened.key_count,
             applied,
             first_height: applied.height,

@@ -45,6 +45,9 @@ pub struct Status {
     /// While the servers' clocks disagree.
     #[serde(with = "since_4")]
     pub time_in_doubt: Option<Span>,
+    /// The key nodes that remember more than the registry. Nothing is served until a recovery.
+    #[serde(with = "kedge_core::format::since_4")]
+    pub objectors: Vec<NodeId>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -27,11 +27,11 @@ impl<'a> Chain<'a> {
         Some(end.height)
     }
 
-    /// Its block at that height is of this term, or an earlier one.
-    pub fn latest_term_at(&self, height: u64) -> u64 {
-        let ends = self.disk.term_ends.iter();
-        let end = ends.take_while(|end| end.height >= height).last();
-        end.map_or(self.tip.term, |end| end.term)
+    /// The terms that it is known to have at that height or above, newest first.
+    pub fn terms_from(&self, height: u64) -> impl Iterator<Item = u64> + use<'a> {
+        let (ends, tip) = (self.disk.term_ends.iter(), self.tip.term);
+        let ends = ends.filter(move |end| end.term < tip && end.height >= height);
+        [tip].into_iter().chain(ends.map(|end| end.term))
     }
 }
 
@@ -78,9 +78,21 @@ impl<'a> Chains<'a> {
 
     /// The chain of `tip`, as told by the node that remembers most of its terms.
     pub fn longest_memory(&self, tip: &'a Header) -> Chain<'a> {
-        let best = self.through(tip).max_by_key(|it| it.disk.term_ends.len());
+        let best = self
+            .through(tip)
+            .max_by_key(|it| (it.disk.term_ends.len(), it.tip == tip, it.disk.anchored));
         let disk = best.expect("a node has shown this tip").disk;
         Chain { disk, tip }
+    }
+
+    /// One for each tip, by falling term and height.
+    pub fn best_first(&self) -> Vec<Chain<'a>> {
+        let mut tips = Vec::from_iter(self.shown.iter().map(|it| it.tip));
+        tips.sort_by_key(|tip| std::cmp::Reverse(rank(tip)));
+        tips.dedup();
+        tips.into_iter()
+            .map(|tip| self.longest_memory(tip))
+            .collect()
     }
 
     /// Only a minority has gone on to the term of `latest`, but they have applied the most.

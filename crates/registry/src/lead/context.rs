@@ -32,7 +32,15 @@ impl Context<'_> {
         self.now.saturating_sub(then)
     }
 
+    pub fn needs_branch(&self) -> bool {
+        self.state().needs_branch(self.group.group())
+    }
+
     pub fn propose(&mut self, command: &Command) -> Option<ProposalId> {
+        // Whatever a new group does belongs to its own branch.
+        if self.needs_branch() && !matches!(command, Command::Branch(..)) {
+            return None;
+        }
         self.group.propose(wire::encode(command)).ok()
     }
 }

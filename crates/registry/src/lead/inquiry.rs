@@ -2,30 +2,28 @@
 //! enough to adopt a view, and then to resume from a block.
 
 mod evidence;
+mod histories;
+mod resuming;
 mod witnesses;
 
 use std::{cell::Cell, collections::BTreeMap, sync::Arc, time::Duration};
 
-use evidence::{Evidence, Verdict};
+use histories::Histories;
 use kedge_core::{
     format::Format,
     genesis::Genesis,
     ids::{Hash, IncarnationId, NodeId, Nonce},
-    log::{ERA_SHIFT, Header},
-    session::Fenced,
+    session::{DiskReport, Fenced},
     view::{Slot, SlotState, View, ViewSeal},
 };
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use witnesses::{Panel, Witness, Witnesses};
 
-use super::{
-    chains::{Chains, Member, era_of},
-    context::Context,
-};
+use super::context::Context;
 use crate::{
     admin::{Action, Loss, Recover},
-    state::{Adoption, Command, Recovery, Resumption},
+    state::{Adoption, Command, Recovery, keep_foreign_revocations},
 };
 
 /// Unless every member has answered, each step waits until nothing new has come for this long.
@@ -34,10 +32,6 @@ const SETTLE: Duration = Duration::from_secs(3);
 const SETTLE_FOR_LOSS: Duration = Duration::from_secs(15);
 /// Every running node answers within this time, also one that the best view does not name.
 const MUSTER: Duration = Duration::from_secs(1);
-/// A recovery that accepts a loss skips from this many eras to twice as many.
-const ERA_LEAP: u32 = 64;
-/// Versions of later eras are no longer exact as JSON's numbers.
-const LAST_ERA: u32 = (1 << (53 - ERA_SHIFT)) - 1;
 
 pub(super) struct Inquiry {
     pub attempt: Nonce,
@@ -47,6 +41,7 @@ pub(super) struct Inquiry {
     pub loss: Option<Loss>,
     witnesses: Witnesses,
     own: ViewSeal,
+    chance: Nonce,
     began_at: Duration,
     /// An epoch whose view has all the revocations of so many others. Merging large views is slow.
     merged: Cell<(u64, usize)>,
@@ -73,13 +68,14 @@ impl From<String> for Wait {
 }
 
 impl Inquiry {
-    pub fn new(recovery: &Recovery, now: Duration) -> Self {
+    pub fn new(recovery: &Recovery, chance: Nonce, now: Duration) -> Self {
         Self {
             attempt: recovery.attempt(),
             note: None,
             loss: None,
             witnesses: Witnesses::new(now),
             own: recovery.own_view.seal(),
+            chance,
             began_at: now,
             merged: Cell::default(),
         }
@@ -107,14 +103,16 @@ impl Inquiry {
 
 impl Review<'_> {
     fn next_step(&self) -> Result<Command, Wait> {
-        let (source, view) = self.best_view()?;
+        let choice = (self.histories().choose())
+            .ok_or_else(|| String::from("no key node has shown a view: start the key nodes"))?;
+        let (source, view) = (choice.seal, choice.view);
         self.require_one_secret(view)?;
         (self.recovery.order.check_signers(&view.policy))
             .map_err(|why| format!("the key nodes know of newer admins: {why}"))?;
         if self.recovery.adopted.as_ref() != Some(source) || self.has_new_revocations() {
             self.adoption(source, view).map(Command::Adopt)
         } else {
-            self.resumption(view).map(Command::Resume)
+            self.resumption(&choice).map(Command::Resume)
         }
     }
 
@@ -137,109 +135,34 @@ impl Review<'_> {
         })
     }
 
-    /// `source` is the view that was adopted, as it was shown.
-    fn resumption(&self, source: &View) -> Result<Resumption, Wait> {
-        let (state, view) = (self.cx.state(), &self.cx.state().view);
-        let evidence = Evidence::new(state, self.recovery, &self.panel, source);
-        // † A member that lost its disk may have the secret again, and an empty store.
-        let is_unwritten = evidence.is_empty() && !state.blank;
-        let has_data = |it: &Witness| {
-            self.has_disk(it) && it.tip().is_some_and(|tip| tip.height > 0 || is_unwritten)
-        };
-        let chains = self.chains(has_data);
-        self.require_survivor(&chains)?;
-        self.require_members(view, "shown their data", |it| self.has_disk(it), has_data)?;
-        let Some((tip, doubt)) = chains.choose() else {
-            return Ok(self.resume_from(Header::genesis(), source));
-        };
-        let verdict = evidence.judge(&chains, tip);
-        if let Some(anchored) = verdict.lacks {
-            self.accept_loss(match verdict.is_fork {
-                true => format!(
-                    "block {anchored} was anchored, but a later term has gone on without it: find \
-                     out who restored the registry's disks"
-                ),
-                false => format!(
-                    "block {anchored} was anchored, but the best chain on the nodes that answer, \
-                     which ends at block {}, may lack it: bring back a node with a current disk",
-                    tip.height
-                ),
-            })?;
-        }
-        if let Some(risk) = doubt {
-            self.accept_loss(risk)?;
-        }
-        let is_void = state.blank && tip.height == 0 && view.secret.is_anchored();
-        if verdict.loses.is_some() || is_void {
-            self.require_agreement(tip, &verdict)?;
-        }
-        Ok(self.resume_from(tip.clone(), source))
-    }
-
-    fn resume_from(&self, tip: Header, source: &View) -> Resumption {
-        let views = || self.panel.views.iter().map(|it| &*it.view).chain([source]);
-        let tips = || self.panel.disks().filter_map(|it| it.tip.as_ref());
-        let time_ms = match self.terms() {
-            // Nodes that have rebooted remember no time. No host can push it past the admin's clock.
-            Some(recover) if self.cx.state().view.format >= Format::V2 => {
-                let heard = self.panel.stamps().map(|it| it.time_ms);
-                heard.fold(self.cx.vote_ms, u64::max).min(recover.clock_ms)
-            }
-            _ => 0,
-        };
-        let heard = self.panel.stamps().map(|it| it.era);
-        let eras = (heard.chain(tips().map(era_of))).filter(|&it| it <= LAST_ERA);
-        let era = (eras.chain(views().map(|it| it.era))).fold(self.cx.state().view.era, u32::max);
-        let skipped = self.eras_to_skip(era);
-        // Running nodes and clients take no lower epoch than they have seen, in any era.
-        let past = |highest: u64| highest + u64::from(skipped) * Resumption::LEAP;
-        let epochs = (self.panel.stamps().map(|it| it.epoch)).chain(views().map(|it| it.epoch));
-        let terms = (self.panel.stamps().map(|it| it.term)).chain(tips().map(|it| it.term));
-        Resumption {
-            time_ms,
-            attempt: self.inquiry.attempt,
-            era: era + skipped,
-            epoch: past(epochs.fold(tip.floor, u64::max)),
-            term: past(terms.fold(tip.term, u64::max)),
-            tip,
-        }
-    }
-
-    /// † The nodes that it does without may have been through other recoveries, whose versions are in use.
-    fn eras_to_skip(&self, era: u32) -> u32 {
-        let least = ERA_LEAP.min(LAST_ERA.saturating_sub(era) / 16);
-        match self.recovery.accept_loss && least > 0 {
-            true => self.chance("era").random_range(least..2 * least),
-            false => 0,
-        }
-    }
-
-    /// The admins' nonce is random, and no order is carried out twice.
     fn chance(&self, purpose: &str) -> ChaCha20Rng {
-        ChaCha20Rng::from_seed(Hash::of("kedge recovery", &(purpose, self.inquiry.attempt)).0)
+        ChaCha20Rng::from_seed(Hash::of(purpose, &self.inquiry.chance).0)
     }
 
-    /// A registry that was rolled back may have counted its epoch up again on a false history, so
-    /// its own view competes only if no node has seen more than it has.
-    fn best_view(&self) -> Result<(&ViewSeal, &Arc<View>), String> {
-        let (own, own_view) = (&self.recovery.own_stamp, &self.recovery.own_view);
-        let is_blank = self.cx.state().blank;
-        let is_rolled_back = is_blank
-            || self.panel.stamps().any(|seen| own.is_behind(&seen))
-            || (self.panel.disks()).any(|disk| disk.anchored.height > own.head.height);
-        match self.panel.views.iter().max_by_key(|it| rank(&it.view)) {
-            Some(it) if is_rolled_back || rank(&it.view) > rank(own_view) => {
-                Ok((&it.seal, &it.view))
-            }
-            None if is_blank => Err("no key node has shown a view: start the key nodes".into()),
-            _ => Ok((&self.inquiry.own, own_view)),
+    fn histories(&self) -> Histories<'_> {
+        Histories {
+            state: self.cx.state(),
+            recovery: self.recovery,
+            own_seal: &self.inquiry.own,
+            panel: &self.panel,
         }
     }
 
     fn with_revocations(&self, view: &View) -> View {
+        let state = self.cx.state();
+        // The registry's own record of those orders also says who signed them.
+        let shown = self.panel.views.iter();
+        let shown = shown.filter(|it| it.is_proven || !state.has_words_at(it.view.epoch));
+        let others = [&self.recovery.own_view].into_iter();
+        let others = others.chain(shown.map(|it| &it.view));
+        let format = (others.clone().map(|it| it.format)).fold(view.format, Ord::max);
         let mut view = view.clone();
-        view.keep_revocations(&self.recovery.own_view);
-        (self.panel.views.iter()).for_each(|other| view.keep_revocations(&other.view));
+        for other in others {
+            match format >= Format::V4 {
+                true => keep_foreign_revocations(&mut view, other),
+                false => view.keep_revocations(other),
+            }
+        }
         view
     }
 
@@ -297,30 +220,12 @@ impl Review<'_> {
         }
     }
 
-    /// † Without a member to sequence, and a state to resume from, the cluster could never serve again.
-    fn require_survivor(&self, chains: &Chains) -> Result<(), String> {
-        let view = &self.cx.state().view;
-        let has_member = (chains.members.iter()).any(|it| !matches!(it, Member::Silent));
-        if !view.secret.is_anchored() || (has_member && !chains.shown.is_empty()) {
-            return Ok(());
-        }
-        let runs = |slot: &Arc<Slot>| slot.state == SlotState::Member && slot.incarnation.is_some();
-        if !view.slots.values().any(runs) {
-            return Err(
-                "every member is revoked, or its release is: undo that, or start them \
-                        with an allowed release"
-                    .into(),
-            );
-        }
-        self.require_disks()?;
-        Err(
-            "no member that answers has both the master secret and a whole state: bring one back"
-                .into(),
-        )
-    }
-
     fn has_disk(&self, witness: &Witness) -> bool {
-        witness.disk.is_some() && self.cx.census.seated.contains_key(&witness.id)
+        // A later adoption may have called for more keys than it was read with.
+        let newest = self.cx.state().view.key_generation;
+        let is_all_read = |disk: &DiskReport| disk.key_generation.is_none_or(|it| it >= newest);
+        witness.disk.as_ref().is_some_and(is_all_read)
+            && self.cx.census.seated.contains_key(&witness.id)
     }
 
     /// † A node gets the keys to its disk only after the adoption, and may take long to read it.
@@ -339,33 +244,15 @@ impl Review<'_> {
         }
     }
 
-    fn chains(&self, has_data: impl Fn(&Witness) -> bool) -> Chains<'_> {
-        let witnesses = &self.panel.witnesses;
-        let member = |node| match witnesses.get(node).filter(|it| self.has_disk(it)) {
-            Some(it) => (it.tip().filter(|_| has_data(it))).map_or(Member::Empty, Member::At),
-            None => Member::Silent,
-        };
-        let slots = self.cx.state().view.slots.values();
-        let members = slots.filter(|slot| slot.state == SlotState::Member);
-        let counted = witnesses.values().filter(|it| self.has_disk(it));
-        let mut shown = Vec::from_iter(counted.filter_map(|it| it.chain()));
-        // † A chain from an earlier era may be the longer, and a recovery has given it up.
-        let era = shown.iter().map(|it| era_of(it.tip)).max();
-        shown.retain(|it| Some(era_of(it.tip)) == era);
-        Chains {
-            shown,
-            members: members.map(|slot| member(&slot.node)).collect(),
-        }
-    }
-
     /// Passes once a majority can `vouch`, and every member has `answered` or no more are coming.
+    /// Returns false if it passes only because the admins accept a loss.
     fn require_members(
         &self,
         view: &View,
         what: &str,
         answered: impl Fn(&Witness) -> bool,
         vouches: impl Fn(&Witness) -> bool,
-    ) -> Result<(), String> {
+    ) -> Result<bool, String> {
         // From format 2 a revoked member keeps its slot, since it may hold what the others lack.
         let is_gone = |slot: &Slot| {
             let mut views =
@@ -385,9 +272,10 @@ impl Review<'_> {
             self.accept_loss(match all_answered {
                 true => format!("{progress}: bring back the others' disks"),
                 false => format!("{progress}: start the others"),
-            })
+            })?;
+            Ok(false)
         } else if (all_answered && vouching > 0) || self.since_news() >= SETTLE {
-            Ok(())
+            Ok(true)
         } else {
             Err(format!("{progress}; the others get a moment more"))
         }
@@ -414,39 +302,10 @@ impl Review<'_> {
         }
     }
 
-    /// † A loss that can be named is taken only on an order that names it. Format 1's orders can't.
-    fn require_agreement(&self, tip: &Header, verdict: &Verdict) -> Result<(), Wait> {
-        let (state, version) = (self.cx.state(), verdict.version);
-        let stored = (state.stored_version).filter(|it| it >> ERA_SHIFT == version >> ERA_SHIFT);
-        let loss = Loss {
-            keeps: tip.head(),
-            version,
-            anchored: verdict.loses,
-            versions: stored
-                .and_then(|it| it.checked_sub(version))
-                .filter(|&it| it > 0),
-        };
-        if state.view.format < Format::V2 || self.terms().and_then(|it| it.told) == Some(loss) {
-            return Ok(());
-        }
-        Err(Wait {
-            note: format!(
-                "going on would lose {}: bring back a node with a current disk, or run \
-                 `kedge recover --accept-loss` and agree to that",
-                loss.explain()
-            ),
-            loss: Some(loss),
-        })
-    }
-
     fn terms(&self) -> Option<&Recover> {
         match &self.recovery.order.order.action {
             Action::Recover(recover) => Some(recover),
             _ => None,
         }
     }
-}
-
-fn rank(view: &View) -> (bool, u32, u64) {
-    (view.secret.is_anchored(), view.era, view.epoch)
 }

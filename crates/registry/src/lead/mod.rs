@@ -20,11 +20,13 @@ use inquiry::Inquiry;
 use judging::Judging;
 use kedge_consensus::ProposalId;
 use kedge_core::{
+    branches::Cause,
     format::Format,
     genesis::Genesis as Known,
     ids::{Hash, IncarnationId, Nonce},
     view::SecretState,
 };
+use rand_chacha::ChaCha20Rng;
 use rotation::Rotation;
 use terms::Terms;
 pub(crate) use time::{Freshness, Time};
@@ -35,7 +37,7 @@ use crate::{
     admin::Loss,
     census::Census,
     message::Errand,
-    state::{Command, SlotChanges, State},
+    state::{Command, Leap, SlotChanges, State},
 };
 use context::Context;
 
@@ -44,6 +46,7 @@ const AUDIT_EVERY: Duration = Duration::from_millis(250);
 
 pub(crate) struct Leader {
     since: Duration,
+    rng: ChaCha20Rng,
     audit_at: Duration,
     terms: Terms,
     judging: Judging,
@@ -68,6 +71,7 @@ enum Lane {
     Time,
     Audit,
     Recovery,
+    Branch,
 }
 
 impl Registry {
@@ -101,8 +105,9 @@ impl Registry {
 }
 
 impl Leader {
-    pub fn new(state: &State, census: &Census, now: Duration) -> Self {
+    pub fn new(state: &State, census: &Census, rng: ChaCha20Rng, now: Duration) -> Self {
         Self {
+            rng,
             since: now,
             audit_at: now,
             terms: Terms::new(state, census, now),
@@ -199,6 +204,10 @@ impl Leader {
                 cx.propose(&Command::Publish(publication));
             }
             Errand::Shelved(slot, name) => _ = cx.propose(&Command::Shelved(slot, name)),
+            Errand::Object(node, seen) if state.heeds(&node, &seen) => {
+                tracing::error!(%node, ?seen, "a key node remembers more than the registry");
+                cx.propose(&Command::Object(node, seen));
+            }
             Errand::Fenced(node, from, fenced) => {
                 if let Some(inquiry) = &mut self.inquiry {
                     inquiry.record(cx, node, from, *fenced);
@@ -210,7 +219,12 @@ impl Leader {
 
     pub fn tick(&mut self, cx: &mut Context) {
         if self.inquiry.as_ref().map(|it| it.attempt) != cx.state().attempt() {
-            self.inquiry = (cx.state().recovery.as_ref()).map(|it| Inquiry::new(it, cx.now));
+            let recovery = cx.state().recovery.as_ref();
+            self.inquiry =
+                recovery.map(|it| Inquiry::new(it, Nonce::random(&mut self.rng), cx.now));
+        }
+        if cx.needs_branch() {
+            return self.decide(cx, Lane::Branch, Self::branch);
         }
         self.decide(cx, Lane::Audit, Self::audit_heads);
         self.decide(cx, Lane::Slots, Self::slot_changes);
@@ -237,6 +251,19 @@ impl Leader {
         {
             self.in_flight.insert(lane, id);
         }
+    }
+
+    fn branch(&mut self, cx: &Context) -> Option<Command> {
+        let is_raised = cx.state().is_unnamed() && cx.trust.charter.format < Format::V4;
+        let cause = if is_raised {
+            Cause::Raise
+        } else {
+            Cause::ColdStart
+        };
+        Some(Command::Branch(
+            Leap::new(cx.group.group()?, &mut self.rng),
+            cause,
+        ))
     }
 
     fn audit_heads(&mut self, cx: &Context) -> Option<Command> {

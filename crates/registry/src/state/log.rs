@@ -31,10 +31,13 @@ impl State {
             && anchor.known_height <= self.head.height
     }
 
-    pub(super) fn carry(&mut self, Carry { from, term, blocks }: Carry) {
-        if !self.is_sequencer(from, term) {
+    pub(super) fn carry(&mut self, carry: Carry) {
+        let (term, blocks) = (carry.term, carry.blocks);
+        // † One node could otherwise move the head of a registry that has been rolled back.
+        if !self.is_sequencer(carry.from, term) || self.is_on_probation() {
             return;
         }
+        let last = blocks.last().map(|block| block.head);
         let mut bytes: usize = self.carried.iter().map(|block| block.sealed.len()).sum();
         for block in blocks {
             // † The head moves without storers only when the block that it names is kept with it.
@@ -43,6 +46,7 @@ impl State {
             if continues && bytes + block.sealed.len() <= max_carried_bytes(self.view.format) {
                 bytes += block.sealed.len();
                 (self.head, self.head_term) = (block.head, term);
+                self.note_version(carry.version.filter(|_| last == Some(block.head)));
                 self.carried.push_back(block);
             }
         }
@@ -59,7 +63,9 @@ impl State {
             .retain(|block| block.head.height > anchor.head.height);
         if self.carried.is_empty() {
             (self.head, self.head_term) = (anchor.head, anchor.term);
+            self.note_version(anchor.version);
         }
+        self.end_probation(anchor.head.height);
         // † Both need acks for all that the registry does not carry, so they happen only here.
         if completes_removal {
             for seat in self.seats_where(|slot| slot.leaving) {
@@ -91,6 +97,7 @@ impl State {
         self.term += 1;
         self.sequencer = sequencer;
         self.base = self.head;
+        self.note_term_end();
         self.judge_by(self.view.epoch);
     }
 }

@@ -8,6 +8,7 @@
 mod anchors;
 mod audit;
 mod custody;
+mod descent;
 mod destruction;
 mod history;
 mod judging;
@@ -24,6 +25,7 @@ mod scrutiny;
 mod shares;
 mod slots;
 mod time;
+mod words;
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -31,10 +33,12 @@ use std::{
 };
 
 pub use custody::Beginning;
+pub(crate) use descent::Leap;
 use history::History;
 use kedge_consensus::{BadSnapshot, StateMachine};
 use kedge_core::{
     audit::AuditHead,
+    branches::{Cause, Mark},
     carry::CarriedBlock,
     format::{Format, since_2, since_3},
     ids::{Hash, IncarnationId, NodeId},
@@ -48,8 +52,9 @@ use kedge_core::{
 };
 pub(crate) use orders::{SignedOrder, check_nodes};
 use records::{RecordIndex, Volumes};
-pub(crate) use recovery::{Adoption, Recovery, Resumption};
+pub(crate) use recovery::{Adoption, Onset, Recovery, Resumption};
 use serde::{Deserialize, Serialize};
+pub(crate) use words::keep_foreign_revocations;
 
 use crate::{admin::ActionRecord, candidate::Candidate};
 
@@ -100,6 +105,8 @@ pub(crate) struct State {
     shares: shares::Shares,
     #[serde(with = "kedge_core::format::since_4")]
     cut_off_members: slots::CutOffMembers,
+    #[serde(with = "kedge_core::format::since_4")]
+    pub descent: descent::Descent,
     #[serde(skip)]
     record_index: RecordIndex,
     #[serde(skip)]
@@ -133,6 +140,9 @@ pub(crate) enum Command {
     /// Anchors the generation that is being made.
     Generation(u32, Hash),
     Roots(Box<kedge_core::roots::RootChange>),
+    /// The first of each new group.
+    Branch(Leap, Cause),
+    Object(NodeId, Mark),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -140,6 +150,9 @@ pub(crate) struct Carry {
     pub from: IncarnationId,
     pub term: u64,
     pub blocks: Vec<CarriedBlock>,
+    /// The highest in the last block.
+    #[serde(with = "kedge_core::format::since_4")]
+    pub version: Option<u64>,
 }
 
 /// Gathered, so that a storm of joins makes few epochs.
@@ -188,6 +201,7 @@ impl State {
             withdrawals: proposals::Withdrawals::new(),
             shares: shares::Shares::new(),
             cut_off_members: slots::CutOffMembers::new(),
+            descent: descent::Descent::default(),
             record_index: RecordIndex::new(),
             history: History::default(),
             batch: Vec::new(),
@@ -203,7 +217,7 @@ impl State {
 
     /// Whether nodes and clients may rely on it.
     pub fn is_open(&self) -> bool {
-        !self.blank && !self.broken && self.recovery.is_none()
+        !self.blank && !self.broken && self.recovery.is_none() && !self.is_disputed()
     }
 
     pub fn stamp(&self, leader: u8) -> Stamp {
@@ -242,7 +256,9 @@ impl State {
             }
             Command::AuditHeads(heads) => self.anchor_audit_heads(heads),
             Command::Shelved(slot, name) => self.note_shelved(slot, name),
+            Command::Object(node, seen) => self.object(node, seen),
             _ if !self.is_open() => {}
+            Command::Branch(leap, cause) => self.start_group(leap, cause),
             Command::Term { after, sequencer } => self.grant(after, sequencer),
             Command::Claim(from, hash) => self.claim(from, hash),
             Command::DropClaim(hash) => self.drop_claim(hash),

@@ -143,6 +143,11 @@ impl State {
             }
             // A recovery may be waiting for the very nodes that one admin has revoked.
             Action::Restore(_) | Action::Withdraw(_) => true,
+            _ if self.is_disputed() && self.recovery.is_none() => {
+                return Err(
+                    "a key node remembers more than the registry: run `kedge recover` first".into(),
+                );
+            }
             _ if !self.is_open() => {
                 return Err("the registry is being recovered: finish `kedge recover` first".into());
             }
@@ -159,6 +164,7 @@ impl State {
         let (order, action) = (signed.order.hash(), &signed.order.action);
         if self.record_of(&order).is_some()
             || self.check_order(&signed).is_err()
+            || self.defers(action)
             || (self.view.format >= Format::V4 && self.scrutinize(&signed).is_err())
         {
             return;
@@ -181,7 +187,9 @@ impl State {
         );
         let topic = action.topic().filter(|_| self.view.format >= Format::V3);
         let before = self.view.policy.clone();
+        let (said, needs_one_admin) = (self.said_meanwhile.len(), signed.needs_one_admin());
         let refusal = self.act(signed, order).err();
+        self.sign_words(said, &signers, needs_one_admin);
         self.settle_shares(&before, &signers);
         self.close_batch();
         if cuts_clients && !is_format_1 {

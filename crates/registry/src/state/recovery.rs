@@ -3,16 +3,20 @@
 use std::sync::Arc;
 
 use kedge_core::{
+    branches::{Cause, Mark, Version},
     format::Format,
     ids::{Hash, Nonce},
-    log::Header,
+    log::{Head, Header},
     policy::PolicyChange,
     session::Stamp,
     view::{Change, View, ViewSeal},
 };
 use serde::{Deserialize, Serialize};
 
-use super::{SignedOrder, State};
+use super::{
+    Leap, SignedOrder, State,
+    words::{keep_foreign_revocations, revokes_release},
+};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Recovery {
@@ -46,6 +50,39 @@ pub(crate) struct Resumption {
     /// The least that cluster time can be.
     #[serde(with = "kedge_core::format::since_2")]
     pub time_ms: u64,
+    /// It takes the place of `tip`.
+    #[serde(with = "kedge_core::format::since_4")]
+    pub branch: Option<(Leap, Onset)>,
+}
+
+/// The head that a new era begins with.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Onset {
+    /// The registry's own, with the blocks that it carries.
+    Carried,
+    Block {
+        head: Head,
+        /// The block's, or a later one.
+        term: u64,
+        version: Version,
+    },
+}
+
+impl Onset {
+    pub fn at(header: &Header) -> Self {
+        Self::Block {
+            head: header.head(),
+            term: header.term,
+            version: Version::Exactly(header.version),
+        }
+    }
+
+    pub fn head(&self) -> Option<Head> {
+        match self {
+            Self::Carried => None,
+            Self::Block { head, .. } => Some(*head),
+        }
+    }
 }
 
 impl Resumption {
@@ -64,10 +101,21 @@ impl State {
         self.recovery.as_ref().map(Recovery::attempt)
     }
 
+    /// Whether a recovery that goes on from this block can keep the carried ones after it.
+    pub fn carries_on(&self, header: &Header) -> bool {
+        let hash = header.head().hash;
+        self.view.format >= Format::V4 && self.carried.iter().any(|it| it.parent == hash)
+    }
+
     pub(super) fn begin_recovery(&mut self, order: SignedOrder, accept_loss: bool) {
         let (own_view, own_stamp, revoked_cas) = match self.recovery.take() {
             Some(earlier) => (earlier.own_view, earlier.own_stamp, earlier.revoked_cas),
-            None => (self.view.clone(), self.stamp(0), Vec::new()),
+            None => {
+                // † No key node has borne out what came after, and its admins may be former ones.
+                let proven = self.descent.proven.take();
+                let (view, stamp) = proven.unwrap_or_else(|| (self.view.clone(), self.stamp(0)));
+                (view, stamp, Vec::new())
+            }
         };
         self.recovery = Some(Recovery {
             order,
@@ -92,8 +140,13 @@ impl State {
         for &ca in &recovery.revoked_cas {
             Arc::make_mut(&mut view.policy).apply(PolicyChange::RemoveClientCa(ca));
         }
-        view.keep_revocations(&self.view);
-        let mut newest = self.said_meanwhile.clone();
+        let own_view = recovery.own_view.clone();
+        let mut newest = if view.format >= Format::V4 {
+            self.weigh_words(&mut view, &own_view)
+        } else {
+            view.keep_revocations(&self.view);
+            self.said_meanwhile.clone()
+        };
         // A registry that has lost its state may have lost its format too.
         if self.blank && self.view.format == Format::V1 && view.format > Format::V1 {
             newest.extend(self.view.policy.revocations_of_format_1());
@@ -112,23 +165,62 @@ impl State {
         self.history.clear();
     }
 
+    /// Returns what the admins have said meanwhile, and gives `view` what an earlier adoption had found.
+    fn weigh_words(&mut self, view: &mut View, own_view: &View) -> Vec<PolicyChange> {
+        if std::mem::replace(&mut self.descent.has_adopted, true) {
+            keep_foreign_revocations(view, &self.view);
+        }
+        let words = self.words_for(view, own_view);
+        // The generation that this registry made for it may be one that the release had in the true history.
+        let rotations = u32::from(words.iter().any(revokes_release));
+        view.key_generation = (view.key_generation + rotations).max(self.view.key_generation);
+        words
+    }
+
     pub(super) fn resume(&mut self, resumption: Resumption) {
         let is_ready =
             |it: &mut Recovery| it.attempt() == resumption.attempt && it.adopted.is_some();
-        if self.recovery.take_if(is_ready).is_none() {
+        let Some(Recovery { accept_loss, .. }) = self.recovery.take_if(is_ready) else {
             return;
-        }
+        };
+        let before = self.stamp(0).mark();
         let view = Arc::make_mut(&mut self.view);
         view.era = view.era.max(resumption.era) + 1;
         view.epoch = view.epoch.max(resumption.epoch) + Resumption::LEAP;
         self.history.clear();
-        (self.head, self.head_term) = (resumption.tip.head(), resumption.tip.term);
+        let onset = (resumption.branch).map_or(Onset::at(&resumption.tip), |it| it.1);
+        let mut version = self.descent.version;
+        if let Onset::Block {
+            head,
+            term,
+            version: known,
+        } = onset
+        {
+            (self.head, self.head_term, version) = (head, term, known);
+            self.carried.clear();
+        }
         // † An old or empty registry's time would bring back what has expired since.
         self.time_ms = self.time_ms.max(resumption.time_ms);
-        self.carried.clear();
         self.term = self.term.max(resumption.term) + Resumption::LEAP;
-        self.begin_term(None);
         self.blank = false;
         self.said_meanwhile.clear();
+        let Some((leap, _)) = resumption.branch else {
+            return self.begin_term(None);
+        };
+        self.settle_descent(version);
+        let (term, head) = (self.head_term, self.head);
+        self.branch(
+            Mark {
+                term,
+                head,
+                ..before
+            },
+            leap,
+            if accept_loss {
+                Cause::Loss
+            } else {
+                Cause::Recovery
+            },
+        );
     }
 }

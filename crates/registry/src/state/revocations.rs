@@ -160,7 +160,7 @@ impl State {
     }
 
     fn say(&mut self, change: PolicyChange) {
-        if !self.is_open() {
+        if !self.is_open() || self.is_on_probation() {
             self.said_meanwhile.push(change.clone());
         }
         self.set(change);

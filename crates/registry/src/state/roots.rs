@@ -58,6 +58,8 @@ impl State {
         let policy = &self.view.policy;
         let roots = &policy.custody.roots;
         match change {
+            // Two histories must not each make a root of one number.
+            _ if self.is_on_probation() => false,
             // † One that was made before a replica left may be known to it.
             RootChange::Add(Root { number, copies, .. }) => {
                 roots.is_due()

@@ -94,8 +94,11 @@ impl State {
 
     /// Whether a new boot may take its platform's slot, and so get its keys.
     pub fn takes_reboots(&self) -> bool {
-        self.is_open()
-            || (self.recovery.as_ref()).is_some_and(|recovery| recovery.adopted.is_some())
+        match &self.recovery {
+            Some(recovery) => recovery.adopted.is_some(),
+            // Under a dispute too: without a certificate, a node could not tell its clients why it refuses.
+            None => !self.blank && !self.broken,
+        }
     }
 
     pub(super) fn change_slots(&mut self, changes: SlotChanges) {

@@ -178,6 +178,7 @@ fn carry(world: &mut World, from: usize, term: u64, blocks: &[CarriedBlock]) -> 
         ToRegistry::Carry {
             term,
             blocks: blocks.to_vec(),
+            version: None,
             lifetimes_from_ms: None,
         },
     );
@@ -269,6 +270,7 @@ fn a_lifetime_that_counts_from_long_ago_is_not_anchored() {
     let (id, leader) = (world.nodes[sequencer].boot.id, world.leader().unwrap());
     anchor.lifetimes_from_ms = Some(world.unix_ms() - MAX_LIFETIME_LAG_MS - 1000);
     let stale = ToRegistry::Carry {
+        version: None,
         term: anchor.term,
         blocks: vec![carried(anchor.term, world.stamp().head, 100)],
         lifetimes_from_ms: anchor.lifetimes_from_ms,

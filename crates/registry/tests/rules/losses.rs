@@ -1,6 +1,11 @@
 //! What a recovery keeps, and what it says that it loses.
 
-use kedge_core::log::Header;
+use kedge_core::{
+    carry::CarriedBlock,
+    format::Format,
+    log::{Head, Header},
+    session::ToRegistry,
+};
 use kedge_registry::admin::*;
 
 use crate::{
@@ -8,29 +13,35 @@ use crate::{
     world::{World, block},
 };
 
-/// Has the registry carry one more block. Only blocks with writes are carried, and a write is
-/// acknowledged once a majority has stored it, before the registry hears of that.
-fn carry_a_write(world: &mut World, base: &Header) -> Header {
+/// Asks the registry to carry a write after `parent`. `base` has its height, and the present term.
+pub fn send_to_carry(world: &mut World, base: &Header, parent: Head) -> Header {
     let mut write = block(base.term, base.height + 1);
     write.version = base.version + 1;
     let (from, leader) = (world.stamp().sequencer.unwrap(), world.leader().unwrap());
-    let carry = kedge_core::session::ToRegistry::Carry {
+    let carry = ToRegistry::Carry {
         term: base.term,
-        blocks: vec![kedge_core::carry::CarriedBlock {
+        blocks: vec![CarriedBlock {
             head: write.head(),
-            parent: base.head().hash,
+            parent: parent.hash,
             sealed: vec![7; 100].into(),
         }],
         lifetimes_from_ms: None,
+        version: Some(write.version).filter(|_| world.view().format >= Format::V4),
     };
     world.send_as(from, leader, carry);
     world.run(200);
+    write
+}
+
+/// A write is acknowledged once a majority has stored it, before the registry hears of that.
+fn carry_a_write(world: &mut World, base: &Header) -> Header {
+    let write = send_to_carry(world, base, base.head());
     assert_eq!(world.stamp().head, write.head());
     write
 }
 
-fn about_to_write() -> (World, Header) {
-    let mut world = World::serving(5);
+fn about_to_write(format: Format) -> (World, Header) {
+    let mut world = World::at_format(5, format).with_members(5);
     world.version = Some(0);
     world.await_anchors(3000);
     world.script(0..5, |it| it.anchors = false);
@@ -41,18 +52,56 @@ fn about_to_write() -> (World, Header) {
 }
 
 #[test]
-fn a_carried_write_is_kept_or_its_loss_is_shown() {
-    let (mut world, base) = about_to_write();
+fn a_carried_write_is_kept_or_below_format_4_its_loss_is_shown() {
+    for format in [Format::V3, Format::V4] {
+        let (mut world, base) = about_to_write(format);
+        let write = carry_a_write(&mut world, &base);
+        // These three have stored it, and are gone before the anchor is sent.
+        world.stop_nodes(2..5);
+        let order = world.recovery(|it| it.accept_loss = true);
+        let answer = world.submit(&order, 40);
+        match format {
+            Format::V3 => assert!(matches!(answer, Answer::WouldLose(_)), "{answer:?}"),
+            _ => assert_eq!(
+                (world.view().era > 0, world.stamp().head),
+                (true, write.head())
+            ),
+        }
+    }
+}
+
+#[test]
+fn a_carried_block_that_no_node_has_stored_needs_no_accepted_loss() {
+    let (mut world, base) = about_to_write(Format::NEWEST);
     let write = carry_a_write(&mut world, &base);
-    // These three have stored it, and are gone before the anchor is sent.
-    world.stop_nodes(2..5);
-    let order = world.recovery(|it| it.accept_loss = true);
-    let answer = world.submit(&order, 40);
-    let is_kept = world.stamp().head == write.head();
-    assert!(
-        matches!(answer, Answer::WouldLose(_)) || is_kept,
-        "{answer:?}, at {:?}",
-        world.stamp().head
+    // The power fails, and slot 0 does not come back.
+    world.stop_nodes(0..5);
+    (0..5).for_each(|slot| world.kill_replica(slot));
+    (1..5).for_each(|slot| world.start_replica(slot));
+    (0..5).for_each(|node| drop(world.reboot(node)));
+    let order = world.recovery(|it| it.dead = vec![0]);
+    await_done(&mut world, &order);
+    assert_eq!(
+        (world.stamp().head, world.stamp().stored),
+        (write.head(), base.height)
+    );
+}
+
+#[test]
+fn without_a_majority_no_block_is_kept_whose_versions_another_term_may_have_given_out() {
+    let (mut world, base) = at_rest();
+    world.stop_nodes(0..5);
+    let mut never_anchored = block(base.term, base.height + 1);
+    never_anchored.version = base.version + 4;
+    world.nodes[0].tip = Some(never_anchored);
+    restart_from(&mut world, vec![Vec::new(); 5]);
+    world.reboot(0);
+    let order = world.recovery(|it| it.accept_empty = true);
+    world.submit(&order, 5);
+    let loss = accept_named_loss(&mut world);
+    assert_eq!(
+        (loss.version, world.stamp().head),
+        (base.version, base.head())
     );
 }
 

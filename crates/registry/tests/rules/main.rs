@@ -3,6 +3,7 @@
 mod admin_log;
 mod anchors;
 mod beacon;
+mod branches;
 mod confirms;
 mod custody;
 mod formats;

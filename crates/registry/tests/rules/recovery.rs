@@ -206,8 +206,11 @@ fn a_dead_slot_is_answered_for_only_when_named() {
 
 #[test]
 fn a_loss_is_accepted_only_when_told_to() {
-    // The second is long, but from a term that ended before the head was anchored.
-    for tip in [block(1, 2), block(0, 1000)] {
+    // The second is long, but from a term that ended before the head was anchored. So none of it is known to be.
+    for (tip, keeps) in [
+        (block(1, 2), block(1, 2)),
+        (block(0, 1000), Header::genesis()),
+    ] {
         let mut world = World::serving(3);
         world.script(0..3, |it| it.anchors = false);
         world.run(500);
@@ -218,8 +221,8 @@ fn a_loss_is_accepted_only_when_told_to() {
         world.submit(&order, 2);
         (0..3).for_each(|node| drop(world.reboot(node)));
         stays_pending(&mut world, &order, "--accept-loss");
-        assert_eq!(accept_named_loss(&mut world).keeps, tip.head());
-        assert_eq!(world.stamp().head, tip.head());
+        assert_eq!(accept_named_loss(&mut world).keeps, keeps.head());
+        assert_eq!(world.stamp().head, keeps.head());
     }
 }
 
@@ -544,8 +547,5 @@ fn a_shown_loss_covers_the_versions_that_a_later_term_gave_out_again() {
         (node.applied, node.tip) = (Some(base.head()), Some(never_anchored.clone()));
     }
     let loss = accept_named_loss(&mut world);
-    assert_eq!(
-        (loss.keeps, loss.version),
-        (never_anchored.head(), base.version)
-    );
+    assert_eq!((loss.keeps, loss.version), (base.head(), base.version));
 }

@@ -11,17 +11,17 @@ use kedge_registry::admin::*;
 use crate::{orders::create, world::World};
 use kedge_testkit::keys::RELEASE;
 
-fn pay() -> AppName {
+pub fn pay() -> AppName {
     "pay".parse().unwrap()
 }
 
-fn with_app(nodes: usize) -> World {
+pub fn with_app(nodes: usize) -> World {
     let mut world = World::serving(nodes);
     world.must(create(&["pay"]));
     world
 }
 
-fn instance(name: &str) -> Revocation {
+pub fn instance(name: &str) -> Revocation {
     Revocation::Instance(pay(), name.into())
 }
 
@@ -29,7 +29,7 @@ fn node(world: &World, number: usize) -> Revocation {
     Revocation::Node(world.nodes[number].id())
 }
 
-fn admits(world: &World, instance: &str) -> bool {
+pub fn admits(world: &World, instance: &str) -> bool {
     let caller = Caller {
         secret: None,
         chain: Default::default(),

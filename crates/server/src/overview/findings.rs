@@ -189,6 +189,15 @@ fn placement_health(regions: usize) -> Health {
 
 /// These also cost the majority, but removing nodes would be the wrong cure.
 fn of_lost_state(status: &Status, nodes: &[Node]) -> Option<Finding> {
+    if !status.objectors.is_empty() && status.recovery.is_none() {
+        let who = some_of(&status.objectors);
+        let problem = format!("the registry is behind what the key nodes have seen, says {who}");
+        return Some(finding(
+            Health::Down,
+            problem,
+            Refusal::RegistryRolledBack.remedy(),
+        ));
+    }
     if nodes.iter().any(|node| node.serving) {
         return None;
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kedge_audit::Event;
 use kedge_core::{
     error::{Code, Error},
-    frames::{Listed, Page, Which},
+    frames::{LEASE_IS_STALE, Listed, Page, Which},
     limits,
     policy::Caller,
     query::{Found, Query},
@@ -160,6 +160,28 @@ impl Client {
             _ => {}
         }
         found
+    }
+
+    /// † What a client is given belongs to its lease's branch, so that it can later ask whether that still holds.
+    pub fn check_branch(&self, call: Call) -> Result<(), Error> {
+        let standing = self.gate().standing();
+        let least = standing.view.as_ref().map(|it| it.branches.least_lease());
+        match (1..least.unwrap_or(0)).contains(&call.lease) {
+            true => Err(Error::new(Code::Unavailable, LEASE_IS_STALE)),
+            false => Ok(()),
+        }
+    }
+
+    /// Before a new lease, for a client that has seen this version under the call's.
+    pub fn check_memory(&self, call: Call, seen: u64) -> Result<(), Error> {
+        let standing = self.gate().standing();
+        let view = standing.view.as_ref().filter(|_| call.lease > 0);
+        let why = "the cluster is behind what this client has seen: its disks have been rolled back. \
+                   Bring back newer ones, or restart this client to accept that";
+        match view.is_some_and(|it| it.branches.has_forgotten(call.lease, seen)) {
+            true => Err(Error::new(Code::Unavailable, why)),
+            false => Ok(()),
+        }
     }
 
     /// The ticket that it returns has its permit.

@@ -132,6 +132,7 @@ fn only_what_a_client_will_ask_again_goes_stale() {
         generation: 0,
     });
     let lease = Request::Lease {
+        seen: None,
         nonce: Default::default(),
         roster: None,
         signer: None,

@@ -141,6 +141,11 @@ impl Anchoring {
         if let Some((anchor, _)) = self.held.take() {
             cx.tell_registry(leader, anchor);
         }
+        let last = unsent
+            .clone()
+            .next_back()
+            .filter(|_| cx.view.format >= Format::V4);
+        let version = last.map(|block| block.header().version);
         let blocks: Vec<_> = unsent.map(|block| self.key.seal(block)).collect();
         self.carried.0 = blocks
             .last()
@@ -152,6 +157,7 @@ impl Anchoring {
                 term: self.term,
                 blocks,
                 lifetimes_from_ms: self.lifetimes_from_ms(self.carried.0),
+                version,
             },
         );
     }

@@ -2,7 +2,7 @@
 
 use kedge_core::{
     seats::Seat,
-    session::ToNode,
+    session::{ToNode, ToRegistry},
     write::{Action, Condition, Write},
 };
 use kedge_node::{Answer, Ask, Event, Message, Output, Request};
@@ -59,7 +59,15 @@ fn is_whole_beside(script: &mut Script, peers: &[Seat]) -> bool {
             script.hear(to, Message::Answer { id, answer });
         }
     }
-    script.fence().disk.unwrap().tip.is_some()
+    // Only a node with a whole state offers to sequence.
+    let report = script.await_new(|output| match output {
+        Output::Registry {
+            message: ToRegistry::Confirm(confirm),
+            ..
+        } => confirm.report.clone(),
+        _ => None,
+    });
+    report.height.is_some()
 }
 
 #[test]

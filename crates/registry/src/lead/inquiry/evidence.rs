@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 
 use kedge_core::{
+    branches::{Branches, Mark, are_near},
+    format::Format,
     log::{ERA_SHIFT, Head, Header},
     session::DiskReport,
     view::View,
@@ -21,18 +23,24 @@ use crate::{
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Fact {
     pub head: Head,
-    /// It was anchored by the end of this term. A damaged disk may not know.
+    /// It was anchored by the end of this term. Below format 4 a damaged disk may not know.
     pub term: Option<u64>,
     /// The highest version in it.
     pub version: Option<u64>,
 }
 
-pub(super) struct Evidence {
+pub(super) struct Evidence<'a> {
     facts: BTreeMap<Head, Fact>,
+    /// Anchored too, but a chain need not have them: an earlier recovery may have given them up.
+    earlier: Vec<Fact>,
+    /// Of every view that is known. `None` below format 4, where all terms pass for one history's.
+    histories: Option<Vec<&'a Branches>>,
 }
 
 /// What resuming from a chain would mean.
 pub(super) struct Verdict {
+    /// Its highest block that is known to have been anchored.
+    pub kept: Fact,
     /// Every acknowledged write up to this version stays.
     pub version: u64,
     /// The height of the highest anchored block that the chain may lack.
@@ -43,84 +51,173 @@ pub(super) struct Verdict {
     pub is_fork: bool,
 }
 
-impl Evidence {
-    /// `view` is the one that the recovery goes on from.
-    pub fn new(state: &State, recovery: &Recovery, panel: &Panel, view: &View) -> Self {
+/// Where an anchored block's history and a chain part.
+#[derive(Clone, Copy, PartialEq)]
+enum Parting {
+    /// The chain only ends too soon.
+    Nowhere,
+    After(u64),
+    Unknown,
+}
+
+impl<'a> Evidence<'a> {
+    /// `view` is the one that the recovery goes on from, and `absent` what silent nodes have objected with.
+    pub fn new(
+        (state, recovery): (&'a State, &'a Recovery),
+        panel: &Panel<'a>,
+        view: &View,
+        absent: &[Mark],
+    ) -> Self {
+        let stored = state.stored_version.filter(|_| state.carried.is_empty());
         let own = Fact {
             head: recovery.own_stamp.head,
             term: Some(state.head_term),
-            version: state.stored_version.filter(|_| state.carried.is_empty()),
+            version: state.descent.version.exact().or(stored),
         };
-        let heard = panel.stamps().map(|it| {
-            let (head, term, version) = (it.head, Some(it.term), None);
-            (
-                it.era,
-                Fact {
-                    head,
-                    term,
-                    version,
-                },
-            )
-        });
+        let heard = (panel.stamps().map(|it| it.mark())).chain(absent.iter().copied());
+        let heard = heard.map(|it| (it.era, Fact::heard(&it)));
         let applied = (panel.disks()).map(|it| (era_on(it).unwrap_or(view.era), applied_on(it)));
         let all = [(recovery.own_stamp.era, own)].into_iter();
         let mut facts = BTreeMap::new();
-        // What an earlier recovery gave up is not lost again.
-        for (_, fact) in all
-            .chain(heard)
-            .chain(applied)
-            .filter(|it| it.0 >= view.era)
-        {
-            let known: &mut Fact = facts.entry(fact.head).or_insert(fact);
-            known.term = known.term.into_iter().chain(fact.term).min();
-            known.version = known.version.or(fact.version);
+        let all = all.chain(heard).chain(applied);
+        let (past, present): (Vec<_>, Vec<_>) = all.partition(|it| view.has_left(it.0));
+        for (_, fact) in present {
+            facts.entry(fact.head).or_insert(fact).refine(&fact);
         }
         facts.retain(|head, _| head.height > 0);
-        Self { facts }
+        let views = panel.views.iter().map(|it| &it.view);
+        let views = views.chain([&recovery.own_view, &state.view]);
+        let histories = Vec::from_iter(views.map(|it| &it.branches));
+        // A node may have heard of a head only on a later branch, with that branch's term.
+        for branch in histories.iter().flat_map(|it| &it.0) {
+            if let Some(fact) = facts.get_mut(&branch.after.head) {
+                fact.refine(&Fact::heard(&branch.after));
+            }
+        }
+        let ends = state.descent.term_ends.iter().map(|&(term, head)| Fact {
+            head,
+            term: Some(term),
+            version: None,
+        });
+        Self {
+            facts,
+            earlier: past.into_iter().map(|it| it.1).chain(ends).collect(),
+            histories: (state.view.format >= Format::V4).then_some(histories),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
         self.facts.is_empty()
     }
 
-    pub fn judge(&self, chains: &Chains, tip: &Header) -> Verdict {
-        let chain = chains.longest_memory(tip);
-        let applied = chains.through(tip).map(|it| applied_on(it.disk));
-        let applied = Vec::from_iter(applied.filter(|it| it.head.height <= tip.height));
-        let is_held =
-            |fact: &Fact| applied.iter().any(|it| it.head == fact.head) || holds(chain, fact);
-        let (mut held, lacked): (Vec<_>, Vec<_>) = self.facts.values().copied().partition(is_held);
-        held.extend(&applied);
+    /// Whether the chain, with these blocks after it, has all that is known to have been anchored.
+    pub fn is_all_in(&self, chains: &Chains, chain: Chain, more: &[Head]) -> bool {
+        let (_, lacked) = self.sort(chains, chain);
+        lacked.iter().all(|it| more.contains(&it.head))
+    }
+
+    pub fn judge(&self, chains: &Chains, chain: Chain) -> Verdict {
+        let (mut held, lacked) = self.sort(chains, chain);
+        let (tip, head) = (chain.tip, chain.tip.head());
         // † A tip counts only if it was anchored. Another term may have given its versions to other writes.
-        let is_anchored = |it: &Fact| it.head == tip.head() || it.is_above(tip.term, tip.height);
-        if held.iter().chain(&lacked).any(is_anchored) {
+        let is_anchored = |it: &Fact| it.head == head || it.is_above(tip.term, tip.height);
+        if held
+            .iter()
+            .chain(&lacked)
+            .chain(&self.earlier)
+            .any(is_anchored)
+        {
             held.push(Fact::of(tip));
         }
-        let kept = held.iter().max_by_key(|it| it.head.height);
-        let forks = |fact: &Fact| {
-            kept.is_some_and(|kept| {
-                kept.head.height >= fact.head.height
-                    || (fact.term.is_some() && kept.term > fact.term)
-            })
-        };
-        let is_fork = lacked.iter().any(forks);
+        let is_on_chain = |it: &&Fact| it.term == Some(tip.term) && it.head.height < tip.height;
+        held.extend(self.earlier.iter().filter(is_on_chain));
+        let sure = held.iter().filter(|it| it.term.is_some());
+        let kept = sure.max_by_key(|it| (it.head.height, it.version));
+        let kept = kept.copied().unwrap_or(Fact::of(&Header::genesis()));
         // Below format 3 a disk does not say which version it has applied.
-        let version = (held.iter().filter_map(|it| it.version).max()).unwrap_or(tip.version);
-        // Nothing says where the two parted.
-        let version = if is_fork {
-            version >> ERA_SHIFT << ERA_SHIFT
-        } else {
-            version
+        let own = (held.iter().filter_map(|it| it.version).max()).unwrap_or(tip.version);
+        let partings = Vec::from_iter(lacked.iter().map(|it| self.parting(chains, &kept, it)));
+        let shared = |parting: &Parting| match *parting {
+            Parting::Nowhere => own,
+            Parting::After(version) => version,
+            Parting::Unknown => 0,
         };
-        let may_have_writes =
-            |it: &&Fact| is_fork || self.most_in(it).is_none_or(|it| it > version);
-        let height = |it: &Fact| it.head.height;
+        // † Above the parting, the other history gave the same versions to writes that are lost.
+        let version = partings.iter().map(shared).fold(own, u64::min);
+        let lost = lacked.iter().zip(&partings).filter(|&(fact, parting)| {
+            *parting == Parting::Unknown || self.most_in(fact).is_none_or(|it| it > version)
+        });
         Verdict {
+            kept,
             version,
-            lacks: lacked.iter().map(height).max(),
-            loses: lacked.iter().filter(may_have_writes).map(height).max(),
-            is_fork,
+            lacks: lacked.iter().map(|it| it.head.height).max(),
+            loses: lost.map(|it| it.0.head.height).max(),
+            is_fork: partings.iter().any(|it| *it != Parting::Nowhere),
         }
+    }
+
+    /// The anchored blocks that the chain has, of any era, and those that it may lack.
+    fn sort(&self, chains: &Chains, chain: Chain) -> (Vec<Fact>, Vec<Fact>) {
+        let (tip, head) = (chain.tip, chain.tip.head());
+        let disks = chains.through(tip).map(|it| it.disk).chain([chain.disk]);
+        let applied = disks.filter(|it| it.anchored.height <= tip.height);
+        let applied = BTreeMap::from_iter(applied.map(|it| (it.anchored, applied_on(it))));
+        let is_held = |fact: &Fact| {
+            fact.head == head || applied.contains_key(&fact.head) || self.leads_past(chain, fact)
+        };
+        let (mut held, lacked): (Vec<_>, _) = self.facts.values().copied().partition(is_held);
+        held.extend(applied.into_values());
+        (held, lacked)
+    }
+
+    /// † Whether the chain provably goes through the block. A long one may be from a term that ended
+    /// before, and a later term from a registry that had forgotten it.
+    fn leads_past(&self, chain: Chain, fact: &Fact) -> bool {
+        let height = fact.head.height;
+        let Some(term) = fact.term else {
+            return height < chain.tip.height;
+        };
+        let descends = |later: u64| {
+            let leads = |it: &&Branches| it.leads_through(later, term, fact.head);
+            are_near(later, term)
+                || self
+                    .histories
+                    .as_ref()
+                    .is_none_or(|it| it.iter().any(leads))
+        };
+        let is_skipped = chain.end_of(term).is_some_and(|end| end < height);
+        let mut terms = chain.terms_from(height).filter(|&later| later >= term);
+        height < chain.tip.height && !is_skipped && terms.any(descends)
+    }
+
+    /// `fact` is not known to be on the chain that leads through `kept`.
+    fn parting(&self, chains: &Chains, kept: &Fact, fact: &Fact) -> Parting {
+        let is_higher = |own: Option<u64>, other: Option<u64>| other.is_some() && own > other;
+        let skips_kept = |chain: &Chain| {
+            let end = kept.term.and_then(|term| chain.end_of(term));
+            chain.disk.anchored == fact.head && end.is_some_and(|it| it < kept.head.height)
+        };
+        // In one history it would come after `kept` in every way.
+        let is_passed = kept.head.height >= fact.head.height
+            || is_higher(kept.term, fact.term)
+            || is_higher(kept.version, fact.version)
+            || chains.shown.iter().any(skips_kept);
+        let in_one_history = if is_passed {
+            Parting::Unknown
+        } else {
+            Parting::Nowhere
+        };
+        let (Some(histories), Some(own), Some(other)) = (&self.histories, kept.term, fact.term)
+        else {
+            return in_one_history;
+        };
+        let ours = || histories.iter().filter(|it| it.holds(own, kept.head));
+        if are_near(own, other) || ours().any(|it| it.holds(other, fact.head)) {
+            return in_one_history;
+        }
+        let theirs = histories.iter().filter(|it| it.holds(other, fact.head));
+        let shared = theirs.flat_map(|other| ours().filter_map(|it| it.shared_version(other)));
+        shared.max().map_or(Parting::Unknown, Parting::After)
     }
 
     /// No version in that block is higher.
@@ -135,12 +232,26 @@ impl Evidence {
 }
 
 impl Fact {
-    fn of(header: &Header) -> Self {
+    pub fn of(header: &Header) -> Self {
         Self {
             head: header.head(),
             term: Some(header.term),
             version: Some(header.version),
         }
+    }
+
+    fn heard(mark: &Mark) -> Self {
+        Self {
+            head: mark.head,
+            term: Some(mark.term),
+            version: None,
+        }
+    }
+
+    /// With another account of the same block.
+    fn refine(&mut self, other: &Self) {
+        self.term = self.term.into_iter().chain(other.term).min();
+        self.version = self.version.or(other.version);
     }
 
     /// A term's blocks are one chain, so this one leads through that term's block at that height.
@@ -149,26 +260,20 @@ impl Fact {
     }
 }
 
-/// † Whether the chain provably goes through the block. A long one may be from a term that ended before.
-fn holds(chain: Chain, fact: &Fact) -> bool {
-    let (tip, height) = (chain.tip, fact.head.height);
-    if height >= tip.height {
-        return fact.head == tip.head();
+pub(super) fn applied_on(disk: &DiskReport) -> Fact {
+    let tip = (disk.tip.as_ref()).filter(|tip| tip.height == disk.anchored.height);
+    match disk
+        .applied
+        .as_ref()
+        .or(tip.filter(|it| it.head() == disk.anchored))
+    {
+        Some(header) => Fact::of(header),
+        None => Fact {
+            head: disk.anchored,
+            term: Chain::of(disk).and_then(|it| it.terms_from(disk.anchored.height).last()),
+            version: disk.applied_version,
+        },
     }
-    let Some(term) = fact.term else {
-        return true;
-    };
-    let is_skipped = chain.end_of(term).is_some_and(|end| end < height);
-    tip.term >= term && !is_skipped
-}
-
-fn applied_on(disk: &DiskReport) -> Fact {
-    let whole = (disk.tip.as_ref()).filter(|tip| tip.head() == disk.anchored);
-    whole.map(Fact::of).unwrap_or_else(|| Fact {
-        head: disk.anchored,
-        term: Chain::of(disk).map(|it| it.latest_term_at(disk.anchored.height)),
-        version: disk.applied_version,
-    })
 }
 
 /// That of its applied block, or a later one.

@@ -43,6 +43,8 @@ pub(super) struct Shown {
     pub seal: ViewSeal,
     pub view: Arc<View>,
     pub by: BTreeSet<NodeId>,
+    /// Whether a majority has stored a block on its branch. If not, it may be from a registry that went back.
+    pub is_proven: bool,
 }
 
 /// Those who have a say, and their views.
@@ -70,12 +72,15 @@ impl Witnesses {
         if is_outranked || is_crowded || is_revoked(&cx.state().view, &node) {
             return;
         }
+        if let Some(view) = fenced.unproven {
+            self.record_view(cx, node, view, false);
+        }
         // A large view comes only with some of a node's reports.
         let earlier = (self.all.get(&node)).and_then(|it| it.view.filter(|_| it.id == id));
         let witness = Witness {
             id,
             heard_at: cx.now,
-            view: (fenced.view).map_or(earlier, |view| self.record_view(cx, node, view)),
+            view: (fenced.view).map_or(earlier, |view| self.record_view(cx, node, view, true)),
             stamp: fenced.stamp,
             disk: fenced.disk,
         };
@@ -90,10 +95,17 @@ impl Witnesses {
     }
 
     /// Returns its hash, if the registry signed it.
-    fn record_view(&mut self, cx: &Context, node: NodeId, signed: SignedView) -> Option<Hash> {
+    fn record_view(
+        &mut self,
+        cx: &Context,
+        node: NodeId,
+        signed: SignedView,
+        is_proven: bool,
+    ) -> Option<Hash> {
         let (view, seal) = (signed.view, signed.seal.unverified());
         if let Some(known) = self.views.get_mut(&seal.hash) {
             known.by.insert(node);
+            known.is_proven |= is_proven;
             return Some(seal.hash);
         }
         let count = self.views.values().filter(|it| it.by.contains(&node));
@@ -103,7 +115,15 @@ impl Witnesses {
         }
         let (seal, by) = (seal.clone(), BTreeSet::from([node]));
         let hash = seal.hash;
-        self.views.insert(hash, Shown { seal, view, by });
+        self.views.insert(
+            hash,
+            Shown {
+                seal,
+                view,
+                by,
+                is_proven,
+            },
+        );
         Some(hash)
     }
 
@@ -130,6 +150,11 @@ impl Witnesses {
 }
 
 impl Panel<'_> {
+    pub fn view(&self, hash: &Hash) -> Option<&View> {
+        let shown = self.views.iter().find(|it| it.seal.hash == *hash);
+        shown.map(|it| &*it.view)
+    }
+
     pub fn stamps(&self) -> impl Iterator<Item = Stamp> {
         self.witnesses.values().filter_map(|it| it.stamp)
     }
@@ -149,7 +174,7 @@ impl Witness {
     }
 }
 
-fn is_revoked(view: &View, node: &NodeId) -> bool {
+pub(super) fn is_revoked(view: &View, node: &NodeId) -> bool {
     let is_by_issuer =
         || (view.seat_of_node(node)).is_some_and(|it| view.is_banned(&view.slots[&it]));
     view.policy.banned_platforms.contains(node)

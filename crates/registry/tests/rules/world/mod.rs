@@ -44,6 +44,8 @@ pub struct World {
     pub genesis: Genesis,
     /// What anchors say.
     pub version: Option<u64>,
+    /// How many versions new blocks have given out in their era.
+    pub written: u64,
 }
 
 pub struct Replica {
@@ -124,6 +126,7 @@ impl World {
             replies: Vec::new(),
             genesis: Genesis::Unknown,
             version: None,
+            written: 0,
             keys,
             rng,
         };
@@ -232,6 +235,8 @@ impl World {
             tip: Some(Header::genesis()),
             term_ends: Vec::new(),
             applied: None,
+            blocks: Vec::new(),
+            unproven: None,
             script: Script::default(),
         });
         self.reboot(number);
@@ -497,7 +502,10 @@ impl World {
         if now < *due {
             return None;
         }
-        let header = block(stamp.term, anchor.head.height + 1);
+        let header = Header {
+            version: u64::from(view.era) << kedge_core::log::ERA_SHIFT | self.written,
+            ..block(stamp.term, anchor.head.height + 1)
+        };
         (anchor.head, *due) = (header.head(), now + 200);
         let (mut anchor, from, home) = (anchor.clone(), node.boot.id, node.boot.home);
         (anchor.storers.epoch, anchor.version) = (view.epoch, self.version);
@@ -513,6 +521,7 @@ impl World {
                 (Some(seat), None) => {
                     anchor.storers.whole.insert(seat);
                     node.tip = Some(header.clone());
+                    node.blocks.push(header.clone());
                 }
                 (Some(seat), Some(Refusal::Copying)) => anchor.storers.tail.insert(seat),
                 _ => {}

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use kedge_core::{
     attest::{Attestation, PlatformCredential, Release},
     audit::AuditHead,
+    branches::Mark,
     crypto::SecretKey,
+    format::Format,
     ids::*,
     log::{Head, Header},
     session::*,
@@ -28,6 +30,10 @@ pub struct Node {
     pub term_ends: Vec<TermEnd>,
     /// Reported in place of the last head that it has heard of.
     pub applied: Option<Head>,
+    /// Every block that it has been sent.
+    pub blocks: Vec<Header>,
+    /// Shown to a recovery beside `view`.
+    pub unproven: Option<SignedView>,
     pub script: Script,
 }
 
@@ -42,6 +48,8 @@ pub struct Script {
     pub holds: bool,
     pub acks: bool,
     pub opens: bool,
+    /// It confirms every 10 ms, as under load.
+    pub is_eager: bool,
     pub anchors: bool,
     /// As the sequencer, it makes blocks under no newer epoch than this.
     pub judges_by: u64,
@@ -61,6 +69,7 @@ pub struct Boot {
     pub confirmed_since: Option<u64>,
     pub fence: Option<Nonce>,
     pub is_rolled_back: bool,
+    objection: Option<Mark>,
     pub attestation: Option<Attestation>,
     pub heard: Vec<ToNode>,
     /// The next block that it would make as the sequencer, and when.
@@ -82,6 +91,7 @@ impl Default for Script {
             holds: true,
             acks: true,
             opens: true,
+            is_eager: false,
             anchors: true,
             judges_by: u64::MAX,
             stalled_term: None,
@@ -154,7 +164,7 @@ impl Node {
     pub fn hear(&mut self, now: u64, replica: usize, message: ToNode) {
         let boot = &mut self.boot;
         match &message {
-            ToNode::Ruling(..) => {}
+            ToNode::Ruling(..) | ToNode::Disputed => {}
             ToNode::Pong { nonce, .. } if replica == boot.home => {
                 (boot.nonce, boot.talk_at) = (Some(*nonce), now);
             }
@@ -178,7 +188,17 @@ impl Node {
 
     fn confirmed(&mut self, now: u64, confirmed: &Confirmed) {
         let (boot, stamp) = (&mut self.boot, confirmed.stamp);
-        boot.is_rolled_back = boot.stamp.is_some_and(|seen| stamp.is_behind(&seen));
+        let kept = self
+            .view
+            .as_ref()
+            .map(|it| Mark::of_epoch(it.view.era, it.view.epoch));
+        let is_dropped = |seen: &Mark| match &confirmed.view {
+            Some(ViewUpdate::Whole(signed)) => signed.view.has_dropped(seen),
+            _ => false,
+        };
+        let mut known = boot.stamp.map(|it| it.mark()).into_iter().chain(kept);
+        boot.objection = known.find(|seen| stamp.mark().is_behind(seen) || is_dropped(seen));
+        boot.is_rolled_back = boot.objection.is_some();
         if boot.is_rolled_back {
             return;
         }
@@ -216,7 +236,10 @@ impl Node {
     pub fn talk(&mut self, now: u64, unix_ms: u64, keys: &Keys) -> Vec<ToRegistry> {
         let progress = self.progress(now);
         let mut messages = Vec::from_iter(self.genesis(now));
-        if now < self.boot.talk_at && self.boot.reported.as_ref() == Some(&progress) {
+        if now < self.boot.talk_at
+            && !self.script.is_eager
+            && self.boot.reported.as_ref() == Some(&progress)
+        {
             return messages;
         }
         (self.boot.talk_at, self.boot.reported) = (now + 400, Some(progress.clone()));
@@ -269,6 +292,8 @@ impl Node {
                 messages.push(ToRegistry::Claim { hash });
             }
         }
+        let is_format_4 = view.is_some_and(|it| it.format >= Format::V4);
+        messages.extend((self.boot.objection.filter(|_| is_format_4)).map(ToRegistry::Object));
         messages.extend(self.boot.fence.map(|attempt| self.fenced(attempt)));
         messages
     }
@@ -291,18 +316,27 @@ impl Node {
             (self.tip.as_ref()).is_some_and(|tip| tip.term > 0 && tip.height >= head.height)
         };
         let anchored = self.boot.stamp.map(|it| it.head).filter(is_applied);
+        let anchored = (self.applied.or(anchored)).unwrap_or(Header::genesis().head());
+        let format = self.view.as_ref().map_or(Format::V1, |it| it.view.format);
+        let terms = (self.blocks.iter().chain(&self.tip)).map(|it| it.term);
+        let made_up = terms
+            .chain([0])
+            .map(|term| super::block(term, anchored.height));
+        let mut known = (self.blocks.iter().chain(&self.tip).cloned()).chain(made_up);
+        let applied = known.find(|it| it.head() == anchored);
         let disk = DiskReport {
-            anchored: (self.applied.or(anchored)).unwrap_or(Header::genesis().head()),
+            anchored,
             tip: self.tip.clone(),
             term_ends: self.term_ends.clone(),
-            // Scripted blocks have no writes, unless a test gives some to a tip.
-            applied_version: (self.view.as_ref())
-                .is_some_and(|it| it.view.format >= kedge_core::format::Format::V3)
-                .then_some(0),
+            applied_version: (format >= Format::V3)
+                .then(|| applied.as_ref().map_or(0, |it| it.version)),
+            applied: applied.filter(|_| format >= Format::V4),
+            key_generation: None,
         };
         ToRegistry::Fenced(Box::new(Fenced {
             attempt,
             view: self.view.clone(),
+            unproven: self.unproven.clone(),
             stamp: self.boot.stamp,
             disk: (!self.boot.keys.is_empty() && self.script.opens).then_some(disk),
         }))

@@ -1,0 +1,202 @@
+//! Names for the registry's histories.
+//!
+//! A registry that was rolled back counts its epochs and terms again, so a higher number need not
+//! descend from a lower one. But its history can fork only where a new group starts. So there, from
+//! format 4, epoch and term leap by chance, and the view notes where the history stood. Every epoch
+//! and every term then belongs to one *branch*, and anyone can tell whether a view descends from it.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::log::{ERA_SHIFT, Head, Header};
+
+/// How far epoch and term rise at a new branch.
+pub const LEAPS: Range<u64> = 1 << 20..1 << 32;
+
+/// A place in the registry's history. Within an era, none of epoch, term and height ever falls.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub era: u32,
+    pub epoch: u64,
+    pub term: u64,
+    pub head: Head,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    ColdStart,
+    Recovery,
+    /// A recovery in which the admins accepted a loss.
+    Loss,
+    /// To format 4. It parts this history from any that goes back to before.
+    Raise,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Branch {
+    pub cause: Cause,
+    /// Its first of each.
+    pub era: u32,
+    pub epoch: u64,
+    pub term: u64,
+    /// Where the branch before it ends.
+    pub after: Mark,
+    /// The highest version up to there.
+    pub version: Version,
+}
+
+/// The registry does not know it for a head from an earlier format, or for some that a recovery chose.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Version {
+    Exactly(u64),
+    AtLeast(u64),
+}
+
+/// Oldest first.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Branches(pub Vec<Branch>);
+
+/// Whether two epochs, or two terms, are too close for a leap to lie between them.
+pub fn are_near(one: u64, other: u64) -> bool {
+    one.abs_diff(other) < LEAPS.start / 2
+}
+
+impl Mark {
+    /// The least that a registry knew when it had this epoch.
+    pub fn of_epoch(era: u32, epoch: u64) -> Self {
+        Self {
+            era,
+            epoch,
+            term: 0,
+            head: Header::genesis().head(),
+        }
+    }
+
+    /// The least that a registry knew when it had anchored this block.
+    pub fn of_block(header: &Header) -> Self {
+        Self {
+            era: (header.version >> ERA_SHIFT) as u32,
+            epoch: header.floor,
+            term: header.term,
+            head: header.head(),
+        }
+    }
+
+    /// Whether a registry that stands here must have forgotten `seen`.
+    pub fn is_behind(&self, seen: &Self) -> bool {
+        let forked = self.head.height == seen.head.height && self.head != seen.head;
+        let fell =
+            self.epoch < seen.epoch || self.term < seen.term || self.head.height < seen.head.height;
+        self.era < seen.era || (self.era == seen.era && (fell || forked))
+    }
+}
+
+impl Branch {
+    fn is_recovery(&self) -> bool {
+        matches!(self.cause, Cause::Recovery | Cause::Loss)
+    }
+}
+
+impl Default for Version {
+    fn default() -> Self {
+        Self::AtLeast(0)
+    }
+}
+
+impl Version {
+    pub fn least(self) -> u64 {
+        match self {
+            Self::Exactly(version) | Self::AtLeast(version) => version,
+        }
+    }
+
+    pub fn exact(self) -> Option<u64> {
+        matches!(self, Self::Exactly(_)).then(|| self.least())
+    }
+}
+
+impl Branches {
+    pub fn last(&self) -> Option<&Branch> {
+        self.0.last()
+    }
+
+    /// The first epoch of the present branch.
+    pub fn since_epoch(&self) -> u64 {
+        self.last().map_or(0, |it| it.epoch)
+    }
+
+    /// Those that began after this epoch. The first ended its branch, if that is in this history at all.
+    fn after(&self, epoch: u64) -> &[Branch] {
+        &self.0[self.0.partition_point(|it| it.epoch <= epoch)..]
+    }
+
+    /// † What was seen is measured by where its own branch ends, and not by the present counters.
+    pub fn has_dropped(&self, seen: &Mark) -> bool {
+        (self.after(seen.epoch).first()).is_some_and(|next| next.after.is_behind(seen))
+    }
+
+    /// Whether this history has parted from that epoch's, within the present era.
+    pub fn disowns(&self, epoch: u64) -> bool {
+        let mut later = self.after(epoch).iter();
+        later
+            .clone()
+            .next()
+            .is_some_and(|next| next.after.epoch < epoch)
+            && !later.any(Branch::is_recovery)
+    }
+
+    /// † Whether a client that has seen this version, under a lease of this epoch, knows of what this
+    /// history has lost without the admins' leave.
+    pub fn has_forgotten(&self, epoch: u64, version: u64) -> bool {
+        let later = self.after(epoch);
+        let lacks = |next: &Branch| next.version.exact().is_some_and(|it| it < version);
+        // A recovery leaves out the branches that no key node bore out.
+        let recovery = later.iter().find(|it| it.is_recovery());
+        let mut ends = later.first().into_iter().chain(recovery);
+        let is_excused = later.iter().any(|it| it.cause == Cause::Loss);
+        self.disowns(epoch) || (ends.any(lacks) && !is_excused)
+    }
+
+    /// What is read or written under an earlier lease could not be told from what a lost history gave.
+    pub fn least_lease(&self) -> u64 {
+        let last = self.last().filter(|it| it.cause != Cause::Raise);
+        last.map_or(0, |it| it.epoch)
+    }
+
+    /// Whether this history has been through that era. It may have been through any before format 4.
+    pub fn has_been_in(&self, era: u32) -> bool {
+        self.0.first().is_none_or(|it| era <= it.after.era) || self.0.iter().any(|it| it.era == era)
+    }
+
+    /// Whether this history has a block that was anchored by the end of `term`.
+    pub fn holds(&self, term: u64, head: Head) -> bool {
+        holds(&self.0, term, head)
+    }
+
+    /// Whether every chain of the `later` term goes through that block, as far as this history tells.
+    pub fn leads_through(&self, later: u64, term: u64, head: Head) -> bool {
+        let before = &self.0[..self.0.partition_point(|it| it.term <= later)];
+        before.last().is_some_and(|it| are_near(it.term, later)) && holds(before, term, head)
+    }
+
+    /// A version up to which two histories have the same writes. `None` if neither leaves the other.
+    pub fn shared_version(&self, other: &Self) -> Option<u64> {
+        let pairs = self.0.iter().zip(&other.0);
+        let shared = pairs.take_while(|(own, other)| own == other).count();
+        let version = |it: &Branch| match it.cause {
+            Cause::Recovery | Cause::Loss => it.version.least(),
+            _ => it.version.least().max(u64::from(it.era) << ERA_SHIFT),
+        };
+        let next = self.0.get(shared).into_iter().chain(other.0.get(shared));
+        next.map(version).min()
+    }
+}
+
+fn holds(branches: &[Branch], term: u64, head: Head) -> bool {
+    let is_within = match branches.iter().find(|it| term < it.term) {
+        Some(next) => term <= next.after.term && head.height < next.after.head.height,
+        None => are_near(branches.last().map_or(0, |it| it.term), term),
+    };
+    is_within || branches.iter().any(|it| it.after.head == head)
+}

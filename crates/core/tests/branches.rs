@@ -1,0 +1,46 @@
+//! What a client remembers, against the histories that a registry can have.
+
+use kedge_core::branches::{Branch, Branches, Cause, Mark, Version};
+
+const LEAP: u64 = 1 << 24;
+
+/// Each left the one before five epochs in, at this version.
+fn history(ends: &[(Cause, u64)]) -> Branches {
+    let branch = |(index, &(cause, version)): (u64, _)| Branch {
+        cause,
+        era: 0,
+        epoch: (index + 1) * LEAP,
+        term: 0,
+        after: Mark::of_epoch(0, index * LEAP + 5),
+        version: Version::Exactly(version),
+    };
+    Branches((0..).zip(ends).map(branch).collect())
+}
+
+#[test]
+fn a_client_is_told_if_its_lease_or_its_version_is_of_a_history_that_was_dropped() {
+    let twice = history(&[(Cause::ColdStart, 10), (Cause::ColdStart, 50)]);
+    for (epoch, version, is_forgotten) in [
+        (5, 10, false),
+        (5, 11, true),
+        (6, 0, true),
+        (LEAP, 50, false),
+        (LEAP + LEAP / 3, 0, true),
+        (2 * LEAP + 9, 99, false),
+    ] {
+        assert_eq!(
+            twice.has_forgotten(epoch, version),
+            is_forgotten,
+            "{epoch}, {version}"
+        );
+    }
+}
+
+#[test]
+fn only_a_loss_that_the_admins_accepted_takes_a_client_back() {
+    for (cause, is_forgotten) in [(Cause::Recovery, true), (Cause::Loss, false)] {
+        let recovered = history(&[(cause, 10)]);
+        assert_eq!(recovered.has_forgotten(9, 11), is_forgotten);
+        assert!(!recovered.has_forgotten(9, 10));
+    }
+}

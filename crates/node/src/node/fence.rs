@@ -1,0 +1,109 @@
+//! This node's part in a recovery: it stops, and tells all that it knows.
+
+use std::time::Duration;
+
+use kedge_core::{
+    format::Format,
+    ids::Nonce,
+    session::{DiskReport, Fenced, ToRegistry},
+};
+
+use super::{
+    Node,
+    role::{Fence, Role},
+};
+use crate::write::{ledger::Ledger, relay::Relay};
+
+const RETRY: Duration = Duration::from_millis(300);
+
+impl Node {
+    pub(super) fn on_fence(&mut self, attempt: Nonce, slot: u8) {
+        self.enrolment.answered();
+        match &mut self.role {
+            Role::Fenced(fence) if fence.attempt == attempt => fence.slot = slot,
+            _ => {
+                self.role = Role::Fenced(Fence {
+                    attempt,
+                    slot,
+                    next_report: Duration::ZERO,
+                    term_ends: None,
+                    has_keys: false,
+                });
+                self.ledger.iter_mut().for_each(Ledger::on_fence);
+                self.relay = Relay::default();
+            }
+        }
+    }
+
+    /// A store passes over the files that it has no key for, and a rolled-back registry gives too few.
+    pub(super) fn reopen_for_fence(&mut self) {
+        // A job's result is for the store that began it.
+        if self.role.is_fenced() && self.has_unused_keys() && self.cx.jobs == 0 {
+            (self.ledger, self.opening, self.catch_up) = Default::default();
+        }
+    }
+
+    fn has_unused_keys(&self) -> bool {
+        let keys = self.enrolment.disk_keys().len();
+        (self.ledger.as_ref()).is_some_and(|it| it.opened_with < keys)
+    }
+
+    pub(super) fn answer_fence(&mut self) {
+        let has_unused_keys = self.has_unused_keys();
+        let Role::Fenced(fence) = &mut self.role else {
+            return;
+        };
+        if !self.cx.every(&mut fence.next_report, RETRY) {
+            return;
+        }
+        // Each view that the recovery adopts may call for more.
+        self.enrolment.ask_again();
+        let format = self.knowledge.format();
+        let key_generation = (self.enrolment.key_generation()).filter(|_| format >= Format::V4);
+        let disk = match &self.ledger {
+            // † Without all its keys, a full disk seems older than it is, or empty.
+            _ if !fence.has_keys || has_unused_keys => None,
+            Some(ledger) => {
+                fence.term_ends.take_if(|(tip, _)| *tip != ledger.tip());
+                let read = || (ledger.tip(), ledger.term_ends());
+                Some(DiskReport {
+                    anchored: ledger.applied(),
+                    // † A damaged value hides no write, and peers mend it afterwards.
+                    tip: (ledger.store.has_all_records()).then(|| ledger.tip_header().clone()),
+                    term_ends: fence.term_ends.get_or_insert_with(read).1.clone(),
+                    applied_version: (format >= Format::V3).then(|| ledger.store.applied().version),
+                    applied: (format >= Format::V4).then(|| ledger.store.applied().clone()),
+                    key_generation,
+                })
+            }
+            None if self.secret.as_ref().is_some_and(|it| it.is_absent())
+                && (self.knowledge.signed_view())
+                    .is_none_or(|it| self.enrolment.has_keys(&it.view)) =>
+            {
+                Some(DiskReport {
+                    anchored: self.knowledge.stamp.head,
+                    tip: None,
+                    term_ends: Vec::new(),
+                    applied_version: None,
+                    applied: None,
+                    key_generation,
+                })
+            }
+            None => None,
+        };
+        let [view, unproven] = self.knowledge.views_to_show(self.cx.now);
+        let report = ToRegistry::Fenced(Box::new(Fenced {
+            attempt: fence.attempt,
+            view,
+            unproven,
+            stamp: self.knowledge.testimony(),
+            disk,
+        }));
+        // † The replica that fenced it may be gone, and only an answer to this lifts the fence.
+        let best = self.replicas.best(self.cx.now);
+        if best != fence.slot {
+            self.cx.tell_registry(best, report.clone());
+        }
+        self.cx.tell_registry(fence.slot, report);
+    }
+}

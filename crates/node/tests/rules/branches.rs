@@ -1,0 +1,108 @@
+//! A registry that has started cold, from its last disks or from older ones.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use kedge_core::{
+    session::{ToNode, ToRegistry},
+    status::Refusal,
+};
+use kedge_node::Output;
+use kedge_testkit::script::*;
+
+const LEAP: u64 = 1 << 24;
+
+fn has_objected(script: &Script) -> bool {
+    script.outputs.iter().any(|output| match output {
+        Output::Registry { message, .. } => matches!(message, ToRegistry::Object(_)),
+        _ => false,
+    })
+}
+
+#[test]
+fn a_branch_that_left_before_a_known_block_is_refused_however_far_it_has_gone() {
+    for reboots in [false, true] {
+        let mut script = Script::serving();
+        let (stamp, header) = (script.stamp, script.header.clone());
+        script.commit();
+        script.confirm();
+        // The next sync covers the mark of that block.
+        script.commit();
+        script.pass(SECOND);
+        (script.stamp, script.header) = (stamp, header);
+        script.start_cold(LEAP);
+        if reboots {
+            script.reboot();
+        }
+        script.stamp.head.height += 100;
+        script.confirm();
+        assert_eq!(script.refusal(), Some(Refusal::RegistryRolledBack));
+        assert!(has_objected(&script));
+    }
+}
+
+#[test]
+fn a_view_that_was_seen_on_another_branch_is_remembered_across_a_boot() {
+    let mut script = Script::serving();
+    let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
+    script.start_cold(LEAP);
+    script.confirm();
+    script.anchor(&child_of(&header));
+    script.confirm();
+    script.pass(SECOND);
+    (script.view, script.stamp, script.header) = (view, stamp, header);
+    script.start_cold(2 * LEAP);
+    script.reboot();
+    script.confirm();
+    assert_eq!(script.refusal(), Some(Refusal::RegistryRolledBack));
+}
+
+#[test]
+fn after_a_cold_start_reads_wait_for_a_majority_on_the_new_branch_and_keys_do_not() {
+    let mut script = Script::serving();
+    script.start_cold(LEAP);
+    script.confirm();
+    assert_eq!(script.refusal(), Some(Refusal::NoMajority));
+    assert_eq!(script.node.gate().standing().derive_refusal(), None);
+    script.commit_in_term();
+    script.confirm();
+    assert_eq!(script.refusal(), None);
+    assert!(!has_objected(&script));
+}
+
+#[test]
+fn a_notice_from_another_branch_is_not_believed() {
+    let mut script = Script::serving();
+    script.start_cold(LEAP);
+    script.tell(ToNode::Notice(script.stamp));
+    assert!(script.node.gate().counters.term.load(Relaxed) < LEAP);
+}
+
+#[test]
+fn a_view_of_a_new_branch_is_shown_apart_until_an_anchor_bears_it_out() {
+    for is_anchored in [false, true] {
+        let mut script = Script::serving();
+        let before = script.view.epoch;
+        script.start_cold(LEAP);
+        script.confirm();
+        if is_anchored {
+            script.commit_in_term();
+            script.confirm();
+        }
+        script.pass(SECOND);
+        let fenced = script.fence();
+        let epochs = [fenced.view, fenced.unproven].map(|it| Some(it?.view.epoch));
+        match is_anchored {
+            true => assert_eq!(epochs, [Some(before + LEAP), None]),
+            false => assert_eq!(epochs, [Some(before), Some(before + LEAP)]),
+        }
+    }
+}
+
+#[test]
+fn a_node_that_hears_of_anothers_objection_stops_at_once_and_says_why() {
+    let mut script = Script::serving();
+    script.tell(ToNode::Disputed);
+    let refusal = script.node.gate().standing().derive_refusal().cloned();
+    assert_eq!(refusal, Some(Refusal::Disputed));
+    assert!(!has_objected(&script));
+}

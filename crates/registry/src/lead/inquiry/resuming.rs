@@ -1,0 +1,333 @@
+//! The last step of a recovery: the block to go on from, what that loses, and the new era's numbers.
+
+use kedge_core::{
+    branches::{Mark, Version},
+    format::Format,
+    log::{ERA_SHIFT, Head, Header},
+    view::{Slot, SlotState, View},
+};
+use rand::RngExt;
+
+use super::{
+    Review, Wait,
+    evidence::{Evidence, Fact, Verdict, applied_on},
+    histories::{Choice, has_passed},
+    witnesses::{Witness, is_revoked},
+};
+use crate::{
+    admin::Loss,
+    lead::chains::{Chain, Chains, Member, era_of},
+    state::{Leap, Onset, Resumption},
+};
+
+/// A recovery that accepts a loss skips from this many eras to twice as many.
+const ERA_LEAP: u32 = 64;
+/// Versions of later eras are no longer exact as JSON's numbers.
+const LAST_ERA: u32 = (1 << (53 - ERA_SHIFT)) - 1;
+
+/// A way to go on.
+#[derive(Clone, Copy)]
+struct Way<'a> {
+    chain: Chain<'a>,
+    /// Whether the blocks that the registry carries follow it.
+    is_carried_on: bool,
+}
+
+impl Review<'_> {
+    pub(super) fn resumption(&self, choice: &Choice) -> Result<Resumption, Wait> {
+        let (state, view) = (self.cx.state(), &self.cx.state().view);
+        let absent = self.absent_objectors();
+        let evidence = Evidence::new((state, self.recovery), &self.panel, choice.view, &absent);
+        // † A member that lost its disk may have the secret again, and an empty store.
+        let is_unwritten = evidence.is_empty() && !state.blank;
+        let has_data = |it: &Witness| {
+            self.has_disk(it) && it.tip().is_some_and(|tip| tip.height > 0 || is_unwritten)
+        };
+        let chains = self.chains(choice, has_data);
+        self.require_survivor(&chains)?;
+        let is_vouched =
+            self.require_members(view, "shown their data", |it| self.has_disk(it), has_data)?;
+        let Some((way, doubt)) = self.best_way(&chains, &evidence, choice.view) else {
+            return Ok(self.resume(&Header::genesis(), Onset::at(&Header::genesis())));
+        };
+        let tip = way.chain.tip;
+        let mut verdict = evidence.judge(&chains, way.chain);
+        if way.is_carried_on {
+            let version = state.descent.version.least();
+            (verdict.lacks, verdict.loses, verdict.version) = (None, None, version);
+        }
+        let risks = [
+            self.risk_of_rivals(choice, &absent),
+            risk_of_loss(&verdict, tip),
+            doubt,
+        ];
+        for risk in risks.into_iter().flatten() {
+            self.accept_loss(risk)?;
+        }
+
+        // † Those who are missing may have given the versions of later blocks to other writes, and other seeds.
+        let is_cut = view.format >= Format::V4 && (verdict.lacks.is_some() || !is_vouched);
+        let onset = match way.is_carried_on {
+            true => Onset::Carried,
+            false if is_cut => onset_at(&verdict),
+            false => Onset::at(tip),
+        };
+        let keeps = onset.head().unwrap_or(state.head);
+        let may_cut_writes =
+            keeps.height < tip.height && tip.version > verdict.version && keeps != state.head;
+        let is_void = state.blank && keeps.height == 0 && view.secret.is_anchored();
+        let histories = self.histories();
+        let has_rival_writes = |it: &&View| histories.may_have_writes(it, choice.view);
+        if verdict.loses.is_some()
+            || may_cut_writes
+            || is_void
+            || choice.rivals.iter().any(has_rival_writes)
+        {
+            let shared = |it: &&View| it.branches.shared_version(&choice.view.branches);
+            let shared = choice.rivals.iter().map(|it| shared(it).unwrap_or(0));
+            self.require_agreement(keeps, shared.fold(verdict.version, u64::min), verdict.loses)?;
+        }
+        Ok(self.resume(tip, onset))
+    }
+
+    /// What the nodes remembered that stopped the cluster, and don't answer now.
+    fn absent_objectors(&self) -> Vec<Mark> {
+        let state = self.cx.state();
+        let objections = state.descent.objections.iter().filter(|(node, _)| {
+            let has_shown = (self.panel.witnesses.get(node)).is_some_and(|it| it.disk.is_some());
+            !has_shown && !is_revoked(&state.view, node)
+        });
+        objections.map(|(_, seen)| *seen).collect()
+    }
+
+    /// † Admins' orders can't be merged, so a history that key nodes have served is not dropped unasked.
+    fn risk_of_rivals(&self, choice: &Choice, absent: &[Mark]) -> Option<String> {
+        let views = || {
+            self.panel
+                .views
+                .iter()
+                .map(|it| &*it.view)
+                .chain([choice.view])
+        };
+        let is_unheard = |seen: &Mark| !views().any(|it| has_passed(it, seen.era, seen.epoch));
+        let risk = if !choice.rivals.is_empty() {
+            "the key nodes have served more than one history, and only one can go on: find out who \
+             restored the disks"
+        } else if absent.iter().any(is_unheard) {
+            "a key node that remembers later orders is silent: bring it back"
+        } else {
+            return None;
+        };
+        Some(risk.into())
+    }
+
+    fn chains(&self, choice: &Choice, has_data: impl Fn(&Witness) -> bool) -> Chains<'_> {
+        let witnesses = &self.panel.witnesses;
+        let member = |node| match witnesses.get(node).filter(|it| self.has_disk(it)) {
+            Some(it) => (it.tip().filter(|_| has_data(it))).map_or(Member::Empty, Member::At),
+            None => Member::Silent,
+        };
+        let slots = self.cx.state().view.slots.values();
+        let members = slots.filter(|slot| slot.state == SlotState::Member);
+        let counted = witnesses.values().filter(|it| self.has_disk(it));
+        let mut shown = Vec::from_iter(counted.filter_map(|it| it.chain()));
+        // The view names the seeds and the members of its own history's data.
+        let is_rivals = |chain: &Chain| {
+            let Fact { head, term, .. } = applied_on(chain.disk);
+            let has_it = |view: &&View| term.is_some_and(|term| view.branches.holds(term, head));
+            choice.rivals.iter().any(has_it) && !has_it(&choice.view)
+        };
+        // † A chain from an earlier era may be the longer, and a recovery has given it up.
+        let rank = |it: &Chain| (!is_rivals(it), era_of(it.tip));
+        let best = shown.iter().map(rank).max();
+        shown.retain(|it| Some(rank(it)) == best);
+        Chains {
+            shown,
+            members: members.map(|slot| member(&slot.node)).collect(),
+        }
+    }
+
+    /// † Without a member to sequence, and a state to resume from, the cluster could never serve again.
+    fn require_survivor(&self, chains: &Chains) -> Result<(), String> {
+        let view = &self.cx.state().view;
+        let has_member = (chains.members.iter()).any(|it| !matches!(it, Member::Silent));
+        if !view.secret.is_anchored() || (has_member && !chains.shown.is_empty()) {
+            return Ok(());
+        }
+        let runs = |slot: &Slot| slot.state == SlotState::Member && slot.incarnation.is_some();
+        if !view.slots.values().any(|it| runs(it)) {
+            return Err(
+                "every member is revoked, or its release is: undo that, or start them \
+                        with an allowed release"
+                    .into(),
+            );
+        }
+        self.require_disks()?;
+        Err(
+            "no member that answers has both the master secret and a whole state: bring one back"
+                .into(),
+        )
+    }
+
+    /// The likeliest chain, unless it lacks an anchored block and another way loses less. With why it
+    /// may still lose an acknowledged write.
+    fn best_way<'a>(
+        &self,
+        chains: &Chains<'a>,
+        evidence: &Evidence,
+        view: &View,
+    ) -> Option<(Way<'a>, Option<String>)> {
+        let state = self.cx.state();
+        let (tip, doubt) = chains.choose()?;
+        let likeliest = chains.longest_memory(tip);
+        let carried = Vec::from_iter(state.carried.iter().map(|it| it.head));
+        let whole_way = |chain: Chain<'a>| {
+            let way = |chain, is_carried_on| Way {
+                chain,
+                is_carried_on,
+            };
+            // † The registry's own copy of a block may be the only one left.
+            let starts = [chain.tip].into_iter().chain(&chain.disk.applied);
+            let starts = starts.filter(|it| state.carries_on(it));
+            let mut starts = starts.map(|tip| Chain { tip, ..chain });
+            match evidence.is_all_in(chains, chain, &[]) {
+                true => Some(way(chain, false)),
+                false => (starts.find(|it| evidence.is_all_in(chains, *it, &carried)))
+                    .map(|it| way(it, true)),
+            }
+        };
+        if let Some(way) = whole_way(likeliest) {
+            return Some((way, doubt));
+        }
+        let others = chains.best_first();
+        let way = others
+            .iter()
+            .copied()
+            .find_map(whole_way)
+            .unwrap_or_else(|| {
+                // † One history may have only empty blocks of its own, however many nodes have served it.
+                let worth = |chain: &Chain| {
+                    let is_dropped = |it| view.has_dropped(&Mark::of_block(it));
+                    (
+                        evidence.judge(chains, *chain).loses.is_none(),
+                        !chain.disk.applied.as_ref().is_some_and(is_dropped),
+                        chain.tip == tip,
+                    )
+                };
+                let chain = others.into_iter().rev().max_by_key(worth);
+                Way {
+                    chain: chain.unwrap_or(likeliest),
+                    is_carried_on: false,
+                }
+            });
+        let has_writes = applied_on(likeliest.disk).version != Some(tip.version);
+        let passed_over = (has_writes && tip.term > way.chain.tip.term).then(|| {
+            format!(
+                "the chain of term {} may lack acknowledged writes of term {}: bring back any \
+                 member that is silent",
+                way.chain.tip.term, tip.term
+            )
+        });
+        Some((way, passed_over.or(doubt)))
+    }
+
+    /// † A loss that can be named is taken only on an order that names it. Format 1's orders can't.
+    fn require_agreement(
+        &self,
+        keeps: Head,
+        version: u64,
+        anchored: Option<u64>,
+    ) -> Result<(), Wait> {
+        let state = self.cx.state();
+        let stored = (state.stored_version).filter(|it| it >> ERA_SHIFT == version >> ERA_SHIFT);
+        let loss = Loss {
+            keeps,
+            version,
+            anchored,
+            versions: stored
+                .and_then(|it| it.checked_sub(version))
+                .filter(|&it| it > 0 && keeps != state.head),
+        };
+        if state.view.format < Format::V2 || self.terms().and_then(|it| it.told) == Some(loss) {
+            return Ok(());
+        }
+        Err(Wait {
+            note: format!(
+                "going on would lose {}: bring back a node with a current disk, or run \
+                 `kedge recover --accept-loss` and agree to that",
+                loss.explain()
+            ),
+            loss: Some(loss),
+        })
+    }
+
+    fn resume(&self, tip: &Header, onset: Onset) -> Resumption {
+        let view = &self.cx.state().view;
+        let heard = (self.panel.stamps().map(|it| it.mark())).chain(self.absent_objectors());
+        let tips = self.panel.disks().filter_map(|it| it.tip.as_ref());
+        let tips = tips.map(|it| (era_of(it), it.floor, it.term));
+        let seen = heard.map(|it| (it.era, it.epoch, it.term)).chain(tips);
+        let views = (self.panel.views.iter()).map(|it| (it.view.era, it.view.epoch, 0));
+        let highest = |a: (u32, u64, u64), b: (_, _, _)| (a.0.max(b.0), a.1.max(b.1), a.2.max(b.2));
+        let all = seen.filter(|it| it.0 <= LAST_ERA).chain(views);
+        let (era, epoch, term) = all.fold((view.era, view.epoch, tip.term), highest);
+        let skipped = self.eras_to_skip(era);
+        // Running nodes and clients take no lower epoch than they have seen, in any era.
+        let past = |seen: u64| match view.format >= Format::V4 {
+            true => seen.max(u64::from(era + skipped + 1) << ERA_SHIFT),
+            false => seen + u64::from(skipped) * Resumption::LEAP,
+        };
+        let group = self.cx.group.group().filter(|_| view.format >= Format::V4);
+        Resumption {
+            attempt: self.inquiry.attempt,
+            tip: tip.clone(),
+            era: era + skipped,
+            epoch: past(epoch),
+            term: past(term),
+            time_ms: self.least_time(),
+            branch: group.map(|it| (Leap::new(it, &mut self.chance("leap")), onset)),
+        }
+    }
+
+    fn least_time(&self) -> u64 {
+        match self.terms() {
+            // Nodes that have rebooted remember no time. No host can push it past the admin's clock.
+            Some(recover) if self.cx.state().view.format >= Format::V2 => {
+                let heard = self.panel.stamps().map(|it| it.time_ms);
+                heard.fold(self.cx.vote_ms, u64::max).min(recover.clock_ms)
+            }
+            _ => 0,
+        }
+    }
+
+    /// † The nodes that it does without may have been through other recoveries, whose versions are in use.
+    fn eras_to_skip(&self, era: u32) -> u32 {
+        let least = ERA_LEAP.min(LAST_ERA.saturating_sub(era) / 16);
+        match self.recovery.accept_loss && least > 0 {
+            true => self.chance("era").random_range(least..2 * least),
+            false => 0,
+        }
+    }
+}
+
+fn risk_of_loss(verdict: &Verdict, tip: &Header) -> Option<String> {
+    let (anchored, held) = (verdict.lacks?, tip.height);
+    Some(match verdict.is_fork {
+        true => format!(
+            "block {anchored} was anchored, but a later term has gone on without it: find out who \
+             restored the registry's disks"
+        ),
+        false => format!(
+            "block {anchored} was anchored, but the best chain on the nodes that answer, which ends \
+             at block {held}, may lack it: bring back a node with a current disk"
+        ),
+    })
+}
+
+fn onset_at(Verdict { kept, version, .. }: &Verdict) -> Onset {
+    Onset::Block {
+        head: kept.head,
+        term: kept.term.unwrap_or_default(),
+        version: (kept.version).map_or(Version::AtLeast(*version), Version::Exactly),
+    }
+}

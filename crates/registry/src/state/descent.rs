@@ -1,0 +1,179 @@
+//! From format 4: the branch that each new group begins, its probation, and the key nodes' objections.
+//!
+//! A registry that starts cold can't know whether its disks went back. Until a majority of key nodes
+//! has stored a block of its new term, it keeps what it was before, and does nothing that a recovery
+//! could not undo.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use kedge_core::{
+    branches::{Branch, Cause, LEAPS, Mark, Version},
+    format::Format,
+    ids::NodeId,
+    log::Head,
+    session::Stamp,
+    view::View,
+};
+use rand::{Rng, RngExt};
+use serde::{Deserialize, Serialize};
+
+use super::{State, words::Word};
+use crate::admin::Action;
+
+/// Old disks are seldom more changes of sequencer behind.
+const MAX_TERM_ENDS: usize = 256;
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Descent {
+    /// The one that the present branch belongs to.
+    group: Option<u64>,
+    /// The highest in the head's block.
+    pub version: Version,
+    /// The last anchored block of each recent term. A disk that has one may never have marked it so.
+    pub term_ends: VecDeque<(u64, Head)>,
+    /// While the branch is on probation: the state that the key nodes last bore out.
+    pub(super) proven: Option<(Arc<View>, Stamp)>,
+    /// Given on probation, or since a recovery fell due.
+    pub(super) words: Vec<Word>,
+    /// Whether the view is one that the recovery under way has adopted.
+    pub(super) has_adopted: bool,
+    /// What each remembers, and this history lacks. Only a recovery ends them.
+    pub objections: BTreeMap<NodeId, Mark>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Leap {
+    group: u64,
+    epochs: u64,
+    terms: u64,
+}
+
+impl Leap {
+    pub fn new(group: u64, rng: &mut impl Rng) -> Self {
+        Self {
+            group,
+            epochs: rng.random_range(LEAPS),
+            terms: rng.random_range(LEAPS),
+        }
+    }
+}
+
+impl State {
+    /// Until its branch has begun, a group proposes nothing else and confirms nothing.
+    pub fn needs_branch(&self, group: Option<u64>) -> bool {
+        self.view.format >= Format::V4 && self.is_open() && self.descent.group != group
+    }
+
+    /// Whether the format was raised since the last group began.
+    pub fn is_unnamed(&self) -> bool {
+        self.descent.group.is_none()
+    }
+
+    pub fn is_on_probation(&self) -> bool {
+        self.descent.proven.is_some()
+    }
+
+    pub fn is_disputed(&self) -> bool {
+        !self.descent.objections.is_empty()
+    }
+
+    /// Whether an order must wait for the end of the probation. A majority may need a removal first.
+    pub fn defers(&self, action: &Action) -> bool {
+        use Action::{CancelRemoval, Recover, Remove, Restore, Revoke, Withdraw};
+        let is_allowed = matches!(
+            action,
+            Recover(_) | Revoke(_) | Restore(_) | Withdraw(_) | Remove(_) | CancelRemoval
+        );
+        self.is_on_probation() && self.is_open() && !is_allowed
+    }
+
+    pub(super) fn start_group(&mut self, leap: Leap, cause: Cause) {
+        if !self.needs_branch(Some(leap.group)) {
+            return;
+        }
+        // Before the genesis there is nothing to lose, and a second secret shows by its hash.
+        if !self.view.secret.is_anchored() {
+            self.descent.group = Some(leap.group);
+            return;
+        }
+        if cause == Cause::ColdStart && !self.is_on_probation() {
+            self.descent.proven = Some((self.view.clone(), self.stamp(0)));
+        }
+        if cause == Cause::Raise {
+            self.descent.version = Version::AtLeast(self.stored_version.unwrap_or(0));
+        }
+        self.branch(self.stamp(0).mark(), leap, cause);
+    }
+
+    /// † By chance, so that no other history that leaves from here has the same epochs or terms.
+    pub(super) fn branch(&mut self, after: Mark, leap: Leap, cause: Cause) {
+        self.descent.group = Some(leap.group);
+        self.term += leap.terms;
+        let view = Arc::make_mut(&mut self.view);
+        view.epoch += leap.epochs;
+        view.branches.0.push(Branch {
+            cause,
+            era: view.era,
+            epoch: view.epoch,
+            term: self.term,
+            after,
+            version: self.descent.version,
+        });
+        self.history.clear();
+        self.begin_term(None);
+    }
+
+    /// A majority has stored the block at this height.
+    pub(super) fn end_probation(&mut self, stored: u64) {
+        let is_borne_out = |(_, stamp): &mut (_, Stamp)| stored > stamp.head.height;
+        if self.descent.proven.take_if(is_borne_out).is_some() {
+            self.descent.words.clear();
+        }
+    }
+
+    pub(super) fn note_term_end(&mut self) {
+        let (ends, end) = (&mut self.descent.term_ends, (self.head_term, self.head));
+        if self.view.format >= Format::V4 && ends.back() != Some(&end) {
+            ends.push_back(end);
+            ends.drain(..ends.len().saturating_sub(MAX_TERM_ENDS));
+        }
+    }
+
+    /// After a recovery, with the version at its head.
+    pub(super) fn settle_descent(&mut self, version: Version) {
+        self.descent = Descent {
+            version,
+            term_ends: std::mem::take(&mut self.descent.term_ends),
+            ..Descent::default()
+        };
+    }
+
+    /// `None` if the head has moved to a block whose version nobody told.
+    pub(super) fn note_version(&mut self, version: Option<u64>) {
+        if self.view.format >= Format::V4 {
+            let least = Version::AtLeast(self.descent.version.least());
+            self.descent.version = version.map_or(least, Version::Exactly);
+        }
+    }
+
+    /// Whether a node that remembers this has more to say against the registry.
+    pub fn heeds(&self, node: &NodeId, seen: &Mark) -> bool {
+        // † A node's host can make it refuse for other reasons, and that must not stop the rest.
+        let has_forgotten = self.stamp(0).mark().is_behind(seen) || self.view.has_dropped(seen);
+        let is_news = self.recovery.is_none() && !self.descent.objections.contains_key(node);
+        self.view.format >= Format::V4 && is_news && has_forgotten
+    }
+
+    /// † One node's memory stops the cluster: the others may all have gone back, or have missed the writes.
+    pub(super) fn object(&mut self, node: NodeId, seen: Mark) {
+        if self.heeds(&node, &seen) {
+            self.descent.objections.insert(node, seen);
+            self.begin_term(None);
+            // A replica that has confirmed this epoch knows that it must not answer.
+            self.next_epoch();
+        }
+    }
+}

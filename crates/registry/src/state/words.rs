@@ -1,0 +1,93 @@
+//! From format 4: which revocations and restorations a recovery takes from outside the history that it adopts.
+
+use std::sync::Arc;
+
+use kedge_core::{
+    branches::are_near,
+    format::Format,
+    ids::PublicKey,
+    policy::{PolicyChange, Subject},
+    view::{Change, View},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{State, orders::enough};
+
+/// What one order revoked or restored, while the registry could not know that its admins were the present ones.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct Word {
+    epoch: u64,
+    signers: Vec<PublicKey>,
+    needs_one_admin: bool,
+    changes: Vec<PolicyChange>,
+}
+
+/// † Adds the revocations of a view that may be from another history. Whoever ruled there may be no admin
+/// here, so it takes nothing that the admins can't undo, or that lets anyone in.
+pub(crate) fn keep_foreign_revocations(view: &mut View, other: &View) {
+    let mut other = other.clone();
+    other.apply(Change::Format(view.format));
+    let (own, theirs) = (&view.policy, Arc::make_mut(&mut other.policy));
+    // Who signed there is not known, but with no admin in common nobody did who counts here.
+    let has_admin = (theirs.admins.keys.iter()).any(|key| own.admins.keys.contains(key));
+    (theirs.standings.edit()).retain(|_, it| it.revoked && has_admin);
+    theirs.revoked_clients.retain(|_, _| has_admin);
+    theirs.apps = own.apps.clone();
+    theirs.custody.edit().roots.clone_from(&own.custody.roots);
+    view.keep_revocations(&other);
+}
+
+impl State {
+    /// Notes who signed what the order in hand has said since the first `known` changes.
+    pub(super) fn sign_words(
+        &mut self,
+        known: usize,
+        signers: &[PublicKey],
+        needs_one_admin: bool,
+    ) {
+        if self.view.format >= Format::V4 && self.said_meanwhile.len() > known {
+            self.descent.words.push(Word {
+                epoch: self.view.epoch,
+                signers: signers.into(),
+                needs_one_admin,
+                changes: self.said_meanwhile.split_off(known),
+            });
+        }
+    }
+
+    /// Whether it knows who signed each order on the branch of this epoch.
+    pub fn has_words_at(&self, epoch: u64) -> bool {
+        let mut words = self.descent.words.iter();
+        words.any(|it| are_near(it.epoch, epoch))
+    }
+
+    /// Those that the admins of `view` stand behind, oldest first. `judges` took the ones from before format 4.
+    pub(super) fn words_for(&self, view: &View, judges: &View) -> Vec<PolicyChange> {
+        let policy = &view.policy;
+        let unsigned = self.said_meanwhile.iter();
+        let unsigned = unsigned.filter(|it| revokes(it) || judges.policy.admins == policy.admins);
+        // † A registry that went back, or lost its state, obeys admins who have since been replaced.
+        let signed = self.descent.words.iter().filter(|word| {
+            let needed = if word.needs_one_admin {
+                1
+            } else {
+                policy.admins.threshold
+            };
+            enough(&word.signers, needed, policy, "").is_ok()
+        });
+        let signed = signed.flat_map(|word| &word.changes);
+        unsigned.chain(signed).cloned().collect()
+    }
+}
+
+pub(super) fn revokes_release(change: &PolicyChange) -> bool {
+    matches!(change, PolicyChange::Standing(Subject::Release(_), it) if it.revoked)
+}
+
+fn revokes(change: &PolicyChange) -> bool {
+    match change {
+        PolicyChange::Standing(_, standing) => standing.revoked,
+        PolicyChange::Clients(.., until) => until.is_some(),
+        _ => false,
+    }
+}

@@ -1,0 +1,316 @@
+//! A registry that starts cold: its probation, the nodes' objections, and recoveries among its histories.
+
+use kedge_core::{
+    branches::Mark,
+    custody::CustodyChange,
+    ids::AppName,
+    log::Header,
+    policy::Subject,
+    roots::RootChange,
+    session::{ToNode, ToRegistry},
+    view::SignedView,
+};
+use kedge_registry::admin::*;
+
+use crate::{
+    losses::send_to_carry,
+    orders::{create, replace_admins},
+    recovery::{accept_named_loss, await_done, disks, highest_tip, restart_from, stays_pending},
+    revocations::{admits, instance, pay, with_app},
+    world::World,
+};
+
+/// Every disk, at a moment when all nodes have applied the head.
+struct Snapshot {
+    registry: Vec<Vec<u8>>,
+    nodes: Vec<(Option<SignedView>, Option<Header>)>,
+}
+
+/// The nodes that run make blocks with this many versions in all, and apply them.
+fn write_up_to(world: &mut World, version: u64) {
+    let all = 0..world.nodes.len();
+    (world.version, world.written) = (Some(version), version);
+    world.script(all.clone(), |it| it.anchors = true);
+    world.await_anchors(10_000);
+    world.run(1000);
+    world.script(all, |it| it.anchors = false);
+    world.run(500);
+    for node in world.nodes.iter_mut().filter(|it| it.is_up) {
+        node.applied = node.tip.as_ref().map(Header::head);
+    }
+}
+
+fn snapshot(world: &World) -> Snapshot {
+    let nodes = world
+        .nodes
+        .iter()
+        .map(|it| (it.view.clone(), it.tip.clone()));
+    Snapshot {
+        registry: disks(world),
+        nodes: nodes.collect(),
+    }
+}
+
+/// The other nodes are off.
+fn go_back(world: &mut World, to: &Snapshot, nodes: std::ops::Range<usize>) {
+    world.stop_nodes(0..world.nodes.len());
+    for number in nodes {
+        let node = &mut world.nodes[number];
+        (node.view, node.tip) = to.nodes[number].clone();
+        world.reboot(number);
+    }
+    restart_from(world, to.registry.clone());
+}
+
+/// From version 10, node 2 has seen the log go to `first`. The rest went back, and then to `second`.
+fn forked(first: u64, second: u64) -> (World, [Header; 2]) {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    write_up_to(&mut world, first);
+    let tip = highest_tip(&world);
+    go_back(&mut world, &old, 0..2);
+    write_up_to(&mut world, second);
+    let tips = [tip, highest_tip(&world)];
+    (world, tips)
+}
+
+/// A running node, unlike one that boots, remembers the head.
+fn bring_back(world: &mut World, node: usize) {
+    world.nodes[node].is_up = true;
+    world.until(5000, |it| !it.status().objectors.is_empty());
+}
+
+#[test]
+fn until_a_majority_has_stored_a_block_a_new_group_only_revokes() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 0);
+    let (base, same) = (highest_tip(&world), disks(&world));
+    restart_from(&mut world, same);
+    let base = Header {
+        term: world.stamp().term,
+        ..base
+    };
+    let head = world.stamp().head;
+    send_to_carry(&mut world, &base, head);
+    assert_eq!(world.stamp().head, head);
+    world.must(Action::Revoke(Revocation::Release(Default::default())));
+    let order = world.draft(create(&["later"]));
+    let order = world.keys.endorse(order);
+    stays_pending(&mut world, &order, "the registry has restarted");
+
+    world.script(0..3, |it| it.anchors = true);
+    await_done(&mut world, &order);
+}
+
+#[test]
+fn two_groups_from_the_same_disks_share_no_epoch_and_no_term() {
+    let mut world = World::serving(3);
+    world.stop_nodes(0..3);
+    let old = disks(&world);
+    let [one, other] = [(); 2].map(|()| {
+        restart_from(&mut world, old.clone());
+        world.stamp()
+    });
+    assert!(one.epoch.abs_diff(other.epoch) > 1000 && one.term.abs_diff(other.term) > 1000);
+}
+
+#[test]
+fn a_new_group_confirms_nothing_before_its_branch() {
+    let mut world = World::serving(3);
+    let (before, same) = (world.stamp(), disks(&world));
+    (0..5).for_each(|slot| world.kill_replica(slot));
+    world.run(200);
+    world.nodes.iter_mut().for_each(|it| it.boot.heard.clear());
+    world.script(0..3, |it| it.is_eager = true);
+    restart_from(&mut world, same);
+    let heard = world.nodes.iter().flat_map(|it| &it.boot.heard);
+    let mut epochs = heard.filter_map(|it| match it {
+        ToNode::Confirmed(confirmed) => Some(confirmed.stamp.epoch),
+        _ => None,
+    });
+    assert!(epochs.clone().count() > 0 && epochs.all(|it| it > before.epoch + 1000));
+}
+
+#[test]
+fn one_node_that_remembers_more_stops_the_cluster_until_a_recovery() {
+    let (mut world, _) = forked(20, 10);
+    world.script(0..3, |it| it.anchors = true);
+    bring_back(&mut world, 2);
+    world.stop_nodes([2]);
+    let same = disks(&world);
+    restart_from(&mut world, same);
+    let head = world.stamp().head;
+    world.nodes[0].boot.heard.clear();
+    world.run(10_000);
+    let heard = &world.nodes[0].boot.heard;
+    assert!(heard.iter().any(|it| matches!(it, ToNode::Disputed)));
+    assert!(!heard.iter().any(|it| matches!(it, ToNode::Confirmed(_))));
+    assert_eq!(world.stamp().head, head);
+    world.must_refuse(create(&["a"]), "remembers more");
+
+    // It is silent now, but the registry has kept its word.
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "--accept-loss");
+}
+
+#[test]
+fn an_objection_to_what_the_registry_does_remember_stops_nothing() {
+    let mut world = World::serving(3);
+    let seen = world.stamp().mark();
+    for seen in [seen, Mark::of_epoch(0, 1)] {
+        world.send(0, ToRegistry::Object(seen));
+        world.run(500);
+        world.await_anchors(3000);
+    }
+}
+
+#[test]
+fn of_two_histories_with_writes_the_loss_begins_where_they_part() {
+    for (first, second) in [(20, 30), (30, 20)] {
+        let (mut world, [_, tip]) = forked(first, second);
+        bring_back(&mut world, 2);
+        let order = world.recovery(|_| {});
+        stays_pending(&mut world, &order, "find out who restored");
+        let loss = accept_named_loss(&mut world);
+        assert_eq!((loss.version, loss.keeps), (10, tip.head()));
+    }
+}
+
+#[test]
+fn a_history_without_writes_gives_way_although_most_nodes_have_served_it() {
+    let (mut world, [tip, _]) = forked(20, 10);
+    bring_back(&mut world, 2);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "--accept-loss");
+    let order = world.recovery(|it| it.accept_loss = true);
+    await_done(&mut world, &order);
+    assert_eq!(world.stamp().head, tip.head());
+}
+
+#[test]
+fn nodes_that_joined_after_the_registrys_disks_were_copied_stop_it_too() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    world.script(0..3, |it| it.anchors = true);
+    world.add_nodes(2);
+    world.until(10_000, |it| it.members() == 5);
+    write_up_to(&mut world, 20);
+    let tip = highest_tip(&world);
+    go_back(&mut world, &old, 0..3);
+    write_up_to(&mut world, 10);
+    (3..5).for_each(|node| drop(world.reboot(node)));
+    world.until(10_000, |it| !it.status().objectors.is_empty());
+    let order = world.recovery(|it| it.accept_loss = true);
+    await_done(&mut world, &order);
+    assert_eq!((world.stamp().head, world.members()), (tip.head(), 5));
+}
+
+#[test]
+fn a_former_admins_orders_do_not_outlast_a_recovery() {
+    for are_empty in [false, true] {
+        let mut world = with_app(3);
+        world.must(create(&["other"]));
+        world.must(Action::Revoke(instance("thief")));
+        let (old, former) = (disks(&world), world.keys.admins.clone());
+        replace_admins(&mut world);
+        write_up_to(&mut world, 0);
+        let present = (world.keys.admins.clone(), world.keys.successions.clone());
+        (world.keys.admins, world.keys.successions) = (former, Vec::new());
+        world.stop_nodes(0..3);
+        restart_from(
+            &mut world,
+            if are_empty { vec![Vec::new(); 5] } else { old },
+        );
+        let other: AppName = "other".parse().unwrap();
+        if are_empty {
+            let order = world.recovery(|it| it.accept_empty = true);
+            stays_pending(&mut world, &order, "no key node has shown a view");
+        }
+        world.must(Action::Restore(instance("thief")));
+        world.must(Action::Revoke(Revocation::App(other.clone())));
+        let order = world.draft(Action::Custody(CustodyChange::Roots(RootChange::Order)));
+        let answer = world.submit(&world.keys.endorse(order), 2);
+        assert!(!matches!(answer, Answer::Done { .. }));
+
+        (world.keys.admins, world.keys.successions) = present;
+        let order = world.recovery(|_| {});
+        world.submit(&order, 2);
+        (0..3).for_each(|node| drop(world.reboot(node)));
+        await_done(&mut world, &order);
+        assert!(!admits(&world, "thief") && admits(&world, "web"));
+        assert!(!world.view().policy.is_revoked(&Subject::App(other)));
+    }
+}
+
+#[test]
+fn a_revocation_on_a_restored_registry_outlasts_an_earlier_restoration_of_another() {
+    let mut world = with_app(3);
+    let old = disks(&world);
+    world.run(5000);
+    world.must(Action::Revoke(instance("a")));
+    world.must(Action::Restore(instance("a")));
+    write_up_to(&mut world, 0);
+    world.stop_nodes(0..3);
+    restart_from(&mut world, old);
+    world.must(Action::Revoke(instance("b")));
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    assert!(admits(&world, "a") && !admits(&world, "b"));
+}
+
+#[test]
+fn of_a_view_that_no_anchor_has_borne_out_only_the_revocations_count() {
+    let mut world = with_app(3);
+    world.must(Action::Revoke(Revocation::App(pay())));
+    write_up_to(&mut world, 0);
+    let (kept, same) = (world.nodes[0].view.clone(), disks(&world));
+    world.stop_nodes(1..3);
+    restart_from(&mut world, same);
+    let release = Default::default();
+    world.must(Action::Revoke(Revocation::Release(release)));
+    world.must(Action::Restore(Revocation::App(pay())));
+    world.run(1000);
+    world.stop_nodes([0]);
+    world.nodes[0].unproven = std::mem::replace(&mut world.nodes[0].view, kept);
+
+    restart_from(&mut world, vec![Vec::new(); 5]);
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    let order = world.recovery(|it| it.accept_empty = true);
+    await_done(&mut world, &order);
+    let policy = world.view().policy.clone();
+    assert!(policy.is_revoked(&Subject::Release(release)));
+    assert!(policy.is_revoked(&Subject::App(pay())));
+}
+
+/// Node 2 has seen `order`, and no write. The rest went back to before it, and then wrote up to `version`.
+fn parted_by(order: impl FnOnce(&mut World), version: u64) -> World {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    order(&mut world);
+    world.run(1000);
+    go_back(&mut world, &old, 0..2);
+    write_up_to(&mut world, version);
+    bring_back(&mut world, 2);
+    world
+}
+
+#[test]
+fn a_history_with_orders_of_its_own_is_not_dropped_unasked() {
+    let mut world = parted_by(|it| it.must(create(&["later"])), 10);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "more than one history");
+}
+
+#[test]
+fn of_two_histories_that_of_the_newer_admins_goes_on() {
+    let mut world = parted_by(replace_admins, 20);
+    assert_eq!(accept_named_loss(&mut world).version, 10);
+    assert_eq!(
+        world.view().policy.admins.keys,
+        [world.keys.admins[0].public()]
+    );
+}
