@@ -9,6 +9,7 @@ use kedge_core::{
     error::{Code, Error},
     format::Format,
     ids::IncarnationId,
+    limits::IDEMPOTENCY_WINDOW,
     log::Block,
     session::Stamp,
     timing::{RESEND_WRITE_AFTER, WRITE_PATIENCE},
@@ -237,6 +238,9 @@ impl Forwards {
                 let is_early = job.id.birth >= block.head().height;
                 if receipt.outcome == Outcome::IdTooOld && (waiting.skipped || is_early) {
                     result = Err(unknown());
+                } else if receipt.outcome == Outcome::IdTooOld && is_outdated(job, cx) {
+                    let why = "this write's date is over 15 minutes back, so nobody can tell whether an earlier attempt applied; read the secret, and check your clock";
+                    result = Err(Error::new(Code::OutcomeUnknown, why));
                 } else if receipt.outcome == Outcome::IdTooOld && waiting.own_id {
                     job.id = WriteId::new(block.head().height, job.id.clock_ms(), &mut cx.rng);
                     self.unsent.push(receipt.ticket);
@@ -473,6 +477,13 @@ impl Forwards {
         };
         cx.reply(Reply::Written { token, result });
     }
+}
+
+/// Whether its idempotency key may be forgotten, which no new id would mend.
+fn is_outdated(job: &ClientWrite, cx: &Context) -> bool {
+    let window_ms = IDEMPOTENCY_WINDOW.as_millis() as u64;
+    job.hashed.write.idempotency_key.is_some()
+        && (job.id.clock_ms()).is_some_and(|it| it + window_ms <= cx.gate.time_ms())
 }
 
 fn unknown() -> Error {

@@ -3,11 +3,11 @@
 use kedge_core::{
     ids::Hash,
     log::{Block, Digest, Header},
-    session::{Admission, ToNode},
+    session::{Admission, ToNode, ToRegistry},
     status::Refusal,
     view::{Change, SecretState},
 };
-use kedge_node::{Answer, Message};
+use kedge_node::{Answer, Message, Output};
 use kedge_store::Disk;
 
 use kedge_testkit::script::*;
@@ -70,6 +70,22 @@ fn a_state_stays_set_aside_until_the_copy_over_it_is_whole() {
         let expected: &[&str] = if is_complete { &[] } else { &["copy-0-1"] };
         assert_eq!(labels(&script), expected);
     }
+}
+
+#[test]
+fn a_node_reports_what_stays_set_aside() {
+    let mut script = Script::serving();
+    script.spread(&with_writes(&script));
+    recover(&mut script);
+    script.pass(2 * SECOND);
+    let asides = script.await_new(|output| match output {
+        Output::Registry {
+            message: ToRegistry::Confirm(confirm),
+            ..
+        } => Some(confirm.report.as_ref()?.asides),
+        _ => None,
+    });
+    assert_eq!(asides, 1);
 }
 
 #[test]

@@ -494,3 +494,83 @@ fn a_node_without_news_gives_no_key_to_a_certificate_that_may_have_expired_since
     assert_eq!(code(START + 2000), Some(Code::Unavailable));
     assert_eq!(code(START + DAY), None);
 }
+
+#[test]
+fn a_write_that_was_held_until_its_key_was_erased_is_refused_by_any_later_sequencer() {
+    let mut scene = Scene::new();
+    scene.write(keyed("once", put("name", None)));
+    for minutes in [20, 40] {
+        scene.clock_ms = Some(START + minutes * 60_000);
+        scene.set_time(START + minutes * 60_000);
+        scene.write(put("name", None));
+    }
+    scene.script.begin_term(ME);
+    scene.run();
+    assert!(
+        scene
+            .write(keyed("new", put("name", None)))
+            .into_result()
+            .is_ok()
+    );
+    scene.clock_ms = Some(START);
+    assert_eq!(
+        scene.write(keyed("once", put("name", None))),
+        Outcome::IdTooOld
+    );
+}
+
+#[test]
+fn an_app_whose_clocks_are_all_slow_is_not_taken_for_held() {
+    let mut scene = Scene::new();
+    for step in 0..6 {
+        scene.set_time(START + step * DAY / 8);
+        scene.clock_ms = Some(START + step * DAY / 8 - DAY / 24);
+        let outcome = scene.write(keyed(&step.to_string(), put("name", None)));
+        assert!(outcome.into_result().is_ok());
+    }
+}
+
+#[test]
+fn a_repeat_of_a_write_that_the_quota_refused_passes_once_there_is_room() {
+    let mut scene = Scene::new();
+    let outcomes = [0, 1].map(|secrets| {
+        let quota = Quota {
+            secrets,
+            ..Quota::default()
+        };
+        (scene.script).change_policy(PolicyChange::App(caller().app, quota));
+        scene.script.confirm();
+        scene
+            .write(keyed("once", put("name", None)))
+            .into_result()
+            .is_ok()
+    });
+    assert_eq!(outcomes, [false, true]);
+}
+
+#[test]
+fn long_histories_that_expire_together_make_no_large_block() {
+    let mut scene = Scene::new();
+    let quota = Quota {
+        versions: 1000,
+        ..Quota::default()
+    };
+    (scene.script).change_policy(PolicyChange::App(caller().app, quota));
+    scene.script.confirm();
+    let names = || (0..100).map(|it: u32| it.to_string());
+    for _ in 0..16 {
+        scene.forward(names().flat_map(|name| vec![put(&name, None); 25]));
+        scene.run();
+    }
+    scene.forward(names().map(|name| put(&name, Some(60))));
+    scene.run();
+    scene.set_time(START + DAY);
+    let blocks = [scene.run(), scene.run()].concat();
+    assert_eq!(changes(&blocks).len(), 100);
+    let revisions = |block: &Block| -> usize {
+        let records = block.effects().iter().filter_map(Effect::record);
+        records.map(|it| it.revisions.len()).sum()
+    };
+    assert_eq!(blocks.iter().map(revisions).sum::<usize>(), 40_100);
+    assert!(blocks.iter().all(|it| revisions(it) < 33_000));
+}

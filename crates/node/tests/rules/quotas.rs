@@ -168,6 +168,38 @@ fn a_put_that_leaves_its_record_encoded_heeds_its_condition_the_quota_and_the_di
     assert_eq!(outcomes, [Outcome::DisksFull]);
 }
 
+#[test]
+fn other_secrets_old_versions_get_no_put_refused_and_current_values_still_do() {
+    let mut script = Script::sequencing();
+    let quota = Quota {
+        bytes: 100_000,
+        ..Quota::default()
+    };
+    script.change_policy(PolicyChange::App(caller().app, quota));
+    let put = |name: String| Write::new(&name, Action::put(vec![0; 10_000]), Condition::Always);
+    decide(&mut script, caller(), vec![put("rotated".into()); 10]);
+    let puts = (0..10).map(|it| put(it.to_string())).collect();
+    let outcomes = decide(&mut script, caller(), puts);
+    let refused = outcomes.iter().position(|it| *it == Outcome::QuotaExceeded);
+    assert_eq!(refused, Some(9));
+}
+
+#[test]
+fn previous_values_count_in_an_apps_share_of_the_disks() {
+    let mut script = Script::sequencing();
+    let put = |name, len| Write::new(name, Action::put(vec![0; len]), Condition::Always);
+    let hidden = ["a", "b", "c"].map(|name| [put(name, 50_000), put(name, 0)]);
+    decide(&mut script, caller(), hidden.concat());
+    for seat in [OTHER, SEQUENCER] {
+        script.hear(script.process(seat), Message::Room(20_000));
+    }
+    script.pass(11 * MOMENT);
+    assert_eq!(
+        decide(&mut script, caller(), vec![put("d", 1)]),
+        [Outcome::DisksFull]
+    );
+}
+
 /// One delete under each key.
 fn delete_under(script: &mut Script, keys: &[u64]) -> Vec<Outcome> {
     let delete = |key: &u64| Write {

@@ -2,6 +2,7 @@
 
 mod append;
 mod decided;
+mod forgotten;
 mod lifetimes;
 mod named;
 mod overlay;
@@ -225,6 +226,9 @@ impl Draft {
                 return Some(Outcome::IdReused);
             }
         }
+        if clock_ms.is_some_and(|it| self.may_be_forgotten(app.id, it, facts)) {
+            return Some(Outcome::IdTooOld);
+        }
         // Each key takes memory on every node, whatever becomes of its write.
         let most = app.quota.secrets.max(MIN_IDEMPOTENCY_KEYS);
         if self.usage(app.id, facts).idempotency_keys >= most {
@@ -233,8 +237,14 @@ impl Draft {
         let expires_ms = self.lifetimes.end_after(IDEMPOTENCY_WINDOW.as_secs(), job);
         let outcome = self.write(app.id, app.quota, job, facts)?;
         // Remembering this refusal would take the room that is lacking, and bar a retry.
-        if matches!(outcome, Outcome::DisksFull | Outcome::TimeInDoubt) {
+        if matches!(
+            outcome,
+            Outcome::DisksFull | Outcome::QuotaExceeded | Outcome::TimeInDoubt
+        ) {
             return Some(outcome);
+        }
+        if let Some(end_ms) = old.as_ref().and_then(|it| it.expires_ms) {
+            self.note_forgotten(app.id, end_ms.min(clock_ms.unwrap_or(0)), facts);
         }
         let answer = Bytes::from(wire::encode(&(request, outcome)));
         let hashed = (answer.clone(), self.digest_key.value_hash(&answer));

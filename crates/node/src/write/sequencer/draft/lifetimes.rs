@@ -21,11 +21,13 @@ use kedge_core::{
 };
 use kedge_store::{Queue, Usage};
 
-use super::{Draft, Facts};
+use super::{
+    Draft, Facts,
+    forgotten::{self, SLACK_MS},
+    revisions::REVISION_BYTES,
+};
 use crate::message::ClientWrite;
 
-/// With a second for the age of the clocks' votes, so that no lifetime ends early.
-const SLACK_MS: u64 = MAX_LIFETIME_LAG_MS + 1000;
 /// With the registry's own allowance, as long as any term waits for an anchor.
 const DATE_HOLDS_FOR_MS: u64 = MAX_SEQUENCER_SLOW_FOR.as_millis() as u64 - MAX_LIFETIME_LAG_MS;
 /// Hosts may have held cluster time back this far when a secret's lifetime began, and still erase nothing early.
@@ -34,6 +36,8 @@ const HELD_BACK_MS: u64 = 3_600_000;
 const LONGEST_RETRY_MS: u64 = RECEIPTS_KEPT_FOR.as_millis() as u64;
 /// The most records that one sweep changes in each queue, and the most apps that it looks at.
 const SWEEP: usize = 2000;
+/// An expiry carries its whole record, so one counts once more for each this many revisions. A sweep so adds about 1 MiB to a block.
+const REVISIONS_A_RECORD: usize = 16;
 /// Fewer take no room that an app would miss.
 const MIN_KEYS_TO_SEARCH: u64 = MIN_IDEMPOTENCY_KEYS / 100;
 
@@ -45,8 +49,9 @@ pub(super) struct Lifetimes {
     leave: BTreeMap<AppId, Leave>,
     /// For each app, a writer's clock, cluster time and the log's version at one moment.
     marks: HashMap<AppId, (u64, u64, u64)>,
-    /// Searches for keys whose ends came from a wrong time: where each goes on, and the last version that is old enough.
-    searches: BTreeMap<AppId, (Key, u64)>,
+    /// Searches for keys whose ends came from a wrong time: where each goes on, the last version that is old enough,
+    /// and the time by which those keys have rightly ended.
+    searches: BTreeMap<AppId, (Key, u64, u64)>,
     /// The earliest time on which a decision in this block rests.
     rests_on_ms: Option<u64>,
     /// Of the write in hand.
@@ -88,7 +93,8 @@ impl Lifetimes {
             leave.keys_ms = mark.1 + window_ms;
             if usage.idempotency_keys > MIN_KEYS_TO_SEARCH && time_ms + SLACK_MS >= leave.keys_ms {
                 let (space, name) = (Space::Idempotency, "".into());
-                (self.searches.entry(app)).or_insert((Key { app, space, name }, mark.2));
+                let ended_ms = clock_ms.min(time_ms) + SLACK_MS;
+                (self.searches.entry(app)).or_insert((Key { app, space, name }, mark.2, ended_ms));
             }
         }
         if clock_ms.abs_diff(mark.0) >= window_ms || time_ms < mark.1 {
@@ -192,10 +198,17 @@ impl Draft {
             (apps, *next) = facts.store.apps_due(queue, facts.time_ms, *next, SWEEP);
             let mut left = SWEEP;
             for (done, &app) in apps.iter().enumerate() {
-                let share = left / (apps.len() - done);
-                let keys = facts.store.due_by_leaf(queue, app, facts.time_ms, share);
-                left -= keys.len();
-                keys.iter().for_each(|key| self.review(key, facts));
+                if left == 0 {
+                    self.lifetimes.next_app[turn] = app;
+                    break;
+                }
+                let (share, mut used) = ((left / (apps.len() - done)).max(1), 0);
+                for key in facts.store.due_by_leaf(queue, app, facts.time_ms, share) {
+                    if used < share {
+                        used += 1 + self.review(&key, facts) / REVISIONS_A_RECORD;
+                    }
+                }
+                left = left.saturating_sub(used);
             }
         }
 
@@ -212,30 +225,42 @@ impl Draft {
             if keys.is_empty() {
                 self.lifetimes.leave.remove(&app);
             }
+            let mut forgotten = None;
             for key in keys {
                 if self.overlay.get(key.parts()).is_none()
                     && let Some(record) = facts.store.record(&key)
                 {
+                    let end_ms = record
+                        .expires_ms
+                        .filter(|_| key.space == Space::Idempotency);
+                    forgotten = forgotten.max(end_ms);
                     self.erase(record, facts);
                 }
+            }
+            if let Some(end_ms) = forgotten {
+                self.note_forgotten(app, end_ms, facts);
             }
         }
     }
 
     /// A key that began while a clock was ahead would hold its app's allowance until that time comes.
     fn erase_misdated_keys(&mut self, facts: &Facts<'_>) {
-        let Some((app, (from, old_version))) = self.lifetimes.searches.pop_first() else {
+        let Some((app, (from, old_version, ended_ms))) = self.lifetimes.searches.pop_first() else {
             return;
         };
         let records = facts.store.reader().records_from(&from, SWEEP);
         if let Some(last) = records.get(SWEEP - 1) {
-            (self.lifetimes.searches).insert(app, (last.key.clone(), old_version));
+            (self.lifetimes.searches).insert(app, (last.key.clone(), old_version, ended_ms));
         }
         let latest_end_ms = facts.time_ms + IDEMPOTENCY_WINDOW.as_millis() as u64;
-        for record in records {
+        for record in records
+            .into_iter()
+            .filter(|it| !forgotten::is_note(&it.key))
+        {
             let is_misdated =
                 record.version <= old_version && record.expires_ms > Some(latest_end_ms);
             if is_misdated && self.overlay.get(record.key.parts()).is_none() {
+                self.note_forgotten(app, ended_ms, facts);
                 self.erase(record, facts);
             }
         }
@@ -276,18 +301,18 @@ impl Draft {
         keys
     }
 
-    /// Hides a secret whose end has come, or brings back one whose end has not.
-    fn review(&mut self, key: &Key, facts: &Facts<'_>) {
+    /// Hides a secret whose end has come, or brings back one whose end has not. Returns how many revisions that writes.
+    fn review(&mut self, key: &Key, facts: &Facts<'_>) -> usize {
         let is_over = |record: &Record| record.expires_ms.is_some_and(|at| at <= facts.time_ms);
         let Some(old) = self
             .record(key, facts)
             .filter(|it| it.expired != is_over(it))
         else {
-            return;
+            return 0;
         };
         if facts.format < Format::V2 {
             self.delete(key.clone(), Some(old), facts);
-            return;
+            return 0;
         }
         let mut record = Record {
             version: self.header.version + 1,
@@ -297,8 +322,10 @@ impl Draft {
         if let Some(newest) = record.revisions.last_mut().filter(|_| old.expired) {
             newest.version = record.version;
         }
-        let value = Bytes::new();
+        let (value, revisions) = (Bytes::new(), record.revisions.len());
+        self.bytes += REVISION_BYTES * revisions.saturating_sub(2);
         self.push(Some(old), Effect::Put { record, value }, facts);
+        revisions
     }
 
     pub(super) fn erase(&mut self, record: Record, facts: &Facts<'_>) {

@@ -7,6 +7,9 @@ use kedge_core::{
 
 const MAX_SKEW_S: u32 = 4;
 
+/// Roughly what each kept revision adds to a block.
+pub(super) const REVISION_BYTES: usize = 40;
+
 /// A record that already has the version of the effect that is being made.
 pub(super) struct Edit {
     pub record: Record,

@@ -16,8 +16,7 @@ use kedge_store::Usage;
 use super::{Draft, Facts, lifetimes::outlives, revisions::Edit};
 use crate::{HashedWrite, message::ClientWrite};
 
-/// Roughly what each kept revision adds to a block.
-pub(super) const REVISION_BYTES: usize = 40;
+pub(super) use super::revisions::REVISION_BYTES;
 
 /// Roughly what a record takes on disk, besides its values.
 const RECORD_BYTES: u64 = 256;
@@ -118,14 +117,16 @@ impl Draft {
             edit.record,
             matches!(write.action, Action::Revise(Revise::Adopt { .. })),
         );
+        let fits = |draft: &mut Self, new: &Record| match write.action {
+            Action::Put { .. } => draft.fits_beside_unasked(quota, old.as_ref(), new, facts),
+            _ => draft.fits(quota, old.as_ref(), new, facts),
+        };
         Some(match verdict {
             Verdict::Leave(outcome) => outcome,
             Verdict::Erase => Outcome::Done {
                 version: self.delete(record.key, old, facts),
             },
-            Verdict::Store(_) if !is_moved && !self.fits(quota, old.as_ref(), &record, facts) => {
-                Outcome::QuotaExceeded
-            }
+            Verdict::Store(_) if !is_moved && !fits(self, &record) => Outcome::QuotaExceeded,
             Verdict::Store(_) if !is_moved && !self.has_disk_for(old.as_ref(), &record, facts) => {
                 match facts.format {
                     Format::V1 => Outcome::QuotaExceeded,
@@ -254,11 +255,33 @@ impl Draft {
         new: &Record,
         facts: &Facts<'_>,
     ) -> bool {
+        let [before, after] = self.usages(old, new, facts);
+        allows(quota, before, after)
+    }
+
+    /// Like [`Self::fits`], but versions that nobody has asked for don't count. They grow only within [`spare`].
+    pub(super) fn fits_beside_unasked(
+        &mut self,
+        quota: Quota,
+        old: Option<&Record>,
+        new: &Record,
+        facts: &Facts<'_>,
+    ) -> bool {
+        let is_unasked = quota.versions > 0 && self.settings(new.key.app, facts).keep == 0;
+        let [before, after] = self.usages(old, new, facts).map(|usage| Usage {
+            bytes: usage.bytes - usage.unasked_bytes.min(spare(quota).bytes),
+            ..usage
+        });
+        (is_unasked && allows(quota, before, after)) || self.fits(quota, old, new, facts)
+    }
+
+    /// The app's, before and after.
+    fn usages(&mut self, old: Option<&Record>, new: &Record, facts: &Facts<'_>) -> [Usage; 2] {
         let before = *self.usage(new.key.app, facts);
         let mut after = before;
         after.count(new.key.space, new, 1);
         old.inspect(|old| after.count(old.key.space, old, -1));
-        allows(quota, before, after)
+        [before, after]
     }
 
     /// Only a write that brings a value or a new name can be refused, so deletes always go on.
@@ -286,7 +309,8 @@ impl Draft {
         }
         let usage = *self.usage(app, facts);
         let records = usage.secrets + usage.expired + usage.idempotency_keys + 1;
-        let taken = usage.bytes + usage.expired_bytes + RECORD_BYTES * records;
+        let taken =
+            usage.stored_bytes.max(usage.bytes + usage.expired_bytes) + RECORD_BYTES * records;
         // An app that may not grow can still rotate its secrets, until garbage takes the last room.
         let share = match is_no_larger {
             true => 4 * DiskSpace::SHARE,

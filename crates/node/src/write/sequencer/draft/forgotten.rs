@@ -1,0 +1,52 @@
+//! Refusing a write whose idempotency key may have been erased.
+//!
+//! A host can hold a request for any length of time, as a suspended node's socket does. So each app has a record
+//! of the latest end among its erased keys, and a key ends a whole window after its write's own `Date`.
+
+use bytes::Bytes;
+use kedge_core::{
+    ids::AppId,
+    limits::IDEMPOTENCY_WINDOW,
+    log::{Key, Space},
+    session::MAX_LIFETIME_LAG_MS,
+};
+
+use super::{Draft, Facts};
+
+/// What each lifetime gets on top, with a second for the age of the clocks' votes, so that none ends early.
+pub(super) const SLACK_MS: u64 = MAX_LIFETIME_LAG_MS + 1000;
+
+/// The record's own end is that time and this, so no release ever finds it due.
+const NEVER_MS: u64 = 1 << 62;
+
+/// No client's key is empty.
+fn key(app: AppId) -> Key {
+    Key {
+        app,
+        space: Space::Idempotency,
+        name: "".into(),
+    }
+}
+
+pub(super) fn is_note(found: &Key) -> bool {
+    *found == key(found.app)
+}
+
+impl Draft {
+    /// Whether an earlier attempt of a write with this `Date` would have left no trace.
+    pub(super) fn may_be_forgotten(&self, app: AppId, date_ms: u64, facts: &Facts<'_>) -> bool {
+        let noted = self.record(&key(app), facts).and_then(|it| it.expires_ms);
+        let end_ms = date_ms + IDEMPOTENCY_WINDOW.as_millis() as u64 + SLACK_MS;
+        // † It would apply again, over whatever was written since.
+        noted.is_some_and(|it| NEVER_MS + end_ms <= it)
+    }
+
+    /// In the same block as the erasure of a key with this end.
+    pub(super) fn note_forgotten(&mut self, app: AppId, end_ms: u64, facts: &Facts<'_>) {
+        let (old, noted) = (self.record(&key(app), facts), Some(NEVER_MS + end_ms));
+        if old.as_ref().and_then(|it| it.expires_ms) < noted {
+            let nothing = (Bytes::new(), self.digest_key.value_hash(&[]));
+            self.put(key(app), old, nothing, noted, facts);
+        }
+    }
+}
