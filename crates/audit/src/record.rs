@@ -95,6 +95,25 @@ pub(crate) struct Account {
     is_write: bool,
 }
 
+impl Event<'_> {
+    /// The same as earlier releases can read it. Below format 3, each of the newer kinds is a refusal.
+    pub fn before_format_3(self) -> Self {
+        let why = "named keys need format 3";
+        match self {
+            Self::KeyChanged { change, .. } => Self::Denied {
+                request: change.into(),
+                why,
+            },
+            Self::KeyUsed { op, .. } => Self::Denied {
+                request: op.into(),
+                why,
+            },
+            Self::PetitionRefused { from, why } => Self::CertificateRefused { from, why },
+            other => other,
+        }
+    }
+}
+
 impl<'a> Record<'a> {
     /// The verb, name and version of a write that was done.
     pub fn write(&self) -> Option<(Verb, &'a str, u64)> {

@@ -9,7 +9,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use common::{Cluster, KEDGE, Ran, Run, wait_until};
+use common::{Cluster, KEDGE, Ran, Run, signal, wait_until};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 /// A shell's line, in which `admin` and `demo` are the command with those profiles.
@@ -126,6 +127,49 @@ fn an_export_skips_nothing_after_a_pause_a_torn_line_or_a_planted_file() {
     wait_until("another node's line", || {
         shell(&cluster, &format!("trap '' XFSZ; ulimit -f 128; {export}")).fails(5, "no trail");
         has("elsewhere")
+    });
+}
+
+/// Until the admin log has so many orders with these words.
+fn await_orders(cluster: &Cluster, words: &str, count: usize) {
+    wait_until("the order", || {
+        shell(cluster, "admin admin log")
+            .text()
+            .matches(words)
+            .count()
+            >= count
+    });
+}
+
+#[test]
+fn an_order_that_waits_tells_what_another_admin_has_made_of_it() {
+    let cluster = Cluster::start();
+    let nodes = &cluster.manifest.nodes;
+    nodes[1..]
+        .iter()
+        .for_each(|it| signal(it.pid, Signal::STOP));
+    thread::scope(|scope| {
+        let removal =
+            scope.spawn(|| shell(&cluster, &format!("admin node remove {}", nodes[0].id)));
+        await_orders(&cluster, "remove node", 1);
+        shell(&cluster, "admin node remove --cancel").ok();
+        let rotations = [1, 2].map(|count| {
+            let rotation = scope.spawn(|| shell(&cluster, "admin secret rotate"));
+            await_orders(&cluster, "generation", count);
+            rotation
+        });
+        nodes[1..]
+            .iter()
+            .for_each(|it| signal(it.pid, Signal::CONT));
+        // On a busy machine either may give up waiting first.
+        let removal = removal.join().unwrap();
+        assert!(
+            removal.code == Some(6) || removal.stderr.contains("called off"),
+            "{removal:?}"
+        );
+        for rotation in rotations.map(|it| it.join().unwrap()) {
+            assert!(matches!(rotation.code, Some(0 | 6)), "{rotation:?}");
+        }
     });
 }
 

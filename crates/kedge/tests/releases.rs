@@ -36,6 +36,36 @@ fn facts(cluster: &Cluster, node: usize) -> Value {
 }
 
 #[test]
+fn below_format_3_a_refused_key_leaves_a_record_that_its_release_reads() {
+    let cluster = open(&archives().join("0.2.0.tar.gz"));
+    let using = br#"{"op": "encrypt", "key": "tenant", "data": ""}"#;
+    assert_eq!(
+        cluster
+            .curl("demo", 0)
+            .request("POST", "/v1/use", &[], using)
+            .status,
+        404
+    );
+    let node = &cluster.manifest.nodes[0];
+    let find = [
+        "audit",
+        "find",
+        "--app",
+        "demo",
+        "--node",
+        &node.id,
+        node.data.to_str().unwrap(),
+    ];
+    // That is a denial's reason, and a use's own record has none.
+    wait_until("the record", || {
+        cluster
+            .admin(&find)
+            .text()
+            .contains("named keys need format 3")
+    });
+}
+
+#[test]
 fn the_cluster_of_every_release_opens_whole() {
     let archives: Vec<_> = fs::read_dir(archives())
         .unwrap()

@@ -46,6 +46,23 @@ impl Log {
     }
 
     fn record_of(&self, app: &str, instance: &str, event: Event<'_>) {
+        let is_refusal = matches!(
+            event,
+            Event::KeyChanged {
+                version: Err(_),
+                ..
+            } | Event::KeyUsed {
+                version: Err(_),
+                ..
+            } | Event::PetitionRefused { .. }
+        );
+        let is_old =
+            || (self.gate.standing().view.as_ref()).is_some_and(|it| it.format < Format::V3);
+        let event = if is_refusal && is_old() {
+            event.before_format_3()
+        } else {
+            event
+        };
         self.log.record(&Record {
             time_ms: self.gate.time_ms(),
             app,

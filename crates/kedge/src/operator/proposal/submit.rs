@@ -14,6 +14,7 @@ use kedge_core::{
     ids::{Hash, NodeId},
     roots::RootChange,
     trust::Endorsed,
+    view::SlotState,
     wire,
 };
 use kedge_registry::admin::{self, Action, Destruction, Loss, Order, Revocation};
@@ -37,7 +38,7 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
     // Even an order that changes nothing waits here until what it asks for holds.
     let epoch = registry.carry_out(order)?;
     if let Action::Rotate = action {
-        return await_rotation(&registry, operator, order.statement.hash());
+        return await_rotation(&registry, operator, order.statement.hash(), &status);
     }
     if let Action::Custody(CustodyChange::Roots(_)) = action {
         // So that `app issue` knows that `client-ca.key` is retired.
@@ -153,7 +154,18 @@ fn await_removal(registry: &Registry, operator: &mut Operator, nodes: &[NodeId])
             .as_ref()
             .filter(|it| it.leaving.iter().any(ours))
         else {
-            return Ok(());
+            // One that has joined again since is no member yet.
+            let mut members = status
+                .view
+                .slots
+                .values()
+                .filter(|it| it.state == SlotState::Member);
+            return match members.find(|it| ours(&it.node)).map(|it| it.node) {
+                Some(node) => {
+                    bail!("the removal was called off, and node {node} is still in the cluster")
+                }
+                None => Ok(()),
+            };
         };
         if Instant::now() > deadline {
             let finding = findings::removal(removal, &status);
@@ -169,17 +181,28 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 const PAUSE: Duration = Duration::from_millis(100);
 
-/// Waits until the generation of this order is anchored.
-fn await_rotation(registry: &Registry, operator: &mut Operator, order: Hash) -> Result<Report> {
-    let deadline = Instant::now() + PATIENCE;
+/// Waits until the generation of this order is anchored, or that of a later one which took its place.
+fn await_rotation(
+    registry: &Registry,
+    operator: &mut Operator,
+    order: Hash,
+    before: &admin::Status,
+) -> Result<Report> {
+    let (deadline, old) = (Instant::now() + PATIENCE, &before.view.policy.generations);
     loop {
         let view = registry.status(operator)?.view;
         let generations = &view.policy.generations;
         let own = generations.ordered.filter(|it| it.order == order);
-        match own.map(|it| it.number) {
+        let is_new = |number: &u32| !old.anchored.contains_key(number);
+        let made = own
+            .map(|it| it.number)
+            .or(generations.anchored.keys().copied().find(is_new));
+        match made {
             Some(number) if generations.anchored.contains_key(&number) => {
+                let is_newest = generations.anchored.keys().last() == Some(&number);
+                let state = if is_newest { "the newest" } else { "made" };
                 let text = format!(
-                    "Done: generation {number} is the newest. No earlier backup has it, so take one now."
+                    "Done: generation {number} is {state}. No earlier backup has it, so take one now."
                 );
                 let done = Action::Rotate.to_string();
                 return Ok(Report::new(
@@ -187,7 +210,7 @@ fn await_rotation(registry: &Registry, operator: &mut Operator, order: Hash) -> 
                     json!({"changed": true, "done": done, "generation": number, "epoch": view.epoch}),
                 ));
             }
-            _ if own.is_none() || generations.pending(view.era).is_none() => {
+            _ if generations.pending(view.era).is_none() => {
                 bail!("a later rotation or a recovery has ended this one; see `kedge secret list`")
             }
             _ if Instant::now() > deadline => {
