@@ -9,7 +9,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use common::{Cluster, KEDGE, Ran, Run, signal, wait_until};
+use common::{Cluster, KEDGE, Ran, Run, metric, signal, wait_until};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -171,6 +171,16 @@ fn an_order_that_waits_tells_what_another_admin_has_made_of_it() {
             assert!(matches!(rotation.code, Some(0 | 6)), "{rotation:?}");
         }
     });
+}
+
+#[test]
+fn a_librarys_refused_write_is_counted_as_refused() {
+    let cluster = Cluster::start();
+    let line = "admin app quota demo --max-secrets 1; echo x | demo put a; echo x | demo put b";
+    shell(&cluster, line).fails(1, "quota");
+    let name = r#"kedge_requests_total{op="put",result="quota_exceeded"}"#;
+    let is_counted = |node| metric(node, name).is_some_and(|it| it > 0.0);
+    wait_until("the count", || cluster.manifest.nodes.iter().any(is_counted));
 }
 
 #[test]

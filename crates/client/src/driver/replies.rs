@@ -45,6 +45,12 @@ impl Driver {
             self.wake_starved(Instant::now());
             more = true;
         }
+        // A node may have taken a datagram, and then have refused the certificate of a new stream.
+        for link in self.pool.links.iter().filter(|it| it.broken.is_some()) {
+            for (&id, call) in self.calls.iter_mut().filter(|it| it.1.awaits(link.id)) {
+                call.in_doubt |= link.connection.may_have_lost(id).is_some();
+            }
+        }
         while let Some((link, error)) = self.pool.take_broken() {
             self.link_lost(link, &error, Instant::now());
         }

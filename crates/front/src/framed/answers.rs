@@ -219,6 +219,13 @@ impl<'a> Answers<'a> {
     pub fn finish(&mut self, Done { asked, result }: Done) {
         let (id, start) = (asked.id, self.out.len());
         self.was_used = true;
+        let refusal = match &result {
+            Ok(Later::Reply(reply)) => match **reply {
+                Reply::Written(outcome) => outcome.into_result().err(),
+                _ => None,
+            },
+            _ => None,
+        };
         let watch = result.and_then(|later| {
             self.check_branch(asked, &later)?;
             let watch = self.reply_later(id, later);
@@ -227,7 +234,7 @@ impl<'a> Answers<'a> {
         match watch {
             Ok(Some(watch)) => self.follow(asked, async { Ok(watch) }),
             Ok(None) if asked.op == Op::Watch => {}
-            Ok(None) => self.client.answered(asked.op, asked.call, None),
+            Ok(None) => self.client.answered(asked.op, asked.call, refusal.as_ref()),
             Err(error) => {
                 if asked.op == Op::Watch {
                     self.watches.remove(&id);

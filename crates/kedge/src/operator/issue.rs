@@ -161,7 +161,7 @@ impl Issue {
                 "{} holds a key; choose another --out",
                 pem.display()
             );
-            files::write_private(&pem, certify(operator, &grant, &key)?.as_bytes())?;
+            files::rewrite_private(&pem, certify(operator, &grant, &key)?.as_bytes())?;
             text += &match key_is_apart {
                 true => " Try:".into(),
                 false => format!(" Append its private key to {}, then try:", pem.display()),
@@ -173,7 +173,7 @@ impl Issue {
                 private.as_bytes(),
             ]
             .concat();
-            files::write_private(&pem, &both)?;
+            files::rewrite_private(&pem, &both)?;
             text += &format!(" Keep {} beside its profile. Try:", pem.display());
         }
         let access = Access::of(grant.may_write, grant.role.as_ref());

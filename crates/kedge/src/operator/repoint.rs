@@ -41,7 +41,7 @@ impl Repoint {
                 (profile.seeds, profile.trust_root) = (new.seeds.clone(), new.trust_root.clone());
             }
             profile.node_cas.clone_from(&cas);
-            files::write_private(&path, profile.to_toml().as_bytes())?;
+            files::rewrite_private(&path, profile.to_toml().as_bytes())?;
         }
         let (moved, cluster) = (self.profiles.len(), operator.trust().cluster());
         let text = format!(
