@@ -145,12 +145,14 @@ async def undo_a_deploy_while_leaders_die(hosts: Hosts) -> None:
     rollback = *client, "rollback", PREFIX, "--to", str(time)
     planned = dict(secrets.values)
     await note("rollback", await confirmed_after(rollback, contest), planned)
-    # Its own write has pushed that version out of the history.
-    lost.add("oldest kept")
     again = await attempt(*rollback, "--yes")
     if not again.stdout:
         raise Stuck(f"a second rollback failed: {again.stderr}")
-    await note("a second rollback", json.loads(again.stdout), dict(secrets.values))
+    report = json.loads(again.stdout)
+    # Its own write has pushed that version out, so only the nodes' memory of the changes can vouch for it.
+    if not report["shows_all_erased"]:
+        lost.add("oldest kept")
+    await note("a second rollback", report, dict(secrets.values))
     await secrets.put(f"{PREFIX}new0")
     which = "--app", app, "--prefix", PREFIX, "--prune", *await cluster.shares(backup)
     await gather(cluster.admin("restore", backup, *which), harm())

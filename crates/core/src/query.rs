@@ -1,7 +1,10 @@
 //! Reads of more than one value. Each answer comes from one height of the log.
 
+mod timeline;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+pub use timeline::{Shown, Timeline, Turn};
 
 use crate::{
     error::{Code, Error},
@@ -33,6 +36,19 @@ pub enum Query {
     },
     /// Answered by [`Found::Used`].
     Use(KeyUses),
+    /// Answered by [`Found::Timeline`], from a node's memory. Nodes before release 0.4.0 can't read this.
+    Timeline(Period),
+}
+
+/// The changes under a prefix that are dated after a second of cluster time.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Period {
+    pub prefix: String,
+    pub after_s: u32,
+    /// A version, for any page but the first.
+    pub after: Option<u64>,
+    /// A node that has forgotten some then fails with [`Code::TooOld`].
+    pub needs_all: bool,
 }
 
 /// The secrets with any of these names or prefixes, in name order from `after` on.
@@ -65,6 +81,7 @@ pub enum Found {
     Secrets(Secrets),
     Key(KeyInfo),
     Used(Vec<Result<Used, Error>>),
+    Timeline(Timeline),
 }
 
 /// One page of a [`Selection`]: at most [`limits::MAX_PAGE`] secrets and [`limits::MAX_ANSWER_BYTES`] of values.
@@ -132,6 +149,7 @@ impl Found {
                 let weight = |it: &Named| 1024 + it.name.len() + it.value.len();
                 page.secrets.iter().map(weight).sum()
             }
+            Self::Timeline(page) => page.changes.iter().map(|it| 64 + it.0.name.len()).sum(),
             Self::Key(info) => 128 * info.versions.len(),
             Self::Used(all) => (all.iter())
                 .map(|it| 128 + it.as_ref().map_or(0, |it| it.data.len()))
@@ -150,6 +168,7 @@ impl Found {
             (Self::History(_), Query::History { .. })
                 | (Self::Names(_), Query::Names { .. } | Query::Keys { .. })
                 | (Self::Key(_), Query::Key(_))
+                | (Self::Timeline(_), Query::Timeline(_))
                 | (Self::Settings(_), Query::Settings)
                 | (Self::Secrets(_), Query::Secrets(_))
         )
@@ -166,6 +185,7 @@ impl Query {
                 limits::check_name_part(after.as_deref().unwrap_or_default())
             }
             Self::Settings => Ok(()),
+            Self::Timeline(period) => limits::check_name_part(&period.prefix),
             Self::Secrets(selection) => selection.check(),
         }
     }

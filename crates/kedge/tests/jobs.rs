@@ -180,7 +180,9 @@ fn a_librarys_refused_write_is_counted_as_refused() {
     shell(&cluster, line).fails(1, "quota");
     let name = r#"kedge_requests_total{op="put",result="quota_exceeded"}"#;
     let is_counted = |node| metric(node, name).is_some_and(|it| it > 0.0);
-    wait_until("the count", || cluster.manifest.nodes.iter().any(is_counted));
+    wait_until("the count", || {
+        cluster.manifest.nodes.iter().any(is_counted)
+    });
 }
 
 #[test]

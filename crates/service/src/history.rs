@@ -1,15 +1,20 @@
-//! The recent changes to secrets, by app, from which watches are answered.
+//! The recent changes to secrets, by app, from which watches and timelines are answered.
 //!
 //! For each app, every change after its floor and through the newest version is here. Versions are
 //! positions in the one log, so a watch can go on at any node whose floor is low enough.
 
-use std::collections::{HashMap, VecDeque};
+use std::{
+    cell::LazyCell,
+    collections::{HashMap, VecDeque},
+};
 
 use kedge_core::{
+    audit::WriteRecord,
     error::{Code, Error},
     frames::Change,
     ids::{AppId, Hash},
     log::{Block, ERA_SHIFT, Header},
+    query::{Period, Timeline, Turn},
     status::Refusal,
 };
 use parking_lot::RwLock;
@@ -20,6 +25,10 @@ const MAX_BYTES: usize = 16 << 20;
 /// Bounds one reply, and how long the node's thread can wait for the lock.
 const MAX_SCAN: usize = 1024;
 const MAX_REPLY_BYTES: usize = 16 << 10;
+/// A timeline's page is as large as so many replies.
+const REPLIES_A_PAGE: usize = 8;
+/// How far a change's date can be ahead of a time that this node learns afterwards.
+const SKEW_S: u32 = 2;
 
 #[derive(Default)]
 pub struct History(RwLock<Recent>);
@@ -30,6 +39,8 @@ struct Recent {
     head: Option<Hash>,
     height: u64,
     floor: u64,
+    /// No change up to the floor has a later date. `None` until some time is known.
+    floor_s: Option<u32>,
     through: u64,
     bytes: usize,
     apps: HashMap<AppId, AppChanges>,
@@ -43,6 +54,7 @@ struct AppChanges {
     /// How many bytes have left `names`, modulo 2^32.
     names_start: u32,
     floor: u64,
+    floor_s: u32,
     bytes: usize,
     changed: watch::Sender<()>,
 }
@@ -53,6 +65,7 @@ struct Noted {
     name_start: u32,
     name_len: u16,
     deleted: bool,
+    turn: Turn,
 }
 
 pub struct Changes {
@@ -63,8 +76,11 @@ pub struct Changes {
 }
 
 impl History {
-    pub fn apply(&self, block: &Block) {
+    /// `now_s` gives cluster time, if this node knows it.
+    pub fn apply(&self, block: &Block, now_s: impl Fn() -> Option<u32>) {
         let header = block.header();
+        let written = WriteRecord::all(block.audit()).next();
+        let written_s = written.map(|it| (it.time_ms / 1000) as u32);
         let mut recent = self.0.write();
         // After a state copy the changes in between are unknown, and a recovery may have undone some.
         if recent.head != Some(header.parent)
@@ -72,13 +88,26 @@ impl History {
         {
             let first = block.entries().map(|it| it.version()).min();
             recent.floor = first.map_or(header.version, |first| first.saturating_sub(1));
+            recent.floor_s = (recent.floor == 0).then_some(0);
         }
+        // A replay can come to writes that are older than the first time that was known.
+        let known_s = written_s.or_else(|| recent.floor_s.is_none().then(&now_s)?);
+        let known_s = known_s.map(|it| it.saturating_add(SKEW_S));
+        recent.floor_s = recent.floor_s.into_iter().chain(known_s).min();
         (recent.head, recent.through) = (Some(block.head().hash), header.version);
         recent.height = header.height;
+        // Only an app's destruction deletes with no writer.
+        let block_s = LazyCell::new(|| written_s.or_else(&now_s).unwrap_or(0));
         for entry in block.entries() {
             if let Some(exists) = entry.leaves_secret() {
                 let (app, _, name) = entry.key();
-                recent.push(app, name, entry.version(), !exists);
+                recent.push(
+                    app,
+                    name,
+                    entry.version(),
+                    !exists,
+                    Turn::of(&entry, *block_s),
+                );
             }
         }
         recent.trim();
@@ -89,6 +118,7 @@ impl History {
         let mut recent = self.0.write();
         (recent.head, recent.floor, recent.through) =
             (Some(header.head().hash), header.version, header.version);
+        recent.floor_s = (header.version == 0).then_some(0);
         recent
             .apps
             .values()
@@ -125,12 +155,7 @@ impl History {
         for (scanned, change) in changes.range(start..).enumerate() {
             if app.name(change).take(prefix.len()).eq(prefix.as_bytes()) {
                 bytes += weight(change);
-                let name = Vec::from_iter(app.name(change).copied());
-                found.changes.push(Change {
-                    name: String::from_utf8_lossy(&name).into(),
-                    version: change.version,
-                    deleted: change.deleted,
-                });
+                found.changes.push(app.change(change));
             }
             if scanned == MAX_SCAN || bytes >= MAX_REPLY_BYTES {
                 (found.through, found.more) = (change.version, true);
@@ -138,6 +163,44 @@ impl History {
             }
         }
         Ok(found)
+    }
+
+    /// The period's prefix is as the app stores it.
+    pub fn timeline(&self, app: AppId, period: &Period) -> Result<Timeline, Error> {
+        let (recent, mut page) = (self.0.read(), Timeline::default());
+        let app = recent.apps.get(&app);
+        let floor = recent.floor.max(app.map_or(0, |app| app.floor));
+        let floor_s = (recent.floor_s.unwrap_or(u32::MAX)).max(app.map_or(0, |app| app.floor_s));
+        // † A rollback takes the lack of a change for proof that there was none.
+        let has_all = period
+            .after
+            .map_or(floor_s <= period.after_s, |after| after >= floor);
+        if period.needs_all && !has_all {
+            let why = "the key nodes no longer remember every change since then";
+            return Err(Error::new(Code::TooOld, why));
+        }
+        let Some(app @ AppChanges { changes, .. }) = app else {
+            return Ok(page);
+        };
+        let after = period.after.unwrap_or(0).max(floor);
+        let start = changes.partition_point(|change| change.version <= after);
+        let is_early = |it: &&Noted| period.after.is_none() && it.turn.time_s <= period.after_s;
+        let mut bytes = 0;
+        for (scanned, change) in changes.range(start..).skip_while(is_early).enumerate() {
+            if app
+                .name(change)
+                .take(period.prefix.len())
+                .eq(period.prefix.as_bytes())
+            {
+                bytes += weight(change);
+                page.changes.push((app.change(change), change.turn));
+            }
+            if scanned == REPLIES_A_PAGE * MAX_SCAN || bytes >= REPLIES_A_PAGE * MAX_REPLY_BYTES {
+                page.next = Some(change.version);
+                break;
+            }
+        }
+        Ok(page)
     }
 
     /// Call it once the confirmed head is applied.
@@ -158,6 +221,7 @@ impl AppChanges {
         while let Some(change) = self.changes.pop_front_if(|_| self.bytes > bytes) {
             self.bytes -= weight(&change);
             self.floor = change.version;
+            self.floor_s = self.floor_s.max(change.turn.time_s);
             name_bytes += u32::from(change.name_len);
         }
         self.names.drain(..name_bytes as usize);
@@ -165,6 +229,15 @@ impl AppChanges {
         self.names.shrink_to(2 * self.names.len());
         self.changes.shrink_to(2 * self.changes.len());
         before - self.bytes
+    }
+
+    fn change(&self, noted: &Noted) -> Change {
+        let name = Vec::from_iter(self.name(noted).copied());
+        Change {
+            name: String::from_utf8_lossy(&name).into(),
+            version: noted.version,
+            deleted: noted.deleted,
+        }
     }
 
     fn name(&self, change: &Noted) -> impl Iterator<Item = &u8> {
@@ -175,13 +248,14 @@ impl AppChanges {
 }
 
 impl Recent {
-    fn push(&mut self, app: AppId, name: &[u8], version: u64, deleted: bool) {
+    fn push(&mut self, app: AppId, name: &[u8], version: u64, deleted: bool, turn: Turn) {
         let app = self.apps.entry(app).or_default();
         let change = Noted {
             version,
             name_start: app.names_start.wrapping_add(app.names.len() as u32),
             name_len: name.len() as u16,
             deleted,
+            turn,
         };
         app.names.extend(name);
         self.bytes += weight(&change);
@@ -251,6 +325,33 @@ mod tests {
         ))
     }
 
+    fn has_all(history: &History, app: AppId, after_s: u32) -> bool {
+        let period = Period {
+            prefix: String::new(),
+            after_s,
+            after: None,
+            needs_all: true,
+        };
+        history.timeline(app, &period).is_ok()
+    }
+
+    #[test]
+    fn a_timeline_is_whole_only_from_when_the_node_has_followed_the_log() {
+        let (history, copied) = (
+            History::default(),
+            block_after(&Header::genesis(), &[(BUSY, "a")]),
+        );
+        history.skip_to(copied.header());
+        let idle = block_after(copied.header(), &[]);
+        history.apply(&idle, || None);
+        assert!(!has_all(&history, BUSY, 1000));
+        history.apply(&block_after(idle.header(), &[]), || Some(100));
+        assert_eq!(
+            [99, 1000].map(|it| has_all(&history, BUSY, it)),
+            [false, true]
+        );
+    }
+
     #[test]
     fn a_skipped_block_makes_older_watches_too_old() {
         let history = History::default();
@@ -258,11 +359,11 @@ mod tests {
             &Header::genesis(),
             &[(BUSY, "a/1"), (QUIET, "a/2"), (BUSY, "b")],
         );
-        history.apply(&first);
+        history.apply(&first, || None);
         assert_eq!(versions(&history, BUSY, "a/", 0), Ok((vec![1], 3)));
 
         let skipped = block_after(first.header(), &[(BUSY, "a/3")]);
-        history.apply(&block_after(skipped.header(), &[(BUSY, "a/4")]));
+        history.apply(&block_after(skipped.header(), &[(BUSY, "a/4")]), || None);
         assert_eq!(versions(&history, BUSY, "a/", 3), Err(Code::TooOld));
         assert_eq!(versions(&history, BUSY, "a/", 4), Ok((vec![5], 5)));
     }
@@ -270,7 +371,7 @@ mod tests {
     #[test]
     fn a_history_that_the_state_has_left_behind_answers_no_watch() {
         let history = History::default();
-        history.apply(&block_after(&Header::genesis(), &[(BUSY, "a")]));
+        history.apply(&block_after(&Header::genesis(), &[(BUSY, "a")]), || None);
         assert_eq!(history.check_current((0, 1)), Ok(()));
         for copied_or_recovered in [(0, 2), (1, 0)] {
             assert_eq!(
@@ -284,14 +385,17 @@ mod tests {
     fn a_busy_app_loses_only_its_own_past_and_pages_have_no_gaps() {
         let history = History::default();
         let mut block = block_after(&Header::genesis(), &[(QUIET, "a")]);
-        history.apply(&block);
+        history.apply(&block, || None);
         let name = "n".repeat(500);
         for _ in 0..40 {
             block = block_after(block.header(), &[(BUSY, &name[..]); 1000]);
-            history.apply(&block);
+            history.apply(&block, || Some(100));
         }
         assert_eq!(versions(&history, BUSY, "", 1), Err(Code::TooOld));
         assert_eq!(versions(&history, QUIET, "", 0), Ok((vec![1], 40_001)));
+        let is_whole =
+            [(BUSY, 99), (BUSY, 100), (QUIET, 99)].map(|it| has_all(&history, it.0, it.1));
+        assert_eq!(is_whole, [false, true, true]);
 
         let (mut seen, mut after) = (Vec::new(), 39_000);
         while after < 40_001 {

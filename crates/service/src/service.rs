@@ -111,7 +111,8 @@ impl Service {
     }
 
     pub fn applied(&self, block: &Block) {
-        self.history.apply(block);
+        let now_s = || (self.gate.is_informed()).then(|| (self.gate.time_ms() / 1000) as u32);
+        self.history.apply(block, now_s);
         self.trail.applied(block);
     }
 

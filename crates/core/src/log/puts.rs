@@ -31,6 +31,7 @@ struct Sums {
     newest_hash: [u8; ValueRef::SHORT_HASH_BYTES],
     /// Of the secret before the newest.
     previous_len: u32,
+    previous_hash: [u8; ValueRef::SHORT_HASH_BYTES],
     secret_bytes: u64,
     stored_bytes: u64,
 }
@@ -56,6 +57,7 @@ impl Sums {
     #[inline]
     fn add(&mut self, (base, hash): Put) {
         self.previous_len = self.newest_value().secret_len() as u32;
+        self.previous_hash = self.newest_hash;
         (self.newest, self.newest_hash) = (base, hash);
         self.count += 1;
         self.secret_bytes += self.newest_value().secret_len() as u64;
@@ -144,6 +146,11 @@ impl<'a> Puts<'a> {
 
     pub fn newest(&self) -> Option<Revision> {
         (self.count() > 0).then(|| self.sums.newest.revision(self.sums.newest_hash))
+    }
+
+    /// Of the value before the newest.
+    pub fn previous_hash(&self) -> Option<[u8; ValueRef::SHORT_HASH_BYTES]> {
+        (self.count() > 1).then_some(self.sums.previous_hash)
     }
 
     /// As [`Record::charged_bytes`].

@@ -109,6 +109,7 @@ impl Client {
         query.check()?;
         let found = match query {
             Query::Use(uses) => Found::Used(self.use_keys(uses, call).await?),
+            Query::Timeline(period) => Found::Timeline(self.timeline(period, call).await?),
             _ => self.query(query, call).await?,
         };
         let held = self.hold_unsent(found.weight() * 7 / 3);

@@ -1,6 +1,6 @@
-//! One client's watch: its place in the history, and the checks before each reply.
+//! One client's watch: its place in the history, and the checks before each reply. And a timeline, which tells the same.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use kedge_audit::Event;
 use kedge_core::{
@@ -9,6 +9,7 @@ use kedge_core::{
     ids::AppId,
     limits,
     policy::{Place, Right},
+    query::{Period, Timeline},
     status::Refusal,
 };
 use tokio::{
@@ -17,12 +18,13 @@ use tokio::{
 };
 
 use super::{Client, Order};
-use crate::{call::Call, shares::Held, ticket::Need, turns};
+use crate::{account::Rate, call::Call, shares::Held, ticket::Need, turns};
 
 /// Leaves time for a confirm within the promised interval.
 const HEARTBEAT: Duration = WATCH_HEARTBEAT.saturating_sub(Duration::from_millis(200));
 /// One reply being sent, which each watch may have.
 const WATCH_BYTES: usize = 16 << 10;
+const CHANGES_A_READ: usize = 100;
 
 pub struct Watch {
     client: Arc<Client>,
@@ -36,6 +38,48 @@ pub struct Watch {
     /// Whether a confirm has come that the client has not yet heard of.
     owes_heartbeat: bool,
     _held: Held,
+}
+
+impl Client {
+    pub(super) async fn timeline(&self, period: &Period, call: Call) -> Result<Timeline, Error> {
+        let (service, prefix) = (&self.lane.service, &period.prefix);
+        let round = self.confirm_read(1, call).await?;
+        let permit = round.permit().await?;
+        permit.version_for_watch(&self.caller, prefix)?;
+        let Place { app, name, .. } = service.gate.allow(&self.caller, Right::Watch, prefix)?;
+        service.history.check_current(permit.head)?;
+        turns::pause().await;
+        let stored = Period {
+            prefix: name.into(),
+            ..period.clone()
+        };
+        let Timeline { changes, next } = service.history.timeline(app, &stored)?;
+        let turns = HashMap::<_, _>::from_iter(changes.iter().map(|it| (it.0.version, it.1)));
+        let mut shown = Vec::from_iter(changes.into_iter().map(|it| it.0));
+        if service
+            .gate
+            .show_changes(&self.caller, prefix, &mut shown)?
+            != app
+        {
+            return Err(remounted());
+        }
+        self.app
+            .account
+            .owe(Rate::Reads, shown.len() / CHANGES_A_READ);
+        self.record(Event::Watch { prefix });
+        let may_write = (service.gate.allow(&self.caller, Right::Write, prefix)).is_ok();
+        let dated = |change: Change| match (turns[&change.version], may_write) {
+            (turn, true) => (change, turn),
+            (turn, false) => (change, turn.without_hashes()),
+        };
+        let changes = shown.into_iter().map(dated).collect();
+        Ok(Timeline { changes, next })
+    }
+}
+
+fn remounted() -> Error {
+    let why = "these names are now another app's; list them, and watch again";
+    Error::new(Code::TooOld, why)
 }
 
 impl Watch {
@@ -102,8 +146,7 @@ impl Watch {
             // † After the history was read, so by a view no older than the floor of these changes.
             let app = (service.gate).show_changes(&client.caller, &self.prefix, changes)?;
             if app != self.app {
-                let why = "these names are now another app's; list them, and watch again";
-                return Err(Error::new(Code::TooOld, why));
+                return Err(remounted());
             }
             let found = found?;
             self.after = found.through;

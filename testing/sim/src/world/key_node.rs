@@ -202,7 +202,7 @@ impl World {
             }
             Output::Reply(reply) => self.on_reply(pid, reply)?,
             Output::Applied(block) => {
-                self.processes[pid].history().apply(&block);
+                self.processes[pid].history().apply(&block, || None);
                 self.see_applied(pid, &block)?;
             }
             Output::Skipped(header) => self.processes[pid].history().skip_to(&header),

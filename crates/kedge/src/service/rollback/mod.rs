@@ -16,10 +16,13 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures_util::{StreamExt as _, TryStreamExt as _, stream};
 use kedge_client::{Action, Client, Code, Condition, Error, History, Kept, Values, Write};
-use kedge_core::revise::{COPIES_FOLDER, Revise};
+use kedge_core::{
+    query::{Found, Period, Query},
+    revise::{COPIES_FOLDER, Revise},
+};
 use serde_json::{Value, json};
 
-use self::plan::{Bracket, Loss, Step, is_live};
+use self::plan::{Judge, Since, Step, current};
 use super::patience::Patience;
 use crate::{
     exit,
@@ -27,6 +30,8 @@ use crate::{
 };
 
 const AT_ONCE: usize = 64;
+/// How far this machine's clock may be behind cluster time.
+const CLOCK_SLACK: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
 pub struct Rollback {
@@ -53,7 +58,7 @@ struct Plan {
     /// Each history is empty if the secret has been erased.
     entries: BTreeMap<String, (Step, History)>,
     unchanged: usize,
-    /// Why it can't say which secrets have been erased.
+    /// Why it can't say which secrets have been erased or undeleted.
     blind: Option<Error>,
 }
 
@@ -73,6 +78,9 @@ impl Rollback {
             shown.print(json)?;
             confirm(writes)?;
         }
+        // The question may have outlasted the first one.
+        let patience = Patience::new();
+        let asker = Asker { client, patience };
         let write = async |(name, (step, history)): (_, &(Step, History))| {
             (name, asker.carry_out(name, *step, history).await)
         };
@@ -84,53 +92,110 @@ impl Rollback {
 
 impl Asker<'_> {
     async fn plan(&self, prefix: &str, time_s: u32) -> Result<Plan, Error> {
-        let (mut plan, mut bracket) = (Plan::default(), Bracket::OPEN);
+        let (mut plan, mut histories) = (Plan::default(), BTreeMap::new());
         let mut after = None::<String>;
-        let listed_at = loop {
+        loop {
             let names = || self.client.names(prefix, after.as_deref());
             let page = self.patience.persist(names).await?;
             let names = page.secrets.into_iter().map(|it| it.name);
-            let names = names.filter(|name| !name.starts_with(COPIES_FOLDER));
-            let judge = async |name: String| {
-                let history = self.history(&name, Values::Writers).await?;
-                let step = self.needed(&name, &history, time_s).await?;
-                Ok::<_, Error>((name, step, history))
-            };
-            let mut judged = stream::iter(names).map(judge).buffer_unordered(AT_ONCE);
-            while let Some((name, step, history)) = judged.try_next().await? {
-                bracket.narrow(&history, time_s);
-                match step {
-                    Some(step) => drop(plan.entries.insert(name, (step, history))),
-                    None => plan.unchanged += 1,
-                }
-            }
+            histories.append(&mut self.histories(names).await?);
             after = page.next;
             if after.is_none() {
-                break page.version;
+                break;
+            }
+        }
+        // After the histories, so that these tell of all that is in them.
+        let changes = match self.changes(prefix, time_s, true).await {
+            Ok(changes) => changes,
+            Err(error) => {
+                let some = match error.code {
+                    Code::TooOld => self.changes(prefix, time_s, false).await?,
+                    _ => BTreeMap::new(),
+                };
+                plan.blind = Some(error);
+                some
             }
         };
-        let mut deletes = self.deletes(prefix, bracket.before, listed_at).await;
-        if let Err(error) = deletes {
-            plan.blind = Some(error);
-            deletes = (self.deletes(prefix, bracket.after.min(listed_at), listed_at)).await;
-        }
-        for (name, version) in deletes.unwrap_or_default() {
-            let history = self.history(&name, Values::None).await?;
-            if let Some(loss) = bracket.loss(version, Some(&history), time_s) {
-                plan.entries.insert(name, (Step::Lost(loss), history));
+        let unlisted = changes.keys().filter(|it| !histories.contains_key(*it));
+        let mut unlisted = self.histories(Vec::from_iter(unlisted.cloned())).await?;
+        histories.append(&mut unlisted);
+        let judge = Judge {
+            time_s,
+            latest_s: (now() + CLOCK_SLACK)
+                .as_secs()
+                .try_into()
+                .unwrap_or(u32::MAX),
+            sees_all: plan.blind.is_none(),
+        };
+        let needed = async |(name, history): (String, History)| {
+            let step = judge.step(&history, changes.get(&name));
+            let step = self.unless_done(&name, &history, step).await?;
+            Ok::<_, Error>((name, step, history))
+        };
+        let mut judged = stream::iter(histories)
+            .map(needed)
+            .buffer_unordered(AT_ONCE);
+        while let Some((name, step, history)) = judged.try_next().await? {
+            match step {
+                Some(step) => drop(plan.entries.insert(name, (step, history))),
+                None => plan.unchanged += usize::from(!history.revisions.is_empty()),
             }
         }
         Ok(plan)
     }
 
+    async fn histories(
+        &self,
+        names: impl IntoIterator<Item = String>,
+    ) -> Result<BTreeMap<String, History>, Error> {
+        let names = names
+            .into_iter()
+            .filter(|it| !it.starts_with(COPIES_FOLDER));
+        let read = async |name: String| {
+            let history = self.history(&name, Values::Writers).await?;
+            Ok((name, history))
+        };
+        let histories = stream::iter(names).map(read).buffer_unordered(AT_ONCE);
+        histories.try_collect().await
+    }
+
+    async fn changes(
+        &self,
+        prefix: &str,
+        after_s: u32,
+        needs_all: bool,
+    ) -> Result<BTreeMap<String, Since>, Error> {
+        let mut changes = BTreeMap::new();
+        let mut period = Period {
+            prefix: prefix.into(),
+            after_s,
+            after: None,
+            needs_all,
+        };
+        loop {
+            let ask = || self.client.query(Query::Timeline(period.clone()));
+            let Found::Timeline(page) = self.patience.persist(ask).await? else {
+                unreachable!("a query's answer is of its kind")
+            };
+            for (change, turn) in page.changes {
+                let earlier = changes.remove(&change.name);
+                let since = Since::then(earlier, (change.version, turn), after_s);
+                changes.extend(since.map(|it| (change.name, it)));
+            }
+            period.after = page.next;
+            if period.after.is_none() {
+                return Ok(changes);
+            }
+        }
+    }
+
     /// A value that is the same again needs no write, so a second run does only what is left.
-    async fn needed(
+    async fn unless_done(
         &self,
         name: &str,
         history: &History,
-        time_s: u32,
+        step: Option<Step>,
     ) -> Result<Option<Step>, Error> {
-        let step = plan::step(history, time_s);
         if let (Some(Step::Restore(number)), Some(now)) = (step, current(history)) {
             let then = self.value(name, number).await?;
             if then.is_some() && then == self.value(name, now.number).await? {
@@ -140,59 +205,57 @@ impl Asker<'_> {
         Ok(step)
     }
 
-    /// A delete leaves no history, so only the nodes' recent changes tell of it. Gives each name's last.
-    async fn deletes(
-        &self,
-        prefix: &str,
-        after: u64,
-        through: u64,
-    ) -> Result<BTreeMap<String, u64>, Error> {
-        let mut watch = self.client.watch(prefix, Some(after)).await?;
-        let mut deletes = BTreeMap::new();
-        while watch.version() < through {
-            let changes = watch.next().await?.changes.into_iter();
-            let changes = changes.filter(|it| it.deleted && !it.name.starts_with(COPIES_FOLDER));
-            deletes.extend(changes.map(|it| (it.name, it.version)));
-        }
-        Ok(deletes)
-    }
-
     async fn carry_out(&self, name: &str, step: Step, history: &History) -> Result<u64, Error> {
         let unchanged =
             current(history).map_or(Condition::Absent, |it| Condition::Version(it.version));
-        let write = async |action: Action| {
-            // A second try after an unknown outcome must not be taken for another's change.
-            let write = Write {
-                idempotency_key: Some(format!("rollback-{:032x}", rand::random::<u128>())),
-                ..Write::new(name, action, unchanged)
-            };
-            let written = self.patience.persist(|| self.client.write(write.clone()));
-            Ok::<_, Error>(written.await?.version)
-        };
+        let revise = |revise| self.write(name, Action::Revise(revise), unchanged);
         let Step::Restore(number) = step else {
-            return write(Action::Revise(Revise::Delete(None))).await;
+            return revise(Revise::Delete(None)).await;
         };
         let changed = || Error::new(Code::VersionMismatch, "its history has changed");
         let newest = history.revisions.last().map_or(0, |it| it.number);
         let is_hidden = |it: &Kept| it.number == number && it.deleted_s.is_some();
-        if history.revisions.iter().any(is_hidden) {
-            // No condition tells one hidden version from another.
-            if self.history(name, Values::None).await?.version != history.version {
-                return Err(changed());
-            }
-            let version = write(Action::Revise(Revise::Undelete(vec![number]))).await?;
+        let is_hidden = history.revisions.iter().any(is_hidden);
+        // No condition tells one hidden version from another.
+        if (is_hidden || current(history).is_none())
+            && self.history(name, Values::None).await?.version != history.version
+        {
+            return Err(changed());
+        }
+        if is_hidden {
+            let version = revise(Revise::Undelete(vec![number])).await?;
             if number == newest {
                 return Some(version).filter(|it| *it > 0).ok_or_else(changed);
             }
         }
-        let value = self.value(name, number).await?.ok_or_else(changed)?;
-        if current(history).is_none() {
-            let follows = Some(newest);
-            return write(Action::Revise(Revise::Add { value, follows })).await;
+        let write_anew = async {
+            let value = self.value(name, number).await?.ok_or_else(changed)?;
+            if current(history).is_none() && history.expires_ms.is_none() {
+                let follows = Some(newest);
+                return revise(Revise::Add { value, follows }).await;
+            }
+            let left_s = |end_ms: u64| (end_ms / 1000).saturating_sub(now().as_secs()).max(1);
+            let ttl_seconds =
+                (history.expires_ms).map(|it| left_s(it).try_into().unwrap_or(u32::MAX));
+            (self.write(name, Action::Put { value, ttl_seconds }, unchanged)).await
+        };
+        let written = write_anew.await;
+        if is_hidden && written.is_err() {
+            let hide = Action::Revise(Revise::Delete(Some(vec![number])));
+            let hidden = self.write(name, hide, Condition::Always).await;
+            hidden.map_err(|it| it.in_doubt("its old version was undeleted, and may still be"))?;
         }
-        let left_s = |end_ms: u64| (end_ms / 1000).saturating_sub(now().as_secs()).max(1);
-        let ttl_seconds = (history.expires_ms).map(|it| left_s(it).try_into().unwrap_or(u32::MAX));
-        write(Action::Put { value, ttl_seconds }).await
+        written
+    }
+
+    async fn write(&self, name: &str, action: Action, condition: Condition) -> Result<u64, Error> {
+        // A second try after an unknown outcome must not be taken for another's change.
+        let write = Write {
+            idempotency_key: Some(format!("rollback-{:032x}", rand::random::<u128>())),
+            ..Write::new(name, action, condition)
+        };
+        let written = self.patience.persist(|| self.client.write(write.clone()));
+        Ok(written.await?.version)
     }
 
     async fn history(&self, name: &str, values: Values) -> Result<History, Error> {
@@ -222,8 +285,8 @@ impl Plan {
                     ("restore", format!("to {then}"))
                 }
                 Step::Hide => ("hide", "it did not exist then".into()),
-                Step::Lost(loss @ Loss::PerhapsErased) => ("perhaps_lost", loss.why().into()),
-                Step::Lost(loss) => ("lost", loss.why().into()),
+                Step::Lost(loss) if loss.is_certain() => ("lost", loss.why().into()),
+                Step::Lost(loss) => ("perhaps_lost", loss.why().into()),
             };
             let outcome = outcomes.and_then(|it| it.get(name.as_str()));
             match (outcome, current(history)) {
@@ -251,6 +314,7 @@ impl Plan {
             true => String::new(),
             false => table(["NAME", "ACTION", "DETAIL"], secrets.iter().map(row)),
         };
+        let lost = total("lost") + total("perhaps_lost");
         let verbs = outcomes.map_or(["To restore", "to hide"], |_| ["Restored", "hidden"]);
         text += &format!(
             "{}: {}; {}: {}; can't be brought back: {}; as at {} already: {}.\n",
@@ -258,7 +322,7 @@ impl Plan {
             total("restore"),
             verbs[1],
             total("hide"),
-            total("lost"),
+            lost,
             timestamp(1000 * u64::from(time_s)),
             self.unchanged,
         );
@@ -269,12 +333,19 @@ impl Plan {
             );
         }
         if let Some(error) = &self.blind {
-            text += &format!("Secrets that a delete has erased may be missing here: {error}.");
+            text += &format!(
+                "Secrets that were erased or undeleted since then may be missing here, or misjudged: {error}."
+            );
         }
-        let exit = match (failed, left_alone, total("lost")) {
-            (1.., ..) => exit::FAILED,
-            (_, 1.., _) => exit::CONFLICT,
-            (.., 1..) => exit::NOT_FOUND,
+        let mut errors = outcomes
+            .into_iter()
+            .flatten()
+            .filter_map(|it| it.1.as_ref().err());
+        let exit = match (failed, left_alone) {
+            _ if errors.any(|it| it.code == Code::OutcomeUnknown) => exit::OUTCOME_UNKNOWN,
+            (1.., _) => exit::FAILED,
+            (_, 1..) => exit::CONFLICT,
+            _ if lost > 0 || self.blind.is_some() => exit::NOT_FOUND,
             _ => 0,
         };
         let json = json!({
@@ -286,10 +357,6 @@ impl Plan {
         });
         Report { text, json, exit }
     }
-}
-
-fn current(history: &History) -> Option<&Kept> {
-    history.revisions.last().filter(|it| is_live(it))
 }
 
 fn origin(it: &Kept) -> String {
@@ -334,7 +401,7 @@ fn parse_time(text: &str) -> Result<u32> {
     };
     let time = time.context(how)?;
     ensure!(
-        time < now() + Duration::from_secs(60),
+        time < now() + CLOCK_SLACK,
         "that is in the future; times are in UTC"
     );
     Ok(time.as_secs().try_into()?)

@@ -1,6 +1,10 @@
-//! What it takes to make one secret as it was at some time, judged from its history alone.
+//! What it takes to make one secret as it was at some time.
+//!
+//! Its history has the old values. Only the nodes' recent changes tell whether it was erased or
+//! undeleted since, so they say what a read gave then.
 
 use kedge_client::{History, Kept};
+use kedge_core::query::{Shown, Turn};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Step {
@@ -16,72 +20,179 @@ pub enum Loss {
     NoLongerKept,
     Destroyed,
     Erased,
-    /// A delete has no time, and this one lies between the writes on either side of the time.
+    /// These three may be as they were.
     PerhapsErased,
+    PerhapsHidden,
+    Misdated,
 }
 
-/// `None` if it is as it was at the end of second `time_s`.
-pub fn step(history: &History, time_s: u32) -> Option<Step> {
-    let (oldest, newest) = (history.revisions.first()?, history.revisions.last()?);
-    let hide = is_live(newest).then_some(Step::Hide);
-    match (history.revisions.iter()).rfind(|it| it.created_s <= time_s) {
-        None if oldest.number == 1 => hide,
-        None => Some(Step::Lost(Loss::NoLongerKept)),
-        Some(then) if then.deleted_s.is_some_and(|at| at <= time_s) => hide,
-        Some(then) if then.is_destroyed => Some(Step::Lost(Loss::Destroyed)),
-        Some(then) if then == newest && is_live(newest) => None,
-        Some(then) => Some(Step::Restore(then.number)),
+/// One secret's changes after the time.
+#[derive(Clone, Copy)]
+pub struct Since {
+    first: Turn,
+    /// With its version.
+    last: (u64, Turn),
+    was_erased: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Judge {
+    /// The secret is to be as it was at the end of this second.
+    pub time_s: u32,
+    /// A later date came from a cluster time that was ahead.
+    pub latest_s: u32,
+    /// Whether the nodes remember every change since the time.
+    pub sees_all: bool,
+}
+
+impl Since {
+    /// `None` if this change is not after the time. Then none before it is, whatever its date says.
+    pub fn then(earlier: Option<Self>, last: (u64, Turn), time_s: u32) -> Option<Self> {
+        (last.1.time_s > time_s).then(|| Self {
+            first: earlier.map_or(last.1, |it| it.first),
+            last,
+            was_erased: last.1.erases() || earlier.is_some_and(|it| it.was_erased),
+        })
+    }
+
+    /// Whether the secret has the value that it had, by their hashes.
+    fn is_back(&self, history: &History) -> bool {
+        let (version, Turn { after, .. }) = self.last;
+        current(history).is_some_and(|it| it.version == version)
+            && self.first.before.is_some_and(|it| it.is_same_value(after))
     }
 }
 
-pub fn is_live(version: &Kept) -> bool {
-    !version.is_destroyed && version.deleted_s.is_none()
-}
-
-/// Where a time lies among the versions.
-#[derive(Debug, Clone, Copy)]
-pub struct Bracket {
-    /// The highest that is known to be no later.
-    pub before: u64,
-    /// The lowest that is known to be later.
-    pub after: u64,
-}
-
-impl Bracket {
-    pub const OPEN: Self = Self {
-        before: 0,
-        after: u64::MAX,
-    };
-
-    pub fn narrow(&mut self, history: &History, time_s: u32) {
-        for it in &history.revisions {
-            if it.created_s > time_s {
-                self.after = self.after.min(it.version);
-            // Hiding a version, or bringing it back, gives it a later one.
-            } else if history.settings.is_none() {
-                self.before = self.before.max(it.version);
-            }
+impl Judge {
+    /// `None` if it is as it was. The history is empty if there is none.
+    pub fn step(&self, history: &History, since: Option<&Since>) -> Option<Step> {
+        let then = (history.revisions.iter()).rposition(|it| it.created_s <= self.time_s);
+        let next = history.revisions.get(then.map_or(0, |at| at + 1));
+        let is_out_of_order = |next: &Kept| {
+            let mut later = history
+                .revisions
+                .iter()
+                .filter(|it| it.number > next.number);
+            later.any(|it| it.created_s < next.created_s)
+        };
+        if next.is_some_and(|it| it.created_s > self.latest_s || is_out_of_order(it))
+            || since.is_some_and(|it| it.first.time_s > self.latest_s)
+        {
+            return Some(Step::Lost(Loss::Misdated));
+        }
+        let then = then.map(|at| &history.revisions[at]);
+        match self.sees_all {
+            true => by_changes(history, then, since?),
+            false => self.by_history(history, then, since),
         }
     }
 
-    /// What a delete at this version lost, given the history that the name has now.
-    pub fn loss(self, version: u64, history: Option<&History>, time_s: u32) -> Option<Loss> {
-        let oldest = history.and_then(|it| it.revisions.first());
-        let is_erased = oldest.is_none_or(|it| it.version > version && it.created_s > time_s);
-        is_erased.then_some(match version > self.after {
-            true => Loss::Erased,
-            false => Loss::PerhapsErased,
-        })
+    /// With some of the changes at most, it does what the history shows, unless they contradict that.
+    fn by_history(
+        &self,
+        history: &History,
+        then: Option<&Kept>,
+        since: Option<&Since>,
+    ) -> Option<Step> {
+        let Some(then) = then else {
+            return match (history.revisions.first(), since) {
+                (_, Some(since)) if since.was_erased => Some(Step::Lost(Loss::PerhapsErased)),
+                (Some(oldest), _) if oldest.number > 1 => Some(Step::Lost(Loss::NoLongerKept)),
+                _ => hide(history),
+            };
+        };
+        if then.deleted_s.is_some_and(|at| at <= self.time_s) {
+            return hide(history);
+        }
+        // It was hidden at a time that nothing records: before an undelete, or by the agent of 0.1.0.
+        let was_hidden = |Since { first, .. }: &Since| {
+            first.before == Some(Shown::Nothing)
+                && then.deleted_s.is_none_or(|at| at >= first.time_s)
+        };
+        if since.is_some_and(was_hidden) || (then.created_s == 0 && then.deleted_s.is_some()) {
+            return Some(Step::Lost(Loss::PerhapsHidden));
+        }
+        restore(history, then)
     }
 }
 
+fn by_changes(history: &History, then: Option<&Kept>, since: &Since) -> Option<Step> {
+    match then {
+        _ if since.first.before == Some(Shown::Nothing) => hide(history),
+        // A value that can be read is compared byte for byte instead.
+        _ if since.is_back(history) && !then.is_some_and(is_live) => None,
+        _ if since.was_erased || history.revisions.is_empty() => Some(Step::Lost(Loss::Erased)),
+        Some(then) => restore(history, then),
+        // It has expired, and was made again.
+        None if history.revisions[0].number == 1 => Some(Step::Lost(Loss::Erased)),
+        None => Some(Step::Lost(Loss::NoLongerKept)),
+    }
+}
+
+fn hide(history: &History) -> Option<Step> {
+    current(history).map(|_| Step::Hide)
+}
+
+fn restore(history: &History, then: &Kept) -> Option<Step> {
+    match then.is_destroyed {
+        true => Some(Step::Lost(Loss::Destroyed)),
+        false => (current(history) != Some(then)).then_some(Step::Restore(then.number)),
+    }
+}
+
+pub fn current(history: &History) -> Option<&Kept> {
+    history.revisions.last().filter(|it| is_live(it))
+}
+
+fn is_live(version: &Kept) -> bool {
+    !version.is_destroyed && version.deleted_s.is_none()
+}
+
 impl Loss {
+    pub fn is_certain(self) -> bool {
+        matches!(self, Self::NoLongerKept | Self::Destroyed | Self::Erased)
+    }
+
     pub fn why(self) -> &'static str {
         match self {
             Self::NoLongerKept => "it has been overwritten more often than versions are kept",
             Self::Destroyed => "that version was destroyed",
-            Self::Erased => "a delete has erased it since",
-            Self::PerhapsErased => "a delete has erased it, before that time or since",
+            Self::Erased => "a delete or its lifetime has erased it since",
+            Self::PerhapsErased => "a delete has erased it since, if it existed then",
+            Self::PerhapsHidden => "nothing tells whether it was hidden then",
+            Self::Misdated => {
+                "it was written while cluster time was ahead, before that time or since"
+            }
         }
     }
+}
+
+#[test]
+fn it_does_not_guess_at_a_version_whose_date_is_wrong_or_missing() {
+    let step = |dates: &[(u32, Option<u32>)]| {
+        let kept = |(number, &(created_s, deleted_s))| Kept {
+            number,
+            created_s,
+            deleted_s,
+            ..Kept::default()
+        };
+        let history = History {
+            revisions: (1..).zip(dates).map(kept).collect(),
+            ..History::default()
+        };
+        let judge = Judge {
+            time_s: 50,
+            latest_s: 100,
+            sees_all: false,
+        };
+        judge.step(&history, None)
+    };
+    let (misdated, hidden) = (Step::Lost(Loss::Misdated), Step::Lost(Loss::PerhapsHidden));
+    assert_eq!(step(&[(10, None), (900, None)]), Some(misdated));
+    assert_eq!(step(&[(10, None), (90, None), (60, None)]), Some(misdated));
+    assert_eq!(
+        step(&[(900, None), (40, None), (60, None)]),
+        Some(Step::Restore(2))
+    );
+    assert_eq!(step(&[(0, Some(60))]), Some(hidden));
 }

@@ -12,6 +12,8 @@ pub struct Data {
     pub secrets: BTreeMap<(Label, String), Secret>,
     /// The app, the name, and whether it was deleted.
     pub changes: Vec<(Label, String, bool)>,
+    /// One for each of those.
+    pub turns: Vec<Turn>,
     /// Versions, each with how many changes there were by then.
     pub marks: Vec<(u64, usize)>,
     /// By app and path.
@@ -22,6 +24,21 @@ pub struct Data {
     pub versions: Vec<u64>,
     pub times: Vec<u64>,
     written: Vec<String>,
+}
+
+pub struct Turn {
+    /// What a read gave before it. `None` where the nodes can't tell: at an erasure, or if one version is kept.
+    pub before: Option<Option<String>>,
+    pub how: How,
+    /// Only a put's or a hiding's can be learnt.
+    pub time: Option<u64>,
+}
+
+#[derive(PartialEq)]
+pub enum How {
+    Erased,
+    Destroyed,
+    Otherwise,
 }
 
 #[derive(Default)]
@@ -52,6 +69,8 @@ pub struct Kept {
     /// `None` once it is destroyed.
     pub value: Option<String>,
     pub deleted: Option<u64>,
+    /// The turn whose time is yet to be learnt.
+    undated: Option<usize>,
 }
 
 impl Kept {
@@ -63,6 +82,10 @@ impl Kept {
 impl Secret {
     pub fn current(&self) -> Option<&Kept> {
         self.kept.last().filter(|it| it.readable().is_some())
+    }
+
+    pub fn read(&self) -> Option<String> {
+        self.current()?.value.clone()
     }
 
     pub fn newest_number(&self) -> u64 {
@@ -86,8 +109,9 @@ impl Model {
     /// It keeps at least `least` versions.
     pub fn add(&mut self, who: &Standing, name: &str, value: &str, least: usize) {
         let usual = self.rights.versions.get(who.app).copied().unwrap_or(10);
-        self.data.changes.push((who.app, name.into(), false));
+        let undated = Some(self.data.turns.len());
         let secret = self.data.edit(who, name);
+        let before = secret.read();
         secret.kept.push(Kept {
             number: secret.newest_number() + 1,
             version: 0,
@@ -96,13 +120,29 @@ impl Model {
             writer: who.instance.clone(),
             value: Some(value.into()),
             deleted: None,
+            undated,
         });
         let keep = secret.keep.unwrap_or(usual).max(least);
         secret.kept.drain(..secret.kept.len().saturating_sub(keep));
+        let tells = keep > 1 || secret.newest_number() == 1;
+        (self.data).note(who, name, false, tells.then_some(before), How::Otherwise);
     }
 }
 
 impl Data {
+    fn note(
+        &mut self,
+        who: &Standing,
+        name: &str,
+        deleted: bool,
+        before: Option<Option<String>>,
+        how: How,
+    ) {
+        self.changes.push((who.app, name.into(), deleted));
+        let time = None;
+        self.turns.push(Turn { before, how, time });
+    }
+
     pub fn edit(&mut self, who: &Standing, name: &str) -> &mut Secret {
         self.written.push(name.into());
         self.secrets.entry((who.app, name.into())).or_default()
@@ -112,8 +152,9 @@ impl Data {
     pub fn erase(&mut self, who: &Standing, name: &str) -> bool {
         let was_there = self.secrets.remove(&(who.app, name.into())).is_some();
         self.written.push(name.into());
-        self.changes
-            .extend(was_there.then(|| (who.app, name.into(), true)));
+        if was_there {
+            self.note(who, name, true, None, How::Erased);
+        }
         was_there
     }
 
@@ -123,15 +164,17 @@ impl Data {
         let Some(secret) = self.secrets.get_mut(&(who.app, name.into())) else {
             return;
         };
-        let existed = secret.current().is_some();
+        let (existed, before) = (secret.current().is_some(), secret.read());
         let meant = secret
             .kept
             .iter_mut()
             .filter(|it| numbers.contains(&it.number));
         meant.filter(|it| it.value.is_some()).for_each(change);
         if existed != secret.current().is_some() {
-            secret.kept.last_mut().unwrap().version = 0;
-            self.changes.push((who.app, name.into(), existed));
+            let newest = secret.kept.last_mut().unwrap();
+            (newest.version, newest.undated) = (0, newest.deleted.map(|_| self.turns.len()));
+            let how = (newest.value.as_ref()).map_or(How::Destroyed, |_| How::Otherwise);
+            self.note(who, name, existed, Some(before), how);
         }
     }
 
@@ -180,6 +223,9 @@ impl Data {
                     *time = number(field);
                     assert!(time.abs_diff(now) < 60, "{told}");
                     self.times.push(*time);
+                    if let Some(turn) = kept.undated.take() {
+                        self.turns[turn].time = Some(*time);
+                    }
                 }
             }
         }

@@ -157,7 +157,8 @@ impl Run<'_> {
             let is_readmitted =
                 (self.disturbed.get(&who)).is_some_and(|at| at.elapsed() < READMISSION);
             match got {
-                Err(Code::Forbidden) if is_allowed && is_readmitted => {
+                // A node also hangs up on a connection from before. The model would notice a write that it applied.
+                Err(Code::Forbidden | Code::OutcomeUnknown) if is_allowed && is_readmitted => {
                     self.ways.hang_up(person, way)
                 }
                 // A node may hang up on a client that it has barred. The model would notice the write later.

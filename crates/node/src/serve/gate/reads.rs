@@ -87,6 +87,7 @@ impl Permit {
                     Found::Names(reader.key_names(&prefix, after.as_deref())?)
                 }
                 Query::Use(_) => unreachable!("uses go through `unlock`"),
+                Query::Timeline(_) => unreachable!("the store has none"),
                 Query::Settings if judge.format < Format::V2 => Found::Settings(None),
                 Query::Settings => Found::Settings(Some(reader.settings(judge.app.id)?)),
                 Query::Secrets(asked) => {
