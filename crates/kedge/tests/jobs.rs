@@ -186,6 +186,56 @@ fn a_librarys_refused_write_is_counted_as_refused() {
 }
 
 #[test]
+fn what_has_expired_since_the_backup_counts_as_not_in_it() {
+    let cluster = Cluster::start();
+    shell(
+        &cluster,
+        "echo good | demo put a --ttl 8; admin backup --out file; echo bad | demo put a",
+    )
+    .ok();
+    let restore = |flag| {
+        shell(
+            &cluster,
+            &format!("admin restore file --app demo --json {flag}"),
+        )
+        .json()
+    };
+    wait_until("its end", || restore("--dry-run")["replaced"] == 0);
+    assert_eq!(restore("--prune")["deleted"], 1);
+    shell(&cluster, "demo get a").fails(3, "");
+}
+
+#[test]
+fn a_restore_takes_no_key_twice_and_a_repointed_profile_names_the_replicas() {
+    let cluster = Cluster::start();
+    let shape = "--authority h:1000 --registry a=h:2000 --node a=h:3000 --node a=h:4000 --node-key k --node-key k";
+    let restore =
+        format!("admin backup --out file; admin key new k; admin restore file --out new {shape}");
+    shell(&cluster, &restore).fails(1, "the same key");
+    let repoint = r#"sed -i -E 's/, "registry@[^"]*"//g' dev/apps/demo.toml; if grep registry@ dev/apps/demo.toml; then exit 1; fi
+        admin repoint dev/apps/demo.toml; grep registry@ dev/apps/demo.toml"#;
+    shell(&cluster, repoint).ok();
+}
+
+#[test]
+fn signing_a_change_of_admins_again_says_that_it_is_done() {
+    let cluster = Cluster::start();
+    let key = |line| shell(&cluster, line).json()["key"].take();
+    let [ann, bob] = [
+        "admin admin new --out ann.toml --json",
+        "admin admin new --out bob.toml --json",
+    ]
+    .map(key);
+    let set = format!(
+        r#"admin admin set {ann} {bob} --threshold 2; "$0" --profile ann.toml admin set {ann} {bob} --threshold 1"#
+    );
+    shell(&cluster, &set).fails(8, "");
+    let sign = r#"cp kedge-*.proposal copy; "$0" --profile bob.toml proposal sign copy"#;
+    shell(&cluster, sign).ok();
+    assert!(shell(&cluster, sign).ok().contains("Nothing changed"));
+}
+
+#[test]
 fn an_order_is_not_called_unavailable_for_what_follows_it() {
     let cluster = Cluster::start();
     shell(&cluster, "admin app create more >/dev/full").fails(6, "standard output");

@@ -148,6 +148,13 @@ impl Command {
             Self::Show { .. } => Ok(proposal.summary(operator)),
             Self::Withdraw { .. } => proposal.withdraw(operator),
             Self::Sign { out, .. } => {
+                if let Change::Admins(admins) = &proposal.change
+                    && (operator.present_successions()?.last())
+                        .is_some_and(|it| it.admins == admins.statement)
+                {
+                    let text = "Nothing changed, since these are the admins already.";
+                    return Ok(Report::new(text, json!({"changed": false})));
+                }
                 proposal.check_is_current(operator)?;
                 let report = proposal.sign(operator, file, out.as_deref())?;
                 if report.exit == 0 && proposal.change.seed().is_some() {

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::Args;
 use kedge_client::Profile;
+use kedge_core::beacon::SEED_PREFIX;
 use kedge_server::files;
 use serde_json::json;
 
@@ -13,7 +14,7 @@ use crate::report::{Report, count};
 
 #[derive(Args)]
 pub struct Repoint {
-    /// Each gets this cluster's trust root, CAs and addresses, and keeps its credential
+    /// Each gets this cluster's trust root, CAs and replicas, and keeps its credential. Its other seeds stay unless the cluster is new to it
     #[arg(required = true, value_name = "PROFILE")]
     profiles: Vec<PathBuf>,
 }
@@ -40,6 +41,11 @@ impl Repoint {
             if profile.trust_root != new.trust_root {
                 (profile.seeds, profile.trust_root) = (new.seeds.clone(), new.trust_root.clone());
             }
+            // So that a profile outlives its nodes, also one from before profiles named replicas.
+            let is_missing =
+                |it: &&String| it.starts_with(SEED_PREFIX) && !profile.seeds.contains(it);
+            let missing = Vec::from_iter(new.seeds.iter().filter(is_missing).cloned());
+            profile.seeds.extend(missing);
             profile.node_cas.clone_from(&cas);
             files::rewrite_private(&path, profile.to_toml().as_bytes())?;
         }

@@ -92,7 +92,7 @@ fn of_registry(status: &Status) -> Vec<Finding> {
             0 => (
                 "is silent",
                 format!(
-                    "restart it; if it is gone for good, run `kedge registry replace {slot} --region REGION --out FOLDER`"
+                    "restart it; if it is gone for good, run `kedge registry replace {slot} --region REGION --out FOLDER`, with the `--key` that `kedge key new` prints on its new machine"
                 ),
             ),
             1 if is_voting(replica) || !status.confirmed => continue,

@@ -90,6 +90,11 @@ impl Selection {
                 wanted.insert(String::from(record.key.name), Wanted { value, expires_ms });
             }
         }
+        // The backup lacks these now, so what has their names is newer.
+        let ended = wanted.extract_if(.., |_, it: &mut Wanted| {
+            it.expires_ms.map(seconds_until) == Some(0)
+        });
+        let ended = ended.count();
         let folder = tempfile::tempdir()?;
         let profile = writer_of(app, profile, folder.path())?;
         let fates = with_client(&profile, async |client| {
@@ -101,6 +106,7 @@ impl Selection {
             [Created, Replaced, Unchanged, Expired, Deleted, Newer]
                 .map(|fate| fates.get(&fate).copied().unwrap_or(0))
         };
+        let expired = expired + ended;
         let (backup, backup_json) = describe(&opened.contents.label);
         let intro = match self.dry_run {
             true => "Nothing was written. A real run would end with ",

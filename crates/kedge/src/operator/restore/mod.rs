@@ -3,7 +3,7 @@
 mod app;
 pub mod cluster;
 
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::{ArgGroup, Args};
@@ -13,6 +13,7 @@ use kedge_core::ids::AppName;
 use super::{
     backup::open::Files,
     init::{self, Init, Shape},
+    key::OwnKey,
     machine::{Address, NodeOptions},
 };
 use crate::{dev, report::Report};
@@ -72,7 +73,7 @@ impl Restore {
         }
         let addresses = self.nodes.iter().map(|(_, address)| address.to_string());
         ensure!(
-            std::collections::BTreeSet::from_iter(addresses).len() == self.nodes.len(),
+            BTreeSet::from_iter(addresses).len() == self.nodes.len(),
             "two --node have the same address"
         );
         if self.shape.seeds.is_empty() {
@@ -82,6 +83,14 @@ impl Restore {
             self.node_keys.len() == self.nodes.len()
                 || (self.node_keys.is_empty() && self.shape.admin_keys.is_empty()),
             "give one --node-key for each --node"
+        );
+        let keys = self
+            .node_keys
+            .iter()
+            .map(|it| Ok(OwnKey::load(it)?.signer().public()));
+        ensure!(
+            Result::<BTreeSet<_>>::from_iter(keys)?.len() == self.node_keys.len(),
+            "two --node-key are the same key"
         );
         self.shape.machine_key = self.shape.machine_key.or(self.node_keys.first().cloned());
         let mut keys = self.node_keys.into_iter();
