@@ -169,7 +169,8 @@ impl Draft {
             header: self.header.clone(),
             format: facts.format,
             key: self.digest_key.clone(),
-            time_ms: facts.time_ms,
+            // A rollback dates an erasure by this, so it must agree with the dates of versions.
+            time_ms: self.lifetimes.date_ms(),
             effects: self.overlay.finish_batch(),
             decisions: self.decisions.take(),
         }

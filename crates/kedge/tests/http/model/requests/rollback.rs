@@ -99,7 +99,7 @@ impl Request for Rollback {
     fn apply(&self, model: &mut Model, who: &Standing, got: &Answer) -> Answer {
         let listed = model.under(who, &self.0).into_iter().map(|it| it.0);
         let changed = model.data.changes.iter();
-        let changed = changed.filter_map(|it| model.rights.shown(who, &self.0, (&it.0, &it.1)));
+        let changed = changed.filter_map(|it| model.rights.shown(who, &self.0, (it.0, &it.1)));
         let mut names = BTreeSet::from_iter(listed.chain(changed));
         names.retain(|it| !it.starts_with(".vault-deleted/"));
         let judge = |name: &String| {

@@ -113,6 +113,10 @@ impl Lifetimes {
         Some(())
     }
 
+    pub fn date_ms(&self) -> u64 {
+        self.date_ms
+    }
+
     pub fn now_s(&self) -> u32 {
         (self.date_ms / 1000).try_into().unwrap_or(u32::MAX)
     }
