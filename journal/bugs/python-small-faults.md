@@ -14,3 +14,6 @@ while it exits.
 
 **Test.** `test_a_watch_from_now_needs_no_listing` and `test_pages_go_one_by_one_once_python_starts_no_pool` in
 `python/tests/test_transport.py`.
+
+**The first fix gave up too soon,** as a model tester showed. The first watch waited 6 s for each silent node, within a time-out
+of 10 s. It now leaves one after 1 s, as a request does.

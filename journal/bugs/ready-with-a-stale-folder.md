@@ -17,3 +17,7 @@ its version, and renders again if the files are not as it left them. It sets the
 **Test.** `an_agent_is_not_ready_while_a_change_waits_for_the_rate` and
 `a_folder_is_open_to_its_group_comes_back_and_follows_a_new_share` in `crates/kedge/tests/truth.rs`; the test in
 `crates/agent/src/folders.rs`.
+
+**The first fix looped,** as a model tester showed. It took a closed folder for an altered one, so an `--on-change` with
+`chmod go=` ran every second. Now only a file that is gone brings a render, and putting it back is no change to tell of,
+unless the whole folder was gone.

@@ -15,3 +15,7 @@ rewritten credential keeps its owner, group and mode, or the command fails if it
 
 **Test.** `a_job_that_ends_at_once_renews_and_leaves_the_file_to_its_readers` in `crates/kedge/tests/truth.rs`, and the test in
 `crates/files/src/replace.rs`.
+
+**The first fix was wrong twice,** as a model tester showed. It refused an owner whose file had the group root, and so dropped
+every renewal. Root's group now needs no keeping, and for any other the owner writes in place. And `login --out` followed any
+link, so root's timer could be aimed at any file. A link now counts only if it is root's or the file's owner's.

@@ -2,15 +2,18 @@
 
 import json
 import os
+import socket
 import subprocess
 import sys
 import threading
 from contextlib import contextmanager
+from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import kedge
 import pytest
 from conftest import ROOT
+from kedge._transport import Transport
 
 
 @contextmanager
@@ -159,6 +162,22 @@ def test_a_watch_from_now_needs_no_listing(tmp_path, first):
 
     with client_of(answer, tmp_path) as client:
         assert next(client.watch()).name == "a"
+
+
+def test_a_watch_leaves_a_silent_node_as_soon_as_a_request_does(tmp_path):
+    with (
+        client_of(lambda _: events({"version": 4}), tmp_path) as live,
+        socket.create_server(("127.0.0.1", 0)) as silent,
+    ):
+        urls = [
+            f"http://127.0.0.1:{silent.getsockname()[1]}",
+            live._transport._servers.all()[0].url,
+        ]
+        transport = Transport(
+            urls, lambda it: HTTPConnection(it.removeprefix("http://")), {}, 5.5
+        )
+        transport._servers._order.sort(key=lambda it: urls.index(it.url))
+        assert kedge.Client(transport)._now("") == 4
 
 
 AFTER_MAIN = """

@@ -97,13 +97,13 @@ impl Duties {
                     News::Late => health.note(part, stale("its render waits".into())),
                     News::Installed(it) => {
                         health.renders.inc_by(it.is_new.into());
-                        // Another renderer may have made this version, or an earlier agent.
-                        let is_untold = match last.replace(it.version.clone()) {
-                            Some(before) => before != it.version,
+                        // Another renderer may have made these files, or an earlier agent.
+                        let is_change = match last.replace(it.digest) {
+                            Some(before) => before != it.digest || it.was_empty,
                             None => it.untold().is_marked(),
                         };
-                        if is_untold && has_service {
-                            let _ = changed.send(it.untold());
+                        if has_service {
+                            let _ = changed.send((it.untold(), is_change));
                         }
                     }
                 };

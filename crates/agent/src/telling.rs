@@ -44,7 +44,12 @@ impl Drop for Group {
 }
 
 impl Service {
-    pub async fn keep_told(self, mut news: mpsc::UnboundedReceiver<Untold>, failed: impl Fn()) {
+    /// Each mark comes with whether it is a change. A file that was only put back is none, or a command that removes one would never rest.
+    pub async fn keep_told(
+        self,
+        mut news: mpsc::UnboundedReceiver<(Untold, bool)>,
+        failed: impl Fn(),
+    ) {
         let (mut untold, mut pause) = (Vec::new(), FIRST_PAUSE);
         let (mut owes_signal, mut owes_command) = (false, false);
         let has_failed = |result: Result<()>| {
@@ -55,13 +60,17 @@ impl Service {
             result.map_err(warn).is_err()
         };
         loop {
+            let mut heard = Vec::new();
             tokio::select! {
-                count = news.recv_many(&mut untold, usize::MAX) => {
+                count = news.recv_many(&mut heard, usize::MAX) => {
                     if count == 0 {
                         return;
                     }
+                    if heard.iter().any(|it| it.1) {
+                        (owes_signal, owes_command, pause) = (true, true, FIRST_PAUSE);
+                    }
+                    untold.extend(heard.into_iter().map(|it| it.0));
                     untold.retain(Untold::is_marked);
-                    (owes_signal, owes_command, pause) = (true, true, FIRST_PAUSE);
                 }
                 () = sleep(pause), if owes_signal || owes_command => {
                     pause = (2 * pause).min(LONGEST_PAUSE);

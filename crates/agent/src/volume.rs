@@ -15,6 +15,7 @@ use std::{
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use kedge_client::files;
+use kedge_core::ids::Hash;
 
 const CURRENT: &str = "..data";
 const NEXT: &str = "..data_tmp";
@@ -37,10 +38,14 @@ pub(crate) struct Volume {
 pub(crate) struct Installed {
     /// Whether the folder had anything else.
     pub is_new: bool,
+    /// Whether it had no version at all.
+    pub was_empty: bool,
+    /// Of the names and values.
+    pub digest: Hash,
     /// The name of the folder that has the files.
-    pub version: String,
+    version: String,
     folder: PathBuf,
-    files: Files,
+    names: Vec<String>,
     stamps: Stamps,
 }
 
@@ -73,9 +78,9 @@ impl Volume {
                 "a file that is not Kedge's has a secret's name; give a folder of its own"
             );
         }
-        let is_new = !holds(folder, &files);
+        let (is_new, was_empty) = (!holds(folder, &files), !folder.join(CURRENT).exists());
         if is_new {
-            self.replace(&files, has_service || folder.join(CURRENT).exists())?;
+            self.replace(&files, has_service || !was_empty)?;
         }
         for top in tops.iter().filter(|it| !is_own_link(folder, it)) {
             symlink(Path::new(CURRENT).join(top), folder.join(top))?;
@@ -96,10 +101,12 @@ impl Volume {
         }
         Ok(Installed {
             is_new,
+            was_empty,
+            digest: Hash::of("kedge rendered files", &files),
             version,
             stamps: stamps(folder),
             folder: folder.clone(),
-            files,
+            names: files.into_keys().collect(),
         })
     }
 
@@ -135,13 +142,11 @@ impl Installed {
         stamps(&self.folder) != self.stamps
     }
 
-    /// Whether the folder still shows these files, as this version.
+    /// Whether no file is gone. What else a service or its command does to them is their business.
     pub fn is_intact(&mut self) -> bool {
-        let folder = &self.folder;
-        self.stamps = stamps(folder);
-        fs::read_link(folder.join(CURRENT)).is_ok_and(|it| it == Path::new(&self.version))
-            && (tops(&self.files).iter()).all(|it| is_own_link(folder, it))
-            && holds(folder, &self.files)
+        self.stamps = stamps(&self.folder);
+        let mut names = self.names.iter().map(String::as_str).chain([CURRENT]);
+        names.all(|it| !matches!(self.folder.join(it).try_exists(), Ok(false)))
     }
 }
 
@@ -180,9 +185,8 @@ fn is_own_link(folder: &Path, name: &str) -> bool {
 }
 
 fn holds(folder: &Path, files: &Files) -> bool {
-    let (current, mut found) = (folder.join(CURRENT), Files::new());
-    let is_open = (current.metadata()).is_ok_and(|it| it.mode() & FOLDER_MODE == FOLDER_MODE);
-    is_open && read_all(&current, "", &mut found).is_ok() && found == *files
+    let mut found = Files::new();
+    read_all(&folder.join(CURRENT), "", &mut found).is_ok() && found == *files
 }
 
 fn stamps(folder: &Path) -> Stamps {

@@ -18,6 +18,10 @@ pub fn rewrite(path: &Path, contents: &[u8], most: u32) -> io::Result<()> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => replace(path, contents, 0o600),
         Err(error) => Err(error),
         Ok(old) if !old.is_file() => Err(io::Error::other("it is not a regular file")),
+        // Or whoever may make a link there could have root overwrite any file.
+        Ok(old) if ![0, old.uid()].contains(&path.symlink_metadata()?.uid()) => Err(
+            io::Error::other("it is a link of one user's to a file of another's"),
+        ),
         Ok(old) => put(
             &path.canonicalize()?,
             contents,
@@ -27,26 +31,37 @@ pub fn rewrite(path: &Path, contents: &[u8], most: u32) -> io::Result<()> {
     }
 }
 
-/// Fails rather than take the file from someone who could read it.
-fn hand_over(file: &File, old: &Metadata, mode: u32) -> io::Result<()> {
-    let (new, is_public) = (file.metadata()?, mode & 0o004 != 0);
+/// Says whether all who could read the old file can read this one.
+fn hand_over(file: &File, old: &Metadata, mode: u32) -> io::Result<bool> {
+    let new = file.metadata()?;
     let keeps_group = new.gid() == old.gid() || fchown(file, None, Some(old.gid())).is_ok();
     let keeps_owner = new.uid() == old.uid() || fchown(file, Some(old.uid()), None).is_ok();
-    let locks_out = (!keeps_owner && old.uid() != 0) || (!keeps_group && mode & 0o040 != 0);
-    match locks_out && !is_public {
-        true => Err(io::Error::new(
-            io::ErrorKind::PermissionDenied,
-            "this user can't give the new file the old one's owner and group; run as its owner, or as root",
-        )),
-        false => Ok(()),
-    }
+    // Root needs neither.
+    let serves_group = keeps_group || old.gid() == 0 || mode & 0o040 == 0;
+    Ok(mode & 0o004 != 0 || (serves_group && (keeps_owner || old.uid() == 0)))
+}
+
+/// Not atomic, but the only way for an owner to keep a group that it is not in.
+fn overwrite(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path).map_err(|error| {
+        let why = "this user can neither write it, nor give a new file its owner and group";
+        io::Error::new(error.kind(), why)
+    })?;
+    file.set_permissions(Permissions::from_mode(mode))?;
+    file.write_all(contents)?;
+    file.set_len(contents.len() as u64)?;
+    file.sync_all()
 }
 
 fn put(path: &Path, contents: &[u8], mode: u32, old: Option<&Metadata>) -> io::Result<()> {
     let folder = path.parent().filter(|it| !it.as_os_str().is_empty());
     let folder = folder.unwrap_or(Path::new("."));
     let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    old.map_or(Ok(()), |old| hand_over(file.as_file(), old, mode))?;
+    if let Some(old) = old
+        && !hand_over(file.as_file(), old, mode)?
+    {
+        return overwrite(path, contents, mode);
+    }
     file.write_all(contents)?;
     file.as_file()
         .set_permissions(Permissions::from_mode(mode))?;
@@ -70,5 +85,8 @@ fn a_rewritten_file_stays_readable_by_the_same_users_and_no_others() {
         (new.uid(), new.gid(), new.mode() & 0o777),
         (old.uid(), old.gid(), 0o640)
     );
-    assert_eq!(std::fs::read(path).unwrap(), b"new");
+    assert_eq!(std::fs::read(&path).unwrap(), b"new");
+    if std::os::unix::fs::lchown(&link, Some(64125), None).is_ok() {
+        assert!(rewrite(&link, b"stolen", 0o640).is_err());
+    }
 }

@@ -179,6 +179,34 @@ fn a_service_hears_of_a_change_despite_a_restart_a_stale_pid_a_failure_and_a_ful
 }
 
 #[test]
+fn a_command_that_closes_or_thins_its_folder_runs_once_for_each_change() {
+    let cluster = Cluster::start();
+    put(&cluster, "demo", "db/key", "one");
+    let command = "'cat db/key >>runs; chmod -R go= db; rm db/key; touch removed'";
+    let _agent = agent(&cluster, &format!("--render db/=db --on-change {command}"));
+    await_file(&cluster, "removed", "");
+    await_file(&cluster, "db/key", "one");
+    put(&cluster, "demo", "db/key", "two");
+    await_file(&cluster, "runs", "onetwo");
+}
+
+#[test]
+fn an_owner_renews_a_file_whose_group_it_is_not_in() {
+    let cluster = Cluster::start();
+    admin(&cluster, "ca renewals on");
+    admin(&cluster, "app issue demo --renewable --out job.toml");
+    // Only root can set that up. The copy is in reach of any user.
+    let renew = r#"[ "$(id -u)" = 0 ] || exit 0; cp "$0" kedge; chmod 755 .; chown 64123 . job.*
+        for group in 0 64124; do
+            chgrp $group job.pem; chmod 640 job.pem; cp job.pem old.pem
+            setpriv --reuid 64123 --regid 64123 --clear-groups ./kedge --profile job.toml renew || exit 1
+            cmp -s job.pem old.pem && exit 1
+        done
+        [ "$(stat -c %g job.pem)" = 64124 ]"#;
+    shell(&cluster, renew).run().ok();
+}
+
+#[test]
 fn an_agent_is_not_ready_while_a_change_waits_for_the_rate() {
     let (cluster, metrics) = (Cluster::start(), format!("{}:9100", own_ip()));
     let _agent = agent(&cluster, &format!("--render db/=db --metrics {metrics}"));

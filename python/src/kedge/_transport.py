@@ -141,18 +141,27 @@ class Transport:
     ) -> Generator[bytes, None, None]:
         """The whole lines of a stream that is opened again, with a new `target`, whenever it ends."""
         too_old, failures, deadline = 0, 0, time.monotonic() + self._timeout
-        turn, trouble = 0, "the watch did not start"
+        turn, order, trouble = 0, self._servers.all(), "the watch did not start"
         while waits_out_outages or time.monotonic() < deadline or turn == 0:
             self._begin()
             servers, process = self._servers.all(), this_process()
-            server, turn = servers[turn % len(servers)], turn + 1
+            rounds, place = divmod(turn, len(servers))
+            # Home may change its place meanwhile, so each round goes by the order at its start.
+            order = order if place and len(order) == len(servers) else servers
+            server, turn = order[place], turn + 1
+            patience = min(_ATTEMPT_TIMEOUT * 2 ** min(rounds, 3), SOCKET_TIMEOUT)
+            if len(servers) == 1:
+                patience = SOCKET_TIMEOUT
             try:
-                with closing(self._connect(server, SOCKET_TIMEOUT)) as connection:
+                with closing(self._connect(server, patience)) as connection:
                     connection.request("GET", target(), headers=self._headers)
+                    sock = connection.sock
+                    sock.settimeout(patience)
                     with connection.getresponse() as response:
                         if response.status != 200:
                             raise parse_error(response.read())
                         too_old = failures = 0
+                        sock.settimeout(SOCKET_TIMEOUT)
                         # After a fork, each line would go to only one of the two.
                         while process == this_process():
                             if not (line := response.readline()).endswith(b"\n"):
