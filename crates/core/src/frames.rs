@@ -23,7 +23,7 @@ use crate::{
     write::{Outcome, Write, WriteId},
 };
 
-pub use crate::query::{Listed, Page};
+pub use crate::query::{Change, Listed, Page};
 
 pub const ALPN: &[u8] = b"kedge/1";
 /// A new client also offers this as a protocol, followed by the nonce of its first lease. It is never
@@ -146,13 +146,6 @@ pub enum Reply<'a> {
     Queue {
         ms: u16,
     },
-}
-
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Change {
-    pub name: String,
-    pub version: u64,
-    pub deleted: bool,
 }
 
 /// How to get from the roster that a client holds to a newer one.

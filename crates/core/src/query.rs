@@ -4,7 +4,7 @@ mod timeline;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-pub use timeline::{Shown, Timeline, Turn};
+pub use timeline::{Change, Shown, Timeline, Turn};
 
 use crate::{
     error::{Code, Error},

@@ -2,10 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    frames::Change,
-    log::{Effect, Entry, Revision, ValueRef},
-};
+use crate::log::{Effect, Entry, Revision, ValueRef};
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    pub name: String,
+    pub version: u64,
+    pub deleted: bool,
+}
 
 /// Changes in the order of their versions, from the first that is dated after the time asked for.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
