@@ -29,7 +29,15 @@ which votes that a cut had held for 3 s ran evenly and were believed.
 | Hold the whole round | Nodes' admissions would wait for a time that waits for the nodes' clocks |
 | Let nodes judge by their own clocks, as reads did | Their hosts may all be hostile |
 
-**Cost.** A restart of over 8 s waits for most members' first reports, one commit and one more round. A pause of over 5 minutes now costs 10 s of
+**Cost.** A restart of over 8 s waits for most members' first reports, one commit and one more round. Three replicas and three nodes on one busy
+machine, down for 10 s, in four alternate runs with 0.3.0 (a release build, against a development one), in seconds to the first write:
+
+| Restarted | 0.3.0 | With the fix |
+|---|---|---|
+| The replicas | 0.18, 0.22, 0.20, 0.32 | 0.26, 0.27, 0.57, 0.27 |
+| All servers | 0.14, 0.16, 0.83, 0.74 | 0.43, 0.44, 0.31, 0.76 |
+
+A pause of over 5 minutes now costs 10 s of
 service, where it gave wrong answers. Below format 4 a registry whose log stands still for 3 s stops answering, and a lasting doubt is not told.
 
 **Tests.** Registry: `time::no_confirm_after_an_outage_gives_the_time_at_which_it_began`. Node: `lifetimes::a_write_waits_for_word_of_the_time_and_is_dated_by_it`,

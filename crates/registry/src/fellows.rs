@@ -22,6 +22,8 @@ use crate::{
 
 /// Many clones of each slot. A link beyond this gets no greeting until it sends one.
 const MAX_LINKS: usize = 64;
+/// Or one host, by swinging its clock, could keep the others from ever counting.
+const LEAPS_APART: Duration = Duration::from_secs(30);
 
 pub(crate) struct Fellows {
     /// This process's greeting, with the newest pins that it knows.
@@ -44,6 +46,8 @@ pub(crate) struct Fellow {
     pub vote: Option<(u64, Duration)>,
     /// Its last vote was well ahead of this replica's.
     is_ahead: bool,
+    /// When it last made the other votes lapse.
+    leapt_at: Option<Duration>,
 }
 
 impl Fellow {
@@ -69,6 +73,7 @@ impl Fellow {
             reads: Format::of_nonce(attested.claims.nonce),
             vote: None,
             is_ahead: false,
+            leapt_at: None,
         })
     }
 }
@@ -175,8 +180,11 @@ impl Fellows {
             return false;
         };
         let was_ahead = std::mem::replace(&mut fellow.is_ahead, clock_ms >= bar_ms);
-        let has_leapt = fellow.is_ahead && !was_ahead;
+        let has_leapt = fellow.is_ahead
+            && !was_ahead
+            && fellow.leapt_at.is_none_or(|at| now >= at + LEAPS_APART);
         if has_leapt {
+            fellow.leapt_at = Some(now);
             self.forget_votes();
         }
         (self.attested.entry(*id)).and_modify(|it| it.vote = Some((clock_ms, now)));

@@ -34,6 +34,7 @@ impl Registry {
     pub(crate) fn status_as(&self, confirmed: bool) -> Status {
         let state = self.state();
         let outsiders = self.census.outsiders.values();
+        let is_told = state.view.format >= kedge_core::format::Format::V4;
         Status {
             confirmed,
             replica: self.me.slot,
@@ -58,7 +59,12 @@ impl Registry {
             margin: self.margin(),
             removal: self.removal(),
             time_in_doubt: (self.freshness(state.time_ms).span())
-                .filter(|it| it.is_wide() && state.view.format >= kedge_core::format::Format::V4),
+                .filter(|it| it.is_wide() && is_told),
+            wrong_clocks: if is_told {
+                self.time.wrong_clocks()
+            } else {
+                Vec::new()
+            },
             recovery: self.recovery_progress(),
             objectors: state.descent.objections.keys().copied().collect(),
             authorities: (self.authorities.iter())

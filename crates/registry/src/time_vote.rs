@@ -35,6 +35,8 @@ pub(crate) struct TimeVote {
     corrections: u32,
     /// It has seen cluster time take a usual step. Before that it only replays its log.
     is_following: bool,
+    /// Since when neither cluster time nor the wall clock has come near the vote.
+    alone_since: Option<Duration>,
 }
 
 impl TimeVote {
@@ -59,8 +61,13 @@ impl TimeVote {
             self.moved = (cluster, timer);
         }
         // Cluster time that stands still, as in an outage, bears out no step back.
-        let agrees = (cluster..=cluster + AGREES_WITHIN).contains(&wall)
-            && (wall >= self.vote || timer < self.moved.1 + AGREES_WITHIN / 2);
+        let is_moving = timer < self.moved.1 + AGREES_WITHIN / 2;
+        let agrees =
+            (cluster..=cluster + AGREES_WITHIN).contains(&wall) && (wall >= self.vote || is_moving);
+        // A vote from a clock that has since been mended would keep the time in doubt for good.
+        let is_alone = is_moving && wall < cluster && self.vote > cluster + AGREES_WITHIN;
+        self.alone_since = is_alone.then(|| self.alone_since.unwrap_or(timer));
+        let agrees = agrees || self.alone_since.is_some_and(|at| timer >= at + DOUBT_FOR);
         match step {
             // † A running replica follows no step of its wall clock, forward or back.
             Some(step) if step < OUTAGE && !agrees => {

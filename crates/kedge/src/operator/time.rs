@@ -77,7 +77,19 @@ fn confirm(times: &SetTime, mut input: impl BufRead) -> Result<()> {
 }
 
 pub fn finding(status: &Status) -> Option<Finding> {
-    doubt(status).or_else(|| error(status))
+    doubt(status)
+        .or_else(|| error(status))
+        .or_else(|| dissent(status))
+}
+
+/// Only a note, since the others have learnt to pass over it.
+fn dissent(status: &Status) -> Option<Finding> {
+    let slot = status.wrong_clocks.first()?;
+    Some(Finding {
+        health: Health::Safe,
+        problem: format!("the clock of registry slot {slot} disagrees with the other replicas'"),
+        remedy: "set that machine's clock".into(),
+    })
 }
 
 fn doubt(status: &Status) -> Option<Finding> {

@@ -48,6 +48,9 @@ pub struct Status {
     /// The key nodes that remember more than the registry. Nothing is served until a recovery.
     #[serde(with = "kedge_core::format::since_4")]
     pub objectors: Vec<NodeId>,
+    /// The registry slots whose clocks the others have outvoted.
+    #[serde(with = "since_4")]
+    pub wrong_clocks: Vec<u8>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

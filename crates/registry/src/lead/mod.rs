@@ -8,6 +8,7 @@ mod judging;
 mod rotation;
 mod terms;
 mod time;
+mod votes;
 mod window;
 
 use std::{

@@ -2,7 +2,7 @@
 //!
 //! It never falls by itself. It leaps only as far as the members' median clock, but no member can slow it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use kedge_core::{
     clock::{MAX_TIME_GAP_MS, Span},
@@ -12,15 +12,15 @@ use kedge_core::{
 };
 
 use crate::{
-    lead::context::Context,
+    lead::{
+        context::Context,
+        votes::{Dissents, SETTLES_IN, Votes, in_order},
+    },
     state::{Command, State},
     time_vote::{LEAP, OUTAGE},
 };
 
 const STEP_MS: u64 = 500;
-const VOTE_COUNTS_FOR: Duration = Duration::from_secs(2);
-/// After a break, old votes arrive first, and the members' clocks last. By then they have lapsed, or come.
-const SETTLES_IN: Duration = Duration::from_millis(2400);
 
 /// Every replica counts, since each vouches for the time in its own answers.
 #[derive(Default, Clone, Copy)]
@@ -31,6 +31,7 @@ pub(crate) struct Time {
     last: Option<(Duration, Duration)>,
     /// How many corrections the admins have made, and since when.
     corrected: (u32, Duration),
+    dissents: Dissents,
 }
 
 /// Times are since 1970.
@@ -41,13 +42,6 @@ struct Count {
     votes: Votes,
     own_vote: Duration,
     steady_since: Duration,
-}
-
-/// While some replicas are silent, the median may be anywhere between these.
-#[derive(Clone, Copy)]
-struct Votes {
-    reached_by_most: Duration,
-    passed_by_few: Duration,
 }
 
 /// What a replica may say of a cluster time that it is about to give out.
@@ -81,7 +75,7 @@ impl Time {
             (self.corrected, self.last) = ((state.corrections.count, cx.now), None);
         }
         let members = members_clock(cx);
-        self.count = replicas_votes(cx).map(|votes| {
+        self.count = self.dissents.count(cx).map(|votes| {
             let paced = (self.last).map_or(Duration::ZERO, |(time, at)| time + cx.since(at));
             let agreed = (paced.max(Duration::from_millis(state.time_ms)))
                 .max(members.unwrap_or(Duration::MAX));
@@ -137,6 +131,11 @@ impl Time {
         })
     }
 
+    /// The registry slots whose clocks the others have outvoted.
+    pub fn wrong_clocks(&self) -> Vec<u8> {
+        self.dissents.wrong_slots()
+    }
+
     /// What most replicas' clocks have reached, whatever the members say. No one clock moves it.
     pub fn by_replicas_ms(&self) -> Option<u64> {
         Some(ms(self.count?.votes.reached_by_most))
@@ -179,25 +178,6 @@ fn ms(time: Duration) -> u64 {
     time.as_millis() as u64
 }
 
-fn replicas_votes(cx: &Context) -> Option<Votes> {
-    let mut by_slot = BTreeMap::new();
-    for (_, fellow) in cx.fellows.iter() {
-        if let Some((vote_ms, _)) = fellow
-            .vote
-            .filter(|&(_, at)| cx.since(at) < VOTE_COUNTS_FOR)
-        {
-            by_slot.insert(fellow.slot, vote_ms);
-        }
-    }
-    by_slot.insert(cx.me.slot, cx.vote_ms);
-    let votes = in_order(by_slot.into_values());
-    let minority = cx.state().view.policy.replicas.len() / 2;
-    Some(Votes {
-        reached_by_most: *votes.iter().nth_back(minority)?,
-        passed_by_few: *votes.get(minority)?,
-    })
-}
-
 /// The highest time that a majority of the members has reached. `None` if there is nobody to wait for.
 fn members_clock(cx: &Context) -> Option<Duration> {
     let state = cx.state();
@@ -213,12 +193,4 @@ fn members_clock(cx: &Context) -> Option<Duration> {
         voters = votes.len();
     }
     (voters > 0).then(|| votes.into_iter().nth_back(voters / 2).unwrap_or_default())
-}
-
-/// A vote of 0 is none.
-fn in_order(votes_ms: impl Iterator<Item = u64>) -> Vec<Duration> {
-    let votes = votes_ms.filter(|&vote| vote > 0).map(Duration::from_millis);
-    let mut votes = Vec::from_iter(votes);
-    votes.sort_unstable();
-    votes
 }

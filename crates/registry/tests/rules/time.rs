@@ -226,19 +226,56 @@ fn a_leap_that_the_members_dispute_leaves_the_time_in_doubt() {
 }
 
 #[test]
-fn one_wrong_clock_leaves_the_time_in_doubt_only_while_another_replica_is_down() {
+fn one_wrong_clock_leaves_the_time_in_doubt_only_until_two_others_have_outvoted_it() {
+    let mut world = World::with_replicas(3).with_members(3);
+    world.kill_replica(1);
+    world.run(15_000);
+    world.replicas[0].shift = (MINUTE as u64, 4 * MINUTE);
+    world.run(3000);
+    let is_wide = |it: &Confirmed| it.now.is_some_and(|it| it.is_wide());
+    assert!(confirms(&mut world, 2000).iter().all(is_wide));
+    stays_at(&mut world, 0, 2);
+    world.start_replica(1);
+    world.run(5000);
+    assert!(confirms(&mut world, 1000).iter().all(|it| it.now.is_none()));
+}
+
+#[test]
+fn a_clock_that_has_been_outvoted_is_named_and_costs_nothing_when_another_replica_stops() {
     let mut world = World::with_replicas(3).with_members(3);
     world.replicas[0].shift.1 = MONTH;
     world.start_replica(0);
-    assert!(confirms(&mut world, 5000).iter().all(|it| it.now.is_none()));
+    world.run(5000);
+    assert_eq!(world.status().wrong_clocks, [0]);
     world.kill_replica(1);
-    world.run(3000);
     assert!(
-        confirms(&mut world, 2000)
+        confirms(&mut world, 10_000)
             .iter()
-            .all(|it| it.now.is_some_and(|it| it.is_wide()))
+            .all(|it| it.now.is_none_or(|it| !it.is_wide()))
     );
     stays_at(&mut world, 0, 2);
+}
+
+#[test]
+fn a_follower_whose_clocks_swing_holds_up_no_other_replica() {
+    let mut world = World::with_replicas(3).with_members(3);
+    let slot = (world.leader().unwrap() + 1) % 3;
+    let mut answered = 0;
+    (world.nodes.iter_mut()).for_each(|it| it.boot.heard.clear());
+    for swing in 1..=1000 {
+        world.replicas[slot].shift = (9000 * swing, [0, MINUTE][swing as usize % 2]);
+        world.run(10);
+    }
+    for node in world.nodes.iter().filter(|it| it.boot.home != slot) {
+        answered += node
+            .boot
+            .heard
+            .iter()
+            .filter(|it| matches!(it, ToNode::Confirmed(_)))
+            .count();
+    }
+    assert!(answered >= 2 * 24, "{answered}");
+    assert!(lead(&world).abs() < 1500);
 }
 
 #[test]
@@ -275,4 +312,37 @@ fn the_members_stop_a_leap_even_if_they_come_back_late() {
         }
         stays_at(&mut world, 0, 2);
     }
+}
+
+#[test]
+fn one_replicas_clock_dates_no_nodes_certificate() {
+    let mut world = World::with_replicas(3).with_members(3);
+    world.replicas[0].shift.1 = MONTH;
+    world.start_replica(0);
+    world.run(3000);
+    world.reboot(0);
+    let dates = |world: &World| {
+        let date = |it: &ToNode| match it {
+            ToNode::Admitted(it) => {
+                Some(u64::from_be_bytes(it.certificate[..].try_into().unwrap()))
+            }
+            _ => None,
+        };
+        Vec::from_iter(world.nodes[0].boot.heard.iter().filter_map(date))
+    };
+    world.until(5000, |it| !dates(it).is_empty());
+    assert_eq!(world.nodes[0].boot.home, 0);
+    assert!(dates(&world)[0].abs_diff(world.unix_ms()) < 1500);
+}
+
+#[test]
+fn the_doubt_ends_when_the_clocks_are_mended_even_if_time_has_gone_ahead() {
+    let mut world = World::with_replicas(3).with_members(3);
+    set_clocks(&mut world, 0, MONTH);
+    world.nodes_shift = MINUTE;
+    restart(&mut world);
+    assert!(confirms(&mut world, 2000).iter().all(|it| it.now.is_some()));
+    set_clocks(&mut world, 0, 0);
+    world.run(12_000);
+    assert!(confirms(&mut world, 1000).iter().all(|it| it.now.is_none()));
 }

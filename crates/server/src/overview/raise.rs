@@ -39,6 +39,10 @@ const RISKS_BEFORE: &[(Format, &str)] = &[
         "a former admin and a node's host can read later secrets",
     ),
     (Format::V4, "`admin set` may not end earlier issuers"),
+    (
+        Format::V4,
+        "while servers' clocks disagree, what has expired may be served",
+    ),
 ];
 
 /// Only notes: an upgrade waits for a safe cluster after each server, before the raise.

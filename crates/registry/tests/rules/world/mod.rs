@@ -448,7 +448,8 @@ impl World {
                     later: Vec::new(),
                     node_keys: admit.node_keys,
                     guards: admit.guards,
-                    certificate: Vec::new(),
+                    // Only its date.
+                    certificate: admit.time_ms.to_be_bytes().into(),
                 };
                 (to, ToNode::Admitted(admission))
             }

@@ -32,6 +32,15 @@ impl Draft {
             self.header.version + 1,
             self.lifetimes.now_s(),
         );
+        // In doubt the date is the client's own word, which alone must not end a wait.
+        let now_s = match change {
+            KeyChange::Confirm => now_s.min(
+                (facts.now?.earliest_ms / 1000)
+                    .try_into()
+                    .unwrap_or(u32::MAX),
+            ),
+            _ => now_s,
+        };
         let clock_s = (job.id.clock_ms()).map_or(now_s, |ms| (ms / 1000) as u32);
         if matches!(change, KeyChange::Destroy(_)) {
             self.lifetimes.begin_wait();

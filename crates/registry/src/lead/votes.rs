@@ -1,0 +1,92 @@
+//! The replicas' votes for the time, and which of their clocks have shown themselves wrong.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kedge_core::{clock::MAX_TIME_GAP_MS, ids::IncarnationId};
+
+use crate::{lead::context::Context, time_vote::LEAP};
+
+const VOTE_COUNTS_FOR: Duration = Duration::from_secs(2);
+/// After a break, old votes arrive first, and the members' clocks last. By then they have lapsed, or come.
+pub(super) const SETTLES_IN: Duration = Duration::from_millis(2400);
+const MAX_GAP: Duration = Duration::from_millis(MAX_TIME_GAP_MS);
+const MAX_SLOTS: usize = 5;
+
+/// While some replicas are silent, the median may be anywhere between these. Both are since 1970.
+#[derive(Clone, Copy)]
+pub(super) struct Votes {
+    pub reached_by_most: Duration,
+    pub passed_by_few: Duration,
+}
+
+/// For each slot, whether its vote is far from a majority that agrees.
+#[derive(Default, Clone, Copy)]
+pub(super) struct Dissents([Option<Dissent>; MAX_SLOTS]);
+
+#[derive(Clone, Copy)]
+struct Dissent {
+    /// `None` for this one.
+    process: Option<IncarnationId>,
+    since: Duration,
+    /// For too long to be a late vote.
+    is_lasting: bool,
+}
+
+impl Dissents {
+    /// `None` without a majority of votes.
+    pub fn count(&mut self, cx: &Context) -> Option<Votes> {
+        let mut by_slot = BTreeMap::new();
+        for (id, fellow) in cx.fellows.iter() {
+            if let Some((vote_ms, _)) = fellow.vote.filter(|it| cx.since(it.1) < VOTE_COUNTS_FOR) {
+                by_slot.insert(usize::from(fellow.slot), (Some(id), vote_ms));
+            }
+        }
+        by_slot.insert(cx.me.slot.into(), (None, cx.vote_ms));
+        by_slot.retain(|_, (_, vote_ms)| *vote_ms > 0);
+        let all = in_order(by_slot.values().map(|it| it.1));
+        let minority = cx.state().view.policy.replicas.len() / 2;
+        let (low, high) = (*all.iter().nth_back(minority)?, *all.get(minority)?);
+
+        let is_agreed = all.iter().filter(|it| it.abs_diff(low) < LEAP).count() > minority;
+        for (slot, dissent) in self.0.iter_mut().enumerate() {
+            let Some(&(process, vote_ms)) = by_slot.get(&slot) else {
+                continue;
+            };
+            dissent.take_if(|it| it.process != process || !(is_agreed || it.is_lasting));
+            if is_agreed {
+                let since = dissent.map_or(cx.now, |it| it.since);
+                *dissent =
+                    (Duration::from_millis(vote_ms).abs_diff(low) > MAX_GAP).then(|| Dissent {
+                        process,
+                        since,
+                        is_lasting: cx.since(since) >= SETTLES_IN,
+                    });
+            }
+        }
+
+        // A clock that the others have outvoted casts no doubt when one of them falls silent.
+        by_slot.retain(|slot, _| high - low <= MAX_GAP || !self.is_wrong(*slot));
+        let sound = in_order(by_slot.values().map(|it| it.1));
+        Some(Votes {
+            reached_by_most: sound.first().map_or(low, |it| *it.clamp(&low, &high)),
+            passed_by_few: sound.last().map_or(high, |it| *it.clamp(&low, &high)),
+        })
+    }
+
+    pub fn wrong_slots(&self) -> Vec<u8> {
+        let slots = (0..MAX_SLOTS).filter(|&slot| self.is_wrong(slot));
+        slots.map(|slot| slot as u8).collect()
+    }
+
+    fn is_wrong(&self, slot: usize) -> bool {
+        (self.0.get(slot).copied().flatten()).is_some_and(|it| it.is_lasting)
+    }
+}
+
+/// A vote of 0 is none.
+pub(super) fn in_order(votes_ms: impl Iterator<Item = u64>) -> Vec<Duration> {
+    let votes = votes_ms.filter(|&vote| vote > 0).map(Duration::from_millis);
+    let mut votes = Vec::from_iter(votes);
+    votes.sort_unstable();
+    votes
+}
