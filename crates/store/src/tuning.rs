@@ -69,6 +69,13 @@ impl Tuning {
         }
     }
 
+    /// A checkpoint's frames are written twice while both begin within this. Nodes that have lost different frames
+    /// can pool their records, but a small index has so few that they would lose the same.
+    pub(crate) fn twinned_bytes(&self) -> u64 {
+        // The first frame lists the recent blocks.
+        16 * (self.checkpoint_frame_bytes + self.history_blocks) as u64
+    }
+
     pub(crate) fn batch(&self) -> Room {
         Room {
             items: self.batch_items,

@@ -189,6 +189,15 @@ fn a_claimant_that_no_peer_can_reach_does_not_win_again() -> Checked {
 /// The bytes fall in checkpoints, blocks and values alike.
 #[test]
 fn an_altered_byte_on_every_disk_heals_by_itself() -> Checked {
+    alter_a_byte_on_every_disk(|seed, _| seed / 2 % 2 == 0)
+}
+
+#[test]
+fn an_altered_checkpoint_beside_altered_logs_heals_by_itself() -> Checked {
+    alter_a_byte_on_every_disk(|seed, place| place == seed % 8)
+}
+
+fn alter_a_byte_on_every_disk(is_in_checkpoint: impl Fn(usize, usize) -> bool) -> Checked {
     for seed in 0..24 {
         let mut world = cluster(3 + 2 * (seed as usize % 2), seed)?;
         world.set_load(None);
@@ -197,12 +206,7 @@ fn an_altered_byte_on_every_disk_heals_by_itself() -> Checked {
         let count = disks.len();
         for (place, (machine, disk)) in disks.into_iter().enumerate() {
             let files = disk.contents().into_iter();
-            // One frame holds all of so small an index, so only one node may lose that.
-            let kind = if place == seed as usize % 8 {
-                "index-"
-            } else {
-                "log-"
-            };
+            let kind = ["log-", "index-"][usize::from(is_in_checkpoint(seed as usize, place))];
             let files = files.filter(|(name, _)| name.starts_with(kind));
             let (name, bytes) = files.max_by_key(|(_, bytes)| bytes.len()).unwrap();
             disk.corrupt(&name, (bytes.len() * (2 * place + 1) / (2 * count)) as u64);

@@ -68,6 +68,9 @@ impl Pieces {
         if cx.view.format >= Format::V2 {
             store.allow_spans();
         }
+        if cx.view.format >= Format::V4 {
+            store.allow_twin_frames();
+        }
         while self.unpacking < MAX_UNPACKING
             && let Some(at) = (self.early.iter()).position(|(_, it)| it.head().height <= height)
         {

@@ -27,6 +27,7 @@ pub(crate) struct Checkpoints {
     sound_from: u64,
     /// A new checkpoint would leave behind the damage that the open found, or a segment whose turn has come.
     is_wanted: bool,
+    has_twins: bool,
 }
 
 struct Pending {
@@ -69,6 +70,11 @@ impl Checkpoints {
 }
 
 impl Store {
+    /// For a cluster at format 4. Earlier releases would load a checkpoint's repeated frames twice.
+    pub fn allow_twin_frames(&mut self) {
+        self.maintenance.checkpoints.has_twins = true;
+    }
+
     /// What is on disk would no longer bring this state back, so it is saved anew.
     pub(super) fn rewrite(&mut self) {
         self.maintenance.checkpoints.sound_from = self.start_checkpoint();
@@ -82,7 +88,11 @@ impl Store {
         match &pending.draft {
             None => {
                 let file = self.log.new_file(Kind::Checkpoint, pending.order);
-                Some(Task::WriteCheckpoint(Arc::new(file), pending.start.clone()))
+                Some(Task::WriteCheckpoint(
+                    Arc::new(file),
+                    pending.start.clone(),
+                    self.maintenance.checkpoints.has_twins,
+                ))
             }
             // The draft has some of the writes made while it was written, so it needs all of them.
             Some((file, position)) => self

@@ -33,7 +33,8 @@ pub struct Maintained(pub(super) Outcome);
 pub(super) enum Task {
     /// Looks for files that are gone, cut short, replaced or not ours.
     Audit(Vec<Arc<DataFile>>),
-    WriteCheckpoint(Arc<DataFile>, Arc<Frame>),
+    /// With whether its first frames are to be written twice.
+    WriteCheckpoint(Arc<DataFile>, Arc<Frame>, bool),
     CommitCheckpoint(Arc<DataFile>),
     /// The files are closed here too, since that is when a large one is freed.
     Remove(Vec<String>, Vec<Arc<DataFile>>),
@@ -88,8 +89,8 @@ impl MaintenanceJob {
                     asides: disk.list_aside().ok().map(|it| it.len().min(255) as u8),
                 }
             }
-            Task::WriteCheckpoint(file, start) => {
-                let is_written = write_checkpoint(shared, &file, &start).is_ok();
+            Task::WriteCheckpoint(file, start, has_twins) => {
+                let is_written = write_checkpoint(shared, &file, &start, has_twins).is_ok();
                 Outcome::CheckpointWritten(file, is_written)
             }
             Task::CommitCheckpoint(file) => {
@@ -140,7 +141,12 @@ pub(super) fn draft_name(checkpoint: &DataFile) -> String {
 }
 
 /// Leaves are saved as they are found, while writes go on. Replaying the log from `start` evens that out.
-fn write_checkpoint(shared: &Shared, file: &DataFile, start: &Frame) -> Result<(), FlushError> {
+fn write_checkpoint(
+    shared: &Shared,
+    file: &DataFile,
+    start: &Frame,
+    has_twins: bool,
+) -> Result<(), FlushError> {
     let name = draft_name(file);
     file.append(start.alone());
     let mut next = Some(Vec::new());
@@ -151,7 +157,11 @@ fn write_checkpoint(shared: &Shared, file: &DataFile, start: &Frame) -> Result<(
             .read()
             .index
             .save(&from, shared.tuning.checkpoint_frame_bytes);
-        file.append(Frame::Leaves(leaves).alone());
+        let frame = Frame::Leaves(leaves);
+        file.append(frame.alone());
+        if has_twins && file.size() < shared.tuning.twinned_bytes() {
+            file.append(frame.alone());
+        }
         if next.is_none() || file.size() - file.durable() >= CHECKPOINT_SYNC_BYTES {
             file.flush(&*shared.disk, &name, file.size())?;
         }

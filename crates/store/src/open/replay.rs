@@ -113,11 +113,17 @@ pub(super) fn recover(
 impl Recovery<'_> {
     fn load(&mut self, file: &DataFile, digest_key: &DigestKey) {
         let part_bytes = file.durable().div_ceil(MAX_PARTS).max(self.piece_bytes);
+        // Twins must lie in one part.
+        let part_bytes = part_bytes.max(self.tuning.twinned_bytes());
         let load = |range| {
-            let (mut index, mut start) = (Index::new(digest_key.clone()), None);
+            let (mut index, mut start, mut last) = (Index::new(digest_key.clone()), None, None);
             let stretch = file.read_stretch(range, |found| match found.frame {
                 Frame::Start { applied, history } => start = Some((applied, history)),
                 Frame::Leaves(leaves) => {
+                    let bound = leaves.first().map(|leaf| leaf.bound.clone());
+                    if std::mem::replace(&mut last, bound.clone()) == bound {
+                        return;
+                    }
                     let exists = |placed| exists(&self.lengths, placed);
                     leaves.iter().for_each(|leaf| index.load(leaf, exists));
                 }

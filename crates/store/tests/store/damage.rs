@@ -136,6 +136,21 @@ fn the_scrub_replaces_a_rotten_checkpoint_without_any_peer() {
 }
 
 #[test]
+fn a_small_checkpoint_outlasts_a_damaged_byte_without_any_peer() {
+    let (truth, mut node) = (history(60, 8), Node::new(1));
+    node.store.allow_twin_frames();
+    node.follow(&truth);
+    node.settle();
+    let (name, whole) = (node.files("index").remove(0), (*node.disk).clone());
+    for offset in (0..whole.contents()[&name].len() as u64).step_by(97) {
+        node.disk.restore(&whole);
+        node.disk.corrupt(&name, offset);
+        node.reopen();
+        node.assert_holds(&truth);
+    }
+}
+
+#[test]
 fn files_removed_under_a_running_store_are_written_again_from_their_handles() {
     let mut truth = history(300, 2);
     let mut node = Node::with(1, &truth);
