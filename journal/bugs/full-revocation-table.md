@@ -11,6 +11,8 @@ refused. By reading, the same held for the 4,096 revoked nodes, issuers and rele
 admins come and go. Each also has a small reserve beyond the bound, for a list that was filled before the raise. A list of hashes may name only apps
 that exist.
 
+The threshold undoes a list whose names it lacks by its time, with `app restore --between`. An entry has no room for its signer.
+
 **Cost.** Format 4. With a threshold above one, a single admin can revoke a million clients, not two.
 
 **Test.** `trust::one_admin_cannot_fill_the_table_of_revoked_clients` and `trust::one_admin_cannot_fill_the_list_of_revoked_nodes`.

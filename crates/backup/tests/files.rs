@@ -34,6 +34,7 @@ fn label(id: u8, base: Option<u8>, threshold: u8) -> Label {
         time_ms: 0,
         base: base.map(|id| Nonce([id; 16])),
         escrow: Escrow {
+            proposed: None,
             number: 1,
             holders: (1..=4)
                 .map(|number| SigningKey::from_seed(&SecretKey::from_bytes([number; 32])).public())

@@ -40,6 +40,9 @@ pub struct Escrow {
     pub number: u32,
     pub holders: Vec<PublicKey>,
     pub threshold: u8,
+    /// Its proposal's era and nonce. A recovery can lose a withdrawal, so it ends the proposal.
+    #[serde(with = "crate::format::since_4")]
+    pub proposed: Option<(u32, Nonce)>,
 }
 
 impl Statement for Escrow {
@@ -139,6 +142,7 @@ impl Policy {
         let Some(escrow) = &self.custody.escrow else {
             return trust.admins_after(&self.successions).map(|admins| Escrow {
                 number: 0,
+                proposed: None,
                 holders: admins.keys.clone(),
                 threshold: admins.threshold,
             });

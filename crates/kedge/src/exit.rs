@@ -33,6 +33,11 @@ pub fn note_change() {
     MAY_HAVE_CHANGED.store(true, Relaxed);
 }
 
+/// Whether a change may have been applied, although this error ended the command.
+pub fn may_have_changed(error: &anyhow::Error) -> bool {
+    MAY_HAVE_CHANGED.load(Relaxed) || code_of(error) == Some(Code::OutcomeUnknown)
+}
+
 pub fn report(error: &anyhow::Error, as_json: bool) -> ExitCode {
     let (mut code, mut message) = (code_of(error), format!("{error:#}"));
     let is_mishap = matches!(code, Some(Code::Unavailable | Code::Overloaded))

@@ -13,10 +13,11 @@ const DOMAIN: &str = ".example.com";
 const PEOPLE_AND_MACHINES: &str = r#"
 exec 3<&0
 export HOME=$PWD/ann
-for who in ann bob eve; do declare "${who^^}=$(kedge key new $who/.kedge/admin.key)"; done
+for who in ann bob eve job; do declare "${who^^}=$(kedge key new $who/.kedge/admin.key)"; done
 new_key() { kedge key new "machines/$2/$1.key"; }
 kedge() {
-  local code=0 said out
+  local code=0 said out HOME=$HOME
+  [ "$1 $2" != "app issue" ] || HOME=$PWD/job
   said=$(command kedge "$@") || code=$?
   echo "$said"
   [ $code = 8 ] || return $code
@@ -74,6 +75,13 @@ fn the_guide_makes_a_cluster_that_survives_the_loss_of_a_region() {
         command.env("HOME", folder.path().join("eve"));
         command.args(["status", "--json"]).run().json()
     };
+    for who in ["ann", "bob", "eve"] {
+        let mut command = kedge(&admin);
+        command
+            .current_dir(&folder)
+            .env("HOME", folder.path().join(who));
+        (command.args(["app", "issue", "payments"]).run()).fails(1, "may not certify");
+    }
     wait_until("the autoscaled node", || {
         status()["margin"]["members_storing"] == 7
     });

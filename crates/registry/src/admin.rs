@@ -35,6 +35,9 @@ pub use status::{
 
 /// What an order is pending for when [`Call::Insist`] can help.
 pub const NOT_TAKEN_UP: &str = "the sequencer has not yet taken it up";
+/// A replica says so by its own state, which may be behind.
+pub const NO_ADMIN: &str =
+    "this key is not one of the cluster's admins, nor a delegate for this: use another profile";
 pub const CHANGED_SINCE: &str = "what this proposal would change has changed since it was made: \
                                  see `kedge admin log`, and make it again if it is still wanted";
 
@@ -268,6 +271,9 @@ impl Action {
             Self::SetRole(.., Some(role)) if role.0.iter().any(|it| it.right.is_over_keys()) => {
                 Format::V3
             }
+            Self::Revoke(Revocation::Between(..)) | Self::Restore(Revocation::Between(..)) => {
+                Format::V4
+            }
             Self::Revoke(Revocation::Instances(..))
             | Self::Restore(_)
             | Self::Destroy(..)
@@ -289,6 +295,7 @@ impl Action {
             | Self::RaiseFormat(_) => Format::needed_by(self),
             Self::SetTime(_) => Format::V2,
             Self::Custody(CustodyChange::Guard(_)) => Format::V4,
+            Self::Custody(CustodyChange::Escrow(_)) => Format::needed_by(self).max(Format::V3),
             Self::Custody(_) | Self::Certify(_) | Self::Rotate | Self::Retire(..) => Format::V3,
             Self::Withdraw(_) | Self::Prune { .. } => Format::V3,
         }

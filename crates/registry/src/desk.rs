@@ -19,7 +19,8 @@ pub(crate) use shelf::Shelf;
 use crate::{
     Clock, Output, Registry,
     admin::{
-        Action, Answer, Call, Loss, NOT_TAKEN_UP, Order, Recover, Reply, Request, Session, Trail,
+        Action, Answer, Call, Loss, NO_ADMIN, NOT_TAKEN_UP, Order, Recover, Reply, Request,
+        Session, Trail,
     },
     candidate::{Lineage, MAX_SLOTS},
     message::Errand,
@@ -42,8 +43,6 @@ const MAX_SUCCESSIONS: usize = 256;
 const FIRST_GROUP_SECOND: u64 = 1_767_225_600;
 
 const ON_PROBATION: &str = "the registry has restarted, and takes this order once a majority of key nodes store blocks again";
-const NO_ADMIN: &str =
-    "this key is not one of the cluster's admins, nor a delegate for this: use another profile";
 
 pub(crate) struct Desk {
     pub challenge: Nonce,
@@ -139,7 +138,10 @@ impl Registry {
         session: &Session,
         call: Call,
     ) -> Result<Wish, String> {
-        if !self.is_admin(from, session) && !self.is_delegated(from, session, &call) {
+        if !self.is_admin(from, session)
+            && !self.is_delegated(from, session, &call)
+            && !self.repeats_own_order(from, session, &call)
+        {
             return Err(NO_ADMIN.into());
         }
         let insists = matches!(call, Call::Insist(_));
@@ -165,6 +167,17 @@ impl Registry {
             self.take_recovery(&order, recover)?;
         }
         Ok(Wish::Order(Box::new(Pending { insists, ..order })))
+    }
+
+    /// The order may be what has removed its caller, who must not hear that it was refused.
+    fn repeats_own_order(&self, from: IncarnationId, session: &Session, call: &Call) -> bool {
+        let (Call::Order(order) | Call::Insist(order)) = call else {
+            return false;
+        };
+        let record = self.state().record_of(&order.statement.hash());
+        record.is_some_and(|it| it.signers.contains(&session.admin))
+            && order.statement.action.duty().is_none()
+            && Session::is_for(session, from, &self.trust.cluster())
     }
 
     fn is_admin(&self, from: IncarnationId, session: &Session) -> bool {

@@ -32,6 +32,8 @@ pub(crate) struct Fellows {
     links: BTreeSet<IncarnationId>,
     attested: BTreeMap<IncarnationId, Fellow>,
     format: Format,
+    /// The releases that were revoked when most slots ran others.
+    shut_out: BTreeSet<Hash>,
 }
 
 pub(crate) struct Fellow {
@@ -83,6 +85,7 @@ impl Fellows {
         Self {
             format,
             hello,
+            shut_out: BTreeSet::new(),
             links: BTreeSet::new(),
             attested: BTreeMap::new(),
         }
@@ -125,7 +128,9 @@ impl Fellows {
             }
             // It is no worse than this process, and the group must be able to restart and restore it.
             let own = self.hello.attestation.verdict.unverified().0.measurement;
-            if self.format == Format::V1 || fellow.release != own {
+            // Nor could it roll to another release, if the first to run that stayed alone.
+            let is_needed = fellow.is_revoked(policy) && !self.shut_out.contains(&fellow.release);
+            if self.format == Format::V1 || !(fellow.release == own || is_needed) {
                 Lineage::of(&hello.attestation.release.successions)
                     .check_release(&fellow.release, policy)
                     .map_err(|why| format!("its release is not allowed ({why}): upgrade it"))?;
@@ -152,6 +157,9 @@ impl Fellows {
 
     /// Forgets the processes whose release is revoked, and returns them. They can't greet again.
     pub fn evict_revoked(&mut self, policy: &Policy) -> Vec<IncarnationId> {
+        let releases = policy.releases.iter();
+        let releases = releases.filter(|it| *it.1 == ReleaseState::Revoked);
+        self.shut_out = releases.map(|it| *it.0).collect();
         let revoked = (self.attested).extract_if(.., |_, fellow| fellow.is_revoked(policy));
         revoked.map(|(id, _)| id).collect()
     }

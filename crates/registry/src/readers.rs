@@ -12,15 +12,19 @@ use crate::{
 
 /// The newest format of each release, as attested processes that run it have said.
 #[derive(Default)]
-pub(crate) struct Readers(BTreeMap<Hash, Format>);
+pub(crate) struct Readers {
+    releases: BTreeMap<Hash, Format>,
+    /// The addresses of the authorities that answer, and don't read the newest format.
+    old_authorities: BTreeSet<String>,
+}
 
 impl Readers {
     pub fn record(&mut self, release: Hash, reads: Format) {
-        self.0.insert(release, reads);
+        self.releases.insert(release, reads);
     }
 
     fn of(&self, format: Format) -> BTreeSet<Hash> {
-        let able = self.0.iter().filter(|&(_, &reads)| reads >= format);
+        let able = self.releases.iter().filter(|&(_, &reads)| reads >= format);
         able.map(|(&release, _)| release).collect()
     }
 }
@@ -38,11 +42,27 @@ impl Action {
 }
 
 impl Registry {
+    pub fn note_authority_release(&mut self, address: &str, is_old: bool) {
+        let old = &mut self.readers.old_authorities;
+        old.remove(address);
+        old.extend(is_old.then(|| address.into()));
+    }
+
     /// Checks an order that raises the format, and notes in it the releases that read that format.
     pub(crate) fn check_readers(&self, signed: &mut SignedOrder) -> Result<(), String> {
         let Action::RaiseFormat(format) = signed.order.action else {
             return Ok(());
         };
+        if let Some(address) = self
+            .readers
+            .old_authorities
+            .first()
+            .filter(|_| format >= Format::V4)
+        {
+            return Err(format!(
+                "the authority at {address} can't read format {format}: upgrade it first"
+            ));
+        }
         signed.readers = self.readers.of(format);
         for replica in self.heard_replicas() {
             let reads = |id| {

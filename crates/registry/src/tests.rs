@@ -134,6 +134,8 @@ fn a_fellow_needs_its_own_pass_an_allowed_release_and_the_pinned_platform() {
     let good = hello("replica", &registry, id);
     let is_heard = |hello, view: &View| {
         let mut fellows = Fellows::new(good.clone(), Format::NEWEST);
+        // As once most slots run releases that are allowed.
+        fellows.evict_revoked(&view.policy);
         let greeted = fellows.greet(id, hello, &keys.trust, &view.policy);
         greeted.is_ok() && fellows.get(&id).is_some()
     };

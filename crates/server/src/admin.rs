@@ -2,11 +2,14 @@
 
 use std::{
     collections::BTreeMap,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use kedge_core::{
     crypto::SigningKey,
     ids::{ClusterId, PublicKey},
@@ -14,7 +17,7 @@ use kedge_core::{
     wire,
 };
 use kedge_net::{Badge, BootKey, Connection, Endpoint, LinkError, MAX_FRAME_BYTES, Role};
-use kedge_registry::admin::{Answer, Call, Reply, Request, Session};
+use kedge_registry::admin::{Answer, Call, NO_ADMIN, Reply, Request, Session};
 use parking_lot::Mutex;
 
 use crate::{
@@ -111,8 +114,20 @@ impl Admin {
         }
         let mut addresses = self.replicas.clone();
         addresses.rotate_left(usize::from(slot.or(best).unwrap_or(0)).min(self.replicas.len()));
+        let is_unknown = Arc::new(AtomicBool::new(false));
         let questions = addresses.into_iter().map(|address| {
-            let question = (self.links.clone()).exchange(address.clone(), slot, call.clone());
+            let exchange = (self.links.clone()).exchange(address.clone(), slot, call.clone());
+            let is_unknown = is_unknown.clone();
+            let question = async move {
+                match exchange.await? {
+                    // This replica may have missed the order that named the key, so any other answer is better.
+                    (_, Answer::Refused(why)) if why == NO_ADMIN => {
+                        is_unknown.store(true, Relaxed);
+                        bail!(why)
+                    }
+                    answer => Ok(answer),
+                }
+            };
             (address, question)
         });
         let conclusive = |(_, answer): &(u8, Answer)| match answer {
@@ -122,6 +137,9 @@ impl Admin {
             _ => true,
         };
         let answer = ask_each(questions, stagger, conclusive).await;
+        if answer.is_err() && is_unknown.load(Relaxed) {
+            return Ok(Answer::Refused(NO_ADMIN.into()));
+        }
         let answer = answer.map_err(|failures| Unreachable(failures.to_string()))?;
         *self.links.best.lock() = conclusive(&answer).then_some(answer.0);
         Ok(answer.1)

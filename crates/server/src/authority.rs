@@ -8,6 +8,8 @@ use kedge_api::monitor::Monitor;
 use kedge_core::{
     attest::{Attestation, Evidence},
     crypto::SigningKey,
+    format::Format,
+    ids::Nonce,
     trust::TrustRoot,
     wire,
 };
@@ -31,6 +33,13 @@ pub(crate) const MESSAGE_BYTES: usize = 64 << 10;
 const QUEUE: usize = 64;
 /// Handshakes cost more than rulings, and a whole cluster boots within a second on this many.
 const MAX_THREADS: usize = 4;
+
+/// An authority that reads the format declines this nonce. An older one attests it like any other.
+pub(crate) fn probe_for(format: Format) -> Nonce {
+    let mut nonce = Nonce([u8::MAX; 16]);
+    nonce.0[0] = format.0;
+    nonce
+}
 
 /// Serves until SIGTERM or SIGINT.
 pub fn run(config: &Path) -> Result<()> {
@@ -77,6 +86,11 @@ async fn serve(config: AuthorityConfig) -> Result<()> {
             Some(request) = queue.recv() => request,
             () = signals.next() => return Ok(()),
         };
+        if Format::all().any(|it| evidence.claims.unverified().nonce == probe_for(it)) {
+            let ruling: Ruling = Err("this authority reads that format".into());
+            network.reply(from.id, wire::encode(&ruling).into());
+            continue;
+        }
         let ruling: Ruling = evidence
             .attest(&root, &key)
             .map_err(|error| error.to_string());

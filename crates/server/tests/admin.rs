@@ -100,3 +100,36 @@ async fn calls_at_once_each_get_their_own_answer() {
         assert_eq!(both, (true, true));
     }
 }
+
+#[tokio::test]
+async fn a_replica_that_does_not_know_the_key_has_the_last_word_only_if_no_other_answers() {
+    let (key, root) = cluster();
+    let mut addresses = Vec::new();
+    for (slot, why) in [(0, kedge_registry::admin::NO_ADMIN), (1, "judged")] {
+        let boot = BootKey::generate();
+        let incarnation = boot.id();
+        let badge = Badge::Replica(key.sign(&root.cluster(), ReplicaPass { slot, incarnation }));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        addresses.push(listener.local_addr().unwrap().to_string());
+        let endpoint = Endpoint::new(&boot, badge, root.cluster(), root.registry);
+        let (inbox, mut callers) = mpsc::unbounded_channel();
+        let network = Network::start(
+            endpoint,
+            listener,
+            usize::MAX,
+            Callers(inbox),
+            Handle::current(),
+        );
+        tokio::spawn(async move {
+            while let Some((caller, _)) = callers.recv().await {
+                let answer = Answer::Refused(why.into());
+                network.reply(caller.id, wire::encode(&Reply { id: 0, answer }).into());
+            }
+        });
+    }
+    for (count, expected) in [(2, "judged"), (1, "not one of the cluster's admins")] {
+        let admin = Admin::new(&root, addresses[..count].into(), &key, Vec::new());
+        let answer = admin.call(Call::Actions).await.unwrap();
+        assert!(matches!(answer, Answer::Refused(why) if why.contains(expected)));
+    }
+}

@@ -45,6 +45,7 @@ pub fn backup_seeds() -> Vec<Vec<u8>> {
         time_ms: 0,
         base: None,
         escrow: Escrow {
+            proposed: None,
             number: 0,
             holders: vec![SigningKey::from_seed(&HOLDER).public()],
             threshold: 1,

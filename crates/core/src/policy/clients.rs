@@ -1,6 +1,6 @@
 //! Revoked clients, in a table where one more costs about the same among a million as among none.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
@@ -138,6 +138,11 @@ impl RevokedClients {
     pub fn moment_after(&self, ids: &[ClientId], now: Moment) -> Moment {
         let entries = ids.iter().filter_map(|&id| self.get(id));
         entries.fold(now, |at, entry| at.after(entry.at))
+    }
+
+    pub fn revoked_within(&self, time: &RangeInclusive<Moment>) -> impl Iterator<Item = ClientId> {
+        let entries = self.entries().filter(|it| time.contains(&it.at));
+        entries.map(|it| it.id)
     }
 
     /// Only the count remains.

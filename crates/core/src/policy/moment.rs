@@ -16,3 +16,9 @@ impl Moment {
         self.max(Self(earlier.0.saturating_add(1)))
     }
 }
+
+impl std::fmt::Display for Moment {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}

@@ -83,3 +83,21 @@ fn no_lease_spares_a_decryption_or_a_signature_its_confirm() {
     let ops = [KeyOp::Encrypt, KeyOp::Hmac, KeyOp::Sign];
     assert_eq!(ops.map(&mut is_leased), [true, false, false]);
 }
+
+/// A known issue: see the trust model's limits. Only a count can bound a node whose host owns its clock.
+#[test]
+#[should_panic(expected = "a revoked client would get it too")]
+fn known_issue_a_node_that_hears_no_news_derives_for_a_client_that_claims_a_lease() {
+    let mut port = Port::start();
+    port.script.unix_ms = u64::MAX / 2;
+    port.script.pass(script::MOMENT);
+    port.script.confirm();
+    let request = frames::Request::Derive(DeriveRequest {
+        path: "a",
+        context: "",
+        length: 32,
+        generation: 0,
+    });
+    let has_key = is_answered(&mut port, request, Some(Refusal::NoRegistry));
+    assert!(!has_key, "a revoked client would get it too");
+}

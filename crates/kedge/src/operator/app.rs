@@ -17,7 +17,7 @@ use super::{
     can::Can,
     issue::Issue,
     proposal::{self, change},
-    revocation::{self, Destroy, Revoke, Target},
+    revocation::{self, Destroy, Restore, Revoke},
     roles::{SetRole, Share},
 };
 use crate::report::{Report, table};
@@ -36,7 +36,7 @@ pub enum Command {
     /// Cut off some clients, or the whole app. One admin can, and nothing is deleted
     Revoke(Revoke),
     /// Undo a revocation
-    Restore(Target),
+    Restore(Restore),
     /// Drop the revoked clients whose --expires-within has passed
     Prune,
     /// Erase a revoked app's secrets and end its keys, for good, after a wait
@@ -99,7 +99,7 @@ impl Command {
             Self::Create { apps, limits } => create(operator, apps, limits),
             Self::Issue(issue) => issue.run(operator),
             Self::Revoke(revoke) => revoke.run(operator),
-            Self::Restore(target) => target.restore(operator),
+            Self::Restore(restore) => restore.run(operator),
             Self::Prune => revocation::prune(operator),
             Self::Destroy(destroy) => destroy.run(operator),
             Self::Role(role) => role.run(operator),

@@ -250,7 +250,8 @@ impl Shape {
             };
             let papers = Papers::endorsed(Custodian::of(seed.as_ref()), founding.certify(platform));
             let folder = folder.join(replica_folder(slot));
-            machine::write_replica(&folder, &operator, &papers, &sealed, &self.replicas[slot].1)?;
+            machine::write_replica(&folder, &operator, &papers, &self.replicas[slot].1)?;
+            sealed.write(&folder.join(machine::SEALED_ROOT))?;
             // An empty disk could be a wiped one, so a new registry starts from a sealed first log.
             let log = kedge_registry::first_log_from(&beginning, &trust, &root, &log_key, rng);
             files::write_private(&replica::log_path(&folder.join(machine::DATA)), &log)?;
@@ -316,8 +317,14 @@ impl Shape {
             }
             None => "Keep that folder private, and back it up.".into(),
         };
+        let alone = match self.replicas.len() {
+            1 => {
+                "\nWith one replica, the cluster stops with that machine, and believes its disk even if that was rolled back. Give three --registry for real data."
+            }
+            _ => "",
+        };
         let text = format!(
-            "Made cluster {cluster:.16} in {}. {first}\n\
+            "Made cluster {cluster:.16} in {}. {first}{alone}\n\
              Move each authority-N and registry-N folder to its machine, and start it there:\n  \
              kedge serve authority authority-N/server.toml\n  \
              kedge serve registry registry-N/server.toml\n\

@@ -18,7 +18,7 @@ use kedge_core::{
 };
 use kedge_server::{
     config::{self, AuthorityConfig, ConfigFile, NodeConfig, Port, ReplicaConfig},
-    files::{self, AuthorityKey, OwnKey, SealedRoot, Stored},
+    files::{self, AuthorityKey, OwnKey, Stored},
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +29,7 @@ pub const DATA: &str = "data";
 pub const CREDENTIAL: &str = "platform.key";
 const TRUST_ROOT: &str = "trust-root.pem";
 const AUTHORITY_KEY: &str = "authority.key";
-const SEALED_ROOT: &str = "registry-root.sealed";
+pub const SEALED_ROOT: &str = "registry-root.sealed";
 
 /// How many ports a server takes, from the one in its address.
 pub const PORTS: u16 = 3;
@@ -124,15 +124,14 @@ pub fn write_authority(
     config.save(&folder.join(CONFIG))
 }
 
+/// All but its [`SEALED_ROOT`].
 pub fn write_replica(
     folder: &Path,
     operator: &Operator,
     papers: &Papers,
-    root: &SealedRoot,
     address: &Address,
 ) -> Result<()> {
     let credential = write_identity(folder, operator, papers, "registry")?;
-    root.write(&folder.join(SEALED_ROOT))?;
     let config = ReplicaConfig {
         trust_root: TRUST_ROOT.into(),
         credential,

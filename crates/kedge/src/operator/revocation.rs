@@ -13,7 +13,7 @@ use clap::Args;
 use kedge_core::{
     format::Format,
     ids::AppName,
-    policy::{ClientId, Expiry, Fate, UriScheme},
+    policy::{ClientId, Expiry, Fate, Moment, UriScheme},
     view::View,
 };
 use kedge_registry::admin::{Action, Destruction, Instances, Revocation};
@@ -58,6 +58,15 @@ pub struct Revoke {
 }
 
 #[derive(Args)]
+pub struct Restore {
+    #[command(flatten)]
+    target: Target,
+    /// For a list whose names you lack: all that anyone revoked between these times, as `admin log` prints them. Up to 125,000 at once
+    #[arg(long, conflicts_with = "clients", num_args = 2, value_names = ["FROM", "TO"], value_parser = humantime::parse_rfc3339_weak)]
+    between: Vec<SystemTime>,
+}
+
+#[derive(Args)]
 pub struct Destroy {
     #[arg(value_name = "NAME")]
     app: AppName,
@@ -96,12 +105,34 @@ impl Revoke {
         if is_mapped && given.iter().any(|it| !it.contains("://")) {
             report.text += "\nA bare name is that of a client of `app issue`. Any other goes by its whole URI.";
         }
+        let is_unheard_of = |name: &&String| {
+            !name.contains("://") && naming::last_issued(operator, app, name).is_none()
+        };
+        if let Some(name) = target.instances.iter().find(is_unheard_of) {
+            report.text += &format!(
+                "\nThis profile's folder has issued no instance {name:?}. If that name is mistyped, its client is still served: --certificate reads the right one."
+            );
+        }
         Ok(report)
     }
 }
 
+impl Restore {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        let [from, to] = self.between[..] else {
+            return self.target.restore(operator);
+        };
+        let moment = |time: SystemTime| {
+            let since = time.duration_since(SystemTime::UNIX_EPOCH);
+            Moment::of(since.unwrap_or_default().as_millis() as u64)
+        };
+        let between = Revocation::Between(self.target.app, moment(from)..=moment(to));
+        proposal::order(operator, Action::Restore(between))
+    }
+}
+
 impl Target {
-    pub fn restore(self, operator: &mut Operator) -> Result<Report> {
+    fn restore(self, operator: &mut Operator) -> Result<Report> {
         let names = self.names()?;
         let names = names.iter().map(|it| naming::to_restore(&self.app, it));
         change(operator, &self.app, |view, _| {

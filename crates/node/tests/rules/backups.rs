@@ -51,6 +51,7 @@ fn the_registry_cannot_name_who_opens_a_backup() {
     assert!(label(&mut script, None).unwrap_err().contains("2 must"));
 
     let escrow = Escrow {
+        proposed: None,
         number: 1,
         holders: thief.clone(),
         threshold: 1,

@@ -74,8 +74,8 @@ impl Action {
         let app = |name| policy.apps.get(name);
         let leaving = || (view.slots.values().filter(|it| it.leaving)).map(|it| it.node);
         match self {
-            Self::Revoke(what) => Target::of(what.clone(), view.format).outlook(view, true),
-            Self::Restore(what) => (Target::of(what.clone(), view.format).outlook(view, false))
+            Self::Revoke(what) => Target::of(what.clone(), view).outlook(view, true),
+            Self::Restore(what) => (Target::of(what.clone(), view).outlook(view, false))
                 .taking([format!("the revocation of {:.200}", what.to_string())]),
             Self::AddClientCa(ca) => of_ca(policy, ca),
             Self::SetRole(name, role, new) => {

@@ -1,16 +1,19 @@
 //! The orders that cut something off, and the one that destroys an app.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, ops::RangeInclusive};
 
 use kedge_core::{
     format::Format,
     ids::{AppName, Hash, NodeId, PublicKey},
-    policy::{ClientId, Expiry, Scope, Subject},
+    policy::{ClientId, Expiry, Moment, Scope, Subject},
+    view::View,
 };
 use serde::{Deserialize, Serialize};
 
 /// A longer list travels as hashes, so that 100,000 clients fit in one order.
 const MAX_NAMED_BYTES: usize = 48 << 10;
+/// Of each scope, so that the change is no larger than the longest list's.
+const MAX_RESTORED_BY_TIME: usize = 125_000;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Revocation {
@@ -24,6 +27,8 @@ pub enum Revocation {
     ClientCa(Hash),
     /// Until their last certificate has expired. A restoration ignores that time.
     Instances(AppName, Instances, Expiry),
+    /// Only to restore: the app's clients, and all URIs, last revoked within these seconds of cluster time.
+    Between(AppName, RangeInclusive<Moment>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +54,7 @@ pub(crate) enum Target {
 }
 
 impl Target {
-    pub fn of(revocation: Revocation, format: Format) -> Self {
+    pub fn of(revocation: Revocation, view: &View) -> Self {
         let (app, instances, expiry) = match revocation {
             Revocation::App(name) => return Self::Subject(Subject::App(name)),
             Revocation::Node(node) => return Self::Subject(Subject::Node(node)),
@@ -58,8 +63,18 @@ impl Target {
             Revocation::ClientCa(hash) => return Self::Subject(Subject::ClientCa(hash)),
             Revocation::Instance(app, name) => (app, Instances::Named(vec![name]), Expiry::NEVER),
             Revocation::Instances(app, instances, expiry) => (app, instances, expiry),
+            Revocation::Between(app, time) => {
+                let mut ids = BTreeMap::new();
+                for scope in [Scope::App(app.id()), Scope::Uris] {
+                    let table = view.policy.revoked_clients.get(&scope);
+                    let found = table.into_iter().flat_map(|it| it.revoked_within(&time));
+                    let found = Vec::from_iter(found.take(MAX_RESTORED_BY_TIME));
+                    ids.extend((!found.is_empty()).then_some((scope, found)));
+                }
+                (app, Instances::Hashed(ids), Expiry::NEVER)
+            }
         };
-        let ids = instances.into_ids(&app, format);
+        let ids = instances.into_ids(&app, view.format);
         Self::Clients(app, ids, expiry)
     }
 }
@@ -114,6 +129,12 @@ impl fmt::Display for Revocation {
             Self::Issuer(key) => write!(f, "issuer {key}"),
             Self::Release(release) => write!(f, "release {release}"),
             Self::ClientCa(hash) => write!(f, "client CA {hash}"),
+            Self::Between(app, time) => write!(
+                f,
+                "the clients of app {app}, and the URIs of any app, that anyone revoked from Unix time {} to {}",
+                time.start(),
+                time.end()
+            ),
             Self::Instances(app, instances, expiry) => {
                 write!(f, "instances of app {app}")?;
                 if *expiry != Expiry::NEVER {

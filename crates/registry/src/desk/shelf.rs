@@ -26,11 +26,15 @@ const MEND_EVERY: Duration = Duration::from_millis(100);
 const CHECK_EVERY: Duration = Duration::from_secs(5);
 /// Files being read or written at once.
 const MAX_JOBS: usize = 8;
+/// After asking the others this often for a file, a replica no longer waits for it to be ready.
+const MAX_MISSES: u8 = 30;
 
 pub(crate) struct Shelf {
     /// The same at every replica, so that files can be passed on as they are.
     key: SecretKey,
     held: BTreeSet<Hash>,
+    /// How often each file was not on its disk.
+    misses: BTreeMap<Hash, u8>,
     /// With the replicas that want each.
     jobs: BTreeMap<Hash, BTreeSet<IncarnationId>>,
     /// What the last read found.
@@ -45,6 +49,7 @@ impl Shelf {
         Self {
             key,
             held: BTreeSet::new(),
+            misses: BTreeMap::new(),
             jobs: BTreeMap::new(),
             opened: None,
             cursor: 0,
@@ -78,6 +83,8 @@ impl Registry {
             }
         } else {
             self.shelf.held.remove(&name);
+            let misses = self.shelf.misses.entry(name).or_default();
+            *misses = misses.saturating_add(1);
             let fellows = self.fellows.iter().map(|(id, _)| id);
             // Passing a request on would send it round for ever if all had lost the file.
             if let Some(fellow) = fellows.choose(&mut self.rng).filter(|_| askers.is_empty()) {
@@ -85,6 +92,16 @@ impl Registry {
             }
         }
         self.shelf.opened = Some((name, records));
+    }
+
+    /// Whether it still checks or fetches old files. Replacing the next replica meanwhile could lose them.
+    pub fn is_fetching_log(&self) -> bool {
+        let (volumes, shelf) = (&self.state().volumes, &self.shelf);
+        let old = &volumes.closed[..volumes.closed.len() - volumes.at_hand().len()];
+        let is_awaited = |name| {
+            !shelf.held.contains(name) && shelf.misses.get(name).is_none_or(|it| *it < MAX_MISSES)
+        };
+        shelf.held.len() < volumes.closed.len() && old.iter().any(|it| is_awaited(&it.name))
     }
 
     pub(crate) fn lend_volume(&mut self, to: IncarnationId, name: Hash) {
@@ -147,11 +164,12 @@ impl Registry {
         if !is_check_due && shelf.held.len() == closed.len() {
             return;
         }
-        let mut turns = (1..=closed.len()).map(|step| (shelf.cursor + step) % closed.len());
-        let next = turns.find(|&it| is_check_due || !shelf.held.contains(&closed[it].name));
-        if let Some(next) = next {
-            let name = closed[next].name;
-            (shelf.cursor, shelf.checked_at) = (next, now);
+        let turns = (1..=closed.len()).map(|step| (shelf.cursor + step) % closed.len());
+        let due = turns.filter(|&it| is_check_due || !shelf.held.contains(&closed[it].name));
+        // Half of the jobs are left for what the others send, or ask for.
+        let count = if is_check_due { 1 } else { MAX_JOBS / 2 };
+        for (next, name) in Vec::from_iter(due.take(count).map(|it| (it, closed[it].name))) {
+            (self.shelf.cursor, self.shelf.checked_at) = (next, now);
             self.start_job(name, None);
         }
     }

@@ -32,7 +32,7 @@ impl State {
         if self.view.format == Format::V1 {
             self.revoke_in_format_1(revocation);
         } else {
-            match Target::of(revocation, self.view.format) {
+            match Target::of(revocation, &self.view) {
                 Target::Subject(subject) => {
                     self.check_room_for(&subject, signers)?;
                     self.pronounce(subject, true);
@@ -59,7 +59,7 @@ impl State {
         // While a recovery is due, the revocation may be known only to the key nodes.
         let check = |is_revoked| require(is_revoked, format!("{unknown} is not revoked"));
         let is_due = !self.is_open();
-        match Target::of(revocation, self.view.format) {
+        match Target::of(revocation, &self.view) {
             Target::Subject(subject) => {
                 if let Subject::App(name) = &subject {
                     self.check_not_destroyed(name)?;
@@ -72,7 +72,10 @@ impl State {
                 }
                 check(policy.is_revoked(&subject) || is_due)?;
                 let banned = self.seats_where(|slot| slot.leaving && self.view.is_banned(slot));
-                self.pronounce(subject, false);
+                self.pronounce(subject.clone(), false);
+                if let (Subject::ClientCa(hash), true) = (subject, self.view.format >= Format::V4) {
+                    self.follow_renewals(hash, &policy);
+                }
                 for seat in banned {
                     if !self.view.is_banned(&self.view.slots[&seat]) {
                         self.edit(seat, |slot| slot.leaving = false);
@@ -170,6 +173,7 @@ impl State {
         let policy = &self.view.policy;
         let (app, names) = match revocation {
             Revocation::App(app) => return self.check_app(app),
+            Revocation::Between(..) => return Err("a time names only clients to restore".into()),
             Revocation::Instance(app, name) => (app, std::slice::from_ref(name)),
             Revocation::Instances(app, Instances::Named(names), _) => (app, &names[..]),
             Revocation::Instances(app, Instances::Hashed(_), _) => (app, &[][..]),
@@ -263,7 +267,9 @@ impl State {
                 }
                 PolicyChange::RemoveClientCa(hash)
             }
-            Revocation::Instances(..) => unreachable!("`check_order` refuses it in format 1"),
+            Revocation::Instances(..) | Revocation::Between(..) => {
+                unreachable!("`check_order` refuses it in format 1")
+            }
         };
         self.set(change);
     }

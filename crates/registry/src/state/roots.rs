@@ -1,10 +1,12 @@
 //! When the registry needs a new root, which it takes, and how earlier ones are retired.
 
+use std::sync::Arc;
+
 use kedge_core::{
     custody::CustodyChange,
     format::Format,
     ids::{Hash, NodeId},
-    policy::{ClientCa, PolicyChange, Subject, UriScheme},
+    policy::{ClientCa, Policy, PolicyChange, Subject, UriScheme},
     roots::{Root, RootChange},
     trust::TrustRoot,
 };
@@ -118,6 +120,21 @@ impl State {
                 ca.renewers.clone_from(&ordered.renewers);
                 self.set(PolicyChange::AddClientCa(ca));
             }
+        }
+    }
+
+    /// A restored CA of the cluster's own has missed any `ca renewals off`. `before` is from before that restoration.
+    pub(super) fn follow_renewals(&mut self, restored: Hash, before: &Policy) {
+        let is_own = |ca: &&Arc<ClientCa>| ca.uris == UriScheme::Native;
+        let are_off = (before.client_cas.values().find(is_own)).is_some_and(|it| !it.renews());
+        if let Some(ca) = before
+            .revoked_cas
+            .get(&restored)
+            .filter(|it| is_own(it) && it.renews() && are_off)
+        {
+            let mut ca = ClientCa::clone(ca);
+            ca.renewers.clear();
+            self.set(PolicyChange::AddClientCa(ca));
         }
     }
 

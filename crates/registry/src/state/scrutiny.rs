@@ -35,8 +35,16 @@ impl State {
                 "that platform has been a replica before: make a new key on its machine",
             ),
             Action::Custody(CustodyChange::Escrow(escrow)) => {
+                require(
+                    (escrow.statement.proposed).is_none_or(|(era, _)| era == self.view.era),
+                    "this proposal is from before a recovery: make it again",
+                )?;
                 self.check_not_withdrawn(|| escrow.statement.hash(), &signed.appointers)
             }
+            Action::Withdraw(hash) => require(
+                (policy.custody.escrow.iter()).all(|it| it.statement.hash() != *hash),
+                "that proposal has been carried out already",
+            ),
             Action::Revoke(Revocation::Instances(_, Instances::Hashed(ids), _))
                 if self.is_open() =>
             {

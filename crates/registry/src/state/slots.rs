@@ -44,6 +44,17 @@ impl State {
         if seat.is_some_and(|it| self.view.is_banned(&self.view.slots[&it])) {
             return Err(Refusal::Revoked);
         }
+        let issuer = candidate.issuer.as_ref().map(|it| it.key);
+        let slot = seat
+            .map(|it| &self.view.slots[&it])
+            .filter(|_| self.is_open());
+        // Quorums go by the slot's region, and revocations by its issuer.
+        if slot.is_some_and(|it| it.region != candidate.region || it.issuer != issuer) {
+            self.check_candidate(candidate)?;
+            return Err(Refusal::Rejected(
+                "its platform has a slot under another region or issuer: start its earlier folder, or run `kedge node remove` first".into(),
+            ));
+        }
         self.check_candidate(candidate)
     }
 

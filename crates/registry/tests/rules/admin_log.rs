@@ -128,3 +128,19 @@ fn no_number_of_revocations_makes_a_proposal_lapse_or_lets_an_order_count_twice(
     }
     assert_eq!(world.view().policy.min_nodes, 8);
 }
+
+#[test]
+fn a_new_replica_says_that_it_lacks_old_files_until_it_has_them_or_nobody_has() {
+    let mut world = with_app();
+    fill_log(&mut world, 100);
+    let is_fetching = |it: &World| it.replicas[2].process.as_ref().unwrap().1.is_fetching_log();
+    for is_lost in [false, true] {
+        let first = if is_lost { 0 } else { 2 };
+        (first..3).for_each(|slot| world.replicas[slot].shelf.as_mut().unwrap().clear());
+        world.start_replica(2);
+        world.until(5000, is_fetching);
+        world.until(60_000, |it| !is_fetching(it));
+        let files = world.replicas[2].shelf.as_ref().unwrap().len();
+        assert_eq!(files >= 16, !is_lost, "{files}");
+    }
+}

@@ -17,6 +17,7 @@ fn an_escrow_needs_the_threshold_and_no_earlier_one_comes_back() {
     let mut world = World::with_replicas(3);
     let escrow = |world: &World, number, signers| {
         let escrow = Escrow {
+            proposed: None,
             number,
             holders: vec![key("holder", number as usize).public()],
             threshold: 1,

@@ -7,7 +7,7 @@ use kedge_core::{
     format::Format,
     guard::ReplicaPapers,
     ids::{AppName, Hash, NodeId, PublicKey},
-    policy::{ClientId, Expiry, Scope},
+    policy::{ClientCa, ClientId, Expiry, Moment, Scope, UriScheme},
     roots::RootChange,
     status::Refusal,
     trust::{AdminSet, Endorsed, Succession},
@@ -166,6 +166,7 @@ fn a_withdrawn_escrow_is_refused() {
     for format in [Format::V3, Format::NEWEST] {
         let mut world = World::at_format(3, format);
         let escrow = Escrow {
+            proposed: None,
             number: 1,
             holders: vec![world.keys.admins[1].public()],
             threshold: 1,
@@ -346,4 +347,126 @@ fn a_dismissed_auditor_has_no_key_to_later_records() {
     world.until(3000, |it| {
         it.nodes.iter().all(|node| node.boot.keys.len() == 2)
     });
+}
+
+#[test]
+fn a_seated_key_keeps_its_region_and_its_issuer() {
+    let mut world = World::serving(4);
+    let papers = issuer(&world, 0);
+    certify(&mut world, 2, 0, papers);
+    let seed = world.nodes[3].credential.seed.clone();
+    world.nodes[3].credential = world.keys.credential(seed, "elsewhere", Role::Node);
+    world.reboot(3);
+    world.run(3000);
+    for node in [2, 3] {
+        assert!(
+            matches!(world.denial(node), Some(Refusal::Rejected(why)) if why.contains("another region or issuer"))
+        );
+    }
+}
+
+#[test]
+fn an_admin_whom_her_own_order_has_removed_hears_that_it_is_done() {
+    let mut world = World::with_replicas(3);
+    let others = world.keys.admins[1..]
+        .iter()
+        .map(SigningKey::public)
+        .collect();
+    let order = world.draft(Action::ReplaceAdmins(succession(&world, others)));
+    let order = world.keys.sign(order, &world.keys.admins[..1]);
+    assert_eq!([(); 2].map(|()| refusal(&mut world, &order)), [None, None]);
+    assert!(matches!(world.call(Call::Status), Answer::Refused(_)));
+}
+
+#[test]
+fn an_escrow_that_was_carried_out_cannot_be_withdrawn_and_one_from_another_era_is_refused() {
+    let mut world = World::with_replicas(3);
+    let escrow = |era| Escrow {
+        number: 1,
+        holders: vec![key("holder", 0).public()],
+        threshold: 1,
+        proposed: Some((era, Default::default())),
+    };
+    let [stale, fresh] =
+        [1, 0].map(|era| Action::Custody(CustodyChange::Escrow(world.keys.endorse(escrow(era)))));
+    world.must_refuse(stale, "before a recovery");
+    world.must(fresh);
+    world.must_refuse(Action::Withdraw(escrow(0).hash()), "carried out already");
+}
+
+#[test]
+fn the_threshold_restores_a_list_whose_names_it_lacks_by_its_time() {
+    let mut world = World::serving(3);
+    world.must(create(&["pay"]));
+    let scope = Scope::App(pay().id());
+    let mut times = Vec::new();
+    for (admin, count) in [(0, 1), (2, 5000), (0, 2)] {
+        world.run(3000);
+        times.push(Moment::of(world.stamp().time_ms - 1000));
+        let list = hashed(scope, count << 32, count);
+        assert_eq!(alone(&mut world, admin, Action::Revoke(list)), None);
+    }
+    let between = Revocation::Between(pay(), times[1]..=times[2]);
+    assert!(alone(&mut world, 2, Action::Restore(between.clone())).is_some());
+    world.must_refuse(Action::Revoke(between.clone()), "only clients to restore");
+    world.must(Action::Restore(between));
+    world.until(500, |it| {
+        it.view().policy.revoked_clients[&scope].count() == 3
+    });
+}
+
+#[test]
+fn a_restored_ca_does_not_bring_back_renewals_that_were_turned_off() {
+    let mut world = World::with_replicas(3);
+    let own = |der: &[u8], renewers| {
+        let mut ca = ClientCa::new(der.into(), UriScheme::Native);
+        ca.renewers = renewers;
+        Action::AddClientCa(ca)
+    };
+    let (first, renewer) = (
+        world.keys.trust.client_ca.clone(),
+        world.keys.trust.node_ca.clone(),
+    );
+    world.must(own(b"second", vec![renewer]));
+    let revocation = Revocation::ClientCa(Hash::of_bytes(&first));
+    world.must(Action::Revoke(revocation.clone()));
+    world.must(own(b"second", Vec::new()));
+    world.must(Action::Restore(revocation));
+    world.run(500);
+    let renews = Vec::from_iter(
+        world
+            .view()
+            .policy
+            .client_cas
+            .values()
+            .map(|it| it.renews()),
+    );
+    assert_eq!(renews, [false; 2]);
+}
+
+#[test]
+fn the_raise_waits_for_every_authority() {
+    let mut world = World::at_format(1, Format::V3);
+    world
+        .process(0)
+        .unwrap()
+        .note_authority_release("a:1", true);
+    world.must_refuse(Action::RaiseFormat(Format::V4), "the authority at a:1");
+    world
+        .process(0)
+        .unwrap()
+        .note_authority_release("a:1", false);
+    world.must(Action::RaiseFormat(Format::V4));
+}
+
+#[test]
+fn replicas_roll_off_a_release_that_was_revoked_first() {
+    let mut world = World::with_replicas(3);
+    world.must(Action::Revoke(Revocation::Release(RELEASE)));
+    for slot in 0..3 {
+        world.replicas[slot].release = Hash([2; 32]);
+        world.start_replica(slot);
+        world.run(5000);
+        assert!(world.process(slot).unwrap().is_ready(), "slot {slot}");
+    }
 }

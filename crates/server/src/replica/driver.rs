@@ -148,7 +148,14 @@ impl Driver {
                 self.registry.stored(ticket?);
                 self.health.log_writes.inc();
             }
-            Input::Authority { address, attests } => {
+            Input::Authority {
+                address,
+                attests,
+                is_old,
+            } => {
+                self.registry.note_authority_release(&address, is_old);
+                // It can't check what later admins certify.
+                let attests = attests && !(is_old && self.registry.view().format >= Format::V4);
                 self.registry.tried_authority(address, attests)
             }
             Input::Shelved(name, file) => self.registry.shelved(name, file),
@@ -267,6 +274,8 @@ impl Driver {
             (1, false) => tracing::warn!("reaches no quorum; `kedge status` says why"),
             _ => {}
         }
+        let is_fetching = self.registry.is_fetching_log();
+        (self.health.is_fetching_log).store(is_fetching, std::sync::atomic::Ordering::Relaxed);
         self.health.voting.set(self.registry.is_voting().into());
         self.health.leading.set(leading.into());
         self.health.needed.set(self.registry.is_needed().into());
@@ -285,7 +294,7 @@ pub(super) async fn keep_links(network: Network, own: u8, addresses: Vec<String>
 
 /// Only booting servers need an authority, so nothing else would notice that it is gone.
 pub(super) async fn watch_authority(
-    question: Question,
+    [question, probe]: [Question; 2],
     address: String,
     inputs: mpsc::Sender<Input>,
 ) {
@@ -298,7 +307,15 @@ pub(super) async fn watch_authority(
         }
         attested = failure.is_none();
         let (address, attests) = (address.clone(), attested);
-        let _ = inputs.send(Input::Authority { address, attests }).await;
+        let probed = || tokio::time::timeout(PATIENCE, probe.clone().ask(address.clone()));
+        let is_old = attests && matches!(probed().await, Ok(Ok(_)));
+        let _ = inputs
+            .send(Input::Authority {
+                address,
+                attests,
+                is_old,
+            })
+            .await;
         tokio::time::sleep(AUTHORITY_CHECK).await;
     }
 }

@@ -13,6 +13,7 @@ use crate::{metrics, notary::Counts, overview::page::Newest};
 pub(super) struct Health {
     pub network: OnceLock<Network>,
     pub ready: Gauge,
+    pub is_fetching_log: std::sync::atomic::AtomicBool,
     pub voting: Gauge,
     pub leading: Gauge,
     /// Not shown: see [`Registry::is_needed`].
@@ -58,6 +59,13 @@ impl Health {
         let monitor = Monitor::new(metrics, move || match health.network.get() {
             None => Err("no authority has attested it".into()),
             Some(_) if health.ready.get() == 0 => Err("it reaches no quorum of replicas".into()),
+            Some(_)
+                if health
+                    .is_fetching_log
+                    .load(std::sync::atomic::Ordering::Relaxed) =>
+            {
+                Err("it is still checking or fetching the admin log's files".into())
+            }
             // Whoever restarts replicas in turn stops the next one on this answer.
             Some(_) if health.voting.get() == 0 => Err("it does not vote yet".into()),
             Some(_) => Ok(()),

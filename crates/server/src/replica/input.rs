@@ -36,6 +36,8 @@ pub(super) enum Input {
     Authority {
         address: String,
         attests: bool,
+        /// It does not read this release's newest format.
+        is_old: bool,
     },
     Bearing(oneshot::Sender<Bearing>),
     Publish(Box<Publication>),

@@ -81,7 +81,11 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
         attestation = boot.attest(&endpoint, &config.authorities, || Format::NEWEST.in_nonce()) => attestation,
         () = signals.next() => return Ok(()),
     };
-    let question = boot.question(&endpoint, Nonce::default());
+    let question = [
+        Nonce::default(),
+        crate::authority::probe_for(Format::NEWEST),
+    ]
+    .map(|nonce| boot.question(&endpoint, nonce));
     let [_, keeper] = boot.enclave.keeper_keys();
     let keyring = Keyring::new(
         &root,

@@ -4,7 +4,12 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use clap::{Args, value_parser};
-use kedge_core::{custody::Escrow, ids::PublicKey, trust::Endorsed};
+use kedge_core::{
+    custody::Escrow,
+    format::Format,
+    ids::{Nonce, PublicKey},
+    trust::Endorsed,
+};
 use serde_json::json;
 
 use crate::{
@@ -37,6 +42,8 @@ impl SetEscrow {
             number: present.number + 1,
             holders: Vec::from_iter(BTreeSet::from_iter(self.holders)),
             threshold,
+            proposed: (status.view.format >= Format::V4)
+                .then(|| (status.view.era, Nonce::random(&mut rand::rng()))),
         };
         escrow.check().map_err(anyhow::Error::msg)?;
         let escrow = Endorsed::unsigned(escrow, policy.successions.clone());

@@ -1,10 +1,10 @@
 //! What the last signature sets off: an order, a new folder, or both.
 
-use std::path::Path;
+use std::{fs, path::Path};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use kedge_core::{
-    attest::{Issuer, Platform, Release},
+    attest::{Issuer, Platform, Release, Role},
     crypto::SecretKey,
     custody::Escrow,
     trust::{AdminSet, Endorsed, Succession},
@@ -15,6 +15,7 @@ use serde_json::json;
 
 use super::{Change, draft, escrow_action, order, submit::submit};
 use crate::{
+    exit,
     operator::{
         Operator, RELEASES, Registry,
         machine::{self, Custodian, NodeOptions, Papers},
@@ -64,6 +65,12 @@ pub fn finish_node(
         options.address,
         quoted(out.join(machine::CONFIG)),
     );
+    let text = match papers.key {
+        Custodian::Folder(_) => {
+            text + "\nThe folder has the node's key, so any copy of it can be that node. With --key it has none: see docs/install.md."
+        }
+        _ => text,
+    };
     let json = json!({"id": id, "config": config.to_string_lossy()});
     Ok(Report::new(text, json))
 }
@@ -145,6 +152,9 @@ fn finish_release(
     Ok(Report::new(text, json))
 }
 
+const UNFINISHED: &str = "the slot's old machine may be shut out, and the new folder can't start yet; \
+                          run this again with another --out";
+
 fn finish_replica(
     operator: &mut Operator,
     (seed, platform): (Option<&SecretKey>, &Endorsed<Platform>),
@@ -156,22 +166,34 @@ fn finish_replica(
         Papers::endorsed(Custodian::of(seed), platform.clone()),
         address.parse()?,
     );
-    let config = machine::create_folder(out, |folder| {
-        let registry = Registry::connect(operator)?;
-        let status = registry.status(operator)?;
-        // Nothing is given out for an order that is refused.
-        if !status.view.policy.replicas.contains(&papers.node()) {
-            submit(operator, order)?;
-        }
-        let root = match operator.registry_root()?.zip(seed) {
-            Some((root, seed)) => seal_root(&root, seed)?,
-            None => SealedRoot(registry.root_for(platform).context(
-                "the slot's old machine is shut out, but the new one has no folder yet; run this again",
-            )?),
+    let registry = Registry::connect(operator)?;
+    let has_slot = |operator: &mut Operator| {
+        let replicas = registry.status(operator)?.view.policy.replicas.clone();
+        let Role::Replica { slot } = platform.statement.role else {
+            bail!("this proposal certifies no replica");
         };
-        machine::write_replica(folder, operator, &papers, &root, &parsed)
-    })?
-    .join(machine::CONFIG);
+        Ok(replicas.get(usize::from(slot)) == Some(&papers.node()))
+    };
+    let is_ordered = has_slot(operator)?;
+    // The folder comes first, so that no slot is pinned to a key that was never saved.
+    let fill = |folder: &Path| machine::write_replica(folder, operator, &papers, &parsed);
+    let folder = machine::create_folder(out, fill)?;
+    if !is_ordered && let Err(error) = submit(operator, order) {
+        if !exit::may_have_changed(&error) {
+            fs::remove_dir_all(&folder)?;
+            return Err(error);
+        }
+        return Err(error.context(UNFINISHED));
+    }
+    exit::note_change();
+    // The registry gives it only once the order has passed.
+    let root = match operator.registry_root()?.zip(seed) {
+        Some((root, seed)) => seal_root(&root, seed)?,
+        None => SealedRoot(registry.root_for(platform).context(UNFINISHED)?),
+    };
+    root.write(&folder.join(machine::SEALED_ROOT))
+        .context(UNFINISHED)?;
+    let config = folder.join(machine::CONFIG);
     let text = format!(
         "The slot's old machine is shut out. Move the folder to {address}, and start it there:\n  \
          kedge serve registry {}\n\

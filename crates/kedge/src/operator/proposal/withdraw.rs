@@ -38,19 +38,36 @@ impl Change {
 
     fn revocation(&self, status: &Status) -> Result<Option<Revocation>> {
         let id = |platform: &Endorsed<Platform>| NodeId::of_platform(&platform.statement.key);
+        let (policy, mut slots) = (&status.view.policy, status.view.slots.values());
         Ok(match self {
-            Self::Order(_) | Self::Escrow(_) => None,
+            Self::Order(_) => None,
+            Self::Escrow(escrow) => {
+                let present = policy.custody.escrow.as_ref();
+                ensure!(
+                    present.is_none_or(|it| it.statement.number < escrow.statement.number),
+                    "this or a later escrow has been carried out; `kedge backup escrow` shows and replaces it"
+                );
+                None
+            }
             Self::Node(_, platform, _) | Self::OwnNode(platform, _) => {
+                ensure!(
+                    slots.all(|it| it.node != id(platform)),
+                    "nothing was revoked, since that node is in the cluster; `kedge node revoke` cuts it off"
+                );
                 Some(Revocation::Node(id(platform)))
             }
             Self::Replica(_, platform, ..) | Self::OwnReplica(platform, ..) => {
                 ensure!(
-                    !status.view.policy.replicas.contains(&id(platform)),
+                    !policy.replicas.contains(&id(platform)),
                     "that proposal has been carried out already"
                 );
                 Some(Revocation::Node(id(platform)))
             }
             Self::Issuer(_, issuer) | Self::OwnIssuer(issuer) => {
+                ensure!(
+                    slots.all(|it| it.issuer != Some(issuer.statement.key)),
+                    "nothing was revoked, since that issuer has nodes in the cluster; `kedge platform revoke-issuer` cuts them off"
+                );
                 Some(Revocation::Issuer(issuer.statement.key))
             }
             // The registry holds a release that it lists to its own word, and servers may be running it.
