@@ -19,3 +19,6 @@ look at the hidden value, which fails for a destroyed one.
 older agent deleted has no mark.
 
 **Test.** `test_a_secret_keeps_its_kind_while_no_value_can_be_read` in `python/tests/test_limits.py`.
+
+**The first fix passed over a mark that the quota refused,** as a model tester showed. The sequencer now takes labels of up to
+five bytes whatever the room, which is the mark alone. Where a secret has labels too and the app has not one byte, the delete is refused.

@@ -17,3 +17,5 @@ headers.
 **Cost.** A child that was used past its `ttl` now gets 403. None can be renewed.
 
 **Test.** The first three tests of `python/tests/test_limits.py`.
+
+**The first fix let a child's watch run on,** as a model tester showed. It now ends with the token.

@@ -5,7 +5,7 @@ import subprocess
 import hvac
 import kedge
 import pytest
-from conftest import KEDGE, agent_for, wait_until
+from conftest import KEDGE, PATIENCE, agent_for, wait_until
 from hvac.exceptions import Forbidden, InvalidRequest, RateLimitExceeded
 
 
@@ -42,6 +42,32 @@ def test_a_child_token_ends_and_cannot_outlive_itself(agent):
     ).is_authenticated()
     brief, _ = child(agent, ttl="1h", explicit_max_ttl=1)
     wait_until(lambda: not brief.is_authenticated())
+
+
+def test_a_childs_watch_ends_with_it(agent, folder, tmp_path):
+    child = post(agent, "auth/token/create", ttl=4)["auth"]["client_token"]
+    (tmp_path / "child").write_text(child)
+    with pytest.raises(kedge.Forbidden):
+        next(kedge.Client.agent(agent.url, token_file=tmp_path / "child").watch(folder))
+
+
+def test_a_secret_keeps_its_kind_in_an_app_that_is_full(cluster, folder, tmp_path):
+    profile, token, app = tmp_path / "app.toml", tmp_path / "token", f"app-{folder}"
+    for order in (
+        ["create", app, "--max-bytes", "100"],
+        ["issue", app, "--write", "--out", profile],
+    ):
+        subprocess.run(
+            [KEDGE, "--profile", cluster["admin"], "app", *order], check=True
+        )
+    options = ["--listen", "127.0.0.1:0", "--token-file", token]
+    with agent_for(cluster, *options, profile=profile) as url:
+        client = kedge.Client.agent(url, token_file=token, timeout=PATIENCE)
+        kv = hvac.Client(url, token.read_text().strip()).secrets.kv.v2
+        client.put("db", "x" * 100)
+        kv.delete_latest_version_of_secret("db")
+        kv.create_or_update_secret("db", {"value": "new"})
+        assert client.get("db").text == "new"
 
 
 def test_transit_refuses_what_it_would_drop(agent, folder):

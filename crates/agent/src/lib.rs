@@ -129,7 +129,7 @@ impl Agent {
     }
 
     async fn answer(&self, head: &Parts, body: &mut Caller, place: &Place) -> Response {
-        let admitted = (self.token.as_ref()).map_or(Ok(()), |token| token.admit(&head.headers));
+        let admitted = (self.token.as_ref()).map_or(Ok(None), |token| token.admit(&head.headers));
         if admitted.is_ok() {
             place.keep();
         }
@@ -137,7 +137,9 @@ impl Agent {
             _ if vault::is_login(head) => {
                 Box::pin(vault::log_in(self.token.as_ref(), head, body)).await
             }
-            (Ok(()), false) => native::answer(&self.backend, head, body, &self.stopped).await,
+            (Ok(end_s), false) => {
+                native::answer(&self.backend, head, body, (&self.stopped, end_s)).await
+            }
             (Err(error), false) => render::error(&error),
             (Err(error), true) if !vault::is_public(head) => vault::Failure::from(error).into(),
             (_, true) => {

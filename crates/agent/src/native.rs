@@ -10,17 +10,20 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{backend::Backend, listener::Caller};
+use crate::{backend::Backend, listener::Caller, token};
+
+/// A watch goes on until the agent stops, or until the Unix second at which its token ends.
+type Until<'a> = (&'a watch::Receiver<bool>, Option<u64>);
 
 pub(crate) async fn answer(
     backend: &Backend,
     head: &Parts,
     body: &mut Caller,
-    stopped: &watch::Receiver<bool>,
+    until: Until<'_>,
 ) -> Response {
     match Route::parse(head) {
         Ok(Route::Derive) => (derive(backend, body).await).unwrap_or_else(|it| render::error(&it)),
-        Ok(route) => (Box::pin(follow(route, backend, body, stopped)).await)
+        Ok(route) => (Box::pin(follow(route, backend, body, until)).await)
             .unwrap_or_else(|error| render::error(&error)),
         Err(rejection) => render::rejection(&rejection),
     }
@@ -44,7 +47,7 @@ async fn follow(
     route: Route,
     backend: &Backend,
     body: &mut Caller,
-    stopped: &watch::Receiver<bool>,
+    (stopped, end_s): Until<'_>,
 ) -> Result<Response, Error> {
     let body = match route.body_limit() {
         Some(limit) => read_body(body, limit).await?,
@@ -95,7 +98,7 @@ async fn follow(
             let (watch, mut stopped) = (client.watch(&prefix, after).await?, stopped.clone());
             tokio::spawn(async move {
                 tokio::select! {
-                    _ = relay(watch, &chunks) => {}
+                    _ = relay(watch, &chunks, end_s) => {}
                     _ = chunks.closed() => {}
                     _ = stopped.changed() => {}
                 }
@@ -107,14 +110,16 @@ async fn follow(
 }
 
 /// An outage only silences the heartbeats: the stream goes on, without a gap, when it is over.
-async fn relay(mut watch: Watch, chunks: &mpsc::Sender<Bytes>) -> Option<()> {
+async fn relay(mut watch: Watch, chunks: &mpsc::Sender<Bytes>, end_s: Option<u64>) -> Option<()> {
     loop {
-        match watch.next_through_outages().await {
+        let next = watch.next_through_outages().await.map_err(Error::from);
+        let has_ended = end_s.is_some_and(|it| it <= token::now_s());
+        match if has_ended { Err(token::ended()) } else { next } {
             Ok(next) => (chunks
                 .send(render::events(&next.changes, next.through))
                 .await)
                 .ok()?,
-            Err(error) => return chunks.send(render::error_event(&error.into())).await.ok(),
+            Err(error) => return chunks.send(render::error_event(&error)).await.ok(),
         }
     }
 }

@@ -83,9 +83,10 @@ impl Token {
         shown(headers).find(|token| hash(token) == self.hash || is_alive(token))
     }
 
-    pub fn admit(&self, headers: &HeaderMap) -> Result<(), Error> {
-        if self.good(headers).is_some() {
-            return Ok(());
+    /// Returns when the token ends, if it does.
+    pub fn admit(&self, headers: &HeaderMap) -> Result<Option<u64>, Error> {
+        if let Some(token) = self.good(headers) {
+            return Ok(self.end_of(token));
         }
         let why = "permission denied; send the token in the agent's --token-file, as a bearer token or X-Vault-Token";
         Err(Error::new(Code::Forbidden, why))
@@ -99,6 +100,10 @@ pub(crate) fn shown(headers: &HeaderMap) -> impl Iterator<Item = &str> {
         scheme.eq_ignore_ascii_case("bearer").then_some(token)
     });
     [text("x-vault-token"), bearer].into_iter().flatten()
+}
+
+pub(crate) fn ended() -> Error {
+    Error::new(Code::Forbidden, "permission denied; this token has ended")
 }
 
 pub(crate) fn now_s() -> u64 {

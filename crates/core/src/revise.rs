@@ -14,6 +14,9 @@ pub const KEPT_BY_REVISE: u32 = 10;
 /// Each write of a secret carries about 35 bytes for each revision that is kept.
 pub const MAX_KEPT: u32 = 1000;
 
+/// Labels this short are never refused. They hold the agent's mark, which must precede a delete.
+pub const FREE_LABEL_BYTES: usize = 5;
+
 /// Where the agent of release 0.1.0 keeps what it deletes.
 pub const COPIES_FOLDER: &str = ".vault-deleted/";
 
@@ -81,6 +84,12 @@ impl Revise {
             Self::Configure { labels, .. } => labels.as_ref(),
             _ => None,
         }
+    }
+
+    /// Whether it only sets labels of at most [`FREE_LABEL_BYTES`].
+    pub fn is_mark(&self) -> bool {
+        matches!(self, Self::Configure { change, labels: Some(labels), unchanged_since: Some(_) }
+            if *change == SettingsChange::default() && labels.len() <= FREE_LABEL_BYTES)
     }
 
     pub fn numbers(&self) -> &[u64] {

@@ -94,8 +94,7 @@ fn own<'a>(token: Option<&Token>, head: &'a Parts) -> Result<(&'a str, Option<u6
     let Some(token) = token else {
         return Ok((token::shown(&head.headers).next().unwrap_or(NO_TOKEN), None));
     };
-    let ended = || Error::new(Code::Forbidden, "permission denied; this token has ended");
-    let shown = token.good(&head.headers).ok_or_else(ended)?;
+    let shown = token.good(&head.headers).ok_or_else(token::ended)?;
     Ok((shown, token.end_of(shown)))
 }
 

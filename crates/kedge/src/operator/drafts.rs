@@ -9,7 +9,8 @@ use std::{
 
 use tempfile::{Builder, NamedTempFile, TempDir};
 
-const PREFIX: &str = ".kedge-draft-";
+/// Earlier releases' drafts lack its last word, and a lock.
+const PREFIX: &str = ".kedge-draft-locked-";
 
 pub fn file(folder: &Path) -> io::Result<NamedTempFile> {
     sweep(folder);

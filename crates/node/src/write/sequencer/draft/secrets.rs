@@ -113,9 +113,9 @@ impl Draft {
             Action::Revise(_) if facts.format == Format::V1 => return None,
             Action::Revise(revise) => self.revise(revise, &mut edit, seen, [value, stored], facts),
         };
-        let (record, is_moved) = (
+        let (record, is_free) = (
             edit.record,
-            matches!(write.action, Action::Revise(Revise::Adopt { .. })),
+            matches!(&write.action, Action::Revise(it) if matches!(it, Revise::Adopt { .. }) || it.is_mark()),
         );
         let fits = |draft: &mut Self, new: &Record| match write.action {
             Action::Put { .. } => draft.fits_beside_unasked(quota, old.as_ref(), new, facts),
@@ -126,8 +126,8 @@ impl Draft {
             Verdict::Erase => Outcome::Done {
                 version: self.delete(record.key, old, facts),
             },
-            Verdict::Store(_) if !is_moved && !fits(self, &record) => Outcome::QuotaExceeded,
-            Verdict::Store(_) if !is_moved && !self.has_disk_for(old.as_ref(), &record, facts) => {
+            Verdict::Store(_) if !is_free && !fits(self, &record) => Outcome::QuotaExceeded,
+            Verdict::Store(_) if !is_free && !self.has_disk_for(old.as_ref(), &record, facts) => {
                 match facts.format {
                     Format::V1 => Outcome::QuotaExceeded,
                     _ => Outcome::DisksFull,
