@@ -23,6 +23,7 @@ use crate::{
     Leasing, Service,
     account::Account,
     audit::Log,
+    batches::Batches,
     metrics::Meters,
     rounds::Rounds,
     shares::Share,
@@ -49,6 +50,7 @@ pub(crate) struct App {
     pub sessions: Share,
     pub line: Arc<Line>,
     pub parser: Arc<Semaphore>,
+    pub batches: Batches,
     /// For itself, and each app that shares with it.
     relays: Mutex<HashMap<AppId, Relay>>,
 }
@@ -131,11 +133,13 @@ impl Lane {
         let mut apps = self.apps.lock();
         let known = apps.entry(name.cloned()).or_default();
         known.upgrade().unwrap_or_else(|| {
+            let line = self.meters.turns.line();
             let app = Arc::new(App {
                 account: self.service.account(name),
                 memory: self.meters.memory.0.share(),
                 sessions: self.meters.sessions.0.share(),
-                line: self.meters.turns.line(),
+                batches: Batches::new(line.clone()),
+                line,
                 parser: Arc::new(Semaphore::new(1)),
                 relays: Mutex::default(),
             });

@@ -9,6 +9,7 @@ mod account;
 mod allowance;
 mod aside;
 mod audit;
+mod batches;
 mod call;
 mod client;
 mod gather;

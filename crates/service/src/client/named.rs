@@ -3,13 +3,13 @@
 use kedge_audit::Event;
 use kedge_core::{
     error::Error,
-    named::{KeyUse, KeyUses, Used},
+    named::{KeyUse, KeyUses, Unlocked, Used},
     policy::Caller,
 };
 use kedge_node::Permit;
 
 use super::{Client, derives::unix_ms};
-use crate::{account::Rate, call::Call, ticket::Need, turns};
+use crate::{account::Rate, batches, call::Call, ticket::Need, turns};
 
 /// A longer batch finds its seeds on another thread.
 const FOUND_AT_ONCE: usize = 64;
@@ -53,13 +53,17 @@ impl Client {
             let found = self.read(&ticket, rest, unlock, |it| 128 * it.len(), call);
             unlocked.extend(Box::pin(found).await?);
         }
-        let mut results = Vec::with_capacity(uses.len());
-        for (asked, unlocked) in uses.iter().zip(unlocked) {
-            if !results.is_empty() {
-                turns::pause().await;
-            }
-            results.push(unlocked.and_then(|it| it.run(asked, &mut rand::rng())));
-        }
+        let run = |asked: &KeyUse, unlocked: Result<Unlocked, Error>| {
+            unlocked?.run(asked, &mut rand::rng())
+        };
+        let results = if uses.len() <= batches::SHORT {
+            let work = uses.iter().zip(unlocked);
+            batches::finish(work.map(|(asked, it)| run(asked, it)), call).await?
+        } else {
+            let work = std::iter::zip(uses.to_vec(), unlocked);
+            let work = work.map(move |(asked, it)| run(&asked, it));
+            Box::pin(self.app.batches.run(work, call)).await?
+        };
         self.record_uses(uses, &results);
         Ok(results)
     }
