@@ -25,9 +25,15 @@ pub(super) struct Disks {
     /// The count that most members can reach.
     limit: Option<u64>,
     next: Duration,
+    /// Since when this node's store has waited for a sync to end.
+    pub unsynced_since: Option<Duration>,
 }
 
 impl Disks {
+    pub fn syncing_for(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.unsynced_since.unwrap_or(now))
+    }
+
     pub fn room(&self, store: &Store) -> u64 {
         (self.limit).map_or(u64::MAX, |limit| {
             limit.saturating_sub(store.written_bytes())
@@ -44,6 +50,9 @@ impl Node {
     }
 
     pub(super) fn measure_disks(&mut self) {
+        let is_unsynced = self.ledger.as_ref().is_some_and(|it| !it.store.is_synced());
+        let since = self.disks.unsynced_since.unwrap_or(self.cx.now);
+        self.disks.unsynced_since = is_unsynced.then_some(since);
         // The store's upkeep wakes the node as often.
         let Some(ledger) = (self.ledger.as_ref()).filter(|_| self.cx.now >= self.disks.next) else {
             return;

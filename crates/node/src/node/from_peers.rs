@@ -189,6 +189,7 @@ impl Node {
         if !ack.whole && self.ledger.as_ref().is_some_and(has_skipped) {
             return;
         }
+        self.probation.on_ack(ack.head.height);
         // † A fenced node has promised to acknowledge nothing more.
         let Some(seat) = self.cx.seat.filter(|_| self.may_vote()) else {
             return;

@@ -4,6 +4,7 @@ mod disks;
 mod fence;
 mod from_peers;
 mod from_registry;
+mod probation;
 mod reaching;
 mod role;
 mod sequencing;
@@ -23,6 +24,7 @@ use kedge_store::Tuning;
 
 use self::{
     disks::Disks,
+    probation::Probation,
     reaching::Reaching,
     role::Role,
     sequencing::{Stop, Succession},
@@ -65,6 +67,7 @@ pub struct Node {
     replicas: Replicas,
     lookout: Lookout,
     enrolment: Enrolment,
+    probation: Probation,
     rounds: Rounds,
     knowledge: Knowledge,
 
@@ -109,6 +112,7 @@ impl Node {
             replicas: Replicas::new(setup.root.replicas.len(), &mut cx),
             lookout: Lookout::default(),
             enrolment: Enrolment::new(),
+            probation: Probation::default(),
             rounds: Rounds::new(),
             knowledge: Knowledge::new(&setup),
             secret: None,
@@ -194,8 +198,11 @@ impl Node {
             return;
         }
         self.replicas.advance(&mut self.cx);
-        self.enrolment
-            .advance(&self.setup, &mut self.replicas, &mut self.cx);
+        self.review_probation();
+        if self.reason_to_stay_out().is_none() {
+            self.enrolment
+                .advance(&self.setup, &mut self.replicas, &mut self.cx);
+        }
         self.knowledge.advance(&mut self.cx);
         self.reopen_for_fence();
         self.open_disk();
@@ -359,6 +366,7 @@ impl Node {
                 self.rounds.want();
             }
             (Finished::Synced(done), Some(ledger)) => {
+                self.disks.unsynced_since = None;
                 if let Some(ack) = ledger.on_synced(done, now) {
                     self.on_own_ack(ack);
                 }

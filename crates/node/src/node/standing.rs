@@ -133,17 +133,26 @@ impl Node {
         let is_told = self.cx.view.format >= Format::V2;
         let served = self.cx.gate.served.load_full().filter(|_| is_told);
         let waits = self.ledger.as_ref().filter(|_| is_told).map(|it| Waits {
-            sync_ms: it.usual_sync.as_millis() as u64,
+            sync_ms: it
+                .usual_sync
+                .max(self.disks.syncing_for(self.cx.now))
+                .as_millis() as u64,
             confirm_ms: self.rounds.usual().as_millis() as u64,
         });
         let store = self.ledger.as_ref().map(|it| &*it.store);
         let store = store.filter(|_| self.cx.view.format >= Format::V4);
+        // The registry takes these two, and a height, for a joiner's word that it stores blocks.
+        let is_idle = self.probation.is_idle();
+        let refusal = match &self.published.refusal {
+            Some(Refusal::Copying | Refusal::CatchingUp) if is_idle => Some(Refusal::Opening),
+            refusal => refusal.clone(),
+        };
         Report {
             served: served.map(|it| Box::new(Served::clone(&it))),
             waits: waits.unwrap_or_default(),
-            refusal: self.published.refusal.clone(),
+            refusal,
             seed: (self.published.seeds).report(&self.cx.view, self.knowledge.stamp.stored),
-            height: self.offered_height(),
+            height: self.offered_height().filter(|_| !is_idle),
             copied: self
                 .ledger
                 .as_ref()
@@ -230,7 +239,7 @@ impl Node {
             Refusal::RegistryRolledBack,
         )?;
         require(!self.knowledge.is_disputed, Refusal::Disputed)?;
-        enrolment?;
+        self.reason_to_stay_out().map_or(enrolment, Err)?;
         require(
             self.knowledge.confirmed_at.is_some() && self.cx.seat.is_some(),
             Refusal::Registering,

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
     ids::{IncarnationId, NodeId},
+    status::Refusal,
     view::SlotState,
 };
 
@@ -33,6 +34,8 @@ pub(super) struct Window {
     empty_at: Duration,
     /// How often each node was sent back lately, and when last.
     sent_back: BTreeMap<NodeId, (u32, Duration)>,
+    /// When each joiner got its slot, whichever boot has it now.
+    joined_at: BTreeMap<NodeId, Duration>,
 }
 
 impl Window {
@@ -42,6 +45,7 @@ impl Window {
             members_down_at: now,
             empty_at: now,
             sent_back: BTreeMap::new(),
+            joined_at: BTreeMap::new(),
         }
     }
 
@@ -94,18 +98,27 @@ impl Window {
         let costs_majority = stall >= STALL && !census.can_anchor(&state.view, cx.now);
         let is_joining_open = state.view.secret.is_anchored();
 
+        let joiners = census.seated.iter().filter(|(_, node)| !node.is_member());
+        let joined_at = |(_, it): (_, &Seated)| {
+            let known = self.joined_at.get(&it.slot.node).copied();
+            (it.slot.node, known.unwrap_or(it.since.max(self.since)))
+        };
+        self.joined_at = joiners.clone().map(joined_at).collect();
+
         let must_go = |node: &Seated| {
             let silence = node.silence(cx.now).min(cx.since(self.since));
             let age = cx.since(node.since.max(self.since));
-            let had_time = age >= self.patience(&node.slot.node);
+            let platform = &node.slot.node;
+            let had_time = cx.since(self.joined_at[platform]) >= self.patience(platform);
             let is_idle = !node.is_storing(cx.now);
             let has_died = node.report.is_some() && silence >= 2 * STALL;
+            let refusal = node.live_report(cx.now).and_then(|it| it.refusal.as_ref());
+            let has_failed = matches!(refusal, Some(Refusal::Disk(_)));
             silence >= SILENT_FOR
-                || (costs_majority && is_idle && (had_time || has_died))
+                || (costs_majority && is_idle && (had_time || has_died || has_failed))
                 || (stall >= LONG_STALL && had_time)
                 || (is_joining_open && others_wait && is_idle && age >= IDLE_FOR)
         };
-        let joiners = census.seated.iter().filter(|(_, node)| !node.is_member());
         let evicted: Vec<_> = joiners.filter(|(_, node)| must_go(node)).collect();
         for (_, node) in &evicted {
             tracing::warn!(node = %node.slot.node, "sending a joiner back to waiting");

@@ -149,6 +149,36 @@ fn a_joiner_that_holds_up_anchors_goes_back_to_waiting() {
     }
 }
 
+/// Of three members one is down, so that anchors need the ack of any joiner.
+fn needing_a_joiner() -> (World, usize) {
+    let mut world = World::serving(3);
+    world.stop_nodes([(world.sequencer().unwrap() + 1) % 3]);
+    world.run(3000);
+    let joiner = world.add_node();
+    (world, joiner)
+}
+
+#[test]
+fn a_joiner_whose_disk_fails_is_given_no_time_to_start() {
+    let (mut world, joiner) = needing_a_joiner();
+    world.script([joiner], |it| it.disk_fails = true);
+    world.until(2000, |it| it.slot(joiner).is_some());
+    world.until(1200, |it| it.slot(joiner).is_none());
+    world.await_anchors(2000);
+}
+
+#[test]
+fn a_joiner_gains_no_time_by_restarting() {
+    let (mut world, joiner) = needing_a_joiner();
+    world.script([joiner], |it| it.exchange_ms = 60_000);
+    world.until(2000, |it| it.slot(joiner).is_some());
+    for _ in 0..3 {
+        world.reboot(joiner);
+        world.run(1000);
+    }
+    assert!(world.slot(joiner).is_none());
+}
+
 #[test]
 fn a_slow_copier_stays_and_a_dead_joiner_frees_the_window() {
     let mut world = World::serving(3);

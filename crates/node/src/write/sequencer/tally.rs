@@ -47,6 +47,8 @@ pub(super) struct Tally {
     aided: Seats,
     counted_at: Duration,
     had_unaided_majority: bool,
+    /// Since when those together have been a majority.
+    aided_majority_at: Option<Duration>,
     /// The seats that have acknowledged since the last review.
     fresh: Seats,
     /// When each shaky or late seat was last late.
@@ -76,6 +78,7 @@ impl Tally {
             aided: Seats::default(),
             counted_at: cx.now,
             had_unaided_majority: false,
+            aided_majority_at: None,
             fresh: Seats::default(),
             late_at: BTreeMap::new(),
             untold: Seats::default(),
@@ -308,23 +311,30 @@ impl Tally {
         (!acks.is_empty()).then(|| AckGroup::of(&acks))
     }
 
-    /// Whether the tree has lost its majority to cuts, and some acks come only through fosters. A better linked
+    /// Whether the tree has lost its majority to cuts, and has one only through fosters. A better linked
     /// node is likely then. One that never had a majority without them is the best that the registry found.
     pub fn has_lost_its_links(&mut self, view: &View, now: Duration) -> bool {
         if now < self.counted_at + REVIEW_PERIOD {
             return false;
         }
-        let unaided = Storers {
-            epoch: view.epoch,
-            whole: self.unaided.clone(),
-            ..Storers::default()
+        let is_quorum = |whole| {
+            view.is_quorum(&Storers {
+                epoch: view.epoch,
+                whole,
+                ..Storers::default()
+            })
         };
-        if view.is_quorum(&unaided) {
+        if is_quorum(self.unaided.clone()) {
             (self.unaided, self.aided, self.counted_at) = (Seats::default(), Seats::default(), now);
-            self.had_unaided_majority = true;
+            (self.had_unaided_majority, self.aided_majority_at) = (true, None);
+        } else if self.aided_majority_at.is_none()
+            && is_quorum(self.unaided.iter().chain(self.aided.iter()).collect())
+        {
+            self.aided_majority_at = Some(now);
         }
-        let is_aided = || self.aided.iter().any(|seat| !self.unaided.contains(seat));
-        self.had_unaided_majority && now >= self.counted_at + UNAIDED_PATIENCE && is_aided()
+        // After a stall of all, the copies through fosters may merely have come first.
+        let is_tree_late = (self.aided_majority_at).is_some_and(|at| now >= at + self.lateness());
+        self.had_unaided_majority && now >= self.counted_at + UNAIDED_PATIENCE && is_tree_late
     }
 
     /// The seats whose acks have come since then.

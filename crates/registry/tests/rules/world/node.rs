@@ -56,6 +56,7 @@ pub struct Script {
     pub stalled_term: Option<u64>,
     pub clock_ahead_ms: u64,
     pub audit: Option<AuditHead>,
+    pub disk_fails: bool,
 }
 
 #[derive(Default)]
@@ -97,6 +98,7 @@ impl Default for Script {
             stalled_term: None,
             clock_ahead_ms: 0,
             audit: None,
+            disk_fails: false,
         }
     }
 }
@@ -144,6 +146,7 @@ impl Node {
         match now - since {
             _ if self.boot.fence.is_some() => Some(Refusal::Fenced),
             _ if self.boot.is_rolled_back => Some(Refusal::RegistryRolledBack),
+            _ if self.script.disk_fails => Some(Refusal::Disk("full".into())),
             _ if slot.state == SlotState::Member => None,
             age if age < exchange_ms => Some(Refusal::AwaitingSecret),
             age if age < exchange_ms + copy_ms => Some(Refusal::Copying),

@@ -1,0 +1,94 @@
+//! What a joiner tells the registry, whose window goes by that.
+
+use std::sync::Arc;
+
+use kedge_core::{
+    ids::Nonce,
+    session::{ToNode, ToRegistry},
+    status::{Refusal, Report},
+    view::{Change, Slot, SlotState},
+};
+use kedge_node::Output;
+use kedge_testkit::script::*;
+
+fn joiner() -> Script {
+    let mut script = Script::serving();
+    let slot = Slot {
+        state: SlotState::Joining,
+        ..Slot::clone(&script.view.slots[&ME])
+    };
+    script.change(Change::Slot(ME, Arc::new(slot)));
+    script.confirm();
+    script
+}
+
+/// Its last report after three seconds, in each half of which `step` is taken.
+fn report_after(script: &mut Script, step: impl Fn(&mut Script)) -> Report {
+    for _ in 0..6 {
+        step(script);
+        script.confirm();
+        script.pass(SECOND / 2);
+    }
+    let mut reports = script.outputs.iter().filter_map(|it| match it {
+        Output::Registry {
+            message: ToRegistry::Confirm(confirm),
+            ..
+        } => confirm.report.clone(),
+        _ => None,
+    });
+    reports.next_back().unwrap()
+}
+
+fn claims_to_store(report: &Report) -> bool {
+    report.height.is_some()
+        || matches!(report.refusal, Some(Refusal::Copying | Refusal::CatchingUp))
+}
+
+fn tries_to_register(script: &mut Script) -> bool {
+    script.outputs.clear();
+    let (id, nonce, ready) = (0, Nonce::default(), true);
+    script.tell(ToNode::Pong { id, nonce, ready });
+    script.pass(2 * SECOND);
+    (script.outputs.iter()).any(|it| matches!(it, Output::Attest(_)))
+}
+
+#[test]
+fn a_joiner_claims_to_store_blocks_only_while_it_acknowledges_them() {
+    let mut script = joiner();
+    assert!(claims_to_store(&report_after(&mut script, Script::commit)));
+    assert!(claims_to_store(&report_after(&mut script, |_| {})));
+
+    script.held_syncs = Some(Vec::new());
+    assert!(!claims_to_store(&report_after(&mut script, Script::commit)));
+    script.finish_syncs();
+    script.finish_syncs();
+    script.held_syncs = None;
+    assert!(claims_to_store(&report_after(&mut script, Script::commit)));
+
+    let is_cut_off = |script: &mut Script| script.anchor(&child_of(&script.header));
+    assert!(!claims_to_store(&report_after(&mut script, is_cut_off)));
+}
+
+#[test]
+fn a_joiner_that_was_sent_back_asks_again_only_once_its_disk_works() {
+    let mut script = joiner();
+    script.held_syncs = Some(Vec::new());
+    report_after(&mut script, Script::commit);
+    script.tell(ToNode::Denied(Refusal::Waiting));
+    assert!(!tries_to_register(&mut script));
+    assert!(matches!(script.refusal(), Some(Refusal::Disk(_))));
+
+    script.finish_syncs();
+    script.finish_syncs();
+    assert!(tries_to_register(&mut script));
+}
+
+/// A registry that went back may have forgotten it, and a recovery needs its word.
+#[test]
+fn a_member_registers_whatever_its_disk_does_and_reports_a_sync_that_hangs() {
+    let mut script = Script::serving();
+    script.held_syncs = Some(Vec::new());
+    assert!(report_after(&mut script, Script::commit).waits.sync_ms >= 2000);
+    script.tell(ToNode::Denied(Refusal::Registering));
+    assert!(tries_to_register(&mut script));
+}
