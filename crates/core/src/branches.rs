@@ -164,9 +164,10 @@ impl Branches {
         last.map_or(0, |it| it.epoch)
     }
 
-    /// Whether this history has been through that era. It may have been through any before format 4.
-    pub fn has_been_in(&self, era: u32) -> bool {
-        self.0.first().is_none_or(|it| era <= it.after.era) || self.0.iter().any(|it| it.era == era)
+    /// Whether this history has been on the branch of that epoch, if not as far.
+    pub fn has_been_on(&self, epoch: u64) -> bool {
+        let end = self.after(epoch).first().map(|it| it.after.epoch);
+        self.0.is_empty() || end.is_some_and(|end| epoch <= end || are_near(epoch, end))
     }
 
     /// Whether this history has a block that was anchored by the end of `term`.

@@ -158,9 +158,10 @@ impl View {
         seen.era == self.era && self.branches.has_dropped(seen)
     }
 
-    /// Whether a recovery in this view's history has ended that era.
-    pub fn has_left(&self, era: u32) -> bool {
-        era < self.era && self.branches.has_been_in(era)
+    /// † Whether a recovery in this view's history has ended the branch of that epoch. A higher era
+    /// alone does not show that: the cluster may have gone back since, and served on another.
+    pub fn has_left(&self, era: u32, epoch: u64) -> bool {
+        era < self.era && self.branches.has_been_on(epoch)
     }
 
     /// Makes one batch of changes, as one epoch.

@@ -271,7 +271,11 @@ impl Knowledge {
         }
         // † Changes that lead from this node's view to another than the sealed one are from a fork.
         if !is_sealed || self.is_retold(&signed.view, is_whole, cx) {
-            tracing::error!(epoch = seal.epoch, "the registry has been rolled back");
+            tracing::error!(
+                epoch = seal.epoch,
+                is_sealed,
+                "the registry has been rolled back"
+            );
             self.rolled_back = self.rolled_back.max(Some(signed.view.era));
             return None;
         }

@@ -394,12 +394,9 @@ impl Registry {
             self.tell(from, ToNode::Fence { attempt });
         }
         let is_disputed = attempt.is_none() && self.state().is_disputed();
-        if is_disputed {
-            self.tell(from, ToNode::Disputed);
-        }
         match question.ask {
             _ if !is_seated => self.deny(from),
-            Ask::Confirm { .. } if is_disputed => {}
+            Ask::Confirm { .. } if is_disputed => self.tell(from, ToNode::Disputed),
             Ask::Confirm { .. } => return attempt.is_some(),
             Ask::Petition(id, ref petition) if self.state().is_open() => {
                 self.hold_hearing(from, id, (**petition).clone(), time_ms, now);

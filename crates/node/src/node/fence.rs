@@ -92,11 +92,17 @@ impl Node {
             None => None,
         };
         let [view, unproven] = self.knowledge.views_to_show(self.cx.now);
+        // A store that can't be opened still shows how far its log went.
+        let log_end = self
+            .log_end
+            .filter(|it| self.ledger.is_none() && it.head.height > 0);
+        let stamps = log_end.into_iter().chain(self.knowledge.testimony());
+        let stamp = stamps.max_by_key(|it| (it.era, it.head.height));
         let report = ToRegistry::Fenced(Box::new(Fenced {
             attempt: fence.attempt,
             view,
             unproven,
-            stamp: self.knowledge.testimony(),
+            stamp,
             disk,
         }));
         // † The replica that fenced it may be gone, and only an answer to this lifts the fence.

@@ -66,7 +66,10 @@ impl Node {
             }
             ToNode::Ruling(..) => {}
             ToNode::Disputed => self.knowledge.is_disputed = true,
-            ToNode::Denied(refusal) => self.enrolment.on_denied(refusal),
+            ToNode::Denied(refusal) => {
+                self.knowledge.is_disputed = false;
+                self.enrolment.on_denied(refusal)
+            }
             ToNode::Confirmed(confirmed) => self.on_confirmed(slot, *confirmed),
             ToNode::Notice(stamp) => {
                 if stamp.epoch > self.cx.view.epoch {
@@ -128,6 +131,9 @@ impl Node {
         }
         if let Some(ledger) = &mut self.ledger {
             ledger.is_checked |= round.known.store.is_some();
+            if ledger.is_checked && !self.role.is_fenced() {
+                ledger.keep_to(&self.cx.view);
+            }
         }
         self.is_disk_heeded |= round.known.log_end.or(round.known.store).is_some();
         self.knowledge.correct_time(&stamp, &round.known.memory);

@@ -10,6 +10,7 @@ use kedge_core::{
     ids::Hash,
     log::{Block, Head, Header},
     session::{Stamp, TermEnd},
+    view::View,
 };
 use kedge_store::{DiskError, Maintained, Store, SyncDone};
 
@@ -36,6 +37,8 @@ pub(crate) struct Ledger {
     pub store: Box<Store>,
     /// Whether a confirm that started after the disk was read has found the registry not behind it.
     pub is_checked: bool,
+    /// The first epoch of the branch for which other histories' blocks were last dropped.
+    kept_to: Option<u64>,
     asides: Asides,
     /// How many keys the store was opened with, and how many it has now.
     pub opened_with: usize,
@@ -86,6 +89,7 @@ impl Ledger {
             asides: Asides::new(opened.disk, opened.store.applied()),
             store: opened.store,
             is_checked: false,
+            kept_to: None,
             opened_with: opened.key_count,
             key_count: opened.key_count,
             applied,
@@ -255,8 +259,17 @@ impl Ledger {
         self.rechain(|header| header.term >= stamp.term || header.height <= stamp.head.height);
     }
 
+    /// † The disk may have blocks of a lost history. With a higher term they would stay the tip, and take every ack.
+    pub fn keep_to(&mut self, view: &View) {
+        let branch = view.branches.since_epoch();
+        if self.kept_to.replace(branch) != Some(branch) {
+            self.rechain(|it| it.floor <= view.epoch && !view.branches.disowns(it.floor));
+        }
+    }
+
     /// † Takes back what [`Self::on_term`] gave up: a registry that was rolled back may have said so.
     pub fn on_fence(&mut self) {
+        self.kept_to = None;
         let stored = self.store.stored_headers().into_iter();
         for block in stored.filter_map(|header| self.store.block(&header.head().hash)) {
             let chained = false;

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use kedge_core::{
+    log::Header,
     session::{ToNode, ToRegistry},
     status::Refusal,
 };
@@ -105,4 +106,30 @@ fn a_node_that_hears_of_anothers_objection_stops_at_once_and_says_why() {
     let refusal = script.node.gate().standing().derive_refusal().cloned();
     assert_eq!(refusal, Some(Refusal::Disputed));
     assert!(!has_objected(&script));
+}
+
+#[test]
+fn stored_blocks_of_a_lost_branch_do_not_take_the_acks() {
+    let mut script = Script::serving();
+    let (view, stamp) = (script.view.clone(), script.stamp);
+    let first_of_term = |script: &Script| {
+        block(Header {
+            term: script.stamp.term,
+            floor: script.view.epoch,
+            ..child_of(&script.header).header().clone()
+        })
+    };
+    script.start_cold(2 * LEAP);
+    script.confirm();
+    script.spread(&first_of_term(&script));
+    script.pass(SECOND);
+    (script.view, script.stamp) = (view, stamp);
+    script.start_cold(LEAP);
+    script.reboot();
+    script.confirm();
+    script.confirm();
+    let present = first_of_term(&script);
+    script.spread(&present);
+    script.pass(SECOND);
+    assert!(script.has_acked(&present));
 }

@@ -237,10 +237,10 @@ impl Review<'_> {
             !has_shown && self.cx.since(it.heard_at) < SETTLE && gets_keys
         };
         match self.panel.witnesses.iter().find(is_expected) {
-            Some((node, _)) if state.takes_reboots() => Err(format!(
+            Some((node, _)) => Err(format!(
                 "node {node} has not yet shown its data: wait, or stop it to go on without it"
             )),
-            _ => Ok(()),
+            None => Ok(()),
         }
     }
 
@@ -298,7 +298,7 @@ impl Review<'_> {
                 "{risk} now; the recovery will go on without in a moment"
             ))
         } else {
-            self.require_disks()
+            Ok(())
         }
     }
 

@@ -180,10 +180,19 @@ impl State {
     pub(super) fn resume(&mut self, resumption: Resumption) {
         let is_ready =
             |it: &mut Recovery| it.attempt() == resumption.attempt && it.adopted.is_some();
-        let Some(Recovery { accept_loss, .. }) = self.recovery.take_if(is_ready) else {
+        let Some(Recovery {
+            accept_loss,
+            adopted,
+            ..
+        }) = self.recovery.take_if(is_ready)
+        else {
             return;
         };
-        let before = self.stamp(0).mark();
+        // The registry's own epoch may be of a branch that this recovery leaves out.
+        let before = Mark {
+            epoch: adopted.map_or(self.view.epoch, |it| it.epoch),
+            ..self.stamp(0).mark()
+        };
         let view = Arc::make_mut(&mut self.view);
         view.era = view.era.max(resumption.era) + 1;
         view.epoch = view.epoch.max(resumption.epoch) + Resumption::LEAP;

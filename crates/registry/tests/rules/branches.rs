@@ -314,3 +314,50 @@ fn of_two_histories_that_of_the_newer_admins_goes_on() {
         [world.keys.admins[0].public()]
     );
 }
+
+#[test]
+fn a_higher_era_of_another_history_does_not_win_unasked() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    write_up_to(&mut world, 5);
+    go_back(&mut world, &old, 0..2);
+    write_up_to(&mut world, 20);
+    let tip = world.nodes[0].tip.clone().unwrap();
+    bring_back(&mut world, 2);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "more than one history");
+    let loss = accept_named_loss(&mut world);
+    assert_eq!((loss.version, loss.keeps), (10, tip.head()));
+}
+
+#[test]
+fn an_objection_counts_although_its_node_can_no_longer_show_that_block() {
+    let (mut world, _) = forked(20, 10);
+    bring_back(&mut world, 2);
+    (world.nodes[2].tip, world.nodes[2].applied) = (None, None);
+    world.reboot(2);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "was anchored");
+}
+
+#[test]
+fn a_later_view_is_adopted_although_its_node_has_yet_to_get_the_keys_in_it() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 0);
+    let old = snapshot(&world);
+    world.must(Action::Revoke(Revocation::Release(Default::default())));
+    world.run(1000);
+    go_back(&mut world, &old, 0..1);
+    world.nodes[0].script.opens = false;
+    let order = world.recovery(|it| it.accept_loss = true);
+    stays_pending(&mut world, &order, "has not yet shown its data");
+    world.stop_nodes([0]);
+    world.nodes[0].view = None;
+    world.script(0..3, |it| it.opens = false);
+    [0, 2].into_iter().for_each(|node| drop(world.reboot(node)));
+    world.submit(&order, 40);
+    assert_eq!(world.view().key_generation, 1);
+}

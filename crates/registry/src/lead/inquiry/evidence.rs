@@ -61,12 +61,12 @@ enum Parting {
 }
 
 impl<'a> Evidence<'a> {
-    /// `view` is the one that the recovery goes on from, and `absent` what silent nodes have objected with.
+    /// `view` is the one that the recovery goes on from, and `objections` what nodes have stopped the cluster with.
     pub fn new(
         (state, recovery): (&'a State, &'a Recovery),
         panel: &Panel<'a>,
         view: &View,
-        absent: &[Mark],
+        objections: &[Mark],
     ) -> Self {
         let stored = state.stored_version.filter(|_| state.carried.is_empty());
         let own = Fact {
@@ -74,13 +74,17 @@ impl<'a> Evidence<'a> {
             term: Some(state.head_term),
             version: state.descent.version.exact().or(stored),
         };
-        let heard = (panel.stamps().map(|it| it.mark())).chain(absent.iter().copied());
-        let heard = heard.map(|it| (it.era, Fact::heard(&it)));
-        let applied = (panel.disks()).map(|it| (era_on(it).unwrap_or(view.era), applied_on(it)));
-        let all = [(recovery.own_stamp.era, own)].into_iter();
+        let heard = (panel.stamps().map(|it| it.mark())).chain(objections.iter().copied());
+        let heard = heard.map(|it| ((it.era, it.epoch), Fact::heard(&it)));
+        let applied = panel.disks().map(|it| {
+            let epoch = it.applied.as_ref().map_or(0, |it| it.floor);
+            ((era_on(it).unwrap_or(view.era), epoch), applied_on(it))
+        });
+        let all = [((recovery.own_stamp.era, recovery.own_stamp.epoch), own)].into_iter();
         let mut facts = BTreeMap::new();
         let all = all.chain(heard).chain(applied);
-        let (past, present): (Vec<_>, Vec<_>) = all.partition(|it| view.has_left(it.0));
+        let (past, present): (Vec<_>, Vec<_>) =
+            all.partition(|&((era, epoch), _)| view.has_left(era, epoch));
         for (_, fact) in present {
             facts.entry(fact.head).or_insert(fact).refine(&fact);
         }

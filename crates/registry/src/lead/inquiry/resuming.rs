@@ -3,6 +3,7 @@
 use kedge_core::{
     branches::{Mark, Version},
     format::Format,
+    ids::NodeId,
     log::{ERA_SHIFT, Head, Header},
     view::{Slot, SlotState, View},
 };
@@ -36,8 +37,13 @@ struct Way<'a> {
 impl Review<'_> {
     pub(super) fn resumption(&self, choice: &Choice) -> Result<Resumption, Wait> {
         let (state, view) = (self.cx.state(), &self.cx.state().view);
-        let absent = self.absent_objectors();
-        let evidence = Evidence::new((state, self.recovery), &self.panel, choice.view, &absent);
+        let objections = Vec::from_iter(self.objections().map(|it| it.1));
+        let evidence = Evidence::new(
+            (state, self.recovery),
+            &self.panel,
+            choice.view,
+            &objections,
+        );
         // † A member that lost its disk may have the secret again, and an empty store.
         let is_unwritten = evidence.is_empty() && !state.blank;
         let has_data = |it: &Witness| {
@@ -47,6 +53,9 @@ impl Review<'_> {
         self.require_survivor(&chains)?;
         let is_vouched =
             self.require_members(view, "shown their data", |it| self.has_disk(it), has_data)?;
+        if !is_vouched {
+            self.require_disks()?;
+        }
         let Some((way, doubt)) = self.best_way(&chains, &evidence, choice.view) else {
             return Ok(self.resume(&Header::genesis(), Onset::at(&Header::genesis())));
         };
@@ -57,12 +66,13 @@ impl Review<'_> {
             (verdict.lacks, verdict.loses, verdict.version) = (None, None, version);
         }
         let risks = [
-            self.risk_of_rivals(choice, &absent),
+            self.risk_of_rivals(choice),
             risk_of_loss(&verdict, tip),
             doubt,
         ];
         for risk in risks.into_iter().flatten() {
             self.accept_loss(risk)?;
+            self.require_disks()?;
         }
 
         // † Those who are missing may have given the versions of later blocks to other writes, and other seeds.
@@ -90,18 +100,15 @@ impl Review<'_> {
         Ok(self.resume(tip, onset))
     }
 
-    /// What the nodes remembered that stopped the cluster, and don't answer now.
-    fn absent_objectors(&self) -> Vec<Mark> {
+    /// What the nodes remembered that stopped the cluster. They may since have lost it, or gone.
+    fn objections(&self) -> impl Iterator<Item = (NodeId, Mark)> {
         let state = self.cx.state();
-        let objections = state.descent.objections.iter().filter(|(node, _)| {
-            let has_shown = (self.panel.witnesses.get(node)).is_some_and(|it| it.disk.is_some());
-            !has_shown && !is_revoked(&state.view, node)
-        });
-        objections.map(|(_, seen)| *seen).collect()
+        let all = state.descent.objections.iter();
+        (all.map(|(&node, &seen)| (node, seen))).filter(|it| !is_revoked(&state.view, &it.0))
     }
 
     /// † Admins' orders can't be merged, so a history that key nodes have served is not dropped unasked.
-    fn risk_of_rivals(&self, choice: &Choice, absent: &[Mark]) -> Option<String> {
+    fn risk_of_rivals(&self, choice: &Choice) -> Option<String> {
         let views = || {
             self.panel
                 .views
@@ -110,11 +117,13 @@ impl Review<'_> {
                 .chain([choice.view])
         };
         let is_unheard = |seen: &Mark| !views().any(|it| has_passed(it, seen.era, seen.epoch));
+        let has_view = |node| (self.panel.witnesses.get(&node)).is_some_and(|it| it.view.is_some());
+        let mut silent = self.objections().filter(|it| !has_view(it.0));
         let risk = if !choice.rivals.is_empty() {
             "the key nodes have served more than one history, and only one can go on: find out who \
              restored the disks"
-        } else if absent.iter().any(is_unheard) {
-            "a key node that remembers later orders is silent: bring it back"
+        } else if silent.any(|it| is_unheard(&it.1)) {
+            "a key node has told of later orders, and does not show them: bring back its disk"
         } else {
             return None;
         };
@@ -164,7 +173,8 @@ impl Review<'_> {
         }
         self.require_disks()?;
         Err(
-            "no member that answers has both the master secret and a whole state: bring one back"
+            "no member that answers has both the master secret and a whole state: bring one back, or a state \
+             that one has set aside (see docs/recovery.md)"
                 .into(),
         )
     }
@@ -263,7 +273,8 @@ impl Review<'_> {
 
     fn resume(&self, tip: &Header, onset: Onset) -> Resumption {
         let view = &self.cx.state().view;
-        let heard = (self.panel.stamps().map(|it| it.mark())).chain(self.absent_objectors());
+        let heard =
+            (self.panel.stamps().map(|it| it.mark())).chain(self.objections().map(|it| it.1));
         let tips = self.panel.disks().filter_map(|it| it.tip.as_ref());
         let tips = tips.map(|it| (era_of(it), it.floor, it.term));
         let seen = heard.map(|it| (it.era, it.epoch, it.term)).chain(tips);
