@@ -27,6 +27,11 @@ impl Error {
         kedge_core::error::retry_after(self.code, &self.message)
     }
 
+    /// Whether a read failed because no running node has the value. A write can replace it.
+    pub fn is_lost_value(&self) -> bool {
+        self.code == Code::Unavailable && self.message.contains(kedge_core::error::LOST_VALUE)
+    }
+
     /// For a failure that follows a step which was, or may have been, applied.
     #[doc(hidden)]
     pub fn in_doubt(self, before: &str) -> Self {

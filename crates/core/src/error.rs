@@ -46,6 +46,9 @@ impl Error {
     }
 }
 
+/// Only the message tells this, since its code is [`Code::Unavailable`]: a disk that has it may return.
+pub const LOST_VALUE: &str = "no node that is running has the stored value";
+
 // The wait travels in the message, where people read it and clients of any release can decode it.
 const TRY_IN: &str = ", or try again in ";
 

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use common::{Cluster, KEDGE, Ran, Run, metric, signal, wait_until};
+use common::{Cluster, Curl, KEDGE, Ran, Run, Running, metric, signal, wait_until};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -233,6 +233,78 @@ fn signing_a_change_of_admins_again_says_that_it_is_done() {
     let sign = r#"cp kedge-*.proposal copy; "$0" --profile bob.toml proposal sign copy"#;
     shell(&cluster, sign).ok();
     assert!(shell(&cluster, sign).ok().contains("Nothing changed"));
+}
+
+/// Alters a bit in the middle of the one long value, on every disk.
+fn lose_a_value(cluster: &mut Cluster, name: &str) {
+    const BYTES: u64 = 60_000;
+    let nodes = cluster.manifest.nodes.clone();
+    let logs = Vec::from_iter(nodes.iter().map(|node| {
+        let files = fs::read_dir(&node.data)
+            .unwrap()
+            .map(|it| it.unwrap().path());
+        files
+            .filter(|it| it.to_string_lossy().contains("/log-v1-"))
+            .max()
+            .unwrap()
+    }));
+    let sizes = || Vec::from_iter(logs.iter().map(|it| it.metadata().unwrap().len()));
+    let before = sizes();
+    shell(
+        cluster,
+        &format!("head -c {BYTES} /dev/zero | demo put {name}; admin backup --out file"),
+    )
+    .ok();
+    wait_until("every disk", || {
+        sizes()
+            .iter()
+            .zip(&before)
+            .all(|(now, then)| *now > then + BYTES)
+    });
+    nodes.iter().for_each(|it| cluster.kill(it));
+    for (log, size) in logs.iter().zip(before) {
+        let mut bytes = fs::read(log).unwrap();
+        bytes[(size + BYTES / 2) as usize] ^= 1;
+        fs::write(log, bytes).unwrap();
+    }
+    nodes.iter().for_each(|it| cluster.restart(it));
+    for node in 0..3 {
+        wait_until("its loss", || {
+            let answer = cluster.curl("demo", node).get(name);
+            String::from_utf8_lossy(&answer.body).contains(kedge_core::error::LOST_VALUE)
+        });
+    }
+}
+
+#[test]
+fn a_value_that_no_disk_has_can_be_replaced_and_destroyed() {
+    let mut cluster = Cluster::start();
+    lose_a_value(&mut cluster, "db");
+    let import = r#"printf '{"db": "new", "other": "x"}' | demo import - --overwrite --dry-run"#;
+    assert!(
+        shell(&cluster, import)
+            .ok()
+            .contains("1 created, 1 replaced")
+    );
+    shell(
+        &cluster,
+        "admin restore file --app demo; demo get db; demo history db",
+    )
+    .ok();
+    let socket = cluster.path("socket");
+    let mut command = cluster.kedge("demo");
+    let _agent = Running::start(
+        command.args(["agent", "--socket"]).arg(&socket),
+        &cluster.path("agent.log"),
+    );
+    wait_until("the agent", || socket.exists());
+    let destroyed = Curl::through(&socket).request(
+        "POST",
+        "/v1/secret/destroy/db",
+        &[],
+        br#"{"versions": [1]}"#,
+    );
+    assert_eq!(destroyed.status, 204);
 }
 
 #[test]

@@ -66,7 +66,7 @@ impl From<io::Error> for DiskError {
 pub enum ReadError {
     #[error("the stored value is damaged or not yet copied")]
     Damaged,
-    #[error("no node that is running has the stored value")]
+    #[error("{}", kedge_core::error::LOST_VALUE)]
     Lost,
     #[error("the state is still being copied")]
     Incomplete,

@@ -303,7 +303,11 @@ impl Reader {
             Ok(read.transpose()?.unzip())
         };
         let kept = |(revision, located): (&Revision, _)| {
-            let (value, writer): (Option<Bytes>, Option<Bytes>) = read(located)?;
+            let (value, writer): (Option<Bytes>, Option<Bytes>) = match read(located) {
+                // Neither promises every version's, and the history is needed to mend this one.
+                Err(ReadError::Lost) if for_writers || values == Values::All => (None, None),
+                read => read?,
+            };
             let writer = writer.filter(|_| for_writers);
             Ok(Kept {
                 number: revision.number,

@@ -7,6 +7,7 @@ mod import;
 mod key;
 mod log;
 pub mod patience;
+pub mod present;
 mod rollback;
 mod secrets;
 

@@ -87,7 +87,7 @@ impl Patience {
             }
             let may_pass =
                 asked.is_some() || matches!(error.code, Code::Unavailable | Code::OutcomeUnknown);
-            if !may_pass || self.hopeful_at.get().elapsed() > PERSISTENCE {
+            if !may_pass || error.is_lost_value() || self.hopeful_at.get().elapsed() > PERSISTENCE {
                 break error;
             }
             tokio::time::sleep(pause).await;

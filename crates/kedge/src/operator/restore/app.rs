@@ -26,6 +26,7 @@ use crate::{
     report::Report,
     service::{
         patience::{MAX_RACES, Patience},
+        present::present,
         with_client,
     },
 };
@@ -170,13 +171,10 @@ impl Selection {
         if wanted.is_none() && !self.prune {
             return Ok(Fate::Newer);
         }
-        let current = match client.get(name).await {
-            Err(error) if error.code == Code::NotFound => None,
-            current => Some(current?),
-        };
+        let current = present(client, name).await?;
         if let Some((wanted, _)) = wanted
             .zip(current.as_ref())
-            .filter(|it| it.0.value == it.1.value)
+            .filter(|it| Some(&it.0.value) == it.1.value.as_ref())
         {
             let history = client.history(name, Values::Writers).await?;
             let has_same_end = match (wanted.expires_ms, history.and_then(|it| it.expires_ms)) {

@@ -13,7 +13,10 @@ use tokio::sync::Semaphore;
 use super::Entry;
 use crate::{
     report::progress_bar,
-    service::patience::{MAX_RACES, Patience},
+    service::{
+        patience::{MAX_RACES, Patience},
+        present::{Present, present},
+    },
 };
 
 /// Each entry counts as at least 1 KiB. It keeps 20,000 a second going over a 150 ms path.
@@ -49,6 +52,15 @@ enum Stored {
     Nothing,
     Same { version: u64 },
     Other { version: u64 },
+}
+
+impl Stored {
+    fn of(entry: &Entry, version: u64, value: Option<&bytes::Bytes>) -> Self {
+        match value == Some(&entry.value) {
+            true => Self::Same { version },
+            false => Self::Other { version },
+        }
+    }
 }
 
 struct Loader<'a> {
@@ -106,21 +118,29 @@ pub(super) async fn load(client: &Client, entries: &[Entry], policy: Policy) -> 
 impl Loader<'_> {
     async fn compare(&self, entries: &[Entry]) -> Result<Vec<Stored>, Error> {
         let names = Selection::names(entries.iter().map(|entry| &entry.name));
-        let read = self
-            .patience
-            .persist(|| self.client.read(names.clone()))
-            .await?;
-        let found: HashMap<_, _> = read.secrets.iter().map(|it| (&it.name, it)).collect();
-        let stored = |entry: &Entry| match found.get(&entry.name) {
-            None => Stored::Nothing,
-            Some(it) if it.value == entry.value => Stored::Same {
-                version: it.version,
-            },
-            Some(it) => Stored::Other {
-                version: it.version,
-            },
+        let read = self.patience.persist(|| self.client.read(names.clone()));
+        let found: HashMap<_, _> = match read.await {
+            Err(error) if error.is_lost_value() => return self.compare_each(entries).await,
+            read => (read?.secrets.into_iter())
+                .map(|it| (it.name, (it.version, it.value)))
+                .collect(),
+        };
+        let stored = |entry: &Entry| {
+            let found = found.get(&entry.name);
+            found.map_or(Stored::Nothing, |it| Stored::of(entry, it.0, Some(&it.1)))
         };
         Ok(entries.iter().map(stored).collect())
+    }
+
+    async fn compare_each(&self, entries: &[Entry]) -> Result<Vec<Stored>, Error> {
+        let compare = async |entry: &Entry| {
+            let found = self.patience.persist(|| present(self.client, &entry.name));
+            let stored = |it: Present| Stored::of(entry, it.version, it.value.as_ref());
+            Ok(found.await?.map_or(Stored::Nothing, stored))
+        };
+        (stream::iter(entries).map(compare).buffered(MAX_PAGE))
+            .try_collect()
+            .await
     }
 
     async fn will_end(&self, name: &str) -> Result<bool, Error> {

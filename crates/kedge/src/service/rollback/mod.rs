@@ -197,8 +197,12 @@ impl Asker<'_> {
         step: Option<Step>,
     ) -> Result<Option<Step>, Error> {
         if let (Some(Step::Restore(number)), Some(now)) = (step, current(history)) {
-            let then = self.value(name, number).await?;
-            if then.is_some() && then == self.value(name, now.number).await? {
+            let value = async |number| match self.value(name, number).await {
+                Err(error) if error.is_lost_value() => Ok(None),
+                value => value,
+            };
+            let then = value(number).await?;
+            if then.is_some() && then == value(now.number).await? {
                 return Ok(None);
             }
         }
