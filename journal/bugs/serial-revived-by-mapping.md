@@ -10,11 +10,13 @@ table.
 
 **Fix.** A serial number also goes into the table of URIs, which holds for every app, and both checks look in both tables.
 
+A second model tester showed that this left every revocation from before the raise open, and the tables hold only hashes, so none can be
+moved. A mapped client is therefore also looked for in every table once, at its handshake. That needs no format.
+
 **Tried and dropped.** On paper: an entry for each CA would spare equal serial numbers, but a CA that is listed again under a new certificate or a
 name has another hash.
 
-**Cost.** Format 4, and two entries for each. Another CA's certificate with the same serial number is refused too. Earlier revocations must be
-repeated, since the tables hold only hashes.
+**Cost.** Format 4, and two entries for each. Another CA's certificate with the same serial number is refused too. A mapped client's handshake looks in each app's table. Not measured.
 
 **Test.** `a_serial_number_stays_revoked_in_another_app_and_after_its_entry_is_pruned` in `server/tests/identity.rs`, and
 `trust::a_serial_number_is_revoked_and_restored_in_every_app`.

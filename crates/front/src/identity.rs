@@ -201,6 +201,9 @@ pub fn identify(
         let mut registry_cas = policy.custody.roots.all_node_cas(registry_ca);
         let number = registry_cas.find(|it| it.1 == root).map(|it| it.0);
         caller.chain.root = number.or(ca.renewers.iter().any(|it| it == root).then_some(0));
+        if policy.is_revoked_in_another_app(&caller) {
+            return Err(CertificateError::Revoked);
+        }
         if caller.chain.issuers.is_empty() {
             return Ok(caller);
         }

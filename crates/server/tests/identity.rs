@@ -141,6 +141,25 @@ fn a_serial_number_stays_revoked_in_another_app_and_after_its_entry_is_pruned() 
 }
 
 #[test]
+fn a_serial_number_that_only_its_first_app_lists_stays_revoked_under_a_new_mapping() {
+    let root = root("root");
+    let (chain, mut policy) = ([client_of(&root)], policy([plain(&root, "pay")]));
+    let caller = connect(&policy, &chain).unwrap();
+    let (scope, ids) = (
+        Scope::App(caller.app.id()),
+        vec![caller.chain.serial.unwrap()],
+    );
+    policy.apply(PolicyChange::Clients(
+        scope,
+        ids,
+        Moment::default(),
+        Some(Expiry::NEVER),
+    ));
+    policy.apply(PolicyChange::AddClientCa(plain(&root, "ops")));
+    assert!(!is_served(&policy, &chain) && is_served(&policy, &[client_of(&root)]));
+}
+
+#[test]
 fn a_damaged_copy_of_a_root_in_another_bundle_locks_nobody_out() {
     let (root, mut damaged) = (root("root"), params("root"));
     let key_usage = CustomExtension::from_oid_content(&[2, 5, 29, 15], vec![5, 0]);

@@ -10,7 +10,7 @@ use rustls_pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Access, Caller, ClientCa, ClientId, Policy, Tokens, UriScheme,
+    Access, Caller, ClientCa, ClientId, Policy, Scope, Tokens, UriScheme,
     pattern::{matches, segments, split_uri},
 };
 use crate::{
@@ -134,6 +134,22 @@ impl Policy {
     pub fn callers_with(&self, uri: ClientUri<'_>) -> impl Iterator<Item = Caller> {
         let cas = self.client_cas.iter().chain(&self.revoked_cas);
         cas.filter_map(move |(&hash, ca)| Caller::of(hash, ca, uri))
+    }
+
+    /// For a handshake. Before format 4 a serial number was revoked only in the app that its certificate had then.
+    pub fn is_revoked_in_another_app(&self, caller: &Caller) -> bool {
+        let is_mapped =
+            (self.client_cas.get(&caller.ca)).is_some_and(|it| it.uris != UriScheme::Native);
+        let Some(serial) = caller.chain.serial.filter(|_| is_mapped) else {
+            return false;
+        };
+        // Those are asked at each request, which can tell the client why.
+        let own = [Scope::App(caller.app.id()), Scope::Uris];
+        let mut barring = self
+            .revoked_clients
+            .iter()
+            .filter(|it| it.1.contains(serial));
+        barring.clone().next().is_some() && barring.all(|it| !own.contains(it.0))
     }
 
     /// The cluster's own client CAs that are trusted, and older than its newest root.

@@ -32,10 +32,6 @@ const RISKS_BEFORE: &[(Format, &str)] = &[
     ),
     (
         Format::V4,
-        "a new mapping can revive a revoked serial number",
-    ),
-    (
-        Format::V4,
         "a former admin and a node's host can read later secrets",
     ),
     (Format::V4, "`admin set` may not end earlier issuers"),
