@@ -40,5 +40,6 @@ machine, down for 10 s, in four alternate runs with 0.3.0 (a release build, agai
 A pause of over 5 minutes now costs 10 s of
 service, where it gave wrong answers. Below format 4 a registry whose log stands still for 3 s stops answering, and a lasting doubt is not told.
 
-**Tests.** Registry: `time::no_confirm_after_an_outage_gives_the_time_at_which_it_began`. Node: `lifetimes::a_write_waits_for_word_of_the_time_and_is_dated_by_it`,
+**Tests.** Registry: `time::no_confirm_after_an_outage_gives_the_time_at_which_it_began`,
+`just_after_a_break_votes_that_may_be_late_do_not_outvote_a_replicas_own`. Node: `lifetimes::a_write_waits_for_word_of_the_time_and_is_dated_by_it`,
 `a_write_names_its_date_to_the_registry`. The simulator now checks the time by which each read is judged.

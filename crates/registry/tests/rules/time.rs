@@ -346,3 +346,18 @@ fn the_doubt_ends_when_the_clocks_are_mended_even_if_time_has_gone_ahead() {
     world.run(12_000);
     assert!(confirms(&mut world, 1000).iter().all(|it| it.now.is_none()));
 }
+
+/// To this replica, the others' votes look as if a cut had held them up.
+#[test]
+fn just_after_a_break_votes_that_may_be_late_do_not_outvote_a_replicas_own() {
+    let mut world = World::with_replicas(3).with_members(3);
+    let is_answered = |world: &mut World, duration| {
+        world.nodes[0].boot.heard.clear();
+        world.run(duration);
+        (world.nodes[0].boot.heard.iter()).any(|it| matches!(it, ToNode::Confirmed(_)))
+    };
+    world.replicas[world.nodes[0].boot.home].shift = (3000, 3000);
+    world.run(10);
+    assert!(!is_answered(&mut world, 2000));
+    assert!(is_answered(&mut world, 1000));
+}
