@@ -159,6 +159,12 @@ pub struct Report {
     pub seed: Option<(u32, crate::ids::Hash)>,
     #[serde(with = "crate::format::since_4")]
     pub lost: Option<Box<Lost>>,
+    /// The epoch of the view that is on its disk.
+    #[serde(with = "crate::format::since_4")]
+    pub saved_epoch: u64,
+    /// Whether it has no seed for the newest generation.
+    #[serde(with = "crate::format::since_4")]
+    pub lacks_newest: bool,
     /// How many folders its `set-aside/` has, once it is whole.
     #[serde(with = "crate::format::since_4")]
     pub asides: u8,

@@ -33,6 +33,8 @@ pub(crate) struct Knowledge {
     unkept: Option<SignedView>,
     /// When the whole view may next be written, and shown.
     keep_at: Duration,
+    /// Of the last view that is known to be on the disk.
+    pub saved_epoch: u64,
     show_at: Duration,
     file_key: SecretKey,
     registry: PublicKey,
@@ -91,6 +93,7 @@ impl Knowledge {
             genesis,
             unkept: None,
             keep_at: Duration::ZERO,
+            saved_epoch: 0,
             show_at: Duration::ZERO,
             file_key,
             registry: setup.root.registry,
@@ -374,6 +377,9 @@ impl Knowledge {
 
     pub fn on_kept(&mut self, result: Result<(), DiskError>, now: Duration) {
         self.file.on_kept(result, now);
+        if let Some(saved) = self.file.get().filter(|_| self.file.is_durable()) {
+            self.saved_epoch = saved.view.epoch;
+        }
     }
 
     /// † Reboots raise a rolled-back registry's epoch too. Only a new anchor shows that a majority

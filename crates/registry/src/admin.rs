@@ -111,6 +111,8 @@ pub enum Call {
     Members,
     /// The registry's root, sealed to a replica's platform that the admins have certified.
     RootFor(Box<Endorsed<Platform>>),
+    /// Whether a majority of members have saved a view of this epoch or later. From format 4 on.
+    Saved(u64),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -143,6 +145,8 @@ pub enum Answer {
     MayCertify(Box<Certify>, Option<Hash>),
     /// PEM.
     Certificate(String),
+    /// False if too few members store blocks, so that waiting would not help.
+    Saved(bool),
 }
 
 /// What it takes to read one key node's audit trail, and to see that none of it is missing.

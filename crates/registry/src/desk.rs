@@ -1,6 +1,7 @@
 //! A replica's side of its talk with admins.
 
 mod delegates;
+mod saved;
 mod shelf;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -11,7 +12,7 @@ use kedge_core::{
     audit::AuditKey,
     ids::{Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::Caller,
-    trust::Endorsed,
+    trust::{Endorsed, Succession},
     wire,
 };
 pub(crate) use shelf::Shelf;
@@ -46,6 +47,8 @@ const ON_PROBATION: &str = "the registry has restarted, and takes this order onc
 
 pub(crate) struct Desk {
     pub challenge: Nonce,
+    /// The changes of admins that this replica's folder remembers, verified.
+    pub remembered: Vec<Succession>,
     calls: Vec<OpenCall>,
     recovering: Option<Recovering>,
     /// The last action that was written to this process's log.
@@ -71,6 +74,7 @@ enum Wish {
     Admits(Box<Caller>),
     Foresee(Box<Action>),
     Order(Box<Pending>),
+    Saved(u64),
 }
 
 struct Pending {
@@ -91,6 +95,7 @@ impl Desk {
     pub fn new(challenge: Nonce, logged: u64) -> Self {
         Self {
             challenge,
+            remembered: Vec::new(),
             calls: Vec::new(),
             recovering: None,
             logged,
@@ -138,6 +143,13 @@ impl Registry {
         session: &Session,
         call: Call,
     ) -> Result<Wish, String> {
+        // Former admins must leave room for the present ones' calls.
+        if let Call::Saved(epoch) = call
+            && self.desk.calls.len() < MAX_CALLS / 2
+            && self.was_admin(from, session)
+        {
+            return Ok(Wish::Saved(epoch));
+        }
         if !self.is_admin(from, session)
             && !self.is_delegated(from, session, &call)
             && !self.repeats_own_order(from, session, &call)
@@ -148,6 +160,7 @@ impl Registry {
         let endorsed = match call {
             Call::Members => return Ok(Wish::Members),
             Call::RootFor(platform) => return Ok(Wish::Root(platform)),
+            Call::Saved(epoch) => return Ok(Wish::Saved(epoch)),
             Call::Status => return Ok(Wish::Status),
             Call::Actions => return Ok(Wish::Actions(u64::MAX)),
             Call::ActionsThrough(last) => return Ok(Wish::Actions(last)),
@@ -182,22 +195,18 @@ impl Registry {
 
     fn is_admin(&self, from: IncarnationId, session: &Session) -> bool {
         let (policy, admin) = (&self.state().view.policy, &session.admin);
-        let is_heir = || {
-            let (last, earlier) = session.successions.split_last()?;
-            let chain = Endorsed {
-                statement: last.admins.clone(),
-                successions: earlier.to_vec(),
-                signatures: last.signatures.clone(),
-            };
-            Some(
-                earlier.len() < MAX_SUCCESSIONS
-                    && last.admins.keys.contains(admin)
-                    && Lineage::of(&session.successions).is_current(policy)
-                    && chain.verify(&self.trust).is_ok(),
-            )
-        };
         session.is_for(from, &self.trust.cluster())
-            && (policy.admins.keys.contains(admin) || is_heir() == Some(true))
+            && (policy.admins.keys.contains(admin)
+                || self.is_heir(admin, &session.successions)
+                || self.is_heir(admin, &self.desk.remembered))
+    }
+
+    /// Whether these lead from the admins that the log knows to a set that has this key.
+    fn is_heir(&self, admin: &PublicKey, successions: &[Succession]) -> bool {
+        (successions.last()).is_some_and(|it| it.admins.keys.contains(admin))
+            && successions.len() <= MAX_SUCCESSIONS
+            && Lineage::of(successions).is_current(&self.state().view.policy)
+            && self.trust.admins_after(successions).is_ok()
     }
 
     /// The log may be lost or old, so only the challenge shows that the order is not a replay.
@@ -264,12 +273,20 @@ impl Registry {
             Wish::Status if is_confirmed || is_late => {
                 let mut status = self.status_as(is_confirmed);
                 Arc::make_mut(&mut status.view).policy = Arc::new(status.view.policy.outline());
+                // A profile learns of `admin set` only from the registry, and needs it to sign a recovery.
+                let known =
+                    (status.view.policy.successions.len()).max(call.session.successions.len());
+                let remembered = &self.desk.remembered;
+                if remembered.len() > known && self.is_heir(&call.session.admin, remembered) {
+                    status.forgotten_successions.clone_from(remembered);
+                }
                 Some(Answer::Status(Box::new(status)))
             }
             Wish::Root(platform) if is_confirmed && !is_late => self.root_for(platform),
             Wish::Root(platform) if is_late && let Some(root) = self.first_root_for(platform) => {
                 Some(root)
             }
+            Wish::Saved(epoch) if is_confirmed => self.saved(*epoch, is_late),
             Wish::Members if is_confirmed => Some(Answer::Members(self.members())),
             Wish::Actions(last) if is_confirmed && !is_late => self.records_through(*last),
             Wish::Admits(caller) if is_confirmed => {
@@ -290,7 +307,7 @@ impl Registry {
     fn is_still_entitled(&self, call: &OpenCall) -> bool {
         let asked = match call.wish {
             // Its signers are judged, and it may be what has removed its caller.
-            Wish::Order(_) => return true,
+            Wish::Order(_) | Wish::Saved(_) => return true,
             Wish::Members => Call::Members,
             Wish::Audit(_) | Wish::Actions(_) => Call::Actions,
             _ => Call::Status,

@@ -34,6 +34,8 @@ pub(crate) struct Fellows {
     format: Format,
     /// The releases that were revoked when most slots ran others.
     shut_out: BTreeSet<Hash>,
+    /// Each slot's platform as this replica's folder remembers it, and those that it remembers leaving.
+    remembered: (Vec<NodeId>, BTreeSet<NodeId>),
 }
 
 pub(crate) struct Fellow {
@@ -88,7 +90,23 @@ impl Fellows {
             shut_out: BTreeSet::new(),
             links: BTreeSet::new(),
             attested: BTreeMap::new(),
+            remembered: Default::default(),
         }
+    }
+
+    /// An empty or old log pins platforms that have been replaced. This lets their successors form a group.
+    pub fn remember(&mut self, platforms: Vec<NodeId>, former: BTreeSet<NodeId>, view: &View) {
+        self.remembered = (platforms, former);
+        self.follow(view);
+    }
+
+    /// The platform of each slot.
+    pub fn pinned(&self) -> impl Iterator<Item = &NodeId> {
+        let (platforms, former) = &self.remembered;
+        let pins = self.hello.pins.platforms.iter().enumerate();
+        pins.map(|(slot, pin)| {
+            (platforms.get(slot).filter(|_| former.contains(pin))).unwrap_or(pin)
+        })
     }
 
     pub fn connected(&mut self, id: IncarnationId) {
@@ -149,6 +167,11 @@ impl Fellows {
 
     pub fn follow(&mut self, view: &View) {
         self.format = view.format;
+        // † The folder is the host's, so it brings back no platform that the log knows to have left.
+        let former = &view.policy.custody.roots.former_replicas;
+        if self.remembered.0.iter().any(|it| former.contains(it)) {
+            self.remembered = Default::default();
+        }
         self.attested.retain(|_, it| it.reads >= view.format);
         if view.epoch > self.hello.pins.epoch {
             self.hello.pins = Pins::of(view);
@@ -165,7 +188,7 @@ impl Fellows {
     }
 
     pub fn is_pinned(&self, fellow: &Fellow) -> bool {
-        self.hello.pins.platforms.get(usize::from(fellow.slot)) == Some(&fellow.node)
+        self.pinned().nth(usize::from(fellow.slot)) == Some(&fellow.node)
     }
 
     pub fn get(&self, id: &IncarnationId) -> Option<&Fellow> {

@@ -27,6 +27,7 @@ mod petitions;
 mod publisher;
 mod reach;
 mod readers;
+mod remembered;
 mod replica;
 mod rounds;
 mod state;

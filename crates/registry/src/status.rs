@@ -58,6 +58,7 @@ impl Registry {
                 .collect(),
             margin: self.margin(),
             removal: self.removal(),
+            forgotten_successions: Vec::new(),
             time_in_doubt: (self.freshness(state.time_ms).span())
                 .filter(|it| it.is_wide() && is_told),
             wrong_clocks: if is_told {
@@ -117,7 +118,7 @@ impl Registry {
 
     pub(crate) fn heard_replicas(&self) -> Vec<ReplicaStatus> {
         let processes = self.group.status().processes;
-        let slots = (0..).zip(&self.fellows.hello.pins.platforms);
+        let slots = (0..).zip(self.fellows.pinned());
         let replica = |(slot, &platform)| {
             let of_slot = processes.iter().filter(|it| it.peer.slot == slot);
             ReplicaStatus {

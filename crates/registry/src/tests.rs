@@ -223,3 +223,30 @@ fn first_terms_anchor(height: u64, seats: &[Seat], epoch: u64) -> Anchor {
 fn apply(state: &mut State, command: Command) {
     state.apply(&wire::encode(&command));
 }
+
+#[test]
+fn a_folder_names_a_successor_and_revives_no_former_replica() {
+    let (keys, id) = (keys(), process(1));
+    let credential = keys.credential(seed("replica", 1), "a", Role::Replica { slot: 1 });
+    let enclave = keys.enclave(&credential, &keys.release(RELEASE));
+    let (mut view, slot, incarnation) = (View::first(&keys.trust), 1, id);
+    let hello = Hello {
+        attestation: keys.attest(&enclave, id, Format::NEWEST.in_nonce()),
+        pass: (keys.root.signing_key())
+            .sign(&keys.trust.cluster(), ReplicaPass { slot, incarnation }),
+        pins: Pins::of(&view),
+    };
+    let (first, other) = (view.policy.replicas.clone(), NodeId([7; 16]));
+    let remembered = [&[other], &first[1..]].concat();
+    let mut fellows = Fellows::new(hello, Format::NEWEST);
+    fellows.remember(remembered.clone(), [].into(), &view);
+    assert!(fellows.pinned().eq(&first));
+    fellows.remember(remembered.clone(), [first[0]].into(), &view);
+    assert!(fellows.pinned().eq(&remembered));
+    assert_eq!(fellows.hello.pins.platforms, first);
+
+    let custody = Arc::make_mut(&mut view.policy).custody.edit();
+    custody.roots.former_replicas.insert(other);
+    fellows.follow(&view);
+    assert!(fellows.pinned().eq(&first));
+}

@@ -144,6 +144,9 @@ impl Memory {
         // A registry that was rolled back counts its epochs up again.
         if let Some(old) = old {
             new.roots.keep(&old.roots);
+            if (new.replicas.iter()).any(|it| old.roots.former_replicas.contains(it)) {
+                new.replicas.clone_from(&old.replicas);
+            }
             if old.successions.len() > new.successions.len() {
                 new.successions.clone_from(&old.successions);
             }

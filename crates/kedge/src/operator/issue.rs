@@ -189,9 +189,6 @@ impl Issue {
         };
         text += &format!("\n  kedge --profile {} {example}", quoted(&profile));
         let secret = Certified::from_pem(&read_text(&pem)?)?.grant.secret;
-        if memo.is_none() && secret.is_none() {
-            text += "\nIt names no master secret, since this profile has seen none. Renew it once the cluster serves.";
-        }
         json["secret_hash"] = json!(secret);
         json["profile"] = json!(profile.to_string_lossy());
         Ok(Report::new(text, json))

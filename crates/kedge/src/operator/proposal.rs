@@ -4,6 +4,7 @@
 //! with a threshold of one, and many admins, take the same path.
 
 pub(super) mod carry_out;
+pub(super) mod saved;
 pub(super) mod submit;
 mod withdraw;
 

@@ -32,6 +32,7 @@ impl Recover {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
         let status = unsafe_status(operator)?;
         operator.learn_view(&status.view)?;
+        operator.learn(&status.forgotten_successions)?;
         if status.view.secret.is_anchored() {
             operator
                 .check_genesis(&status.view)

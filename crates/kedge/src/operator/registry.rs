@@ -91,6 +91,7 @@ impl Registry {
                 // Release 0.3.0 kept whatever a proposal had been padded with.
                 let policy = Arc::make_mut(&mut Arc::make_mut(&mut status.view).policy);
                 self.trust.trim(&mut policy.successions);
+                self.trust.admins_after(&status.forgotten_successions)?;
                 Ok(*status)
             }
             other => Err(unexpected(other)),
@@ -283,6 +284,11 @@ impl Registry {
             }
             thread::sleep(PAUSE);
         }
+    }
+
+    /// Waits until a majority of key nodes have saved this epoch. False if they can't now, or that is unknown.
+    pub fn is_saved(&self, epoch: u64) -> bool {
+        matches!(self.settled(Call::Saved(epoch)), Ok(Answer::Saved(true)))
     }
 
     fn slot_of(&self, challenge: Nonce) -> Result<u8> {

@@ -42,12 +42,12 @@ impl Seeds {
         let generations = &view.policy.generations;
         let is_read = store.is_some_and(|store| self.read(store, view));
         let may_use = |seed: &&Seed| match generations.anchored.get(&seed.rotation.number) {
+            // † A recovery may have given up its block, and then nobody could derive its keys again.
+            _ if self.era != Some(view.era) => false,
             // † Only the seed that the registry has anchored.
             Some(anchored) => anchored.hash == seed.secret.hash(),
             // A recovery may have lost the view that had it, and its keys may be in use.
-            None => {
-                generations.era_of(seed.rotation.number) < view.era && self.era == Some(view.era)
-            }
+            None => generations.era_of(seed.rotation.number) < view.era,
         };
         let usable = Vec::from_iter(self.held.iter().filter(may_use));
         let hashes = BTreeMap::from_iter(
@@ -77,18 +77,20 @@ impl Seeds {
         (seed.height <= stored).then(|| (seed.rotation.number, seed.secret.hash()))
     }
 
+    /// Whether it has read its store, and can't give the keys of the newest generation.
+    pub fn lacks_newest(&self, view: &View) -> bool {
+        let newest = view.policy.generations.newest();
+        newest > 0 && self.era == Some(view.era) && !self.usable_hashes.contains_key(&newest)
+    }
+
     fn of(&self, rotation: Rotation) -> Option<&Seed> {
         self.held.iter().find(|seed| seed.rotation == rotation)
     }
 
-    /// Keeps what the store has, and what is anchored. Returns whether it could read all of them.
+    /// Keeps what the store has. Returns whether it could read all of them.
     fn read(&mut self, store: &Store, view: &View) -> bool {
         let records = store.records_of(generations::OWNER, usize::MAX);
-        let anchored = &view.policy.generations.anchored;
-        self.held.retain(|seed| {
-            (anchored.get(&seed.rotation.number)).is_some_and(|it| it.hash == seed.secret.hash())
-                || records.contains(&seed.record)
-        });
+        self.held.retain(|seed| records.contains(&seed.record));
         self.era = Some(view.era);
         let mut is_read = true;
         for record in &records {
@@ -109,5 +111,51 @@ impl Seeds {
             self.held.extend(seed);
         }
         is_read
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_core::{format::Format, generations::Generation, log::ValueRef, trust::TrustRoot};
+    use kedge_testkit::store::Node;
+
+    use super::*;
+
+    #[test]
+    fn a_seed_that_a_recovery_has_given_up_is_not_used_from_memory() {
+        let secret = MasterSecret::from_key(SecretKey::from_bytes([9; 32]));
+        let (number, hash) = (1, secret.hash());
+        let mut view = View::first(&TrustRoot::empty(Format::NEWEST));
+        let anchored = &mut Arc::make_mut(&mut view.policy).generations.edit().anchored;
+        anchored.insert(number, Generation { hash, since_ms: 0 });
+        let rotation = Rotation {
+            number,
+            order: hash,
+        };
+        let value = ValueRef {
+            version: 1,
+            len: 32,
+            hash: secret.digest_key().value_hash(&[]),
+        };
+        let seed = Seed {
+            rotation,
+            record: Record::plain(rotation.key(), value, None, None),
+            height: 1,
+            secret,
+        };
+        let mut seeds = Seeds {
+            held: vec![seed],
+            era: Some(0),
+            ..Seeds::default()
+        };
+        seeds.follow(None, &view);
+        assert!(seeds.usable_hashes.contains_key(&1) && !seeds.lacks_newest(&view));
+
+        (view.era, view.epoch) = (1, view.epoch + 1);
+        seeds.follow(None, &view);
+        assert!(seeds.usable_hashes.is_empty());
+        view.epoch += 1;
+        seeds.follow(Some(&Node::new(1).store), &view);
+        assert!(seeds.usable_hashes.is_empty() && seeds.lacks_newest(&view));
     }
 }

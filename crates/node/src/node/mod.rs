@@ -344,7 +344,14 @@ impl Node {
                     result,
                 },
                 _,
-            ) => self.knowledge.on_kept(result, now),
+            ) => {
+                let before = self.knowledge.saved_epoch;
+                self.knowledge.on_kept(result, now);
+                // An admin's command may be waiting for this.
+                if self.knowledge.saved_epoch != before && self.cx.view.format >= Format::V4 {
+                    self.rounds.want_report();
+                }
+            }
             (Finished::Kept { result, .. }, _) => self
                 .secret
                 .iter_mut()

@@ -147,7 +147,14 @@ impl Node {
             Some(Refusal::Copying | Refusal::CatchingUp) if is_idle => Some(Refusal::Opening),
             refusal => refusal.clone(),
         };
+        let is_format_4 = self.cx.view.format >= Format::V4;
         Report {
+            saved_epoch: if is_format_4 {
+                self.knowledge.saved_epoch
+            } else {
+                0
+            },
+            lacks_newest: is_format_4 && self.published.seeds.lacks_newest(&self.cx.view),
             served: served.map(|it| Box::new(Served::clone(&it))),
             waits: waits.unwrap_or_default(),
             refusal,

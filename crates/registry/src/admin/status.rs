@@ -45,6 +45,9 @@ pub struct Status {
     /// While the servers' clocks disagree.
     #[serde(with = "since_4")]
     pub time_in_doubt: Option<Span>,
+    /// From the replica's folder, for an admin whom neither the log nor the admin's own profile knows as one.
+    #[serde(with = "since_4")]
+    pub forgotten_successions: Vec<kedge_core::trust::Succession>,
     /// The key nodes that remember more than the registry. Nothing is served until a recovery.
     #[serde(with = "kedge_core::format::since_4")]
     pub objectors: Vec<NodeId>,

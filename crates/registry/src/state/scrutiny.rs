@@ -30,6 +30,10 @@ impl State {
                     Err(format!("{key} is not a public key: copy it again"))
                 })
             }
+            Action::Certify(_) => require(
+                self.view.secret.is_anchored(),
+                "a certificate must name the master secret, and there is none yet: start the key nodes",
+            ),
             Action::ReplaceReplica { platform, .. } => require(
                 !policy.custody.roots.former_replicas.contains(platform),
                 "that platform has been a replica before: make a new key on its machine",

@@ -32,6 +32,7 @@ pub fn all(status: &Status, nodes: &[Node]) -> Vec<Finding> {
         findings.extend(of_releases(status, nodes));
         findings.extend(of_revoked_replicas(status));
         findings.extend(of_client_cas(status));
+        findings.extend(super::generations::findings(status));
         findings.extend(super::backups::findings(status));
         findings.extend(super::raise::findings(status.view.format));
     }

@@ -7,6 +7,7 @@ pub mod clients;
 mod disks;
 mod finding;
 pub mod findings;
+mod generations;
 pub mod nodes;
 pub(crate) mod page;
 mod raise;

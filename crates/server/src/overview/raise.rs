@@ -39,6 +39,10 @@ const RISKS_BEFORE: &[(Format, &str)] = &[
         Format::V4,
         "while servers' clocks disagree, what has expired may be served",
     ),
+    (
+        Format::V4,
+        "an order can say Done before key nodes have saved it, and be lost with the registry's disks",
+    ),
 ];
 
 /// Only notes: an upgrade waits for a safe cluster after each server, before the raise.

@@ -101,7 +101,10 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
         seed: fresh_seed(),
     };
     let memory = Memory::of(crate::files::folder_of(&config.trust_root), &boot.root)?;
-    let registry = Registry::new(setup, &stored)?.knowing(memory.genesis());
+    let mut registry = Registry::new(setup, &stored)?.knowing(memory.genesis());
+    if let Some(memo) = memory.registry() {
+        registry = registry.remembering(&memo.successions, &memo.replicas, &memo.roots);
+    }
 
     let vetting = Arc::new(boot.vetting(&memory).for_replica());
     let endpoint = boot

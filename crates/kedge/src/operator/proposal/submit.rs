@@ -21,7 +21,7 @@ use kedge_registry::admin::{self, Action, Destruction, Loss, Order, Revocation};
 use kedge_server::overview::findings;
 use serde_json::json;
 
-use super::{draft, propose};
+use super::{draft, propose, saved::await_saved};
 use crate::{
     operator::{Operator, Registry, proposal::Change},
     report::Report,
@@ -37,8 +37,14 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
     let before = registry.foresee(action, &status)?;
     // Even an order that changes nothing waits here until what it asks for holds.
     let epoch = registry.carry_out(order)?;
+    let format = match action {
+        Action::RaiseFormat(format) => *format,
+        _ => status.view.format,
+    };
+    let once_saved = |report| await_saved(&registry, &status.view, format, report);
     if let Action::Rotate = action {
-        return await_rotation(&registry, operator, order.statement.hash(), &status);
+        let report = await_rotation(&registry, operator, order.statement.hash(), &status);
+        return report.map(once_saved);
     }
     if let Action::Custody(CustodyChange::Roots(_)) = action {
         // So that `app issue` knows that `client-ca.key` is retired.
@@ -57,7 +63,7 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
     };
     let is_blind = status.view.format < Format::V3 && action.revokes_clients();
     let changed = before.changes && !(is_blind && is_repeat());
-    Ok(outcome(action, changed, epoch))
+    Ok(once_saved(outcome(action, changed, epoch)))
 }
 
 pub fn outcome(action: &Action, changed: bool, epoch: u64) -> Report {

@@ -279,6 +279,8 @@ impl Node {
                 refusal: progress,
                 copied: None,
                 lost: None,
+                saved_epoch: 0,
+                lacks_newest: false,
                 asides: 0,
                 clock_ms: unix_ms + self.script.clock_ahead_ms,
                 stalled_term: self.script.stalled_term,

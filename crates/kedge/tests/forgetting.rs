@@ -1,0 +1,128 @@
+//! What must outlast the loss of the registry's disks, and what waits for a master secret.
+
+mod common;
+
+use std::{fs, path::Path};
+
+use common::{Cluster, Ran, Run, Running, kedge, wait_until};
+use kedge_client::Profile;
+use kedge_server::genesis::{Memory, RegistryMemo};
+use rustix::process::Signal;
+
+fn admin(cluster: &Cluster, line: &str) -> Ran {
+    cluster.admin(&Vec::from_iter(line.split(' ')))
+}
+
+fn lose_the_registrys_disks(cluster: &mut Cluster) {
+    let replicas = cluster.manifest.registry.clone();
+    for replica in &replicas {
+        cluster.kill(replica);
+        fs::remove_dir_all(&replica.data).unwrap();
+    }
+    replicas.iter().for_each(|replica| cluster.restart(replica));
+}
+
+fn recover(cluster: &Cluster) {
+    wait_until("the advice", || {
+        admin(cluster, "status").text().contains("--accept-empty")
+    });
+    admin(cluster, "recover --accept-empty").ok();
+    let node = cluster.curl("demo", 0);
+    wait_until("service", || node.get("kept").body == b"value");
+}
+
+fn await_memos(cluster: &Cluster, folders: &[&Path], is_current: fn(&RegistryMemo) -> bool) {
+    let trust = Profile::load(&cluster.manifest.admin).unwrap().trust_root;
+    let has_noted = |folder: &&Path| {
+        let memory = Memory::of(folder, &trust).unwrap();
+        memory.registry().is_some_and(|it| is_current(it))
+    };
+    wait_until("the folders to note it", || folders.iter().all(has_noted));
+}
+
+#[test]
+fn revocations_that_said_done_outlast_the_registry_and_a_power_loss() {
+    let mut cluster = Cluster::start();
+    cluster.curl("demo", 0).put("kept", "value").ok();
+    let thieves = ["a", "b", "c"];
+    for it in thieves {
+        let line = format!("app issue demo --instance {it} --out {it}.toml");
+        admin(&cluster, &line).ok();
+    }
+    for it in thieves {
+        let revoked = admin(&cluster, &format!("app revoke demo --instance {it} --json"));
+        assert_eq!(revoked.json()["saved"], true);
+    }
+    let nodes = cluster.manifest.nodes.clone();
+    nodes.iter().for_each(|it| cluster.kill(it));
+
+    let alone = admin(&cluster, "app revoke demo --instance d").ok();
+    assert!(alone.starts_with("In the registry only"), "{alone}");
+
+    lose_the_registrys_disks(&mut cluster);
+    nodes.iter().for_each(|it| cluster.restart(it));
+    recover(&cluster);
+    for it in thieves {
+        let mut get = kedge(cluster.path(&format!("{it}.toml")));
+        get.args(["get", "kept"]).run().fails(7, "revoked");
+    }
+}
+
+#[test]
+fn a_new_admin_whose_profile_is_unused_recovers_an_empty_registry() {
+    let mut cluster = Cluster::start();
+    cluster.curl("demo", 0).put("kept", "value").ok();
+    let replicas = cluster.manifest.registry.clone();
+    let folders = Vec::from_iter(replicas.iter().map(|it| it.data.parent().unwrap()));
+    let key = admin(&cluster, "admin new --out next.toml --json").json()["key"].take();
+    let key = key.as_str().unwrap();
+    admin(&cluster, &format!("admin set {key} --threshold 1")).ok();
+    await_memos(&cluster, &folders, |it| !it.successions.is_empty());
+    cluster.manifest.admin = cluster.path("next.toml");
+    lose_the_registrys_disks(&mut cluster);
+    recover(&cluster);
+}
+
+#[test]
+fn replicas_that_were_all_replaced_form_a_group_from_empty_disks() {
+    let mut cluster = Cluster::start();
+    cluster.curl("demo", 0).put("kept", "value").ok();
+    let folders = [0, 1, 2].map(|slot| cluster.path(&format!("new-{slot}")));
+    let mut running = Vec::new();
+    for (slot, old) in cluster.manifest.registry.clone().iter().enumerate() {
+        cluster.stop(old, Signal::TERM);
+        let line = format!(
+            "registry replace {slot} --region {} --out new-{slot}",
+            ["a", "b", "c"][slot]
+        );
+        admin(&cluster, &line).ok();
+        running.push(Running::serve("registry", &folders[slot]));
+        cluster.await_safe();
+    }
+    let paths = folders.each_ref().map(|it| it.as_path());
+    await_memos(&cluster, &paths, |it| it.roots.former_replicas.len() == 3);
+    drop(running);
+    let _running = folders.map(|folder| {
+        fs::remove_dir_all(folder.join("data")).unwrap();
+        Running::serve("registry", &folder)
+    });
+    recover(&cluster);
+}
+
+#[test]
+fn no_certificate_is_issued_before_there_is_a_master_secret() {
+    let folder = tempfile::tempdir().unwrap();
+    let address = common::own_address();
+    let mut init = std::process::Command::new(common::KEDGE);
+    init.arg("init").arg(folder.path().join("prod"));
+    init.args(["--authority", &common::own_address()]);
+    for region in ["a", "b", "c"] {
+        init.args(["--registry", &format!("{region}={}", common::own_address())]);
+    }
+    init.args(["--seed", &address]).run().ok();
+    let mut issue = kedge(folder.path().join("prod/admin.toml"));
+    let out = folder.path().join("early.toml");
+    issue.args(["app", "issue", "pay", "--out"]).arg(&out);
+    issue.run().fails(1, "master secret");
+    assert!(!out.with_extension("pem").exists());
+}
