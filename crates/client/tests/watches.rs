@@ -14,7 +14,7 @@ async fn a_first_reply_that_came_without_a_lease_is_not_skipped() {
     let cluster = Cluster::start(&["a"]).await;
     let (client, node) = (cluster.client(), &cluster.nodes[0]);
     client.put("first", "value").await.unwrap();
-    node.holds_watches(true);
+    *node.watch_replies.lock() = 0;
     let asked = node.seen.lock().requests;
     let watch = tokio::spawn(async move { client.watch("", Some(0)).await?.next().await });
     until("the watch is asked for", async || {
@@ -23,17 +23,15 @@ async fn a_first_reply_that_came_without_a_lease_is_not_skipped() {
     .await;
     node.set(Mood::CutOff);
     sleep(LEASE_LIFETIME + Duration::from_millis(300)).await;
-    node.holds_watches(false);
-    sleep(Duration::from_millis(100)).await;
-    // So the first watch's next reply comes after the retry was sent.
-    node.holds_watches(true);
-    sleep(Duration::from_millis(100)).await;
+    // Only one: a second would have the client cancel the watch before it asks again.
+    *node.watch_replies.lock() = 1;
+    until("it has replied", async || *node.watch_replies.lock() == 0).await;
     node.set(Mood::Well);
     until("it is asked for again", async || {
         node.seen.lock().requests > asked + 1
     })
     .await;
-    node.holds_watches(false);
+    *node.watch_replies.lock() = usize::MAX;
     let changes = watch.await.unwrap().unwrap().changes;
     assert_eq!(Vec::from_iter(changes.iter().map(|it| &it.name)), ["first"]);
 }

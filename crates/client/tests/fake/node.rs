@@ -59,9 +59,10 @@ pub enum Mood {
 pub struct Node {
     pub entry: RosterEntry,
     pub seen: Mutex<Seen>,
+    /// How many more replies its watches may give.
+    pub watch_replies: Mutex<usize>,
     mood: Mutex<Mood>,
     holds_derives: Mutex<bool>,
-    holds_watches: Mutex<bool>,
     cluster: ClusterId,
     state: Arc<Mutex<State>>,
 }
@@ -108,7 +109,7 @@ impl Node {
             seen: Mutex::default(),
             mood: Mutex::default(),
             holds_derives: Mutex::default(),
-            holds_watches: Mutex::default(),
+            watch_replies: Mutex::new(usize::MAX),
             cluster: cluster.root.cluster(),
             state: cluster.state.clone(),
         });
@@ -128,12 +129,6 @@ impl Node {
     /// While set, it keeps its answers to derives back.
     pub fn holds_derives(&self, holds: bool) {
         *self.holds_derives.lock() = holds;
-    }
-
-    /// Likewise its watches' replies.
-    #[allow(dead_code, reason = "one test program uses it")]
-    pub fn holds_watches(&self, holds: bool) {
-        *self.holds_watches.lock() = holds;
     }
 
     pub fn connections(&self) -> usize {
@@ -199,7 +194,12 @@ impl Node {
             if !*self.holds_derives.lock() {
                 output.append(&mut held);
             }
-            for (id, told) in watches.iter_mut().filter(|_| !*self.holds_watches.lock()) {
+            for (id, told) in &mut watches {
+                let mut left = self.watch_replies.lock();
+                let Some(fewer) = left.checked_sub(1) else {
+                    break;
+                };
+                *left = fewer;
                 let changes = self.state.lock().changes[*told as usize..].to_vec();
                 *told += changes.len() as u64;
                 let reply = Reply::Changes {
@@ -278,6 +278,9 @@ impl Node {
                 }
                 (mood != Mood::LosesOutcomes)
                     .then_some(Reply::Written(Outcome::Done { version }))?
+            }
+            (Request::Watch { .. }, _) if watches.iter().any(|it| it.0 == id) => {
+                Reply::Error(Error::new(Code::Invalid, "a watch has this id already"))
             }
             (Request::Watch { after, .. }, _) => {
                 watches.push((id, after.unwrap_or(state.changes.len() as u64)));
