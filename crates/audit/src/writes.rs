@@ -21,6 +21,10 @@ impl Writes {
         }
     }
 
+    pub fn forget_above(&mut self, version: u64) {
+        self.0.remove(version + 1..=u64::MAX);
+    }
+
     pub fn has(&self, version: u64) -> bool {
         self.0.contains(&version)
     }

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use kedge_core::{
+    branches::Mark,
     crypto::{BadSeal, Sealed, SecretKey, UnsealKey},
     custody::Escrow,
+    format::since_4,
     ids::{ClusterId, Hash, Nonce, PublicKey},
 };
 use rand::CryptoRng;
@@ -29,6 +31,9 @@ pub struct Label {
     /// The backup that an increment follows.
     pub base: Option<Nonce>,
     pub escrow: Escrow,
+    /// Of its block, in the registry's history.
+    #[serde(with = "since_4")]
+    pub mark: Option<Mark>,
     /// How many values its node had lost. Their versions are saved as destroyed.
     #[serde(with = "kedge_core::format::since_4")]
     pub lost_values: u64,
@@ -40,6 +45,8 @@ pub struct Base {
     pub id: Nonce,
     pub era: u32,
     pub version: u64,
+    #[serde(with = "since_4")]
+    pub mark: Option<Mark>,
 }
 
 /// One holder's part of one file's key.
@@ -57,6 +64,7 @@ impl Label {
             id: self.id,
             era: self.era,
             version: self.version,
+            mark: self.mark,
         }
     }
 

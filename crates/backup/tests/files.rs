@@ -24,6 +24,7 @@ fn secret(byte: u8) -> MasterSecret {
 
 fn label(id: u8, base: Option<u8>, threshold: u8) -> Label {
     Label {
+        mark: None,
         lost_values: 0,
         id: Nonce([id; 16]),
         cluster: Default::default(),

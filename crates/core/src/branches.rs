@@ -117,6 +117,10 @@ impl Version {
 }
 
 impl Branches {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn last(&self) -> Option<&Branch> {
         self.0.last()
     }
@@ -179,6 +183,14 @@ impl Branches {
     pub fn leads_through(&self, later: u64, term: u64, head: Head) -> bool {
         let before = &self.0[..self.0.partition_point(|it| it.term <= later)];
         before.last().is_some_and(|it| are_near(it.term, later)) && holds(before, term, head)
+    }
+
+    /// The version above which this history gives out again what `earlier` had, up to `highest`.
+    pub fn repeats_above(&self, earlier: &Self, highest: u64) -> Option<u64> {
+        let shared = self.shared_version(earlier).filter(|&it| it < highest)?;
+        let goes_on = |next: &Branch| next.is_recovery() || next.version.exact().is_none();
+        let later = self.0.strip_prefix(&earlier.0[..]);
+        (!later.is_some_and(|it| it.first().is_none_or(goes_on))).then_some(shared)
     }
 
     /// A version up to which two histories have the same writes. `None` if neither leaves the other.

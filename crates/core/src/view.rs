@@ -158,6 +158,11 @@ impl View {
         seen.era == self.era && self.branches.has_dropped(seen)
     }
 
+    /// The reverse, for a view that is known to be no older than `seen`. Another branch's epochs may be the higher.
+    pub fn descends_from(&self, seen: &Mark) -> bool {
+        seen.epoch <= self.epoch && !self.has_dropped(seen)
+    }
+
     /// † Whether a recovery in this view's history has ended the branch of that epoch. A higher era
     /// alone does not show that: the cluster may have gone back since, and served on another.
     pub fn has_left(&self, era: u32, epoch: u64) -> bool {

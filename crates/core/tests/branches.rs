@@ -44,3 +44,17 @@ fn only_a_loss_that_the_admins_accepted_takes_a_client_back() {
         assert!(!recovered.has_forgotten(9, 10));
     }
 }
+
+#[test]
+fn versions_repeat_only_on_a_history_that_left_before_them() {
+    let first = history(&[(Cause::ColdStart, 10)]);
+    let second = history(&[(Cause::ColdStart, 10), (Cause::ColdStart, 50)]);
+    let other = history(&[(Cause::ColdStart, 7)]);
+    let recovered = history(&[(Cause::ColdStart, 10), (Cause::Loss, 20)]);
+    assert_eq!(first.repeats_above(&first, 99), None);
+    assert_eq!(second.repeats_above(&first, 50), None);
+    assert_eq!(second.repeats_above(&first, 51), Some(50));
+    assert_eq!(other.repeats_above(&second, 51), Some(7));
+    assert_eq!(first.repeats_above(&second, 51), Some(50));
+    assert_eq!(recovered.repeats_above(&first, 51), None);
+}

@@ -1,7 +1,7 @@
 //! A backup of this node's state, which leaves the process only sealed to the escrow holders.
 
 use kedge_backup::{Base, Label, Writer};
-use kedge_core::{format::Format, ids::Nonce, trust::TrustRoot};
+use kedge_core::{branches::Mark, format::Format, ids::Nonce, trust::TrustRoot};
 use kedge_store::Snapshot;
 use rand::CryptoRng;
 
@@ -44,7 +44,12 @@ impl Gate {
         let escrow = escrow.map_err(|why| format!("the escrow is not valid: {why}"))?;
         // † A recovery can bring back a record that the base no longer had.
         let base = base.filter(|it| it.era == view.era && it.version <= header.version);
+        let has_marks = view.format >= Format::V4;
+        // † After a rollback of every machine, the base's versions have been given to other writes.
+        let is_ancestor = |it: &Base| it.mark.map_or(!has_marks, |it| view.descends_from(&it));
+        let base = base.filter(is_ancestor);
         let label = Label {
+            mark: has_marks.then(|| Mark::of_block(&header)),
             id: Nonce::random(rng),
             cluster: trust.cluster(),
             secret: secret.hash(),

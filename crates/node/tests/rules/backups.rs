@@ -79,3 +79,25 @@ fn no_increment_follows_a_backup_from_another_era() {
         None
     );
 }
+
+#[test]
+fn no_increment_follows_a_backup_of_another_history() {
+    // The base is as it was, from a later block, or from a branch that leapt further.
+    for (blocks, epochs) in [(0, 0), (1, 0), (0, 1 << 30)] {
+        let mut script = Script::serving();
+        script.commit();
+        script.confirm();
+        let mut base = label(&mut script, None).unwrap().as_base();
+        let mark = base.mark.as_mut().unwrap();
+        (mark.head.height, mark.epoch) = (mark.head.height + blocks, mark.epoch + epochs);
+        let goes_back = blocks + epochs > 0;
+        script.start_cold(1 << 24);
+        script.confirm();
+        (0..3).for_each(|_| script.commit_in_term());
+        script.confirm();
+        assert_eq!(
+            label(&mut script, Some(base)).unwrap().base.is_none(),
+            goes_back
+        );
+    }
+}

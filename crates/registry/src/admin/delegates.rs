@@ -25,6 +25,8 @@ pub struct Members {
     pub generation: u32,
     pub roots: Roots,
     pub nodes: Vec<Member>,
+    #[serde(with = "kedge_core::format::since_4")]
+    pub branches: kedge_core::branches::Branches,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

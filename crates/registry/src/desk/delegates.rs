@@ -97,6 +97,7 @@ impl Registry {
             generation: view.policy.generations.newest(),
             roots: view.policy.custody.roots.clone(),
             nodes: nodes.collect(),
+            branches: view.branches.clone(),
         }
     }
 }

@@ -6,7 +6,7 @@ use kedge_core::{
     custody::{CustodyChange, Duty},
     format::Format,
     ids::{Hash, PublicKey},
-    log::Head,
+    log::Header,
     policy::{Policy, PolicyChange},
     trust::{AdminSet, TrustRoot},
     view::{Change, View},
@@ -25,7 +25,7 @@ const MAX_DUTIES: usize = 100_000;
 pub struct Beginning {
     pub view: View,
     /// Those of the state that the view's members were given, if there are any.
-    pub head: Option<Head>,
+    pub head: Option<Header>,
     pub time_ms: u64,
 }
 
@@ -53,14 +53,16 @@ impl Action {
 impl State {
     pub fn beginning(trust: &TrustRoot, beginning: &Beginning) -> Self {
         let first = Self::first(trust);
-        let head = beginning.head.unwrap_or(first.head);
-        Self {
+        let head = beginning.head.as_ref().map_or(first.head, Header::head);
+        let mut state = Self {
             view: Arc::new(beginning.view.clone()),
             head,
             base: head,
             time_ms: beginning.time_ms,
             ..first
-        }
+        };
+        state.note_version(beginning.head.as_ref().map(|it| it.version));
+        state
     }
 
     /// An admin who is not among `next` takes no duty along.

@@ -29,7 +29,7 @@ pub enum Errand {
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// The node first waits until its view has this epoch.
-    Begin(Session, u64, Errand),
+    Begin(Session, u64, Box<Errand>),
     Next,
 }
 
@@ -54,7 +54,7 @@ impl Pieces {
         let peer = connection.peer();
         ensure!(peer.id == node.id, LinkError::Unexpected(peer));
         let session = Session::new(key, &cluster, link.id(), Vec::new());
-        let begin = wire::encode(&Request::Begin(session, epoch, errand));
+        let begin = wire::encode(&Request::Begin(session, epoch, Box::new(errand)));
         connection.send(begin.into()).await?;
         Ok(Self(connection))
     }

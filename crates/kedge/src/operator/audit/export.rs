@@ -17,6 +17,7 @@ use clap::Args;
 use kedge_audit::{Chain, Entry, Event, Folder, Problem, Seen, Writes};
 use kedge_core::{
     audit::Verb,
+    branches::Branches,
     error::Code,
     format::Format,
     ids::{ClusterId, Hash, NodeId, Nonce},
@@ -67,6 +68,9 @@ struct Cursor {
     ahead: BTreeSet<u64>,
     /// The last version whose lack of a record has been reported.
     unrecorded: u64,
+    /// The history that those versions are of.
+    #[serde(default, skip_serializing_if = "Branches::is_empty")]
+    branches: Branches,
 }
 
 struct Run {
@@ -99,6 +103,7 @@ impl Export {
             members.format >= Format::V3,
             "an export needs format 3: upgrade every server, then run `kedge format raise`"
         );
+        run.follow(&members.branches)?;
         run.actions(&registry)?;
         let mut silent = 0;
         // The heads come first, so that a running node's files will soon be ahead of them.
@@ -129,6 +134,12 @@ impl Export {
         }
         if silent == 0 {
             run.unrecorded_writes()?;
+        }
+        // The registry may have started cold meanwhile, and the last versions be of its new branch.
+        if let Ok(now) = registry.members()
+            && now.branches.0.starts_with(&members.branches.0)
+        {
+            run.cursor.branches = now.branches;
         }
         run.save(self.cursor.as_deref())?;
         if !run.gaps.is_empty() {
@@ -185,6 +196,21 @@ fn ends_in_a_torn_line() -> bool {
 }
 
 impl Run {
+    /// After a rollback of every machine, new writes have versions that would pass for shown.
+    fn follow(&mut self, branches: &Branches) -> Result<()> {
+        let cursor = &mut self.cursor;
+        let shown = cursor.writes.span().map(|it| *it.end());
+        let highest = shown.max(cursor.ahead.last().copied()).unwrap_or(0);
+        let earlier = std::mem::replace(&mut cursor.branches, branches.clone());
+        let Some(version) = branches.repeats_above(&earlier, highest) else {
+            return Ok(());
+        };
+        cursor.writes.forget_above(version);
+        cursor.ahead.retain(|&it| it <= version);
+        cursor.unrecorded = cursor.unrecorded.min(version);
+        self.gap(json!({"detail": format!("the cluster has gone back: the writes shown after version {version} may be lost, and others have their versions")}))
+    }
+
     fn actions(&mut self, registry: &Registry) -> Result<()> {
         let last = self.cursor.actions;
         let mut records = admins::actions_from(registry, last, Format::V3)?;

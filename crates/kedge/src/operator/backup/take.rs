@@ -53,7 +53,7 @@ pub fn take(operator: &Operator, out: &Path, after: Option<&Path>) -> Result<Rep
     let complete = base.as_ref().filter(|it| it.lost_values == 0);
     let mut draft = fetch(complete.map(Label::as_base))?;
     let mut why_full = match complete {
-        Some(_) => "the cluster was recovered after the earlier one",
+        Some(_) => "the cluster was recovered, rolled back or raised after the earlier one",
         None => "the earlier one lacks values",
     };
     let first = open::file(draft.path())?.label;

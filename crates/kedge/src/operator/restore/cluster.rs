@@ -23,12 +23,17 @@ use crate::{
         init::{Founding, Init},
         key::OwnKey,
         machine::{self, Custodian, NodeOptions, Papers},
+        proposal::submit::clock_ms,
     },
     report::{Report, count, quoted},
 };
 
 /// † The old cluster may have been recovered since the backup. One that accepts a loss leaps up to 128 eras.
 const ERA_LEAP: u32 = 512;
+/// The start of 2026, in Unix time.
+const FIRST_SECOND: u64 = 1_767_225_600;
+/// Three days of the clock make an era, of whose versions they take the lower half: two million a second.
+const SECONDS_AN_ERA: u64 = 1 << 18;
 /// Each is one frame, and one sync, of every store.
 const BATCH_BYTES: usize = 8 << 20;
 
@@ -76,7 +81,8 @@ fn begin(
         &opened.contents.policy,
         &founding.operator.trust().node_ca,
     );
-    view.era = label.era + ERA_LEAP;
+    let version = first_version(label.era, label.time_ms, clock_ms()?);
+    view.era = (version >> ERA_SHIFT) as u32;
     view.secret = SecretState::Anchored {
         generation: 0,
         hash: label.secret,
@@ -120,9 +126,20 @@ fn begin(
         };
         view.slots.insert(seat, Arc::new(slot));
     }
-    let (secrets, header) = load(stores, opened, u64::from(view.era) << ERA_SHIFT)?;
-    (beginning.head, beginning.time_ms) = (Some(header.head()), label.time_ms);
+    let (secrets, header) = load(stores, opened, version)?;
+    (beginning.head, beginning.time_ms) = (Some(header), label.time_ms);
     Ok(secrets)
+}
+
+/// Restores know nothing of each other, so only the clock can put a later one's versions above an earlier one's.
+fn first_version(era: u32, backup_ms: u64, now_ms: u64) -> u64 {
+    let age = now_ms.saturating_sub(backup_ms) / 1000;
+    let by_backup = u64::from(era) * SECONDS_AN_ERA + age.min(1024 * SECONDS_AN_ERA);
+    // A wild clock must leave eras for later.
+    let by_date = ((now_ms / 1000).saturating_sub(FIRST_SECOND)).min(4096 * SECONDS_AN_ERA);
+    let seconds = by_backup.max(by_date);
+    let era = seconds / SECONDS_AN_ERA + u64::from(ERA_LEAP);
+    (era << ERA_SHIFT) + ((seconds % SECONDS_AN_ERA) << 21)
 }
 
 /// All that the old admins ruled about apps and clients stays. Who runs the cluster is new.
@@ -246,5 +263,18 @@ mod tests {
         let custody = &view.policy.custody;
         assert!(custody.stands_by(&key, &pay) && !custody.stands_by(&key, &ops));
         assert!(custody.delegates.is_empty());
+    }
+
+    #[test]
+    fn a_later_restore_begins_above_an_earlier_one_and_above_the_old_cluster() {
+        let monday_ms = 1_800_000_000_000;
+        for era in [0, 700] {
+            let after = |seconds: u64| first_version(era, monday_ms, monday_ms + 1000 * seconds);
+            let starts = [0, 1, 3600, 400_000].map(after);
+            assert!(starts.windows(2).all(|it| it[1] >= it[0] + 2_000_000));
+            assert!(starts[0] >> ERA_SHIFT >= u64::from(era + ERA_LEAP));
+            assert!(starts.iter().all(|it| it & 1 << (ERA_SHIFT - 1) == 0));
+        }
+        assert!(first_version(0, monday_ms, u64::MAX) < 1 << 53);
     }
 }

@@ -78,7 +78,7 @@ impl<'a> Histories<'a> {
 
 /// Whether the history of `view` has been through that epoch, or has left its era by a recovery.
 pub(super) fn has_passed(view: &View, era: u32, epoch: u64) -> bool {
-    let is_within = epoch <= view.epoch && !view.has_dropped(&Mark::of_epoch(era, epoch));
+    let is_within = view.descends_from(&Mark::of_epoch(era, epoch));
     view.has_left(era, epoch) || (era == view.era && is_within)
 }
 
