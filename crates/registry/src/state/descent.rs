@@ -80,12 +80,18 @@ impl State {
         !self.descent.objections.is_empty()
     }
 
-    /// Whether an order must wait for the end of the probation. A majority may need a removal first.
+    /// Whether an order must wait for the end of the probation. A majority may need a removal, or a release, first.
     pub fn defers(&self, action: &Action) -> bool {
-        use Action::{CancelRemoval, Recover, Remove, Restore, Revoke, Withdraw};
+        use Action::{AllowRelease, CancelRemoval, Recover, Remove, Restore, Revoke, Withdraw};
         let is_allowed = matches!(
             action,
-            Recover(_) | Revoke(_) | Restore(_) | Withdraw(_) | Remove(_) | CancelRemoval
+            Recover(_)
+                | Revoke(_)
+                | Restore(_)
+                | Withdraw(_)
+                | Remove(_)
+                | CancelRemoval
+                | AllowRelease(_)
         );
         self.is_on_probation() && self.is_open() && !is_allowed
     }

@@ -361,3 +361,27 @@ fn a_later_view_is_adopted_although_its_node_has_yet_to_get_the_keys_in_it() {
     world.submit(&order, 40);
     assert_eq!(world.view().key_generation, 1);
 }
+
+#[test]
+fn what_an_earlier_recovery_kept_is_not_lost_unshown() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    write_up_to(&mut world, 20);
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    world.run(2000);
+    let view = world.nodes[0].view.clone();
+    assert_eq!(view.as_ref().unwrap().view.era, 1);
+
+    world.stop_nodes(0..3);
+    restart_from(&mut world, vec![Vec::new(); 5]);
+    for (number, (_, tip)) in old.nodes.into_iter().enumerate() {
+        let node = &mut world.nodes[number];
+        (node.applied, node.tip) = (tip.as_ref().map(Header::head), tip);
+        world.reboot(number);
+    }
+    let order = world.recovery(|it| it.accept_empty = true);
+    stays_pending(&mut world, &order, "was anchored");
+    assert_eq!(accept_named_loss(&mut world).version, 10);
+}

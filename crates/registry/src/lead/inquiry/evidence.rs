@@ -85,7 +85,12 @@ impl<'a> Evidence<'a> {
         let all = all.chain(heard).chain(applied);
         let (past, present): (Vec<_>, Vec<_>) =
             all.partition(|&((era, epoch), _)| view.has_left(era, epoch));
-        for (_, fact) in present {
+        // † The view says where its branch began, even if no disk has a block from then or since.
+        let onset = view.branches.last().map(|it| Fact {
+            version: it.version.exact(),
+            ..Fact::heard(&it.after)
+        });
+        for fact in present.into_iter().map(|it| it.1).chain(onset) {
             facts.entry(fact.head).or_insert(fact).refine(&fact);
         }
         facts.retain(|head, _| head.height > 0);
