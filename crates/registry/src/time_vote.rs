@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kedge_core::clock::Clock;
 
-use crate::state::State;
+use crate::{Registry, state::State};
 
 /// A wall clock that is at most this far past cluster time is right.
 const AGREES_WITHIN: Duration = Duration::from_secs(2);
@@ -27,6 +27,8 @@ pub(crate) struct TimeVote {
     vote: Duration,
     /// The monotonic clock at the last reading.
     read_at: Option<Duration>,
+    /// Since then, while that clock stood still.
+    slept: Duration,
     /// On the replica's timer, which no jump moves.
     doubts_until: Option<Duration>,
     /// Cluster time, and when on that timer it last moved.
@@ -37,6 +39,13 @@ pub(crate) struct TimeVote {
     is_following: bool,
     /// Since when neither cluster time nor the wall clock has come near the vote.
     alone_since: Option<Duration>,
+}
+
+impl Registry {
+    /// The machine slept, and its monotonic clock left that out. Call it before the next input.
+    pub fn was_suspended(&mut self, slept: Duration) {
+        self.time_vote.slept += slept;
+    }
 }
 
 impl TimeVote {
@@ -53,8 +62,9 @@ impl TimeVote {
         let before_ms = self.vote_ms();
         let wall = Duration::from_millis(clock.unix_ms);
         let cluster = Duration::from_millis(state.time_ms);
-        let step =
-            (self.read_at.replace(clock.since_boot)).map(|at| clock.since_boot.saturating_sub(at));
+        let slept = std::mem::take(&mut self.slept);
+        let step = (self.read_at.replace(clock.since_boot))
+            .map(|at| clock.since_boot.saturating_sub(at) + slept);
         let was_following = self.is_following;
         if cluster != self.moved.0 {
             self.is_following |= cluster.abs_diff(self.moved.0) < OUTAGE;

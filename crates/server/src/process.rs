@@ -147,6 +147,41 @@ impl Timer {
     }
 }
 
+/// Notices that the machine was suspended, which stops the clock behind [`Timer`].
+pub(crate) struct Sleeps {
+    began: (Duration, Instant),
+    told: Duration,
+}
+
+impl Sleeps {
+    /// Far more than two clocks that run together differ by.
+    const SHORTEST: Duration = Duration::from_millis(200);
+
+    pub(crate) fn new() -> Self {
+        let awake = Instant::now();
+        Self {
+            began: (Self::uptime(), awake),
+            told: Duration::ZERO,
+        }
+    }
+
+    /// How long it has slept since the last call that said so.
+    pub(crate) fn take(&mut self) -> Option<Duration> {
+        // In this order, a stall between the two readings is no sleep.
+        let (up, awake) = (Self::uptime() - self.began.0, self.began.1.elapsed());
+        let slept = up.saturating_sub(awake + self.told);
+        (slept >= Self::SHORTEST).then(|| {
+            self.told += slept;
+            slept
+        })
+    }
+
+    fn uptime() -> Duration {
+        let time = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+}
+
 fn start_logging() -> Result<()> {
     let level = match std::env::var("KEDGE_LOG") {
         Ok(level) => level

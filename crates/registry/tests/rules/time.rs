@@ -361,3 +361,18 @@ fn just_after_a_break_votes_that_may_be_late_do_not_outvote_a_replicas_own() {
     assert!(!is_answered(&mut world, 2000));
     assert!(is_answered(&mut world, 1000));
 }
+
+#[test]
+fn time_catches_up_after_the_replicas_machines_were_suspended() {
+    for slept in [5000, MINUTE] {
+        let mut world = World::with_replicas(3).with_members(3);
+        let back_ms = world.unix_ms() + slept as u64;
+        set_clocks(&mut world, 0, slept);
+        for slot in 0..3 {
+            (world.process(slot).unwrap())
+                .was_suspended(std::time::Duration::from_millis(slept as u64));
+        }
+        let earliest_ms = latest_times(&mut world, 3000).into_iter().min().unwrap();
+        assert!(earliest_ms + 1500 > back_ms);
+    }
+}

@@ -32,7 +32,7 @@ use crate::{
     keyring::{Held, Keyring, LACKS_ROOT},
     notary::Workers,
     overview::page,
-    process::Timer,
+    process::{Sleeps, Timer},
     vetting::Vetting,
 };
 
@@ -89,7 +89,11 @@ impl Driver {
     ) -> anyhow::Error {
         let (mut timer, mut batch) = (Timer::new(), Vec::new());
         let (mut status_due, mut roots_due, mut noted) = (Duration::ZERO, Duration::ZERO, None);
+        let mut sleeps = Sleeps::new();
         loop {
+            if let Some(slept) = sleeps.take() {
+                self.registry.was_suspended(slept);
+            }
             let clock = timer.now();
             if let Err(error) = batch
                 .drain(..)
