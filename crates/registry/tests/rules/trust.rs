@@ -470,3 +470,19 @@ fn replicas_roll_off_a_release_that_was_revoked_first() {
         assert!(world.process(slot).unwrap().is_ready(), "slot {slot}");
     }
 }
+
+/// Papers must be good while the registry is down, so only a withdrawal ends them.
+#[test]
+#[should_panic(expected = "a node runs the release")]
+fn known_issue_the_signatures_of_a_lapsed_proposal_still_allow_its_release() {
+    let (mut world, release) = (World::serving(3), Hash([2; 32]));
+    let mut order = world.draft(Action::AllowRelease(release));
+    order.era += 1;
+    let order = world.keys.endorse(order);
+    assert!(refusal(&mut world, &order).unwrap().contains("has lapsed"));
+    world.nodes[2].release = world.keys.release(release);
+    world.reboot(2);
+    world.run(3000);
+    let running = world.slot(2).unwrap().incarnation.clone().unwrap().release;
+    assert!(running != release, "a node runs the release");
+}
