@@ -395,6 +395,15 @@ fn a_write_names_its_date_to_the_registry() {
 }
 
 #[test]
+fn dates_do_not_fall_when_cluster_time_lags_what_the_node_had_reckoned() {
+    let mut scene = Scene::new();
+    scene.set_time(START + 1400);
+    let first = scene.date_of(put("first", None)).unwrap();
+    scene.set_time(START);
+    assert_eq!(scene.date_of(put("second", None)), Some(first));
+}
+
+#[test]
 fn versions_after_a_correction_do_not_inherit_the_wrong_date() {
     let mut scene = Scene::new();
     scene.set_time(START + DAY);

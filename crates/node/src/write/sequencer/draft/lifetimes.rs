@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use hashbrown::HashMap;
 use kedge_core::{
-    clock::Span,
+    clock::{MAX_TIME_GAP_MS, Span},
     format::Format,
     ids::AppId,
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
@@ -30,6 +30,8 @@ use crate::message::ClientWrite;
 
 /// With the registry's own allowance, as long as any term waits for an anchor.
 const DATE_HOLDS_FOR_MS: u64 = MAX_SEQUENCER_SLOW_FOR.as_millis() as u64 - MAX_LIFETIME_LAG_MS;
+/// A node's reckoning of the time steps back by less. A longer step is a correction, which dates must follow.
+const MAX_WOBBLE_MS: u64 = 2 * MAX_TIME_GAP_MS;
 /// Hosts may have held cluster time back this far when a secret's lifetime began, and still erase nothing early.
 const HELD_BACK_MS: u64 = 3_600_000;
 /// A write tells the time of its first attempt.
@@ -107,7 +109,11 @@ impl Lifetimes {
     /// Dates the write in hand. `None` if it must wait, since that or its certificate's end is in doubt.
     pub fn date(&mut self, job: &ClientWrite, now: Span) -> Option<()> {
         let is_certified = !now.is_wide() || now.latest_ms <= job.caller.expires_ms;
-        self.date_ms = now.date_ms(job.id.clock_ms()).filter(|_| is_certified)?;
+        let date_ms = now.date_ms(job.id.clock_ms()).filter(|_| is_certified)?;
+        // A rollback to a write's date must keep every write before it.
+        if !(date_ms..date_ms + MAX_WOBBLE_MS).contains(&self.date_ms) {
+            self.date_ms = date_ms;
+        }
         // † This node's host may have kept the news of an outage from it.
         self.rest_on(self.date_ms + DATE_HOLDS_FOR_MS);
         Some(())
