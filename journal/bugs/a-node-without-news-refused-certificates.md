@@ -8,7 +8,8 @@ Clients take an alert for the cluster's word, so Python raised Forbidden and ask
 **Cause.** The handshake was judged by the last time and policy that the node had heard, or by the trust root's first policy.
 
 **Fix.** Only a node with a view, a confirm from the last second and a current time sends an alert. Any other finishes the handshake, gives
-the caller no identity, answers 503 and closes (`front/src/unjudged.rs`).
+the caller no identity, answers 503 and closes (`front/src/unjudged.rs`). My first 503 named no other node, so a Python client that knew
+only the cut-off region stayed there. It now names them, as the beacon does for anyone.
 
 **Rejected.** Accepting the caller and letting each request be refused: requests check only a certificate's end, so a connection
 that outlasted the cut would be served before its start.

@@ -12,7 +12,7 @@ use kedge_core::{
     policy::{Caller, Policy},
     trust::TrustRoot,
 };
-use kedge_service::{Lane, Leasing};
+use kedge_service::{Lane, Leasing, refuges};
 use rustls::{
     DistinguishedName, ServerConfig, SignatureScheme,
     crypto::{
@@ -144,7 +144,7 @@ impl Tls {
             return Ok(None);
         }
         let Some(caller) = verifier.caller.get().cloned() else {
-            Box::pin(unjudged::turn_away(stream)).await?;
+            Box::pin(unjudged::turn_away(stream, refuges(gate))).await?;
             return Ok(None);
         };
         Ok(Some(Accepted {

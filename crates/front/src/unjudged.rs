@@ -4,44 +4,62 @@ use std::io;
 
 use bytes::Bytes;
 use hyper::{Response, StatusCode, header::CONTENT_TYPE};
+use kedge_api::{Body, render};
 use kedge_core::frames;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
 
 use crate::{http2, socket::Stream};
 
 const ANSWER: &str = r#"{"code":"unavailable","message":"this node can't check certificates just now; try another node"}"#;
+/// Anyone can get this far.
+const MAX_STREAMS: u32 = 16;
+const MAX_HEADER_BYTES: u32 = 16 << 10;
 
-/// Says 503 and no more, so that the caller tries another node. The library needs only the close.
-pub async fn turn_away(mut stream: Box<Stream>) -> io::Result<()> {
+/// Says 503, names other nodes, and no more. The library needs only the close.
+pub async fn turn_away(mut stream: Box<Stream>, others: Vec<String>) -> io::Result<()> {
+    let head = Response::builder()
+        .status(StatusCode::SERVICE_UNAVAILABLE)
+        .header(CONTENT_TYPE, "application/json");
+    let head = head
+        .body(Body::Whole(Bytes::new()))
+        .expect("its parts are valid");
+    let head = render::linked(head, &others).map(drop);
     match stream.get_ref().1.alpn_protocol() {
         Some(frames::ALPN) => stream.shutdown().await,
-        Some(http2::ALPN) => over_http2(stream).await.map_err(io::Error::other),
-        _ => {
-            let answer = format!(
-                "HTTP/1.1 503 Service Unavailable\r\ncontent-type: application/json\r\n\
-                 content-length: {}\r\nconnection: close\r\n\r\n{ANSWER}",
-                ANSWER.len()
-            );
-            // Clients take an answer that comes before their request for a broken connection.
-            _ = stream.read_u8().await?;
-            stream.write_all(answer.as_bytes()).await?;
-            stream.shutdown().await?;
-            // To close with bytes unread would reset the connection, and lose the answer.
-            copy(&mut stream, &mut sink()).await.map(drop)
-        }
+        Some(http2::ALPN) => over_http2(stream, head).await.map_err(io::Error::other),
+        _ => over_http1(stream, head).await,
     }
 }
 
-async fn over_http2(stream: Box<Stream>) -> Result<(), h2::Error> {
-    let mut connection = h2::server::handshake(stream).await?;
-    while let Some((_, mut respond)) = connection.accept().await.transpose()? {
-        let head = Response::builder()
-            .status(StatusCode::SERVICE_UNAVAILABLE)
-            .header(CONTENT_TYPE, "application/json");
-        let head = head.body(()).expect("its parts are valid");
-        let mut body = respond.send_response(head, false)?;
+async fn over_http1(mut stream: Box<Stream>, head: Response<()>) -> io::Result<()> {
+    let mut answer = format!("HTTP/1.1 {}\r\nconnection: close\r\n", head.status());
+    for (name, value) in head.headers() {
+        answer += &format!("{name}: {}\r\n", value.to_str().map_err(io::Error::other)?);
+    }
+    answer += &format!("content-length: {}\r\n\r\n{ANSWER}", ANSWER.len());
+    // Clients take an answer that comes before their request for a broken connection.
+    _ = stream.read_u8().await?;
+    stream.write_all(answer.as_bytes()).await?;
+    stream.shutdown().await?;
+    // To close with bytes unread would reset the connection, and lose the answer.
+    copy(&mut stream, &mut sink()).await.map(drop)
+}
+
+async fn over_http2(stream: Box<Stream>, head: Response<()>) -> Result<(), h2::Error> {
+    let mut connection = h2::server::Builder::new()
+        .max_concurrent_streams(MAX_STREAMS)
+        .max_header_list_size(MAX_HEADER_BYTES)
+        .handshake(stream)
+        .await?;
+    // Dropping a request would reset its stream, which some clients report in place of the answer.
+    let mut requests = Vec::new();
+    while let Some((request, mut respond)) = connection.accept().await.transpose()? {
+        let mut body = respond.send_response(head.clone(), false)?;
         body.send_data(Bytes::from_static(ANSWER.as_bytes()), true)?;
-        connection.graceful_shutdown();
+        requests.push(request);
+        if requests.len() == MAX_STREAMS as usize {
+            break;
+        }
     }
     Ok(())
 }

@@ -27,7 +27,7 @@ mod ticket;
 pub mod turns;
 
 pub use call::Call;
-pub use client::{Client, Grant, Order, Watch, Writer, Writing};
+pub use client::{Client, Grant, Order, Watch, Writer, Writing, refuges};
 pub use lane::Lane;
 pub use metrics::Op;
 pub use rounds::Leasing;

@@ -278,6 +278,7 @@ fn a_node_without_news_passes_no_judgement_on_a_certificate() {
     port.script.pass(2 * script::SECOND);
     let answer = Vec::from_iter(port.ask("GET /v1/status"));
     assert_eq!(answer[0], "HTTP/1.1 503 Service Unavailable");
+    assert!(answer.iter().any(|it| it.starts_with("link: <https://")));
     assert!(answer.last().unwrap().contains("can't check certificates"));
     port.script.confirm();
     assert_eq!(port.ask("GET /v1/status").next(), None);

@@ -217,37 +217,13 @@ impl Client {
             .collect()
     }
 
-    /// Those in other regions, since a cut usually takes a whole region, or else the one in this.
     pub fn refuges(&self) -> Vec<String> {
-        let others = self.others();
-        let is_alone = others.len() == 1;
-        let far = others
-            .into_iter()
-            .filter(|(is_near, _)| !is_near || is_alone);
-        far.map(|(_, address)| address).collect()
+        refuges_among(self.others())
     }
 
-    /// With whether each is in this node's region.
     fn others(&self) -> Vec<(bool, String)> {
-        let (view, node) = (
-            view_for(self.gate(), &self.caller).ok().flatten(),
-            self.gate().node,
-        );
-        let mut others: Vec<_> = (view.as_deref().into_iter().flat_map(View::incarnations))
-            .filter(|(_, slot, _)| slot.state == SlotState::Member && slot.node != node)
-            .collect();
-        others.shuffle(&mut rand::rng());
-        let mut regions = HashSet::new();
-        others.retain(|(_, slot, _)| regions.insert(&slot.region));
-        let others = others.iter().take(frames::MAX_DIRECTIONS);
-        let own = view
-            .iter()
-            .flat_map(|it| it.slots.values())
-            .find(|it| it.node == node);
-        let is_near = |region: &String| own.is_some_and(|own| own.region == *region);
-        others
-            .map(|(_, slot, node)| (is_near(&slot.region), node.client_address.clone()))
-            .collect()
+        let view = view_for(self.gate(), &self.caller).ok().flatten();
+        others_in(view.as_deref(), self.gate().node)
     }
 
     /// If not, its connection should end. One that was barred and no longer is must come in anew.
@@ -343,4 +319,37 @@ impl Drop for Client {
     fn drop(&mut self) {
         self.record_derives();
     }
+}
+
+/// For a caller whom this node can't judge. The beacon tells anyone as much.
+pub fn refuges(gate: &Gate) -> Vec<String> {
+    refuges_among(others_in(gate.standing().view.as_deref(), gate.node))
+}
+
+/// Those in other regions, since a cut usually takes a whole region, or else the one in this.
+fn refuges_among(others: Vec<(bool, String)>) -> Vec<String> {
+    let is_alone = others.len() == 1;
+    let far = others
+        .into_iter()
+        .filter(|(is_near, _)| !is_near || is_alone);
+    far.map(|(_, address)| address).collect()
+}
+
+/// With whether each is in `node`'s region.
+fn others_in(view: Option<&View>, node: kedge_core::ids::NodeId) -> Vec<(bool, String)> {
+    let mut others: Vec<_> = (view.into_iter().flat_map(View::incarnations))
+        .filter(|(_, slot, _)| slot.state == SlotState::Member && slot.node != node)
+        .collect();
+    others.shuffle(&mut rand::rng());
+    let mut regions = HashSet::new();
+    others.retain(|(_, slot, _)| regions.insert(&slot.region));
+    let others = others.iter().take(frames::MAX_DIRECTIONS);
+    let own = view
+        .iter()
+        .flat_map(|it| it.slots.values())
+        .find(|it| it.node == node);
+    let is_near = |region: &String| own.is_some_and(|own| own.region == *region);
+    others
+        .map(|(_, slot, node)| (is_near(&slot.region), node.client_address.clone()))
+        .collect()
 }
