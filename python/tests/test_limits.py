@@ -135,3 +135,17 @@ def test_a_rotation_is_not_refused_for_the_read_that_follows(cluster, folder, tm
             assert post(vault, f"transit/keys/{path}").status_code == 204
         with pytest.raises(RateLimitExceeded):
             vault.secrets.transit.read_key("key")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="only this release's agent notes a secret's kind before hiding it",
+)
+def test_a_secret_that_a_rollback_hid_keeps_its_kind(cluster, agent, direct, folder):
+    name, profile = f"{folder}/password", cluster["apps"]["demo"]["profile"]
+    direct.put(name, "old")
+    rollback = ["rollback", f"{folder}/", "--to", "1h", "--yes"]
+    subprocess.run([KEDGE, "--profile", profile, *rollback], check=False)
+    agent.secrets.kv.v2.create_or_update_secret(name, {"value": "new"})
+    assert direct.get(name).text == "new"

@@ -275,3 +275,82 @@ fn an_import_leaves_out_only_what_vault_calls_missing_and_reads_only_its_folder(
     let ran = cluster.kedge("demo").args(["import", "-"]).feed(wrapped);
     ran.fails(0, "\"result\"");
 }
+
+#[test]
+#[should_panic(expected = "the wrapper was stored as a secret")]
+fn known_issue_an_unknown_tools_wrapper_is_imported_as_secrets() {
+    let cluster = Cluster::start();
+    let import = r#"echo '{"exported": {"db": "password"}}' | k import -"#;
+    shell(&cluster, import).run();
+    let names = shell(&cluster, "k list").run().ok();
+    assert!(
+        !names.contains("exported"),
+        "the wrapper was stored as a secret"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the first renderer's file is gone")]
+fn known_issue_two_prefixes_in_one_folder_replace_each_other() {
+    let cluster = Cluster::start();
+    for prefix in ["db", "mail"] {
+        put(&cluster, "demo", &format!("{prefix}/{prefix}-key"), "one");
+        let render = format!("k agent --once --render {prefix}/=folder");
+        shell(&cluster, &render).run();
+    }
+    assert!(
+        cluster.path("folder/db-key").exists(),
+        "the first renderer's file is gone"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the renewal was dropped")]
+fn known_issue_login_drops_a_renewal_that_it_cannot_save() {
+    let cluster = Cluster::start();
+    admin(&cluster, "ca renewals on");
+    admin(
+        &cluster,
+        "app issue demo --renewable --lifetime 30s --out job.toml",
+    );
+    let read = |name| fs::read_to_string(cluster.path(name)).unwrap();
+    let inline = read("job.toml").replace(r#""job.pem""#, &format!("'''{}'''", read("job.pem")));
+    fs::write(cluster.path("job.toml"), inline).unwrap();
+    let certificate = |pem: &str| pem.split("-----").nth(2).map(|it| it.replace('\r', ""));
+    let first = certificate(&read("job.pem"));
+    let login = || kedge(cluster.path("job.toml")).arg("login").run();
+    login().ok();
+    wait_until("a renewal", || {
+        let ran = login();
+        assert!(
+            ran.code == Some(0) && !ran.stderr.contains("cannot renew"),
+            "the renewal was dropped: {ran:?}"
+        );
+        certificate(&ran.text()) != first
+    });
+}
+
+/// A client that may not watch is as blind as one that goes back further than the nodes remember.
+#[test]
+#[should_panic(expected = "the erased secret is not named")]
+fn known_issue_a_rollback_without_the_recent_changes_misses_an_erased_secret() {
+    let cluster = Cluster::start();
+    admin(&cluster, "app role demo ops --list db/ --write db/");
+    admin(&cluster, "app issue demo --role ops --out ops.toml");
+    let now = || {
+        put(&cluster, "demo", "clock", "tick");
+        let history = shell(&cluster, "k history clock --json").run().json();
+        history["versions"][0]["written"].as_u64().unwrap()
+    };
+    put(&cluster, "demo", "db/erased", "one");
+    let time = now();
+    wait_until("a later second", || now() > time);
+    shell(&cluster, "k delete db/erased").run().ok();
+    let rollback = format!("k --profile ops.toml rollback db/ --to {time} --dry-run");
+    let ran = shell(&cluster, &rollback).run();
+    assert_eq!(ran.code, Some(3));
+    assert!(
+        ran.text().contains("db/erased"),
+        "the erased secret is not named"
+    );
+}

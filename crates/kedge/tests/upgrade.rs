@@ -332,3 +332,24 @@ fn a_new_agent_on_the_first_releases_nodes_names_the_cause_and_is_not_healthy() 
     assert!(read.contains("upgrade the key nodes first"), "{read}");
     assert_eq!(get("/v1/sys/health").status, 503);
 }
+
+#[test]
+#[should_panic(expected = "the present holder can't open its base")]
+fn known_issue_until_the_raise_a_chain_that_already_spans_two_escrows_goes_on() {
+    let old = Old::last();
+    let cluster = Cluster::of_release(&old.executable);
+    cluster.await_safe();
+    let path = |name| cluster.path(name).display().to_string();
+    let [key, full, second, third] = ["key", "full", "second", "third"].map(path);
+    old.admin(&cluster, &["backup", "--out", &full]).ok();
+    let holder = old.admin(&cluster, &["key", "new", &key, "--json"]).json();
+    let holder = holder["key"].as_str().unwrap();
+    (old.admin(&cluster, &["backup", "escrow", holder, "--threshold", "1"])).ok();
+    (old.admin(&cluster, &["backup", "--out", &second, "--after", &full])).ok();
+    let taken = cluster.admin(&["backup", "--json", "--out", &third, "--after", &second]);
+    taken.ok();
+    assert!(
+        taken.json()["after"].is_null(),
+        "the present holder can't open its base"
+    );
+}
