@@ -24,6 +24,8 @@ use crate::{crypto::SecretKey, format::Format, ids::Hash, wire};
 
 /// Versions resume at `era << ERA_SHIFT` after a recovery, above all that were given out.
 pub const ERA_SHIFT: u32 = 40;
+/// A recovery that accepts a loss skips from this many eras to twice as many.
+pub const ERA_LEAP: u32 = 64;
 
 /// A block, known by its hash.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

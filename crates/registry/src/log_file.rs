@@ -170,6 +170,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the replica does not start")]
+    fn known_issue_damage_that_gives_the_next_formats_number_stops_the_replica() {
+        let mut rng = ChaCha20Rng::seed_from_u64(1);
+        let (root, key) = (RegistryRoot::random(&mut rng), SecretKey::random(&mut rng));
+        let mut file = first_log(&TrustRoot::empty(Format::NEWEST), &root, &key, &mut rng);
+        file[MAGIC.len()] += 1;
+        let records = LogFile::new(Format::NEWEST, &root, &key).open(&file);
+        assert!(records.is_ok(), "the replica does not start");
+    }
+
+    #[test]
     fn damage_leaves_a_prefix_and_other_keys_open_nothing() {
         let mut rng = ChaCha20Rng::seed_from_u64(1);
         let root = RegistryRoot::random(&mut rng);

@@ -108,3 +108,55 @@ fn a_lost_value_comes_back_with_a_disk_that_has_it() -> Checked {
     assert!(reads_junk(&mut world)?);
     Ok(())
 }
+
+fn takes_write(world: &mut World, write: Write) -> bool {
+    let number = world.begin(PROBE_CLIENT, Kind::Write(write), None);
+    // The oracles may object to the stop as well.
+    world.run_for(20 * SECOND).ok();
+    world.clients.operations[number].answer.is_some()
+}
+
+#[test]
+#[should_panic(expected = "no write is taken")]
+fn known_issue_a_record_that_every_disk_has_lost_stops_all_writes() {
+    let mut world = cluster(3, 0).unwrap();
+    world.set_load(None);
+    for (name, size) in [("junk", LARGE), ("later", 10)] {
+        let write = world.put(name.into(), size);
+        assert!(takes_write(&mut world, write));
+    }
+    for (machine, disk) in copy_disks(&world, world.nodes()) {
+        for (name, bytes) in disk.contents() {
+            let field = |at: usize| u32::from_le_bytes(bytes[at..][..4].try_into().unwrap());
+            let mut at = 0;
+            while name.contains("-v1-") && at < bytes.len() {
+                let [frame, values] = [8, 12].map(|it| field(at + it) as usize);
+                if values >= LARGE || (name.starts_with("index-") && at > 0) {
+                    disk.corrupt(&name, at as u64 + 20);
+                }
+                at += 16 + frame + values;
+            }
+        }
+        restart_from(&mut world, machine, &disk);
+    }
+    world.run_for(20 * SECOND).ok();
+    let write = world.put("other".into(), 10);
+    assert!(takes_write(&mut world, write), "no write is taken");
+}
+
+#[test]
+#[should_panic(expected = "no delete is taken")]
+fn known_issue_disks_that_something_else_has_filled_take_no_delete() {
+    let mut world = cluster(3, 0).unwrap();
+    world.set_load(None);
+    for name in ["junk", "more"] {
+        let write = world.put(name.into(), LARGE);
+        assert!(takes_write(&mut world, write));
+    }
+    for machine in world.nodes() {
+        world.machines[machine].disk.set_full(true);
+    }
+    let deletes = ["junk", "more"].map(|it| Write::new(it, Action::Delete, Condition::Always));
+    let are_taken = deletes.map(|it| takes_write(&mut world, it));
+    assert!(are_taken == [true; 2], "no delete is taken");
+}

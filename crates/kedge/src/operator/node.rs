@@ -5,9 +5,10 @@ use clap::{Subcommand, value_parser};
 use kedge_core::{
     error::{Code, Error},
     ids::NodeId,
+    view::SlotState,
 };
 use kedge_registry::admin::{Action, Revocation, Status};
-use kedge_server::overview::nodes::{self, Node};
+use kedge_server::overview::nodes::{self, Node, has_lost_values};
 use serde_json::json;
 
 use super::{
@@ -42,6 +43,9 @@ pub enum Command {
         /// Call off a removal that is still waiting
         #[arg(long, conflicts_with = "ids")]
         cancel: bool,
+        /// Remove a member even if it may have the last copy of a value that the others have lost
+        #[arg(long, conflicts_with = "cancel")]
+        accept_loss: bool,
     },
     /// Set the number of nodes below which none may leave
     Minimum {
@@ -65,9 +69,15 @@ impl Command {
                 Action::Restore(Revocation::Node(node))
             }
             Self::Remove { cancel: true, .. } => Action::CancelRemoval,
-            Self::Remove { ids, .. } => {
+            Self::Remove {
+                ids, accept_loss, ..
+            } => {
                 let ids = ids.iter().map(|id| find(&status, id));
-                Action::Remove(ids.collect::<Result<_>>()?)
+                let ids = ids.collect::<Result<Vec<_>>>()?;
+                if !accept_loss {
+                    spare_last_holders(&ids, &status)?;
+                }
+                Action::Remove(ids)
             }
             Self::Minimum { count } => Action::SetMinNodes(count),
         };
@@ -76,6 +86,22 @@ impl Command {
             Change::Order(proposal::draft(action, &status)),
             None,
         )
+    }
+}
+
+/// A node that has written values off counts as whole, so the removal itself would not wait.
+fn spare_last_holders(ids: &[NodeId], status: &Status) -> Result<()> {
+    let lacking = status.nodes.iter().filter(|it| has_lost_values(it));
+    let lacking = Vec::from_iter(lacking.map(|it| it.node));
+    let mut members = (status.view.slots.values()).filter(|it| it.state == SlotState::Member);
+    let holder = members.find(|it| ids.contains(&it.node) && !lacking.contains(&it.node));
+    match holder.filter(|_| !lacking.is_empty()) {
+        Some(holder) => bail!(
+            "other members have lost values, which `kedge status` names, and node {} may have the last copy; \
+             start it until they are mended, or give them up with --accept-loss. Nothing was changed",
+            holder.node
+        ),
+        None => Ok(()),
     }
 }
 

@@ -2,7 +2,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kedge_core::{ids::IncarnationId, view::SlotState};
+use kedge_core::{
+    ids::IncarnationId,
+    log::{ERA_LEAP, ERA_SHIFT},
+    view::{Slot, SlotState, View},
+};
 use kedge_store::{CopyReply, Inquest};
 
 use super::peers::Peers;
@@ -47,16 +51,16 @@ impl Losses {
         self.attempt.take_if(|it| it.inquest.is_outdated(store));
         let asked = peers.asked().filter(|it| is_inquest(&it.ask));
         let asked = Vec::from_iter(asked.map(|it| it.peer));
-        let members = cx
-            .view
-            .slots
-            .values()
-            .filter(|it| it.state == SlotState::Member);
-        let member_count = members.clone().count();
-        let members = Vec::from_iter(members.filter_map(|it| Some(it.incarnation.as_ref()?.id)));
+        let members = members(&cx.view).filter_map(|it| Some(it.incarnation.as_ref()?.id));
+        let members = Vec::from_iter(members);
+        let has_accepted_loss = has_accepted_loss(ledger, &cx.view);
+        let is_alone = is_proof(&[cx.me], has_accepted_loss, &cx.view);
+        if is_alone {
+            peers.on_alone(cx.now);
+        }
         if self.attempt.is_none()
             && asked.is_empty()
-            && (peers.failures >= AFTER_FAILURES || members == [cx.me])
+            && (peers.failures >= AFTER_FAILURES || is_alone)
             && cx.every(&mut self.retry_at, PAUSE)
         {
             let inquest = store.inquest();
@@ -86,9 +90,7 @@ impl Losses {
             peers.ask((seat, *peer), Ask::Piece { height, request }, cx);
             true
         });
-        let lacking = attempt.lacking.iter().filter(|it| members.contains(it));
-        // † A minority that is cut off must not call a value lost, and vouch for a state without it.
-        if 2 * lacking.count() <= member_count {
+        if !is_proof(&attempt.lacking, has_accepted_loss, &cx.view) {
             self.attempt.take_if(|it| it.open.is_empty());
             return;
         }
@@ -120,6 +122,30 @@ impl Losses {
             None => drop(open.remove(&peer)),
         }
     }
+}
+
+fn members(view: &View) -> impl Iterator<Item = &Slot> + Clone {
+    let slots = view.slots.values().map(|it| &**it);
+    slots.filter(|it| it.state == SlotState::Member)
+}
+
+/// Whether the word of these processes is enough to call a value lost.
+fn is_proof(lacking: &[IncarnationId], has_accepted_loss: bool, view: &View) -> bool {
+    let lacks =
+        |slot: &&Slot| (slot.incarnation.as_ref()).is_some_and(|it| lacking.contains(&it.id));
+    let counted = members(view).filter(|it| !(it.leaving && has_accepted_loss));
+    // † A write-off would end the removal of what may be the last holder.
+    let is_awaited = |it: &Slot| it.leaving && !view.policy.banned_platforms.contains(&it.node);
+    let is_anyone_awaited = counted.clone().any(|it| is_awaited(it) && !lacks(&it));
+    // † A minority that is cut off must not call a value lost, and vouch for a state without it.
+    let is_majority = 2 * counted.clone().filter(lacks).count() > counted.count();
+    is_majority && !is_anyone_awaited
+}
+
+/// Whether the admins have given up what silent nodes have, since the newest block was made.
+fn has_accepted_loss(ledger: &Ledger, view: &View) -> bool {
+    let era = ledger.store.applied().version >> ERA_SHIFT;
+    u64::from(view.era) > era + u64::from(ERA_LEAP) && !ledger.lacks_anchored()
 }
 
 pub(super) fn is_inquest(ask: &Ask) -> bool {

@@ -189,6 +189,11 @@ impl Peers {
         pause
     }
 
+    /// No peer is left that could have what this node lacks.
+    pub fn on_alone(&mut self, now: Duration) {
+        self.lacking.get_or_insert((now, now));
+    }
+
     /// A joiner lacks something, as was likely. Returns how long to pause.
     pub fn on_miss(&mut self, peer: IncarnationId, now: Duration) -> Duration {
         self.rest(peer, now + LACKS_FOR);

@@ -529,6 +529,22 @@ fn a_write_that_was_held_until_its_key_was_erased_is_refused_by_any_later_sequen
 }
 
 #[test]
+#[should_panic(expected = "applied again")]
+fn known_issue_a_held_write_without_a_date_applies_again_once_its_key_is_erased() {
+    let mut scene = Scene::new();
+    scene.clock_ms = None;
+    let first = scene.write(keyed("once", put("name", None)));
+    for minutes in [20, 40] {
+        scene.clock_ms = Some(START + minutes * 60_000);
+        scene.set_time(START + minutes * 60_000);
+        scene.write(put("name", None));
+    }
+    scene.clock_ms = None;
+    let again = scene.write(keyed("once", put("name", None)));
+    assert!(again == first || again == Outcome::IdTooOld, "applied again");
+}
+
+#[test]
 fn an_app_whose_clocks_are_all_slow_is_not_taken_for_held() {
     let mut scene = Scene::new();
     for step in 0..6 {

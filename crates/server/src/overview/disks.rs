@@ -3,7 +3,10 @@
 use kedge_core::status::{DiskSpace, Lost, of_most};
 use kedge_registry::admin::Status;
 
-use super::finding::{Finding, Health, count, finding, some_of};
+use super::{
+    finding::{Finding, Health, count, finding, some_of},
+    nodes::has_lost_values,
+};
 
 pub fn findings(status: &Status) -> Vec<Finding> {
     let notes = [lost_values(status), asides(status)].into_iter().flatten();
@@ -27,12 +30,9 @@ fn asides(status: &Status) -> Option<Finding> {
 }
 
 fn lost_values(status: &Status) -> Option<Finding> {
-    let live = status.nodes.iter().filter(|node| node.live);
-    let reports = live.filter_map(|node| Some((node.node, node.report.as_ref()?)));
-    // A node that offers a height is whole. If it is still copying, it has written off what it lacks.
-    let (nodes, reports): (Vec<_>, Vec<_>) = reports
-        .filter(|(_, it)| it.height.is_some() && it.copied.is_some())
-        .unzip();
+    let lacking = status.nodes.iter().filter(|node| has_lost_values(node));
+    let reports = lacking.filter_map(|node| Some((node.node, node.report.as_ref()?)));
+    let (nodes, reports): (Vec<_>, Vec<_>) = reports.unzip();
     let name = |(app, version): &(_, u64)| {
         let mut apps = status.view.policy.apps.iter();
         match apps.find(|(_, it)| it.id == *app) {

@@ -5,7 +5,7 @@ use kedge_core::{
     status::Refusal,
     view::SlotState,
 };
-use kedge_registry::admin::{Outsider, Status};
+use kedge_registry::admin::{NodeStatus, Outsider, Status};
 use serde::Serialize;
 
 pub const REJECTED: &str = "rejected";
@@ -110,4 +110,9 @@ pub fn all(status: &Status) -> Vec<Node> {
 
 fn explain(refusal: &Refusal) -> (String, &'static str) {
     (refusal.to_string(), refusal.remedy())
+}
+
+/// A node that offers a height is whole. If it is still copying, it has written off what it lacks.
+pub fn has_lost_values(node: &NodeStatus) -> bool {
+    node.live && (node.report.as_ref()).is_some_and(|it| it.height.is_some() && it.copied.is_some())
 }

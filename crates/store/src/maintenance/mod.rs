@@ -186,7 +186,7 @@ impl Store {
 
     /// Whether a peer is giving the state, and the disk can't hold that beside the old one.
     pub fn needs_room_to_copy(&self) -> bool {
-        self.copy.is_fed && self.is_short_of_room()
+        self.copy.is_fed && self.is_short_of_room() && !self.has_lost_values()
     }
 
     pub(crate) fn segments_lost(&mut self, ids: impl IntoIterator<Item = u32>) {

@@ -1,8 +1,10 @@
 //! When a node goes on without a value that it has lost.
 
 use kedge_core::{
+    log::ERA_LEAP,
     seats::Seat,
     session::{ToNode, ToRegistry},
+    view::Change,
     write::{Action, Condition, Write},
 };
 use kedge_node::{Answer, Ask, Event, Message, Output, Request};
@@ -37,7 +39,7 @@ fn with_a_lost_value(is_stored: bool) -> Script {
     script
 }
 
-/// These peers say for a while that they lack it too. Returns whether the node then vouches for a whole state.
+/// These peers say for a while that they lack it too, and those that leave are silent. Returns whether the node then vouches for a whole state.
 fn is_whole_beside(script: &mut Script, peers: &[Seat]) -> bool {
     let empty = store::Node::new(1);
     for _ in 0..300 {
@@ -53,6 +55,13 @@ fn is_whole_beside(script: &mut Script, peers: &[Seat]) -> bool {
             let answer = match ask {
                 Ask::Piece { request, .. } if peers.iter().any(|it| script.process(*it) == to) => {
                     Answer::Piece(empty.answer(&request).unwrap().0)
+                }
+                _ if script
+                    .view
+                    .incarnations()
+                    .any(|(_, slot, it)| slot.leaving && it.id == to) =>
+                {
+                    continue;
                 }
                 _ => Answer::Lacking,
             };
@@ -76,10 +85,43 @@ fn a_value_is_written_off_only_if_a_majority_lacks_it() {
     assert!(is_whole_beside(&mut with_a_lost_value(true), &[OTHER]));
 }
 
+fn mark_leaving(script: &mut Script, seat: Seat) {
+    let mut slot = (*script.view.slots[&seat]).clone();
+    slot.leaving = true;
+    script.change(Change::Slot(seat, slot.into()));
+    script.confirm();
+}
+
+#[test]
+fn a_silent_member_that_leaves_is_given_up_only_by_accepting_a_loss() {
+    let mut script = with_a_lost_value(true);
+    mark_leaving(&mut script, SEQUENCER);
+    assert!(!is_whole_beside(&mut script, &[OTHER]));
+    for (eras, is_whole) in [(1, false), (ERA_LEAP, true)] {
+        script.view.era += eras;
+        script.stamp.era += eras;
+        mark_leaving(&mut script, OTHER);
+        assert_eq!(is_whole_beside(&mut script, &[]), is_whole);
+    }
+}
+
 #[test]
 fn a_value_is_not_written_off_while_the_registry_may_carry_it() {
     assert!(!is_whole_beside(
         &mut with_a_lost_value(false),
         &[SEQUENCER, OTHER]
     ));
+}
+
+/// Only `kedge node remove` looks for this, and the order may be signed before the write-off.
+#[test]
+#[should_panic(expected = "the removal would end")]
+fn known_issue_an_earlier_write_off_lets_the_last_holder_be_removed() {
+    let mut script = with_a_lost_value(true);
+    assert!(is_whole_beside(&mut script, &[OTHER]));
+    mark_leaving(&mut script, SEQUENCER);
+    assert!(
+        !is_whole_beside(&mut script, &[OTHER]),
+        "the removal would end"
+    );
 }

@@ -68,7 +68,7 @@ impl Draft {
         record.version = version;
         if change == KeyChange::Confirm {
             self.delete(key, old, facts);
-        } else if !self.fits(quota, old.as_ref(), &record, facts) {
+        } else if !self.fits_beside_unasked(quota, old.as_ref(), &record, facts) {
             return Some(Outcome::QuotaExceeded);
         } else if !self.has_disk_for(old.as_ref(), &record, facts) {
             return Some(Outcome::DisksFull);

@@ -1,0 +1,54 @@
+//! What admins can do once a value is on no running node's disk.
+
+mod common;
+
+use std::fs;
+
+use common::{Cluster, Server, wait_until};
+
+const LENGTH: usize = 60_000;
+
+/// Every node has `db`, with `junk` after it. Then the last stops, and on the others a bit of `junk` turns.
+fn with_a_bad_bit() -> (Cluster, Vec<Server>) {
+    let mut cluster = Cluster::start();
+    let nodes = cluster.manifest.nodes.clone();
+    cluster.curl("demo", 0).put("db", "good").ok();
+    cluster
+        .curl("demo", 0)
+        .put("junk", &"j".repeat(LENGTH))
+        .ok();
+    for node in 0..3 {
+        cluster.curl("demo", node).put("later", "value").ok();
+    }
+    wait_until("the value to be on every disk", || {
+        (nodes.iter()).all(|it| fs::metadata(largest_log(it)).unwrap().len() > LENGTH as u64)
+    });
+    let (damaged, gone) = nodes.split_at(2);
+    gone.iter().for_each(|it| cluster.kill(it));
+    for node in damaged {
+        cluster.kill(node);
+        let mut log = fs::read(largest_log(node)).unwrap();
+        log[LENGTH / 2] ^= 1;
+        fs::write(largest_log(node), log).unwrap();
+    }
+    damaged.iter().for_each(|it| cluster.restart(it));
+    (cluster, nodes)
+}
+
+#[test]
+fn a_member_that_may_have_a_lost_value_is_removed_only_on_request() {
+    let (cluster, nodes) = with_a_bad_bit();
+    wait_until("the value to be written off", || {
+        cluster.admin(&["status"]).text().contains("1 stored value")
+    });
+    let remove = ["node", "remove", &nodes[2].id, "--accept-loss"];
+    cluster.admin(&remove[..3]).fails(1, "the last copy");
+    cluster.admin(&remove).ok();
+}
+
+fn largest_log(node: &Server) -> std::path::PathBuf {
+    let files = fs::read_dir(&node.data).unwrap().map(Result::unwrap);
+    let logs = files.filter(|it| it.file_name().to_string_lossy().starts_with("log-"));
+    let largest = logs.max_by_key(|it| it.metadata().unwrap().len());
+    largest.unwrap().path()
+}
