@@ -541,7 +541,10 @@ fn known_issue_a_held_write_without_a_date_applies_again_once_its_key_is_erased(
     }
     scene.clock_ms = None;
     let again = scene.write(keyed("once", put("name", None)));
-    assert!(again == first || again == Outcome::IdTooOld, "applied again");
+    assert!(
+        again == first || again == Outcome::IdTooOld,
+        "applied again"
+    );
 }
 
 #[test]
