@@ -31,13 +31,7 @@ impl Monitor {
         metrics: Registry,
         ready: impl Fn() -> Result<(), String> + Send + Sync + 'static,
     ) -> Self {
-        let readyz = move || match ready() {
-            Ok(()) => render::whole(TEXT, "ready\n"),
-            Err(why) => render::with_status(
-                StatusCode::SERVICE_UNAVAILABLE,
-                render::whole(TEXT, format!("not ready: {why}\n")),
-            ),
-        };
+        let readyz = move || verdict("ready", ready());
         let encode = move || {
             let mut page = String::new();
             text::encode(&mut page, &metrics).expect("a string takes any text");
@@ -48,6 +42,16 @@ impl Monitor {
         Self { routes }
             .page("/healthz", TEXT, || "ok\n".into())
             .page("/metrics", OPEN_METRICS, encode)
+    }
+
+    /// `ok` says why the server will never work again, if it will not.
+    pub fn healthy_while(
+        mut self,
+        ok: impl Fn() -> Result<(), String> + Send + Sync + 'static,
+    ) -> Self {
+        self.routes
+            .insert("/healthz", Box::new(move || verdict("ok", ok())));
+        self
     }
 
     pub fn page(
@@ -91,6 +95,16 @@ impl Monitor {
                 render::with_status(StatusCode::NOT_FOUND, render::whole(TEXT, hint))
             }
         }
+    }
+}
+
+fn verdict(word: &str, result: Result<(), String>) -> Response {
+    match result {
+        Ok(()) => render::whole(TEXT, format!("{word}\n")),
+        Err(why) => render::with_status(
+            StatusCode::SERVICE_UNAVAILABLE,
+            render::whole(TEXT, format!("not {word}: {why}\n")),
+        ),
     }
 }
 

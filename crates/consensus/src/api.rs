@@ -105,6 +105,8 @@ pub struct Status {
     pub group: Option<u64>,
     pub leader: Option<Peer>,
     pub applied: Position,
+    /// How long this process's running write has taken so far.
+    pub writing_for: Duration,
     /// Why a cold start that is needed can't begin.
     pub blocked: Option<Blocked>,
     /// Every process heard from lately, this one included, by slot. A silent slot has none, a cloned one several.
@@ -120,6 +122,8 @@ pub struct ProcessStatus {
     /// The rank of its stored log; `None` for an empty disk.
     pub stored: Option<Position>,
     pub round_trip: Option<Duration>,
+    /// The slots from which it hears a process.
+    pub hears: Vec<Slot>,
 }
 
 /// A process's part in its group.

@@ -116,8 +116,11 @@ impl Disk {
     }
 
     pub fn is_stalled(&self, now: Duration) -> bool {
-        self.outstanding
-            .is_some_and(|(since, _)| now > since + STALLED_AFTER)
+        self.writing_for(now) > STALLED_AFTER
+    }
+
+    pub fn writing_for(&self, now: Duration) -> Duration {
+        (self.outstanding).map_or(Duration::ZERO, |(since, _)| now.saturating_sub(since))
     }
 
     pub fn wants_snapshot(&self) -> bool {

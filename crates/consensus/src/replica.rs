@@ -275,6 +275,9 @@ impl<M: StateMachine> Replica<M> {
                 applied: report.applied,
                 stored: report.stored,
                 round_trip: self.cx.peers.round_trip(peer),
+                hears: ((0..).zip(report.round_trips))
+                    .filter_map(|(slot, heard)| heard.map(|_| slot))
+                    .collect(),
             })
             .collect();
         processes.sort_by_key(|process| process.peer);
@@ -283,6 +286,7 @@ impl<M: StateMachine> Replica<M> {
             group: self.group(),
             leader: self.leader(),
             applied: self.applied(),
+            writing_for: self.cx.disk.writing_for(self.cx.now()),
             blocked,
             processes,
         }

@@ -74,7 +74,7 @@ impl Refusal {
             Self::AwaitingGenesis => "start at least min_nodes key nodes",
             Self::AwaitingSecret => "check that it can reach a member that holds the secret",
             Self::DataMissing => {
-                "bring back a node with a current disk, or accept the loss with `kedge recover`"
+                "check its links to the other key nodes, and their load; `kedge status` says if the data is lost"
             }
             Self::NoRegistry => "bring back the registry's replicas, or mend the network",
             Self::NoMajority => {
@@ -168,6 +168,17 @@ pub struct Report {
     /// How many folders its `set-aside/` has, once it is whole.
     #[serde(with = "crate::format::since_4")]
     pub asides: u8,
+    #[serde(with = "crate::format::since_4")]
+    pub unheard: Unheard,
+}
+
+/// Who has left a node's pings unanswered for some seconds.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unheard {
+    /// Registry slots.
+    pub replicas: Vec<u8>,
+    /// Among the few key nodes that it pings.
+    pub peers: crate::seats::Seats,
 }
 
 /// The values that a node serves without, since a majority of members lack them.
@@ -196,6 +207,9 @@ pub struct Served {
     /// The share of the time in which the process did not run, so that requests waited unseen.
     #[serde(with = "since_3")]
     pub stalled_percent: u8,
+    /// The share of its sessions whose requests it ignores, and so counts nowhere else.
+    #[serde(with = "crate::format::since_4")]
+    pub ignored_percent: u8,
 }
 
 /// What the parts of a request usually take at a node, in milliseconds.

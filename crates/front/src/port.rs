@@ -144,6 +144,14 @@ impl Front {
         })
     }
 
+    /// Why this process will never serve again, if it will not.
+    pub fn healthy(&self) -> Result<(), String> {
+        match self.service.gate.standing().refusal() {
+            Some(refusal) if refusal.is_final() => Err(format!("{refusal}; {}", refusal.remedy())),
+            _ => Ok(()),
+        }
+    }
+
     /// Tells clients to move, answers what they still send, and returns when they have gone and the
     /// audit trail is written. The node must run until then.
     pub async fn drain(&self) {

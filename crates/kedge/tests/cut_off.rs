@@ -50,3 +50,13 @@ fn a_caller_who_asks_once_waits_out_an_election() {
         assert!(answer.contains(" 200 "), "{answer}");
     }
 }
+
+#[test]
+fn a_node_that_is_out_for_good_does_not_look_healthy() {
+    let cluster = Cluster::start();
+    let node = &cluster.manifest.nodes[0];
+    assert_eq!(page(node, "/healthz"), "ok\n");
+    cluster.await_safe();
+    cluster.admin(&["node", "remove", &node.id]).ok();
+    wait_until("it says so", || page(node, "/healthz").contains("removed"));
+}

@@ -18,6 +18,9 @@ const PENALTY: Duration = Duration::from_secs(1);
 /// They cover the longest round trip at the quickest pace.
 const PINGS_KEPT: usize = 32;
 
+/// Three pings, and time to dial again.
+const UNHEARD_AFTER: Duration = Duration::from_secs(7);
+
 pub(crate) const UNSTEADY_SLACK: Duration = Duration::from_millis(50);
 
 pub(crate) struct Replicas {
@@ -79,6 +82,21 @@ impl Replicas {
 
     pub fn nonce(&self, slot: u8) -> Option<Nonce> {
         self.slots.get(usize::from(slot))?.nonce
+    }
+
+    /// The slots that have never answered, or not for long.
+    pub fn unheard(&self, now: Duration) -> Vec<u8> {
+        let is_unheard = |replica: &Replica| {
+            // One ping is owed after any pause of this node's own.
+            let owed = self.pings.iter().filter(|at| **at > replica.answered);
+            replica.round_trip.is_none()
+                || (now >= replica.answered + UNHEARD_AFTER && owed.count() > 1)
+        };
+        let slots = (0..).zip(&self.slots);
+        slots
+            .filter(|(_, it)| is_unheard(it))
+            .map(|(slot, _)| slot)
+            .collect()
     }
 
     pub fn failed(&mut self, slot: u8, now: Duration) {

@@ -24,7 +24,7 @@ pub(crate) struct Candidate {
     pub node: NodeId,
     pub region: String,
     pub issuer: Option<Issuer>,
-    /// Its `since_epoch` is set when it is seated.
+    /// Until it is seated, its `since_epoch` is the one after its nonce's, or 0 from a replica of 0.3.0 or before.
     pub incarnation: Incarnation,
     platform_lineage: Lineage,
     release_lineage: Lineage,
@@ -106,6 +106,18 @@ impl Candidate {
             reads: Format::V1,
         };
         Ok((candidate, attested.claims.nonce))
+    }
+
+    /// Another process that has its platform's slot.
+    pub fn rival<'a>(&self, view: &'a View) -> Option<&'a Incarnation> {
+        let holder = view.incarnation(view.seat_of_node(&self.node)?)?;
+        (holder.id != self.incarnation.id).then_some(holder)
+    }
+
+    /// Whether nothing shows that it has lived since its rival was seated. It may be a dead, earlier boot.
+    pub fn is_overtaken(&self, view: &View) -> bool {
+        let since_epoch = self.incarnation.since_epoch;
+        (self.rival(view)).is_some_and(|it| (1..=it.since_epoch).contains(&since_epoch))
     }
 
     /// Whether it may have a slot, the join window aside.

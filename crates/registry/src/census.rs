@@ -35,6 +35,8 @@ pub(crate) struct Census {
     /// When this replica last saw the head move.
     pub anchored_at: Option<Duration>,
     pub graph: Graph,
+    /// The replicas that say that their disks hang, and when they last did.
+    pub hung: BTreeMap<IncarnationId, Duration>,
 }
 
 pub(crate) struct Seated {
@@ -112,7 +114,15 @@ impl Census {
         }
     }
 
+    pub fn record_disk(&mut self, replica: IncarnationId, is_hung: bool, now: Duration) {
+        match is_hung {
+            true => self.hung.insert(replica, now),
+            false => self.hung.remove(&replica),
+        };
+    }
+
     pub fn expire(&mut self, now: Duration) {
+        self.hung.retain(|_, at| now < *at + LIVE_FOR);
         self.waiting.retain(|_, (candidate, at)| {
             now < *at + WAITS_FOR && !self.seated.contains_key(&candidate.incarnation.id)
         });

@@ -386,7 +386,8 @@ impl Registry {
         }
         let checked = (state.check_order(&order.signed))
             .and_then(|()| state.scrutinize(&order.signed))
-            .and_then(|()| state.check_renewers(&order.signed.order.action, &self.trust));
+            .and_then(|()| state.check_renewers(&order.signed.order.action, &self.trust))
+            .and_then(|()| self.check_spare(&order.signed.order.action));
         if let Err(why) = checked.and_then(|()| self.check_readers(&mut order.signed)) {
             return Some(Answer::Refused(why));
         }

@@ -23,6 +23,7 @@ mod lead;
 mod log_file;
 mod message;
 mod nodes;
+mod nonces;
 mod petitions;
 mod publisher;
 mod reach;
@@ -30,6 +31,7 @@ mod readers;
 mod remembered;
 mod replica;
 mod rounds;
+mod spares;
 mod state;
 mod status;
 #[cfg(test)]

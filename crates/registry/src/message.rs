@@ -66,6 +66,8 @@ pub(crate) struct Gossip {
     pub cloned: Vec<ReplicaStatus>,
     #[serde(with = "since_2")]
     pub links: Vec<(IncarnationId, Links)>,
+    #[serde(with = "kedge_core::format::since_4")]
+    pub has_hung_disk: bool,
 }
 
 /// What only the leader can act on. Whoever asked repeats it, so it may be dropped.

@@ -6,7 +6,7 @@ use kedge_core::{
     clock::Span,
     crypto::SecretKey,
     format::Format,
-    ids::{Hash, IncarnationId, NodeId, Nonce},
+    ids::{IncarnationId, NodeId, Nonce},
     log::ERA_SHIFT,
     session::{
         Confirm, Confirmed, FOLLOW_FOR, Fenced, Links, Registration, Stamp, ToNode, ToRegistry,
@@ -22,6 +22,7 @@ use crate::{
     census::MAX_OUTSIDERS,
     lead::Freshness,
     message::Errand,
+    nonces::Nonces,
     rounds::{Ask, Question},
     state::Carry,
 };
@@ -36,7 +37,7 @@ const SLOW_LINK_BYTES_A_SECOND: u64 = 4 << 20;
 pub(crate) struct Nodes {
     /// The epoch of each node's last large update, and until when that may be on its way.
     sent: BTreeMap<IncarnationId, (u64, Duration)>,
-    nonce_key: SecretKey,
+    nonces: Nonces,
     /// Linked processes that have or had a slot, and when each last confirmed here.
     linked: BTreeMap<IncarnationId, Option<Duration>>,
     /// Linked processes whose attestation was verified here.
@@ -71,7 +72,7 @@ impl Applicant {
 impl Nodes {
     pub fn new(nonce_key: SecretKey) -> Self {
         Self {
-            nonce_key,
+            nonces: Nonces::new(nonce_key),
             linked: BTreeMap::new(),
             sent: BTreeMap::new(),
             applicants: BTreeMap::new(),
@@ -89,6 +90,7 @@ impl Nodes {
     pub fn disconnected(&mut self, id: &IncarnationId) {
         self.linked.remove(id);
         self.sent.remove(id);
+        self.nonces.forget(id);
         self.applicants.remove(id);
         self.anchorer.take_if(|(anchorer, _)| anchorer == id);
     }
@@ -97,17 +99,6 @@ impl Nodes {
         if let Some((anchorer, is_owed)) = &mut self.anchorer {
             *is_owed |= *anchorer == from;
         }
-    }
-
-    /// It depends on the format that the node's ping named, so its attestation shows that again.
-    fn nonce(&self, id: &IncarnationId, reads: Format) -> Nonce {
-        let context = [&id.0[..], &[reads.min(Format::NEWEST).0]].concat();
-        Nonce(Hash(*self.nonce_key.subkey("nonce", &context).expose()).truncated())
-    }
-
-    /// `None` unless this replica gave that process the nonce.
-    fn format_in(&self, id: &IncarnationId, nonce: Nonce) -> Option<Format> {
-        Format::all().find(|&reads| self.nonce(id, reads) == nonce)
     }
 }
 
@@ -129,7 +120,7 @@ impl Registry {
                 if let Some(current) = seated.and_then(|it| it.slot.incarnation.as_ref()) {
                     self.readers.record(current.release, reads);
                 }
-                let nonce = self.nodes.nonce(&from, reads);
+                let nonce = self.nonce_for(from, reads);
                 let ready = self.is_ready() && !self.breaks.are_own_fault(self.now());
                 self.tell(from, ToNode::Pong { id, nonce, ready });
             }
@@ -175,6 +166,19 @@ impl Registry {
                 }
             }
         }
+    }
+
+    /// A process gets a new one once another boot of its platform has been seated, to show that it still lives.
+    fn nonce_for(&mut self, id: IncarnationId, reads: Format) -> Nonce {
+        let view = &self.group.machine().view;
+        let rival = (self.nodes.applicants.get(&id)).and_then(|it| it.candidate.rival(view));
+        let least = rival.map_or(0, |it| it.since_epoch);
+        let nonce = self.nodes.nonces.give(id, reads, view.epoch, least);
+        // Its view may be far behind, as after a power loss.
+        if !self.is_ready() {
+            self.nodes.nonces.forget(&id);
+        }
+        nonce
     }
 
     fn anchor(&mut self, from: IncarnationId, errand: Errand) {
@@ -227,12 +231,16 @@ impl Registry {
     fn register(&mut self, from: IncarnationId, is_seated: bool, registration: Box<Registration>) {
         let known = self.nodes.applicants.get(&from);
         if known.is_none_or(|known| known.registration.attestation != registration.attestation) {
-            let (candidate, nonce) = match Candidate::verify(&registration, from, &self.trust) {
+            let (mut candidate, nonce) = match Candidate::verify(&registration, from, &self.trust) {
                 Ok(verified) => verified,
                 Err(refusal) => return self.reject(from, &registration, refusal),
             };
-            let earlier = known.filter(|it| it.is_fresh).map(|it| it.reads);
-            let reads = self.nodes.format_in(&from, nonce).or(earlier);
+            let earlier = known.filter(|it| it.is_fresh);
+            let earlier = earlier.map(|it| (it.reads, it.candidate.incarnation.since_epoch));
+            let given = self.nodes.nonces.read(&from, nonce);
+            let given = given.map(|(reads, epoch)| (reads, epoch + 1));
+            let (reads, since_epoch) = given.or(earlier).unzip();
+            candidate.incarnation.since_epoch = since_epoch.unwrap_or(0);
             if !is_seated && self.nodes.applicants.len() >= 2 * MAX_SLOTS {
                 return;
             }

@@ -19,6 +19,7 @@ use crate::{
 
 /// The other replicas repeat their word of a clone twice in this time.
 const CLONE_LAPSES: Duration = Duration::from_millis(1200);
+const HUNG_AFTER: Duration = Duration::from_secs(3);
 
 impl Registry {
     /// Only a status shows it. `address` is one of those in the configuration.
@@ -35,7 +36,11 @@ impl Registry {
         let state = self.state();
         let outsiders = self.census.outsiders.values();
         let is_told = state.view.format >= kedge_core::format::Format::V4;
+        let mut group = self.group.status();
+        group.processes.retain(|_| is_told);
         Status {
+            cut_replicas: cut_pairs(&group.processes),
+            stalled_replicas: self.stalled(&group.processes),
             confirmed,
             replica: self.me.slot,
             challenge: self.desk.challenge,
@@ -76,6 +81,20 @@ impl Registry {
                 })
                 .collect(),
         }
+    }
+
+    /// False at a format that has no word for it.
+    pub(crate) fn has_hung_disk(&self) -> bool {
+        self.state().view.format >= kedge_core::format::Format::V4
+            && self.group.status().writing_for >= HUNG_AFTER
+    }
+
+    fn stalled(&self, processes: &[ProcessStatus]) -> Vec<u8> {
+        let is_hung = |it: &&ProcessStatus| match IncarnationId(it.peer.incarnation) {
+            id if id == self.id => self.has_hung_disk(),
+            id => self.census.hung.contains_key(&id),
+        };
+        (processes.iter().filter(is_hung).map(|it| it.peer.slot)).collect()
     }
 
     pub(crate) fn cloned_slots(&self) -> Vec<ReplicaStatus> {
@@ -206,6 +225,41 @@ impl Registry {
     }
 }
 
+fn cut_pairs(processes: &[ProcessStatus]) -> Vec<(u8, u8)> {
+    let pairs = (processes.iter()).flat_map(|one| processes.iter().map(move |other| (one, other)));
+    let cut = pairs.filter_map(|(one, other)| {
+        let (low, high) = (one.peer.slot, other.peer.slot);
+        let is_cut = !one.hears.contains(&high) && !other.hears.contains(&low);
+        (low < high && is_cut).then_some((low, high))
+    });
+    cut.collect()
+}
+
 fn millis(duration: Duration) -> u64 {
     duration.as_millis().try_into().unwrap_or(u64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_consensus::{Peer, Position};
+
+    use super::*;
+
+    fn process(slot: u8, hears: &[u8]) -> ProcessStatus {
+        let (incarnation, stored) = ([slot; 32], Position::default());
+        ProcessStatus {
+            peer: Peer { slot, incarnation },
+            role: Role::Voter,
+            applied: stored,
+            stored: Some(stored),
+            round_trip: None,
+            hears: hears.into(),
+        }
+    }
+
+    #[test]
+    fn a_replica_tells_of_the_others_cut_links() {
+        let processes = [process(0, &[1, 2]), process(1, &[0]), process(2, &[0])];
+        assert_eq!(cut_pairs(&processes), [(1, 2)]);
+    }
 }

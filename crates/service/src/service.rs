@@ -179,8 +179,14 @@ impl Service {
         let (at, totals) = (now, metrics::totals(&self.meters));
         let review = Review { at, totals, apps };
         let mut served = self.recent.lock().add(review, self.meters.len());
-        if (self.gate.standing().view.as_ref()).is_some_and(|view| view.format >= Format::V3) {
+        let format = self.gate.standing().view.as_ref().map(|view| view.format);
+        if format >= Some(Format::V3) {
             served.stalled_percent = self.stalls.lock().percent();
+        }
+        // The share is only brought up to date while requests come.
+        if format >= Some(Format::V4) && served.asked != [0; 3] {
+            let ignored = (self.meters.iter()).map(|it| it.ignored_percent.load(Relaxed));
+            served.ignored_percent = ignored.max().unwrap_or(0) as u8;
         }
         self.gate.set_served(served);
     }

@@ -21,6 +21,8 @@ const EAGER_FOR: Duration = Duration::from_secs(2);
 const PERIOD: Duration = Duration::from_millis(300);
 /// Without trouble, pings only keep the links open.
 const CALM_PERIOD: Duration = Duration::from_secs(20);
+/// Or they show `status` a cut link, before a failure does.
+const WATCHFUL_PERIOD: Duration = Duration::from_secs(4);
 /// Time for a far contact to answer over a new link, and for the registry to find a majority.
 const APART_AFTER: Duration = Duration::from_millis(800);
 /// About as many as a foster keeps.
@@ -89,6 +91,11 @@ impl Node {
         let period = match reaching.troubled_since {
             Some(since) if now < since + EAGER_FOR => EAGER_PERIOD,
             _ if is_troubled || is_needy => PERIOD,
+            _ if self.cx.view.format >= Format::V4
+                && self.relay.contacts.need_watching(&self.cx) =>
+            {
+                WATCHFUL_PERIOD
+            }
             _ => CALM_PERIOD,
         };
         if reaching

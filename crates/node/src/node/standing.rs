@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use kedge_core::{
     branches::Cause,
     format::Format,
-    status::{Refusal, Report, Served, Waits},
+    status::{Refusal, Report, Served, Unheard, Waits},
 };
 
 use self::company::Company;
@@ -148,6 +148,10 @@ impl Node {
             refusal => refusal.clone(),
         };
         let is_format_4 = self.cx.view.format >= Format::V4;
+        let unheard = is_format_4.then(|| Unheard {
+            replicas: self.replicas.unheard(self.cx.now),
+            peers: self.relay.contacts.unheard(&self.cx),
+        });
         Report {
             saved_epoch: if is_format_4 {
                 self.knowledge.saved_epoch
@@ -155,6 +159,7 @@ impl Node {
                 0
             },
             lacks_newest: is_format_4 && self.published.seeds.lacks_newest(&self.cx.view),
+            unheard: unheard.unwrap_or_default(),
             served: served.map(|it| Box::new(Served::clone(&it))),
             waits: waits.unwrap_or_default(),
             refusal,

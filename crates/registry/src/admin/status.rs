@@ -54,6 +54,12 @@ pub struct Status {
     /// The registry slots whose clocks the others have outvoted.
     #[serde(with = "since_4")]
     pub wrong_clocks: Vec<u8>,
+    /// Pairs of registry slots that run, and do not hear each other.
+    #[serde(with = "since_4")]
+    pub cut_replicas: Vec<(u8, u8)>,
+    /// The registry slots that answer, but whose logs stand still.
+    #[serde(with = "since_4")]
+    pub stalled_replicas: Vec<u8>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

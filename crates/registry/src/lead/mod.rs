@@ -284,6 +284,7 @@ impl Leader {
         let waiting = cx.census.waiting.values().map(|(candidate, _)| candidate);
         let (reboots, newcomers): (Vec<_>, Vec<_>) = waiting
             .filter(|it| state.takes_reboots() && state.may_seat(it).is_ok())
+            .filter(|it| !it.is_overtaken(&state.view))
             .partition(|it| state.view.seat_of_node(&it.node).is_some());
         let mut changes = SlotChanges {
             reboots: reboots.into_iter().cloned().collect(),

@@ -107,6 +107,9 @@ pub(crate) struct State {
     cut_off_members: slots::CutOffMembers,
     #[serde(with = "kedge_core::format::since_4")]
     pub descent: descent::Descent,
+    /// The processes that asked to leave, while no admin has removed their slots too.
+    #[serde(with = "kedge_core::format::since_4")]
+    leavers: BTreeSet<IncarnationId>,
     #[serde(skip)]
     record_index: RecordIndex,
     #[serde(skip)]
@@ -202,6 +205,7 @@ impl State {
             shares: shares::Shares::new(),
             cut_off_members: slots::CutOffMembers::new(),
             descent: descent::Descent::default(),
+            leavers: BTreeSet::new(),
             record_index: RecordIndex::new(),
             history: History::default(),
             batch: Vec::new(),

@@ -393,6 +393,9 @@ impl State {
             "that would leave no member, and so no data: add nodes first",
         )?;
         (self.cut_off_members).retain(|node, _| !nodes.contains(node));
+        for seat in self.seats_where(|slot| nodes.contains(&slot.node)) {
+            self.forget_wish_to_leave(seat);
+        }
         for seat in self.seats_where(|slot| nodes.contains(&slot.node) && !slot.leaving) {
             self.start_removal(seat);
         }

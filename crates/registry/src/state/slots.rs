@@ -144,6 +144,10 @@ impl State {
         for id in changes.leaving {
             if let Some(seat) = self.view.seat_of(&id).filter(|_| self.may_leave(&id)) {
                 self.start_removal(seat);
+                if self.view.format >= Format::V4 {
+                    self.leavers.insert(id);
+                    self.leavers.retain(|id| self.view.seat_of(id).is_some());
+                }
             }
         }
     }
@@ -165,9 +169,11 @@ impl State {
             self.change(Change::Policy(allow));
         }
         if let Some(seat) = self.view.seat_of_node(&candidate.node) {
+            let was_own_wish = self.forget_wish_to_leave(seat);
             self.dismiss(seat, Refusal::Replaced);
             return self.edit(seat, |slot| {
                 slot.incarnation = Some(incarnation);
+                slot.leaving &= !was_own_wish;
                 // † The new boot may have another disk.
                 slot.holds_claim = false;
             });
@@ -184,6 +190,11 @@ impl State {
         if let Some(seat) = (0..Seat::MAX).find(|seat| !self.view.slots.contains_key(seat)) {
             self.change(Change::Slot(seat, Arc::new(slot)));
         }
+    }
+
+    /// Returns whether the seat's process had asked to leave, which does not bind the next boot.
+    pub(super) fn forget_wish_to_leave(&mut self, seat: Seat) -> bool {
+        (self.view.incarnation(seat)).is_some_and(|it| self.leavers.remove(&it.id))
     }
 
     /// A joiner goes at once, since no data depends on it. A member goes in an anchor.

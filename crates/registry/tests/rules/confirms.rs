@@ -166,3 +166,13 @@ fn audit_heads_only_grow_and_outlive_their_node() {
         .collect();
     assert_eq!(trails, [(node, &[head(1, 5), head(2, 1)][..], 1)]);
 }
+
+#[test]
+fn a_replica_whose_disk_hangs_is_named_in_the_status() {
+    let mut world = World::serving(3);
+    let slot = (world.leader().unwrap() + 1) % 5;
+    world.replicas[slot].sync_ms = 6000;
+    world.until(5000, |it| it.status().stalled_replicas == [slot as u8]);
+    world.replicas[slot].sync_ms = 2;
+    world.until(5000, |it| it.status().stalled_replicas.is_empty());
+}

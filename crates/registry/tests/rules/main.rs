@@ -11,6 +11,7 @@ mod joining;
 mod losses;
 mod orders;
 mod proposals;
+mod reboots;
 mod recovery;
 mod registration;
 mod revocations;

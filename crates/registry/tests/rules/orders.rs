@@ -221,3 +221,17 @@ fn replicas_on_a_revoked_release_are_shut_out_once_the_rest_are_a_majority() {
     (3..5).for_each(|slot| upgrade(&mut world, slot));
     assert_eq!(ready(&world), [true; 5]);
 }
+
+#[test]
+fn no_slot_is_replaced_while_the_quorum_needs_it() {
+    let mut world = World::at_format(3, kedge_core::format::Format::NEWEST).with_members(3);
+    let replace = |slot: u8| Action::ReplaceReplica {
+        slot,
+        platform: kedge_core::ids::NodeId([slot + 1; 16]),
+    };
+    world.kill_replica(2);
+    world.run(3000);
+    world.must_refuse(replace(1), "quorum");
+    world.must(replace(2));
+    world.must_refuse(replace(1), "quorum");
+}

@@ -20,6 +20,7 @@ use kedge_api::monitor::Monitor;
 use kedge_core::{
     attest::{Enclave, Role},
     ids::{NodeId, Nonce},
+    status::Refusal,
 };
 use kedge_front::Front;
 use kedge_net::{Badge, Endpoint, Network};
@@ -78,7 +79,7 @@ async fn serve(config: NodeConfig) -> Result<()> {
     let memory = Memory::of(files::folder_of(&config.trust_root), &boot.root)?;
     let node = new_node(&config, &boot, peers.local_addr()?, clients.local_addr()?)?;
     let node = node.knowing(memory.genesis());
-    let id = node.gate().node;
+    let (id, gate) = (node.gate().node, node.gate());
 
     let threads = config
         .threads
@@ -126,8 +127,13 @@ async fn serve(config: NodeConfig) -> Result<()> {
     };
     let front = Front::start(front, &mut registry).context("cannot start the client port")?;
     if let Some(listener) = monitor {
-        let front = front.clone();
-        background.spawn(Monitor::new(registry, move || front.ready()).serve(listener));
+        let (front, same) = (front.clone(), front.clone());
+        let monitor = Monitor::new(registry, move || front.ready());
+        background.spawn(
+            monitor
+                .healthy_while(move || same.healthy())
+                .serve(listener),
+        );
     }
 
     let (nonce, nonces) = watch::channel(Nonce::default());
@@ -160,7 +166,13 @@ async fn serve(config: NodeConfig) -> Result<()> {
     let limit = if leave { LEAVE_LIMIT } else { HAND_OVER_LIMIT };
     let finished =
         signals.allow(DRAIN_LIMIT, front.drain()).await && signals.allow(limit, hand_over).await;
-    if leave && !finished {
+    let standing = gate.standing();
+    let is_out = standing.refusal().is_some_and(Refusal::is_final);
+    let is_leaving = standing
+        .view
+        .as_ref()
+        .is_some_and(|view| (view.seat_of_node(&id)).is_some_and(|seat| view.slots[&seat].leaving));
+    if leave && (!finished || (is_leaving && !is_out)) {
         tracing::warn!(
             "stopped before it had left the cluster; if it is gone for good, run `kedge node remove {id}`"
         );

@@ -48,6 +48,9 @@ pub struct Clients {
     /// Those that are stopped again and again, each with the share of its time.
     #[serde(skip)]
     halted: Vec<(NodeId, u8)>,
+    /// Those that are past their capacity, each with the share of sessions that it ignores.
+    #[serde(skip)]
+    ignoring: Vec<(NodeId, u8)>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, strum::IntoStaticStr)]
@@ -99,7 +102,12 @@ impl Clients {
             let remedy = "raise its CPU limit, and check its machine for swapping and other load";
             finding(Health::Degraded, problem, remedy)
         });
-        [halted, self.lateness().or(disks), shed]
+        let ignoring = self.ignoring.iter().map(|it| it.1).max().map(|percent| {
+            let nodes = some_of(&Vec::from_iter(self.ignoring.iter().map(|it| it.0)));
+            let problem = format!("{nodes} ignores up to {percent}% of its library clients");
+            finding(Health::Degraded, problem, "add key nodes or cores")
+        });
+        [halted, ignoring, self.lateness().or(disks), shed]
             .into_iter()
             .flatten()
     }
@@ -149,6 +157,8 @@ impl Clients {
         sum.stalling = stalling.map(|it| it.0).collect();
         let halted = (seen.iter()).filter_map(|it| Some((it.0, it.1?.stalled_percent)));
         sum.halted = halted.filter(|it| it.1 >= HALTED_PERCENT).collect();
+        let ignoring = (seen.iter()).filter_map(|it| Some((it.0, it.1?.ignored_percent)));
+        sum.ignoring = ignoring.filter(|it| it.1 > 0).collect();
         sum.most_refused = refused.into_iter().max_by_key(|(_, count)| *count);
         if (0..KINDS.len()).any(|kind| sum.is_late(kind)) {
             sum.blame(seen);
@@ -275,6 +285,16 @@ mod tests {
             Clients::sum(&[(NodeId::default(), Some(&served), waits)]).late[WRITE]
         };
         assert_eq!([late(50, 5), late(30, 5), late(50, 900)], [0, 20, 50]);
+    }
+
+    #[test]
+    fn a_node_that_ignores_clients_is_a_finding_although_it_counts_none_as_late() {
+        let served = Served {
+            ignored_percent: 40,
+            ..Served::default()
+        };
+        let clients = Clients::sum(&[(NodeId::default(), Some(&served), Waits::default())]);
+        assert!(clients.findings().any(|it| it.health == Health::Degraded));
     }
 
     #[test]

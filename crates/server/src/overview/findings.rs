@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_core::{
     policy::{Fate, ReleaseState},
-    status::Refusal,
+    status::{Refusal, Report},
+    view::SlotState,
 };
 use kedge_registry::admin::{Removal, ReplicaStatus, Status};
 
@@ -28,6 +29,7 @@ pub fn all(status: &Status, nodes: &[Node]) -> Vec<Finding> {
         findings.extend(of_registry_regions(status));
         findings.extend(lost_regions(status, nodes).into_iter().map(of_lost_region));
         findings.extend(of_nodes(status, nodes));
+        findings.extend(super::links::findings(status));
         findings.extend(super::disks::findings(status));
         findings.extend(of_releases(status, nodes));
         findings.extend(of_revoked_replicas(status));
@@ -202,21 +204,31 @@ fn of_lost_state(status: &Status, nodes: &[Node]) -> Option<Finding> {
     if nodes.iter().any(|node| node.serving) {
         return None;
     }
-    let live = || status.nodes.iter().filter(|node| node.live);
-    let reported = |refusal: &&Refusal| {
-        live().any(|node| {
-            node.report
-                .as_ref()
-                .is_some_and(|it| it.refusal.as_ref() == Some(refusal))
-        })
+    let live = status.nodes.iter().filter(|node| node.live);
+    let reports = live.filter_map(|node| Some((node.node, node.report.as_ref()?)));
+    let rolled_back = Refusal::RegistryRolledBack;
+    if (reports.clone()).any(|(_, it)| it.refusal.as_ref() == Some(&rolled_back)) {
+        let problem = "the registry is behind what the key nodes have seen";
+        return Some(finding(Health::Down, problem, rolled_back.remedy()));
+    }
+    let is_member = |node: &_| {
+        let seat = status.view.seat_of_node(node);
+        seat.is_some_and(|it| status.view.slots[&it].state == SlotState::Member)
     };
-    let refusal = [Refusal::RegistryRolledBack, Refusal::DataMissing];
-    let refusal = refusal.iter().find(reported)?;
-    let problem = match refusal {
-        Refusal::DataMissing => "no running key node has the anchored data",
-        _ => "the registry is behind what the key nodes have seen",
-    };
-    Some(finding(Health::Down, problem, refusal.remedy()))
+    let of_members = reports.filter(|(node, _)| is_member(node));
+    is_data_lost(of_members.map(|(_, it): (_, &Report)| it.refusal.as_ref())).then(|| {
+        finding(
+            Health::Down,
+            "no running key node has the anchored data",
+            "bring back a node with a current disk, or accept the loss with `kedge recover`",
+        )
+    })
+}
+
+/// From the running members' refusals. One that can't get the data may be starved or cut off, so it takes the word of all.
+fn is_data_lost<'a>(mut refusals: impl Iterator<Item = Option<&'a Refusal>> + Clone) -> bool {
+    let lacks_it = |it| matches!(it, Some(&Refusal::DataMissing | &Refusal::Disk(_)));
+    refusals.clone().all(lacks_it) && refusals.any(|it| it == Some(&Refusal::DataMissing))
 }
 
 fn of_majority(status: &Status, nodes: &[Node]) -> Option<Finding> {
@@ -354,4 +366,17 @@ pub fn of_destructions(status: &Status) -> impl Iterator<Item = Finding> {
             format!("`kedge app destroy {name}` with --confirm after that, or with --cancel"),
         ))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_loss_is_advised_while_a_running_member_may_have_the_data() {
+        let is_lost = |other| is_data_lost([Some(&Refusal::DataMissing), Some(&other)].into_iter());
+        assert!(is_lost(Refusal::DataMissing));
+        assert!(!is_lost(Refusal::NoMajority) && !is_lost(Refusal::Opening));
+        assert!(!is_data_lost([].into_iter()));
+    }
 }

@@ -8,6 +8,7 @@ mod disks;
 mod finding;
 pub mod findings;
 mod generations;
+mod links;
 pub mod nodes;
 pub(crate) mod page;
 mod raise;

@@ -37,6 +37,11 @@ const RISKS_BEFORE: &[(Format, &str)] = &[
     (Format::V4, "`admin set` may not end earlier issuers"),
     (
         Format::V4,
+        "a node that stopped before it had left can be removed after its restart",
+    ),
+    (Format::V4, "cut links are not shown here"),
+    (
+        Format::V4,
         "while servers' clocks disagree, what has expired may be served",
     ),
     (

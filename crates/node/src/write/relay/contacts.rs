@@ -15,11 +15,16 @@ const COUNT: usize = 6;
 /// A far link's two handshakes and a ping. An answer counts for as long.
 const PATIENCE: Duration = Duration::from_millis(700);
 
+/// A peer that has answered no ping for this long is reported.
+const UNHEARD_AFTER: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub(crate) struct Contacts {
     peers: BTreeMap<IncarnationId, Contact>,
     /// How many have been taken from the order since the last reset.
     taken: usize,
+    /// When the first ping that each still owes was sent. It outlasts a reset.
+    owed: BTreeMap<IncarnationId, Duration>,
 }
 
 #[derive(Default)]
@@ -33,7 +38,18 @@ struct Contact {
 impl Contacts {
     /// Goes back to the first few, whose links stay warm.
     pub fn reset(&mut self) {
-        *self = Self::default();
+        self.owed.retain(|id, _| self.peers.contains_key(id));
+        (self.peers, self.taken) = Default::default();
+    }
+
+    pub fn unheard(&self, cx: &Context) -> Seats {
+        let overdue = (self.owed.iter()).filter(|(_, at)| cx.now >= **at + UNHEARD_AFTER);
+        overdue.filter_map(|(id, _)| cx.seat_of(id)).collect()
+    }
+
+    /// Whether one cut link could cost the majority, or one may be cut.
+    pub fn need_watching(&self, cx: &Context) -> bool {
+        cx.view.slots.len() <= COUNT + 1 || !self.unheard(cx).is_empty()
     }
 
     /// Replaces those that are silent, and returns whom to ping now. With `explores`, one that
@@ -61,7 +77,9 @@ impl Contacts {
                 }
             }
         }
-        for contact in self.peers.values_mut() {
+        self.owed.retain(|id, _| cx.seat_of(id).is_some());
+        for (id, contact) in &mut self.peers {
+            self.owed.entry(*id).or_insert(cx.now);
             contact.owes_since.get_or_insert(cx.now);
         }
         self.peers.keys().copied().collect()
@@ -74,6 +92,7 @@ impl Contacts {
         asked_at: Duration,
         anchors: u64,
     ) -> Option<Duration> {
+        self.owed.remove(from);
         let contact = self.peers.get_mut(from)?;
         contact.owes_since = None;
         // † An answer that was overtaken tells of anchors from before the ping that overtook it.

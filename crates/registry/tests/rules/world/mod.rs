@@ -58,13 +58,14 @@ pub struct Replica {
     /// From the other replicas only.
     pub is_cut_off: bool,
     pub frozen_at: Option<u64>,
+    pub sync_ms: u64,
     /// How far its monotonic clock, and its wall clock, have been moved.
     pub shift: (u64, i64),
 }
 
 enum Packet {
     Peer(IncarnationId, IncarnationId, Vec<u8>),
-    FromNode(IncarnationId, usize, ToRegistry),
+    FromNode(IncarnationId, usize, Box<ToRegistry>),
     ToNode(usize, IncarnationId, ToNode),
     Disk(IncarnationId, Store),
 }
@@ -111,6 +112,7 @@ impl World {
                 process: None,
                 is_cut_off: false,
                 frozen_at: None,
+                sync_ms: 2,
                 shift: (0, 0),
             }
         };
@@ -313,11 +315,14 @@ impl World {
     pub fn send(&mut self, node: usize, message: ToRegistry) {
         let Node { boot, region, .. } = &self.nodes[node];
         let delay = ONE_WAY[*region][boot.home % 3];
-        self.post(delay, Packet::FromNode(boot.id, boot.home, message));
+        self.post(
+            delay,
+            Packet::FromNode(boot.id, boot.home, Box::new(message)),
+        );
     }
 
     pub fn send_as(&mut self, from: IncarnationId, replica: usize, message: ToRegistry) {
-        self.post(1, Packet::FromNode(from, replica, message));
+        self.post(1, Packet::FromNode(from, replica, Box::new(message)));
     }
 
     pub fn run(&mut self, duration: u64) {
@@ -411,7 +416,7 @@ impl World {
             }
             Packet::FromNode(from, slot, message) => {
                 let clock = self.clock(slot);
-                self.process(slot)?.receive_node(clock, from, message);
+                self.process(slot)?.receive_node(clock, from, *message);
             }
             Packet::ToNode(slot, to, message) => {
                 if let ToNode::Notice(stamp) = &message
@@ -465,7 +470,9 @@ impl World {
                 });
                 return self.process(slot).unwrap().shelved(name, file);
             }
-            Output::Store(store) => return self.post(2, Packet::Disk(me, store)),
+            Output::Store(store) => {
+                return self.post(self.replicas[slot].sync_ms, Packet::Disk(me, store));
+            }
         };
         if let Some(node) = self.nodes.iter().find(|it| it.boot.id == to) {
             self.post(
@@ -528,7 +535,10 @@ impl World {
                 _ => {}
             }
         }
-        self.post(80, Packet::FromNode(from, home, ToRegistry::Anchor(anchor)));
+        self.post(
+            80,
+            Packet::FromNode(from, home, Box::new(ToRegistry::Anchor(anchor))),
+        );
         Some(())
     }
 }

@@ -57,6 +57,7 @@ pub struct Script {
     pub clock_ahead_ms: u64,
     pub audit: Option<AuditHead>,
     pub disk_fails: bool,
+    pub withholds_registration: bool,
 }
 
 #[derive(Default)]
@@ -99,6 +100,7 @@ impl Default for Script {
             clock_ahead_ms: 0,
             audit: None,
             disk_fails: false,
+            withholds_registration: false,
         }
     }
 }
@@ -168,7 +170,7 @@ impl Node {
         let boot = &mut self.boot;
         match &message {
             ToNode::Ruling(..) | ToNode::Disputed => {}
-            ToNode::Pong { nonce, .. } if replica == boot.home => {
+            ToNode::Pong { nonce, .. } if replica == boot.home && boot.nonce != Some(*nonce) => {
                 (boot.nonce, boot.talk_at) = (Some(*nonce), now);
             }
             ToNode::Admitted(admission) => {
@@ -246,8 +248,8 @@ impl Node {
             return messages;
         }
         (self.boot.talk_at, self.boot.reported) = (now + 400, Some(progress.clone()));
+        let id = super::newest_format(self.release.statement.measurement).in_ping(0);
         let Some(nonce) = self.boot.nonce else {
-            let id = super::newest_format(self.release.statement.measurement).in_ping(0);
             return vec![ToRegistry::Ping { id }];
         };
         let view = self.view.as_ref().map(|it| &it.view);
@@ -267,7 +269,10 @@ impl Node {
                     )
                 });
             self.boot.attestation = Some(attestation.clone());
-            messages.push(self.registration(attestation));
+            if !self.script.withholds_registration {
+                messages.push(self.registration(attestation));
+                messages.push(ToRegistry::Ping { id });
+            }
         } else {
             let height = self.boot.stamp.map(|it| it.head.height);
             let report = Report {
@@ -282,6 +287,7 @@ impl Node {
                 saved_epoch: 0,
                 lacks_newest: false,
                 asides: 0,
+                unheard: Default::default(),
                 clock_ms: unix_ms + self.script.clock_ahead_ms,
                 stalled_term: self.script.stalled_term,
                 audit: self.script.audit,

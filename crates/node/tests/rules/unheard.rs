@@ -1,0 +1,59 @@
+//! A node tells the registry whom it does not hear, so that `status` can tell a cut link.
+
+use kedge_core::{
+    ids::Nonce,
+    session::{ToNode, ToRegistry},
+    status::Unheard,
+};
+use kedge_node::{Message, Output};
+use kedge_testkit::script::*;
+
+/// What it reports after 15 s in which the tree works, and its pings are answered if `are_answered`.
+fn unheard(script: &mut Script, are_answered: bool) -> Unheard {
+    let mut unheard = None;
+    for _ in 0..150 {
+        script.commit();
+        script.confirm();
+        script.pass(10 * MOMENT);
+        for output in std::mem::take(&mut script.outputs) {
+            match output {
+                Output::Registry { message, .. } => match message {
+                    ToRegistry::Confirm(it) => unheard = it.report.map(|it| it.unheard).or(unheard),
+                    ToRegistry::Ping { id } if are_answered => {
+                        let (nonce, ready) = (Nonce::default(), true);
+                        script.tell(ToNode::Pong { id, nonce, ready });
+                    }
+                    _ => {}
+                },
+                Output::Peer { to, envelope, .. } => {
+                    if let Message::Ping { id, .. } = envelope.message
+                        && (are_answered || to != script.process(OTHER))
+                    {
+                        let (anchors, detours) = (0, None);
+                        script.hear(
+                            to,
+                            Message::Pong {
+                                id,
+                                anchors,
+                                detours,
+                            },
+                        );
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+    unheard.unwrap()
+}
+
+#[test]
+fn silent_replicas_and_peers_are_reported_until_they_answer() {
+    let mut script = Script::serving();
+    assert!(!unheard(&mut script, true).replicas.contains(&0));
+    let cut = unheard(&mut script, false);
+    assert!(cut.replicas.contains(&0));
+    assert_eq!(Vec::from_iter(cut.peers.iter()), [OTHER]);
+    let mended = unheard(&mut script, true);
+    assert!(!mended.replicas.contains(&0) && mended.peers.is_empty());
+}
