@@ -133,3 +133,20 @@ fn stored_blocks_of_a_lost_branch_do_not_take_the_acks() {
     script.pass(SECOND);
     assert!(script.has_acked(&present));
 }
+
+/// A known issue: see docs/recovery.md. A silent node whose loss the admins accepted is told the same.
+#[test]
+#[should_panic(expected = "it gives up its branch")]
+fn known_issue_a_node_follows_a_higher_era_that_never_knew_its_branch() {
+    let mut script = Script::serving();
+    let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
+    script.start_cold(LEAP);
+    script.confirm();
+    script.commit_in_term();
+    script.confirm();
+    (script.view, script.stamp, script.header) = (view, stamp, header);
+    script.start_cold(2 * LEAP);
+    (script.view.era, script.stamp.era) = (90, 90);
+    script.confirm();
+    assert!(has_objected(&script), "it gives up its branch");
+}

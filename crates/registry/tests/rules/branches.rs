@@ -385,3 +385,59 @@ fn what_an_earlier_recovery_kept_is_not_lost_unshown() {
     stays_pending(&mut world, &order, "was anchored");
     assert_eq!(accept_named_loss(&mut world).version, 10);
 }
+
+/// A known issue: one moment stands for all of an app's restorations, so an older entry passes for restored.
+#[test]
+#[should_panic(expected = "the dropped history's revocation is lost")]
+fn known_issue_a_dropped_historys_revoked_client_returns_if_another_was_restored_later() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    world.must(Action::Revoke(instance("thief")));
+    world.run(1000);
+    go_back(&mut world, &old, 0..2);
+    write_up_to(&mut world, 20);
+    world.must(Action::Revoke(instance("web")));
+    world.must(Action::Restore(instance("web")));
+    bring_back(&mut world, 2);
+    let order = world.recovery(|it| it.accept_loss = true);
+    await_done(&mut world, &order);
+    assert!(
+        !admits(&world, "thief"),
+        "the dropped history's revocation is lost"
+    );
+}
+
+/// A known issue: see docs/recovery.md. To every server it is as if they had never left.
+#[test]
+#[should_panic(expected = "former admins have recovered the cluster")]
+fn known_issue_former_admins_rule_again_if_every_server_goes_back_to_their_time() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let (old, former) = (snapshot(&world), world.keys.admins.clone());
+    replace_admins(&mut world);
+    (world.keys.admins, world.keys.successions) = (former, Vec::new());
+    go_back(&mut world, &old, 0..3);
+    let order = world.recovery(|it| it.accept_loss = true);
+    let is_done = matches!(world.submit(&order, 40), Answer::Done { .. });
+    assert!(!is_done, "former admins have recovered the cluster");
+}
+
+/// A known issue: see docs/recovery.md. Only chance parts them.
+#[test]
+#[should_panic(expected = "versions repeat or fall")]
+fn known_issue_a_recovery_that_hears_nothing_of_the_last_may_pick_no_higher_era() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let (old, mut last) = (snapshot(&world), 0);
+    for _ in 0..12 {
+        go_back(&mut world, &old, 0..3);
+        let order = world.recovery(|it| it.accept_loss = true);
+        await_done(&mut world, &order);
+        let era = world.view().era;
+        assert!(
+            era > std::mem::replace(&mut last, era),
+            "versions repeat or fall"
+        );
+    }
+}
