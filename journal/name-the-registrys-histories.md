@@ -28,11 +28,22 @@ A model wrote the first design and a rough prototype, which passed 20 of 29 case
 - **Two histories can share one view.** The lost future may have only writes, and no epoch of its own. So chains are compared by what each loses, and not only by the view that they belong to.
 - **A client's version is ambiguous under an old lease.** A node that runs through a cold start could give a client a version of the new branch, which would then seem lost. Hence the refusal of old leases, also of a write that was under way.
 
+The simulator's new disasters, which another model wrote from the promises alone, then found four more.
+
+- **A higher era is no descendant either.** The cluster can go back to before a recovery and serve on. So a recovery ends only the branches in its own list.
+- **An objector may be unable to show what it objected with.** Its mark is evidence by itself.
+- **A lost branch's term is the higher one half the time.** Its stored blocks stayed a node's tip and took every ack, so writes stopped for good. A node now drops them once it has checked its disk.
+- **An adoption waited for a disk that only it could unlock.** Only the last step waits for disks now.
+
+A test of the project found that a recovery cut off writes which were anchored long before, since the disks had gone back to just before their marks. The registry now remembers where its last 256 terms ended.
+
 ## What no design removes
 **The registry and some key nodes go back.** In one run, B and C store a write while A is down. The registry and B go back, and start with A. In another, nothing was written and C
 is merely down. Each running server has the same disk and gets the same messages in both runs, so both serve or both wait. The second must serve: it is a restart with one node of three down.
 With n members, a write on w, r heard and f rolled back, noticing needs r + w − n > f. To cover any minority, r must be all but all of them. I checked the argument for a way round: clocks are the hosts', the authority keeps no state, and a
 client that has seen the write is outside the premise. Such a client does notice.
+
+**A node returns to a higher era that never knew its branch.** Either the admins accepted the loss of silent nodes like this one, and it must follow. Or the cluster went back and forth, and it should object. Only time tells the two apart, and no server's clock may decide. It follows, and keeps its data aside.
 
 **Everything goes back.** That is a restart at that moment.
 

@@ -39,3 +39,8 @@ opened its store reads its disk once more during a recovery. Neither was timed.
 
 ## Tests
 `crates/registry/tests/rules/witnesses.rs` and `crates/node/tests/rules/fence.rs`.
+
+## Later: damaged records on every disk
+The simulator's disasters often left no node with all its records. Such nodes can pool what they have, but not while they are fenced, so the recovery waited for ever. From format 4 a node also shows the
+tip of a damaged state. If no state is whole and two or more are damaged, `--accept-loss` goes on from them, once. If that leads to no block, the next recovery names the states that are set aside.
+`nodes_that_all_have_damaged_records_get_one_chance_to_pool_them`, in `crates/registry/tests/rules/losses.rs`, shows it.

@@ -152,6 +152,9 @@ pub struct DiskReport {
     /// That of `anchored`.
     #[serde(with = "since_4")]
     pub applied: Option<Header>,
+    /// In the place of `tip`, if some records are damaged. Several such disks may have all between them.
+    #[serde(with = "since_4")]
+    pub damaged_tip: Option<Header>,
     /// The newest generation of keys that it was read with.
     #[serde(with = "since_4")]
     pub key_generation: Option<u32>,

@@ -72,6 +72,8 @@ impl Node {
                     tip: (ledger.store.has_all_records()).then(|| ledger.tip_header().clone()),
                     term_ends: fence.term_ends.get_or_insert_with(read).1.clone(),
                     applied_version: (format >= Format::V3).then(|| ledger.store.applied().version),
+                    damaged_tip: (format >= Format::V4 && !ledger.store.has_all_records())
+                        .then(|| ledger.tip_header().clone()),
                     applied: (format >= Format::V4).then(|| ledger.store.applied().clone()),
                     key_generation,
                 })
@@ -86,6 +88,7 @@ impl Node {
                     term_ends: Vec::new(),
                     applied_version: None,
                     applied: None,
+                    damaged_tip: None,
                     key_generation,
                 })
             }

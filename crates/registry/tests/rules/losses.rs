@@ -9,7 +9,9 @@ use kedge_core::{
 use kedge_registry::admin::*;
 
 use crate::{
-    recovery::{accept_named_loss, at_rest, await_done, disks, highest_tip, restart_from},
+    recovery::{
+        accept_named_loss, at_rest, await_done, disks, highest_tip, restart_from, stays_pending,
+    },
     world::{World, block},
 };
 
@@ -151,4 +153,19 @@ fn a_shown_loss_names_the_block_of_its_version_or_none() {
         base.version, tip.height
     );
     assert!(!text.contains(&wrong), "{text}");
+}
+
+#[test]
+fn nodes_that_all_have_damaged_records_get_one_chance_to_pool_them() {
+    let (mut world, head) = at_rest();
+    for node in &mut world.nodes {
+        node.damaged_tip = node.tip.take();
+    }
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "--accept-loss");
+    let order = world.recovery(|it| it.accept_loss = true);
+    await_done(&mut world, &order);
+    assert_eq!(world.stamp().head, head.head());
+    let order = world.recovery(|it| it.accept_loss = true);
+    stays_pending(&mut world, &order, "set aside");
 }

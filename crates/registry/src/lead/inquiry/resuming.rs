@@ -1,10 +1,11 @@
 //! The last step of a recovery: the block to go on from, what that loses, and the new era's numbers.
 
 use kedge_core::{
-    branches::{Mark, Version},
+    branches::{Cause, Mark, Version},
     format::Format,
     ids::NodeId,
     log::{ERA_SHIFT, Head, Header},
+    session::DiskReport,
     view::{Slot, SlotState, View},
 };
 use rand::RngExt;
@@ -139,7 +140,10 @@ impl Review<'_> {
         let slots = self.cx.state().view.slots.values();
         let members = slots.filter(|slot| slot.state == SlotState::Member);
         let counted = witnesses.values().filter(|it| self.has_disk(it));
-        let mut shown = Vec::from_iter(counted.filter_map(|it| it.chain()));
+        let mut shown = Vec::from_iter(counted.clone().filter_map(|it| it.chain()));
+        if shown.iter().all(|it| it.tip.height == 0) {
+            shown.extend(self.to_pool(counted.filter_map(|it| it.disk.as_ref())));
+        }
         // The view names the seeds and the members of its own history's data.
         let is_rivals = |chain: &Chain| {
             let Fact { head, term, .. } = applied_on(chain.disk);
@@ -153,6 +157,26 @@ impl Review<'_> {
         Chains {
             shown,
             members: members.map(|slot| member(&slot.node)).collect(),
+        }
+    }
+
+    /// Damaged states, which their nodes can pool only once they are no longer fenced.
+    fn to_pool<'a>(&self, disks: impl Iterator<Item = &'a DiskReport>) -> Vec<Chain<'a>> {
+        let damaged = disks.filter_map(|disk| {
+            Some(Chain {
+                disk,
+                tip: disk.damaged_tip.as_ref()?,
+            })
+        });
+        let damaged = Vec::from_iter(damaged);
+        // If the last recovery has led to no block, then they have tried already.
+        let (state, own) = (self.cx.state(), self.recovery.own_view.branches.last());
+        let has_failed =
+            own.is_some_and(|it| it.cause == Cause::Loss && it.after.head == state.head);
+        if damaged.len() > 1 && !has_failed {
+            damaged
+        } else {
+            Vec::new()
         }
     }
 
@@ -217,7 +241,7 @@ impl Review<'_> {
             .unwrap_or_else(|| {
                 // † One history may have only empty blocks of its own, however many nodes have served it.
                 let worth = |chain: &Chain| {
-                    let is_dropped = |it| view.has_dropped(&Mark::of_block(it));
+                    let is_dropped = |it| !view.descends_from(&Mark::of_block(it));
                     (
                         evidence.judge(chains, *chain).loses.is_none(),
                         !chain.disk.applied.as_ref().is_some_and(is_dropped),

@@ -27,6 +27,7 @@ pub struct Node {
     /// Kept across boots, as on a disk.
     pub view: Option<SignedView>,
     pub tip: Option<Header>,
+    pub damaged_tip: Option<Header>,
     pub term_ends: Vec<TermEnd>,
     /// Reported in place of the last head that it has heard of.
     pub applied: Option<Head>,
@@ -342,6 +343,7 @@ impl Node {
             applied_version: (format >= Format::V3)
                 .then(|| applied.as_ref().map_or(0, |it| it.version)),
             applied: applied.filter(|_| format >= Format::V4),
+            damaged_tip: self.damaged_tip.clone(),
             key_generation: None,
         };
         ToRegistry::Fenced(Box::new(Fenced {
