@@ -53,6 +53,13 @@ pub enum Version {
     AtLeast(u64),
 }
 
+/// The highest of each that a client has been given.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    pub version: u64,
+    pub height: u64,
+}
+
 /// Oldest first.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Branches(pub Vec<Branch>);
@@ -160,6 +167,14 @@ impl Branches {
         let mut ends = later.first().into_iter().chain(recovery);
         let is_excused = later.iter().any(|it| it.cause == Cause::Loss);
         self.disowns(epoch) || (ends.any(lacks) && !is_excused)
+    }
+
+    /// Whether this history lacks the block that a lease of this epoch named, and no recovery has weighed that.
+    /// An answer without a version, such as "not found", may have rested on it.
+    pub fn has_lost_block(&self, epoch: u64, height: u64) -> bool {
+        let later = self.after(epoch);
+        (later.first()).is_some_and(|next| next.after.head.height < height)
+            && !later.iter().any(Branch::is_recovery)
     }
 
     /// What is read or written under an earlier lease could not be told from what a lost history gave.

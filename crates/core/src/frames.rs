@@ -67,9 +67,9 @@ pub enum Request<'a> {
         /// The [later root](crate::roots::signer_uri) that must sign it.
         #[serde(with = "crate::format::since_4")]
         signer: Option<crate::ids::PublicKey>,
-        /// The highest version that it has been given. Only for a cluster that is known to be at format 4.
+        /// Only for a cluster that is known to be at format 4.
         #[serde(with = "crate::format::since_4")]
-        seen: Option<u64>,
+        seen: Option<crate::branches::Seen>,
     },
     /// Answered by [`Reply::Secret`].
     Get { name: &'a str, which: Which },

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     beacon::Vouched,
-    branches::LEAPS,
+    branches::{LEAPS, Seen},
     error::Code,
     frames::{Reply, Request, RosterUpdate},
     lease::{LEASE_LIFETIME, LEASE_RENEWAL, Lease, LeaseTerms, Roster},
@@ -148,7 +148,10 @@ impl Leaseholder {
         self.asked.push((link.id, challenge));
         let nonce = challenge.nonce;
         let roster = self.held.as_ref().map(|held| held.terms.roster);
-        let seen = self.is_in_doubt.then_some(self.seen);
+        let seen = self.is_in_doubt.then(|| Seen {
+            version: self.seen,
+            height: self.height(),
+        });
         let signer = self.trust.signer;
         Request::Lease {
             nonce,

@@ -253,7 +253,9 @@ impl Node {
                 self.lease(&state, Nonce::default(), mood)
             }
             (Request::Lease { seen, .. }, _)
-                if state.forgot_after.is_some_and(|it| seen > Some(it)) =>
+                if state
+                    .forgot_after
+                    .is_some_and(|it| seen.is_some_and(|seen| seen.version > it)) =>
             {
                 Reply::Error(Error::new(Code::Unavailable, "the cluster is behind"))
             }

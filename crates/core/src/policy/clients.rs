@@ -190,6 +190,14 @@ impl RevokedClients {
         self.lapsed = self.lapsed.max(other.lapsed);
     }
 
+    /// Dates every entry after the last restoration in `rival`.
+    pub(super) fn outdate(&mut self, rival: &Self) {
+        for entry in Vec::from_iter(self.entries()) {
+            let at = entry.at.after(rival.restored_at);
+            self.add(Entry { at, ..entry });
+        }
+    }
+
     fn entries(&self) -> impl Iterator<Item = Entry> {
         self.leaves.iter().flat_map(|leaf| leaf.entries())
     }

@@ -100,6 +100,16 @@ impl Policy {
         }
     }
 
+    /// Makes its revoked clients outlast a merge into another history. One moment stands for all of an
+    /// app's restorations there, and says nothing of a revocation that it never had.
+    pub fn outdate_restorations(&mut self, rival: &Self) {
+        for (scope, own) in &mut self.revoked_clients {
+            if let Some(theirs) = rival.revoked_clients.get(scope) {
+                own.outdate(theirs);
+            }
+        }
+    }
+
     /// Disks may have data under the guards of another history. One whose admins this history never
     /// had is left out, since it would bar every later replica.
     fn keep_guards(&mut self, other: &Self) {

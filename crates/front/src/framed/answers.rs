@@ -401,7 +401,7 @@ impl<'a> Answers<'a> {
                     let (lease, roster) = client.lease(nonce, roster, begun).await?;
                     let why = "this node's replica does not have the root that the client's profile names";
                     let lease = (lease.signed_by(signer)).ok_or_else(|| Error::new(Code::Unavailable, why))?;
-                    client.check_memory(call, seen.unwrap_or(0))?;
+                    client.check_memory(call, seen.unwrap_or_default())?;
                     Ok(boxed(Reply::Lease { lease, roster }))
                 });
             }

@@ -8,7 +8,7 @@ mod witnesses;
 
 use std::{cell::Cell, collections::BTreeMap, sync::Arc, time::Duration};
 
-use histories::Histories;
+use histories::{Choice, Histories};
 use kedge_core::{
     format::Format,
     genesis::Genesis,
@@ -109,20 +109,21 @@ impl Review<'_> {
         self.require_one_secret(view)?;
         (self.recovery.order.check_signers(&view.policy))
             .map_err(|why| format!("the key nodes know of newer admins: {why}"))?;
-        if self.recovery.adopted.as_ref() != Some(source) || self.has_new_revocations() {
-            self.adoption(source, view).map(Command::Adopt)
+        if self.recovery.adopted.as_ref() != Some(source) || self.has_new_revocations(&choice) {
+            self.adoption(&choice).map(Command::Adopt)
         } else {
             self.resumption(&choice).map(Command::Resume)
         }
     }
 
-    fn adoption(&self, source: &ViewSeal, view: &View) -> Result<Adoption, Wait> {
+    fn adoption(&self, choice: &Choice) -> Result<Adoption, Wait> {
+        let (source, view) = (choice.seal, choice.view);
         let has_view = |witness: &Witness| witness.view.is_some();
         self.require_members(view, "shown their view", |_| true, has_view)?;
         if self.cx.since(self.inquiry.began_at) < MUSTER {
             return Err(String::from("the key nodes are being fenced").into());
         }
-        let mut view = self.with_revocations(view);
+        let mut view = self.with_revocations(view, choice);
         // † Two recoveries that know nothing of each other may pick one era, but hardly these numbers too.
         if self.recovery.accept_loss && view.format >= Format::V3 {
             (Arc::make_mut(&mut view.policy).generations.edit())
@@ -148,7 +149,7 @@ impl Review<'_> {
         }
     }
 
-    fn with_revocations(&self, view: &View) -> View {
+    fn with_revocations(&self, view: &View, choice: &Choice) -> View {
         let state = self.cx.state();
         // The registry's own record of those orders also says who signed them.
         let shown = self.panel.views.iter();
@@ -163,13 +164,18 @@ impl Review<'_> {
                 false => view.keep_revocations(other),
             }
         }
+        for &rival in choice.rivals.iter().filter(|_| format >= Format::V4) {
+            let mut rival = rival.clone();
+            Arc::make_mut(&mut rival.policy).outdate_restorations(&choice.view.policy);
+            keep_foreign_revocations(&mut view, &rival);
+        }
         view
     }
 
-    fn has_new_revocations(&self) -> bool {
+    fn has_new_revocations(&self, choice: &Choice) -> bool {
         let view = &*self.cx.state().view;
         let seen = (view.epoch, self.panel.views.len());
-        if self.inquiry.merged.get() != seen && self.with_revocations(view) != *view {
+        if self.inquiry.merged.get() != seen && self.with_revocations(view, choice) != *view {
             return true;
         }
         self.inquiry.merged.set(seen);
@@ -233,7 +239,12 @@ impl Review<'_> {
         let state = self.cx.state();
         let is_expected = |&(node, it): &(_, &&Witness)| {
             let has_shown = self.has_disk(it);
-            let gets_keys = state.view.seat_of_node(node).is_some();
+            // A guard of a dropped history's admins is left out, and what it guards stays shut.
+            let kept = &state.view.policy.custody.guards;
+            let has_guards =
+                |view: &View| (view.policy.custody.guards.iter()).all(|it| kept.contains(it));
+            let view = it.view.and_then(|it| self.panel.view(it));
+            let gets_keys = state.view.seat_of_node(node).is_some() && view.is_none_or(has_guards);
             !has_shown && self.cx.since(it.heard_at) < SETTLE && gets_keys
         };
         match self.panel.witnesses.iter().find(is_expected) {

@@ -386,10 +386,8 @@ fn what_an_earlier_recovery_kept_is_not_lost_unshown() {
     assert_eq!(accept_named_loss(&mut world).version, 10);
 }
 
-/// A known issue: one moment stands for all of an app's restorations, so an older entry passes for restored.
 #[test]
-#[should_panic(expected = "the dropped history's revocation is lost")]
-fn known_issue_a_dropped_historys_revoked_client_returns_if_another_was_restored_later() {
+fn a_dropped_historys_revoked_client_stays_out_though_another_was_restored_later() {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);
     let old = snapshot(&world);

@@ -5,6 +5,7 @@ use std::{borrow::Borrow as _, sync::atomic::Ordering::Relaxed};
 use bytes::Bytes;
 use kedge_audit::Event;
 use kedge_core::{
+    branches::{Branches, Seen},
     error::{Code, Error},
     frames::{LEASE_IS_STALE, Listed, Page, Which},
     limits,
@@ -173,13 +174,16 @@ impl Client {
         }
     }
 
-    /// Before a new lease, for a client that has seen this version under the call's.
-    pub fn check_memory(&self, call: Call, seen: u64) -> Result<(), Error> {
+    /// Before a new lease, for a client that has seen this much under the call's.
+    pub fn check_memory(&self, call: Call, seen: Seen) -> Result<(), Error> {
         let standing = self.gate().standing();
         let view = standing.view.as_ref().filter(|_| call.lease > 0);
         let why = "the cluster is behind what this client has seen: its disks have been rolled back. \
                    Bring back newer ones, or restart this client to accept that";
-        match view.is_some_and(|it| it.branches.has_forgotten(call.lease, seen)) {
+        let is_behind = |it: &Branches| {
+            it.has_forgotten(call.lease, seen.version) || it.has_lost_block(call.lease, seen.height)
+        };
+        match view.is_some_and(|it| is_behind(&it.branches)) {
             true => Err(Error::new(Code::Unavailable, why)),
             false => Ok(()),
         }
