@@ -58,3 +58,13 @@ fn versions_repeat_only_on_a_history_that_left_before_them() {
     assert_eq!(first.repeats_above(&second, 51), Some(50));
     assert_eq!(recovered.repeats_above(&first, 51), None);
 }
+
+#[test]
+fn a_client_is_told_of_a_lost_block_until_a_recovery_has_weighed_it() {
+    let cold = history(&[(Cause::ColdStart, 10)]);
+    let end = cold.0[0].after.head.height;
+    assert!(cold.has_lost_block(5, end + 1));
+    assert!(!cold.has_lost_block(5, end) && !cold.has_lost_block(LEAP, end + 1));
+    let recovered = history(&[(Cause::ColdStart, 10), (Cause::Recovery, 10)]);
+    assert!(!recovered.has_lost_block(5, end + 1));
+}

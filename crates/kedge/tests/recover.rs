@@ -169,7 +169,7 @@ fn a_real_loss_is_accepted_only_when_told_to() {
 #[test]
 fn two_survivors_of_five_keep_what_they_hold_when_the_registry_is_empty() {
     let mut cluster = Cluster::with(&["--nodes", "5"]);
-    put(&cluster, "name", "value");
+    let version = put(&cluster, "name", "value");
     put(&cluster, "other", "so that the first is on their disks");
     (0..2).for_each(|node| {
         expect(
@@ -191,6 +191,9 @@ fn two_survivors_of_five_keep_what_they_hold_when_the_registry_is_empty() {
     match first.stderr.split_once("--lose ") {
         Some((_, said)) => {
             let loss = ["--lose", said.split('`').next().unwrap()];
+            let name = hex::decode(loss[1]).unwrap();
+            let shown: kedge_registry::admin::Loss = kedge_core::wire::decode(&name).unwrap();
+            assert!(shown.version >= version, "{}", first.stderr);
             cluster.admin(&[&recover[..], &loss].concat()).ok()
         }
         None => first.ok(),

@@ -98,6 +98,9 @@ fn reboots_do_not_hide_a_rolled_back_registry() -> Checked {
             );
             assert!(says_so, "{refusal:?}");
         }
+        let knows =
+            |pid: usize| world.processes[pid].refusal() == Some(Refusal::RegistryRolledBack);
+        assert!(world.in_service().any(knows), "seed {seed}");
         order_recovery(&mut world, false);
         world.demand_progress(PATIENCE)?;
         world.run_for(SECOND)?;

@@ -243,7 +243,7 @@ impl Review<'_> {
             let kept = &state.view.policy.custody.guards;
             let has_guards =
                 |view: &View| (view.policy.custody.guards.iter()).all(|it| kept.contains(it));
-            let view = it.view.and_then(|it| self.panel.view(it));
+            let view = it.view.and_then(|it| self.panel.view(&it));
             let gets_keys = state.view.seat_of_node(node).is_some() && view.is_none_or(has_guards);
             !has_shown && self.cx.since(it.heard_at) < SETTLE && gets_keys
         };

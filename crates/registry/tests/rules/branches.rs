@@ -3,11 +3,13 @@
 use kedge_core::{
     branches::Mark,
     custody::CustodyChange,
+    format::Format,
     ids::AppName,
     log::Header,
     policy::Subject,
     roots::RootChange,
     session::{ToNode, ToRegistry},
+    trust::Succession,
     view::SignedView,
 };
 use kedge_registry::admin::*;
@@ -438,4 +440,43 @@ fn known_issue_a_recovery_that_hears_nothing_of_the_last_may_pick_no_higher_era(
             "versions repeat or fall"
         );
     }
+}
+
+#[test]
+fn a_node_that_a_dropped_historys_guard_keeps_shut_is_not_waited_for() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let (old, first) = (snapshot(&world), world.keys.admins.clone());
+    replace_admins(&mut world);
+    write_up_to(&mut world, 15);
+    (world.keys.admins, world.keys.successions) = (first, Vec::new());
+    go_back(&mut world, &old, 0..2);
+    write_up_to(&mut world, 20);
+    let mut admins = world.view().policy.admins.clone();
+    admins.generation = admins.next_generation(Format::V4);
+    let signatures = (world.keys.sign(admins.clone(), &world.keys.admins)).signatures;
+    let succession = Succession { signatures, admins };
+    world.must(Action::ReplaceAdmins(succession.clone()));
+    world.keys.successions = vec![succession];
+    world.run(500);
+    world.script(2..3, |it| it.opens = false);
+    bring_back(&mut world, 2);
+    assert_eq!(accept_named_loss(&mut world).version, 10);
+}
+
+/// A known issue: see docs/recovery.md. The registry's log at format 3 has no place for an objection.
+#[test]
+#[should_panic(expected = "one node's word stops nothing")]
+fn known_issue_a_rollback_to_before_the_raise_is_deaf_to_one_node() {
+    let mut world = World::at_format(5, Format::V3).with_members(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    world.must(Action::RaiseFormat(Format::V4));
+    write_up_to(&mut world, 20);
+    go_back(&mut world, &old, 0..2);
+    world.nodes[2].is_up = true;
+    world.run(5000);
+    assert!(world.nodes[2].boot.is_rolled_back);
+    let objectors = world.status().objectors;
+    assert!(!objectors.is_empty(), "one node's word stops nothing");
 }
