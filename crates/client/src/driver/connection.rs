@@ -47,6 +47,8 @@ pub(super) struct Connection {
     stream: Option<Box<dyn Stream>>,
     /// The session that came with the stream.
     offered: Option<Path>,
+    /// Whether the node has sent anything on the stream. Until then it may not know that session, and would reset it.
+    has_answered: bool,
     /// The session on which it rests, or last did.
     path: Option<Path>,
     /// When a request last needed the stream.
@@ -102,6 +104,7 @@ impl Connection {
                 handshake: began.elapsed(),
                 stream: Some(stream),
                 offered,
+                has_answered: false,
                 path: None,
                 needed: None,
                 waking: None,
@@ -167,6 +170,7 @@ impl Connection {
             }
             self.inbox.extend_from_slice(bytes);
             stream.as_mut().consume(count);
+            self.has_answered = true;
         }
         Poll::Ready(Ok(()))
     }

@@ -62,7 +62,7 @@ impl Connection {
         if self.is_resting() || self.needed.is_some_and(|needed| now < needed + LINGER) {
             return false;
         }
-        match &mut self.offered {
+        match self.offered.as_mut().filter(|_| self.has_answered) {
             Some(path) if !path.is_proven() => path.probe().unwrap_or_else(|_| {
                 self.offered = None;
                 false
@@ -91,6 +91,7 @@ impl Connection {
     /// Takes the stream of a new connection to the same process. Its own path still brings what is owed.
     pub fn attach(&mut self, new: Self) {
         (self.stream, self.offered, self.waking) = (new.stream, new.offered, None);
+        self.has_answered = new.has_answered;
         if let Some(path) = &mut self.path {
             path.hand_over_unheard(&mut self.outbox);
         }
@@ -166,5 +167,46 @@ impl Connection {
             Some(path) if self.is_resting() || path.is_waiting() => Err(error),
             _ => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use kedge_core::ids::IncarnationId;
+    use tokio::{
+        io::{AsyncWriteExt, BufReader, duplex},
+        sync::mpsc::unbounded_channel,
+    };
+
+    use super::{super::carrier::Carrier, *};
+    use crate::surroundings::Post;
+
+    #[tokio::test]
+    async fn a_session_is_probed_only_once_its_node_has_answered_on_the_stream() {
+        let ((to_node, mut sent), (_to_client, from_node)) =
+            (unbounded_channel(), unbounded_channel());
+        let (carrier, (ours, mut theirs)) =
+            (Carrier::Simulated(Post { to_node, from_node }), duplex(8));
+        let mut connection = Connection {
+            stream: Some(Box::new(BufReader::new(ours))),
+            offered: Some(path::Path::new(&[1; _], carrier)),
+            has_answered: false,
+            path: None,
+            needed: None,
+            waking: None,
+            incarnation: IncarnationId([0; _]),
+            handshake: Duration::ZERO,
+            inbox: Vec::new(),
+            outbox: Vec::new(),
+            written: 0,
+        };
+        connection.settle(true, Instant::now());
+        assert!(sent.try_recv().is_err());
+        theirs.write_all(&[0]).await.unwrap();
+        let _ = connection.poll_read(&mut Context::from_waker(Waker::noop()));
+        connection.settle(true, Instant::now());
+        assert!(sent.try_recv().is_ok());
     }
 }
