@@ -173,6 +173,7 @@ fn other_secrets_old_versions_get_no_put_refused_and_current_values_still_do() {
     let mut script = Script::sequencing();
     let quota = Quota {
         bytes: 100_000,
+        versions: 10,
         ..Quota::default()
     };
     script.change_policy(PolicyChange::App(caller().app, quota));
