@@ -167,6 +167,10 @@ fn what_is_stored_under_a_guard_opens_only_with_that_guard() {
     script.commit();
     script.pass(6 * SECOND);
     assert_ne!(script.header, before);
+    let bare = [kedge_node::disk_key(&key(4), &key(6))];
+    let last = kedge_store::last_applied(&*script.disk, &bare).ok();
+    assert_ne!(last.as_ref(), Some(&script.header));
+    assert!(kedge_node::stored_secret(&*script.disk, &bare).is_none());
 
     let guarded = script.view.clone();
     script.view.policy = View::first(&kedge_testkit::script::root()).policy;

@@ -204,7 +204,7 @@ fn certification(world: &mut World) -> Endorsed<Order> {
 
 #[test]
 fn a_dismissed_certifier_gets_nothing_by_repeating_an_order() {
-    let mut world = World::with_replicas(3);
+    let mut world = World::serving(3);
     let (order, certifier) = (certification(&mut world), world.keys.admins[0].public());
     assert_eq!(refusal(&mut world, &order), None);
     assert_eq!(refusal(&mut world, &order), None);
@@ -296,7 +296,7 @@ fn a_serial_number_is_revoked_and_restored_in_every_app() {
 
 #[test]
 fn no_client_is_certified_under_a_root_that_is_being_replaced() {
-    let mut world = World::with_replicas(3);
+    let mut world = World::serving(3);
     let order = certification(&mut world);
     world.must(Action::Custody(CustodyChange::Roots(RootChange::Order)));
     let answer = world.submit(&order, 1);
@@ -463,11 +463,15 @@ fn the_raise_waits_for_every_authority() {
 fn replicas_roll_off_a_release_that_was_revoked_first() {
     let mut world = World::with_replicas(3);
     world.must(Action::Revoke(Revocation::Release(RELEASE)));
-    for slot in 0..3 {
-        world.replicas[slot].release = Hash([2; 32]);
+    // Half way, the others restart with what they have.
+    let next = Hash([2; 32]);
+    for (slot, release) in [(0, next), (1, RELEASE), (2, RELEASE), (1, next), (2, next)] {
+        world.replicas[slot].release = release;
         world.start_replica(slot);
         world.run(5000);
-        assert!(world.process(slot).unwrap().is_ready(), "slot {slot}");
+        for slot in [0, slot] {
+            assert!(world.process(slot).unwrap().is_ready(), "slot {slot}");
+        }
     }
 }
 
