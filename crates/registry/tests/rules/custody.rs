@@ -211,7 +211,7 @@ fn only_a_root_of_the_registrys_is_made_a_renewer() {
 
 #[test]
 fn a_certifier_cannot_name_another() {
-    let mut world = World::with_replicas(3);
+    let mut world = World::serving(3);
     world.must(create(&["a"]));
     let (job, app) = (
         key("job", 0),
