@@ -602,3 +602,15 @@ fn long_histories_that_expire_together_make_no_large_block() {
     assert_eq!(blocks.iter().map(revisions).sum::<usize>(), 40_100);
     assert!(blocks.iter().all(|it| revisions(it) < 33_000));
 }
+
+/// A known issue: see docs/time.md. Nothing records which lifetimes counted from the wrong time.
+#[test]
+#[should_panic(expected = "it outlives its ttl")]
+fn known_issue_a_lifetime_that_began_while_time_was_ahead_ends_late() {
+    let mut scene = Scene::new();
+    scene.set_time(START + DAY);
+    scene.write(put("token", Some(60)));
+    scene.set_time(START + 120_000);
+    scene.run();
+    assert!(scene.names(&["token"]).is_empty(), "it outlives its ttl");
+}

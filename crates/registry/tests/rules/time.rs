@@ -376,3 +376,24 @@ fn time_catches_up_after_the_replicas_machines_were_suspended() {
         assert!(earliest_ms + 1500 > back_ms);
     }
 }
+
+/// A known issue: see docs/time.md. To the replicas this is a step of their wall clocks, which they must ignore.
+#[test]
+#[should_panic(expected = "what has ended is served")]
+fn known_issue_a_stop_that_no_kernel_notices_leaves_time_behind() {
+    let mut world = World::with_replicas(3).with_members(3);
+    let back_ms = world.unix_ms() + MINUTE as u64;
+    set_clocks(&mut world, 0, MINUTE);
+    let latest_ms = latest_times(&mut world, 12_000).into_iter().max().unwrap();
+    assert!(latest_ms >= back_ms, "what has ended is served");
+}
+
+/// A known issue: see docs/time.md. No server can tell this from a true outage.
+#[test]
+#[should_panic(expected = "live secrets are hidden")]
+fn known_issue_a_restart_with_most_clocks_ahead_takes_time_along() {
+    let mut world = World::with_replicas(3).with_members(3);
+    set_clocks(&mut world, 0, MONTH);
+    restart(&mut world);
+    assert!(lead(&world) < MINUTE, "live secrets are hidden");
+}
