@@ -1,6 +1,6 @@
 //! The admins, who repeat each order until the registry has decided it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
     ids::{IncarnationId, Nonce},
@@ -31,6 +31,8 @@ pub(crate) struct Admin {
     /// By request id; `None` once decided.
     errands: Vec<Option<Errand>>,
     pub doubts_overruled: u64,
+    /// By id, the answers to calls that were no errand's.
+    pub answers: BTreeMap<u64, Answer>,
 }
 
 struct Errand {
@@ -47,9 +49,10 @@ impl Admin {
         let link = IncarnationId::of_tls_key(b"admin");
         Self {
             link,
-            session: Session::new(&keys.admin, &keys.cluster, link, Vec::new()),
+            session: Session::new(&keys.admins.keys[0], &keys.cluster, link, Vec::new()),
             errands: Vec::new(),
             doubts_overruled: 0,
+            answers: BTreeMap::new(),
         }
     }
 
@@ -127,6 +130,10 @@ impl World {
 
     pub(crate) fn on_admin_reply(&mut self, bytes: &[u8]) -> Checked {
         let Reply { id, answer } = wire::decode(bytes).expect("a replica encoded it");
+        if id >= self.admin.errands.len() as u64 {
+            self.admin.answers.insert(id, answer);
+            return Ok(());
+        }
         let are_only_revoked_silent = self.are_only_revoked_members_silent();
         // In place of `Call::Foresee`: a status lists no revoked clients.
         let leader = self.leader().and_then(|pid| self.processes[pid].registry());

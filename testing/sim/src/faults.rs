@@ -18,6 +18,7 @@ use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom},
 };
+use rand_chacha::ChaCha8Rng;
 use strum::VariantArray;
 
 use crate::{
@@ -322,16 +323,7 @@ impl Nemesis {
                     }
                 }
             }
-            _ => {
-                for _ in 0..rng.random_range(1..4) {
-                    let name = disk.list().ok()?.into_iter().choose(rng)?;
-                    match rng.random_range(0..4) {
-                        0 => disk.truncate(&name, rng.random_range(0..4000)),
-                        1 => disk.remove(&name).ok()?,
-                        _ => drop(disk.corrupt(&name, rng.random())),
-                    }
-                }
-            }
+            _ => corrupt(disk, rng)?,
         }
         Some(())
     }
@@ -401,6 +393,19 @@ impl Undo {
             Self::MendClock(machine) => world.mend_clock(machine),
         }
     }
+}
+
+/// Alters, shortens or removes a few files.
+pub(crate) fn corrupt(disk: &MemDisk, rng: &mut ChaCha8Rng) -> Option<()> {
+    for _ in 0..rng.random_range(1..4) {
+        let name = disk.list().ok()?.into_iter().choose(rng)?;
+        match rng.random_range(0..4) {
+            0 => disk.truncate(&name, rng.random_range(0..4000)),
+            1 => disk.remove(&name).ok()?,
+            _ => drop(disk.corrupt(&name, rng.random())),
+        }
+    }
+    Some(())
 }
 
 /// Any machine, but most often one with a special role.

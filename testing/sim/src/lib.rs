@@ -2,7 +2,8 @@
 //!
 //! A `world` is machines, a network and a queue of events. `clients` and `admin` use it, `faults`
 //! and `mistakes` attack it, and the `oracle` checks each [`Promise`] as it goes. `scenario` makes one run of a
-//! seed from those, and [`scale`] measures large clusters. See `docs/evidence/simulator.md`.
+//! seed from those, [`rollbacks`] one with rounds of disasters, and [`scale`] measures large clusters.
+//! See `docs/evidence/simulator.md`.
 
 mod admin;
 mod clients;
@@ -19,6 +20,7 @@ mod oracle;
 mod progress;
 #[cfg(test)]
 mod regressions;
+pub mod rollbacks;
 #[cfg(test)]
 mod rotations;
 pub mod scale;

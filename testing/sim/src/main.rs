@@ -9,7 +9,7 @@ use std::{
 };
 
 use clap::{Parser, Subcommand};
-use kedge_sim::{Violation, run, run_many, scale, with_trace};
+use kedge_sim::{Report, Violation, rollbacks, run, run_many, scale, with_trace};
 use tracing::Level;
 
 #[global_allocator]
@@ -26,6 +26,9 @@ struct Arguments {
     /// How much of the trace to print: error, info, debug (requests too) or trace (every message)
     #[arg(long, global = true)]
     trace: Option<Level>,
+    /// For `seeds` and `replay`: rounds in which any disks go back, in place of a storm of faults
+    #[arg(long, global = true)]
+    rollbacks: bool,
 }
 
 #[derive(Subcommand)]
@@ -67,7 +70,12 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, trace } = Arguments::parse();
+    let Arguments {
+        command,
+        trace,
+        rollbacks,
+    } = Arguments::parse();
+    let run = if rollbacks { rollbacks::run } else { run };
     let usual = match command {
         Command::Replay { .. } => Level::INFO,
         _ => Level::ERROR,
@@ -77,7 +85,7 @@ fn main() -> ExitCode {
             count,
             from,
             threads,
-        } => seeds(from..from.saturating_add(count), threads.into()),
+        } => seeds(run, from..from.saturating_add(count), threads.into()),
         Command::Replay { seed } => show(run(seed).violation.map_or(Ok("no violation"), Err)),
         Command::Scale {
             nodes,
@@ -100,12 +108,12 @@ fn main() -> ExitCode {
     })
 }
 
-fn seeds(seeds: std::ops::Range<u64>, threads: usize) -> ExitCode {
+fn seeds(run: fn(u64) -> Report, seeds: std::ops::Range<u64>, threads: usize) -> ExitCode {
     let (mut counts, mut simulated) = (BTreeMap::<String, u64>::new(), Duration::ZERO);
     let (mut failed, mut doubted) = (0, 0);
-    run_many(seeds.clone(), threads, |report| {
+    run_many(run, seeds.clone(), threads, |report| {
         simulated += report.simulated;
-        if report.counts["doubts overruled"] > 0 {
+        if report.counts.get("doubts overruled") > Some(&0) {
             say(format!("seed {}: the admin overruled a doubt", report.seed));
             doubted += 1;
         }

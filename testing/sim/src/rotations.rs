@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{derive::DeriveRequest, generations::NEWEST};
+use kedge_core::generations::NEWEST;
 use kedge_registry::admin::Action;
 use kedge_store::Tuning;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
@@ -19,7 +19,7 @@ use crate::{
     oracle::require,
     progress::PATIENCE,
     violation::Checked,
-    world::{Layout, Pid, World},
+    world::{Layout, World},
 };
 
 const STEP: Duration = Duration::from_millis(100);
@@ -28,20 +28,6 @@ const STEP: Duration = Duration::from_millis(100);
 #[derive(Default)]
 struct Keys(BTreeMap<u32, Vec<u8>>);
 
-fn derive(world: &World, pid: Pid, generation: u32) -> Option<(u32, Vec<u8>)> {
-    let request = DeriveRequest {
-        path: "rotated",
-        context: "",
-        length: 32,
-        generation,
-    };
-    let (gate, mut answer) = (world.processes[pid].gate()?, Vec::new());
-    let keys = gate.leased(&world.clients.all[0].caller, 0, 1, 0).ok()??;
-    keys.derive(&request, &mut answer).ok()?;
-    let (key, generation) = request.split(&mut &answer[..])?;
-    Some((generation, key.to_vec()))
-}
-
 impl Keys {
     /// Asks every node for the newest, and for every number that an order could have got.
     fn look(&mut self, world: &World) -> Checked {
@@ -49,7 +35,7 @@ impl Keys {
         for generation in numbers.chain([NEWEST]) {
             for (number, key) in world
                 .running_nodes()
-                .filter_map(|pid| derive(world, pid, generation))
+                .filter_map(|pid| world.derive_at(pid, generation))
             {
                 match self.0.entry(number) {
                     Entry::Vacant(place) => drop(place.insert(key)),
@@ -71,7 +57,7 @@ impl Keys {
         world.demand_progress(PATIENCE)?;
         for _ in 0..100 {
             self.look(world)?;
-            let has_all = |pid| self.0.keys().all(|&it| derive(world, pid, it).is_some());
+            let has_all = |pid| self.0.keys().all(|&it| world.derive_at(pid, it).is_some());
             let is_settled = (world.oracle.view())
                 .is_some_and(|it| it.policy.generations.pending(it.era).is_none());
             if is_settled && world.in_service().all(has_all) {
@@ -168,7 +154,7 @@ fn a_node_that_was_revoked_first_is_sent_no_seed() -> Checked {
             world.run_for(STEP)?;
         }
         keys.await_all(&mut world)?;
-        assert!(keys.0.contains_key(&1) && derive(&world, victim, 1).is_none());
+        assert!(keys.0.contains_key(&1) && world.derive_at(victim, 1).is_none());
         let sent_to = &world.oracle.seeds_sent_to;
         assert!(sent_to.len() >= 2 && !sent_to.contains(&victim));
     }

@@ -62,11 +62,7 @@ pub fn run(seed: u64) -> Report {
     let mut world = World::at_format(layout, format, rng);
     let mut nemesis = Nemesis::new(&mut world);
     let mut counts = BTreeMap::new();
-    let outcome = catch_unwind(AssertUnwindSafe(|| {
-        play(&mut world, &mut nemesis, &mut counts)
-    }));
-    let violation = outcome.map_or_else(|panic| Some(panicked(&*panic)), Result::err);
-    violation.iter().for_each(|it| tracing::error!("{it}"));
+    let violation = violation_in(|| play(&mut world, &mut nemesis, &mut counts));
 
     let answers = world.clients.operations.iter().flat_map(|it| &it.answer);
     counts.extend(
@@ -100,7 +96,12 @@ pub fn run(seed: u64) -> Report {
 }
 
 /// Hands each report to `take` as it comes. The threads share nothing but the next seed.
-pub fn run_many(seeds: Range<u64>, threads: usize, take: impl FnMut(Report)) {
+pub fn run_many(
+    run: fn(u64) -> Report,
+    seeds: Range<u64>,
+    threads: usize,
+    take: impl FnMut(Report),
+) {
     let (next, (sender, reports)) = (AtomicU64::new(seeds.start), mpsc::sync_channel(threads));
     std::thread::scope(|scope| {
         for sender in std::iter::repeat_n(sender, threads) {
@@ -175,6 +176,12 @@ fn play(world: &mut World, nemesis: &mut Nemesis, counts: &mut BTreeMap<String, 
     }
     world.p7_goes_quiet()?;
     world.lifetimes_end()
+}
+
+pub(crate) fn violation_in(play: impl FnOnce() -> Checked) -> Option<Violation> {
+    let outcome = catch_unwind(AssertUnwindSafe(play));
+    let violation = outcome.map_or_else(|panic| Some(panicked(&*panic)), Result::err);
+    violation.inspect(|it| tracing::error!("{it}"))
 }
 
 fn panicked(panic: &(dyn std::any::Any + Send)) -> Violation {

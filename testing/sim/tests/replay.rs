@@ -16,7 +16,7 @@ fn a_seed_replays_exactly() {
         (report, trace)
     };
     let mut untraced = Vec::new();
-    run_many(0..8, 4, |report| untraced.push(report));
+    run_many(run, 0..8, 4, |report| untraced.push(report));
     for report in &untraced {
         let (first, second) = (traced(report.seed), traced(report.seed));
         assert!(first.1.contains("the faults stop") && first.1 == second.1);

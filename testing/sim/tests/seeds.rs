@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, num::NonZeroUsize};
 
 use kedge_sim::{
-    run_many,
+    run, run_many,
     scale::{self, Absence, Shock},
 };
 
@@ -11,7 +11,7 @@ use kedge_sim::{
 fn no_seed_breaks_a_promise_and_every_fault_strikes() {
     let threads = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let (mut failures, mut counts) = (Vec::new(), BTreeMap::<String, u64>::new());
-    run_many(0..300, threads.min(8), |report| {
+    run_many(run, 0..300, threads.min(8), |report| {
         let seed = report.seed;
         failures.extend(report.violation.map(|it| format!("seed {seed}: {it}")));
         for (name, count) in report.counts {

@@ -182,6 +182,7 @@ impl World {
                 self.clients.operations[number].refused =
                     usize::from(error.code != Code::OutcomeUnknown);
             }
+            Heard::Changes(..) if self.oracle.forks.is_some() => {}
             Heard::Changes(after, told) => {
                 let app = self.clients.all[LIBRARY_CLIENT].caller.app.id();
                 let span = (after, told.through);

@@ -20,7 +20,7 @@ use kedge_core::{
     write::{Outcome, WriteId},
 };
 use library::Library;
-pub(crate) use operation::{ClientEvent, Kind, Operation, PROBE_CLIENT, Served};
+pub(crate) use operation::{ClientEvent, Kind, LIBRARY_CLIENT, Operation, PROBE_CLIENT, Served};
 use rand::seq::IndexedRandom;
 pub(crate) use workload::Load;
 
@@ -28,7 +28,7 @@ use crate::{
     violation::Checked,
     world::{Event, Input, Pid, World, clock::true_wall_ms, keys::Keys, network::one_way},
 };
-use operation::{CLIENTS, LIBRARY_CLIENT};
+use operation::CLIENTS;
 
 pub(crate) const APPS: [&str; 2] = ["ledger", "checkout"];
 /// A library client in each region.
@@ -132,7 +132,7 @@ impl World {
         number
     }
 
-    fn is_real(&self, client: usize) -> bool {
+    pub fn is_real(&self, client: usize) -> bool {
         client == LIBRARY_CLIENT && self.clients.library.is_some()
     }
 
@@ -184,7 +184,7 @@ impl World {
         Ok(())
     }
 
-    fn renew_lease(&mut self, client: usize) {
+    pub fn renew_lease(&mut self, client: usize) {
         let is_real = self.is_real(client);
         let state = &mut self.clients.all[client];
         if !is_real && state.uses_library && self.now >= state.renew_at {

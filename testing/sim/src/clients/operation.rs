@@ -120,4 +120,6 @@ pub(crate) struct Frame {
     pub(super) id: u64,
     pub(super) epoch: u64,
     pub(super) is_datagram: bool,
+    /// With a request for a lease: the highest version that the library has been given.
+    pub(super) seen: u64,
 }

@@ -96,6 +96,10 @@ impl World {
                 id,
                 epoch,
                 is_datagram,
+                seen: match request {
+                    Request::Lease { seen, .. } => seen.unwrap_or(0),
+                    _ => 0,
+                },
             },
             None,
         );

@@ -5,6 +5,7 @@ use std::time::Duration;
 use kedge_core::{
     derive::DeriveRequest,
     error::{Code, Error},
+    frames::LEASE_IS_STALE,
     lease::nonce_leaf,
     limits::{DEFAULT_KEY_LENGTH, MAX_PAGE},
 };
@@ -30,7 +31,12 @@ impl World {
         let caller = self.clients.all[operation.client].caller.clone();
         let gate = self.processes[pid].gate().expect("it runs").clone();
         match (&operation.kind, epoch) {
-            (Kind::Write(_), Some(epoch)) => return self.write(pid, attempt, epoch),
+            (Kind::Write(_), Some(epoch)) => {
+                return match self.check_lease(attempt, Code::Unavailable) {
+                    Ok(()) => self.write(pid, attempt, epoch),
+                    Err(error) => self.respond(attempt, Err(error)).map(|()| None),
+                };
+            }
             (Kind::Derive(path), Some(epoch)) => {
                 let unix_ms = self.machines[self.processes[pid].machine]
                     .clock
@@ -53,6 +59,21 @@ impl World {
                 _ => None,
             },
         }))
+    }
+
+    /// The number and the key that a node would give a leased client now, for one fixed path.
+    pub(crate) fn derive_at(&self, pid: Pid, generation: u32) -> Option<(u32, Vec<u8>)> {
+        let request = DeriveRequest {
+            path: "rotated",
+            context: "",
+            length: 32,
+            generation,
+        };
+        let (gate, mut answer) = (self.processes[pid].gate()?, Vec::new());
+        let keys = gate.leased(&self.clients.all[0].caller, 0, 1, 0).ok()??;
+        keys.derive(&request, &mut answer).ok()?;
+        let (key, generation) = request.split(&mut &answer[..])?;
+        Some((generation, key.to_vec()))
     }
 
     pub(crate) fn on_reply(&mut self, pid: Pid, reply: Reply) -> Checked {
@@ -126,7 +147,34 @@ impl World {
         }
     }
 
+    /// As the service layer does, for a lease from before the registry's last cold start.
+    fn check_lease(&self, attempt: usize, code: Code) -> Result<(), Error> {
+        let attempt = &self.clients.attempts[attempt];
+        let operation = &self.clients.operations[attempt.operation];
+        let gate = self.processes[attempt.node].gate();
+        let view = gate.and_then(|it| it.standing().view.clone());
+        let (Some(view), Some(epoch @ 1..)) = (view, attempt.epoch) else {
+            return Ok(());
+        };
+        let seen = operation.frame.map_or(0, |it| it.seen);
+        match operation.kind {
+            Kind::Lease(_) if view.branches.has_forgotten(epoch, seen) => {
+                Err(Error::new(code, "the cluster is behind this client"))
+            }
+            Kind::Lease(_) | Kind::Derive(_) => Ok(()),
+            _ if epoch < view.branches.least_lease() => Err(Error::new(code, LEASE_IS_STALE)),
+            _ => Ok(()),
+        }
+    }
+
     fn respond(&mut self, attempt: usize, answer: Result<Served, Error>) -> Checked {
+        let answer = answer.and_then(|served| {
+            let code = match served {
+                Served::Written(_) => Code::OutcomeUnknown,
+                _ => Code::Unavailable,
+            };
+            self.check_lease(attempt, code).map(|()| served)
+        });
         if let Ok(served) = &answer {
             self.see_serving(attempt, served)?;
         }

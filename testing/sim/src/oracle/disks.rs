@@ -146,7 +146,7 @@ impl World {
         })
     }
 
-    fn open(&self, machine: MachineId, disk: &MemDisk) -> Option<Store> {
+    pub(super) fn open(&self, machine: MachineId, disk: &MemDisk) -> Option<Store> {
         let disk = disk.after_power_loss();
         let digest_key = self.secret_on(machine, &disk)?.digest_key();
         let (keys, tuning) = (self.disk_keys(machine)?, self.layout.tuning.clone());
@@ -169,6 +169,10 @@ impl World {
         let mut keys = kedge_node::DiskKeys::default();
         keys.add(&process.sealing_key, &node_keys, &[]);
         views.for_each(|it| keys.add(&process.sealing_key, &[], &it.policy.custody.guards));
+        // The replicas may be down, or have gone back.
+        for guards in self.oracle.forks.iter().flat_map(|it| &it.guards) {
+            keys.add(&process.sealing_key, &[], guards);
+        }
         Some(keys.all().to_vec())
     }
 }

@@ -3,6 +3,7 @@
 
 mod answers;
 mod disks;
+pub(crate) mod forks;
 pub(crate) mod history;
 mod lifetimes;
 mod losses;
@@ -52,6 +53,8 @@ pub(crate) use require;
 
 #[derive(Default)]
 pub(crate) struct Oracle {
+    /// Where any disks may go back, this judges in place of all that assumes one history.
+    pub forks: Option<forks::Forks>,
     pub history: History,
     pub answers: answers::Answers,
     pub times: lifetimes::Times,
@@ -119,6 +122,11 @@ impl World {
                 .is_none_or(|(it, first)| it == first),
             "a second secret is anchored"
         );
+        if let Some(forks) = &mut self.oracle.forks {
+            forks.note_guards(view);
+            self.oracle.secret = self.oracle.secret.or(anchored);
+            return self.watch_the_recovery();
+        }
         if old.as_ref().is_some_and(|old| old.epoch >= view.epoch) {
             return Ok(());
         }
@@ -136,6 +144,15 @@ impl World {
     }
 
     pub(crate) fn see_news(&mut self, pid: Pid, message: &ToNode) -> Checked {
+        if let Some(forks) = &mut self.oracle.forks {
+            match message {
+                ToNode::Confirmed(confirmed) => forks.see_era(confirmed.stamp.era, self.now),
+                ToNode::Notice(stamp) => forks.see_era(stamp.era, self.now),
+                ToNode::Fence { attempt } => self.see_fence(*attempt),
+                _ => {}
+            }
+            return Ok(());
+        }
         let news = self.oracle.news.entry(pid).or_default();
         let stamp = match message {
             ToNode::Confirmed(confirmed) => {
@@ -185,6 +202,9 @@ impl World {
     }
 
     pub(crate) fn see_applied(&mut self, pid: Pid, block: &Block) -> Checked {
+        if self.oracle.forks.is_some() {
+            return self.grow_the_tree(pid, block);
+        }
         if self.nodes().len() <= MAX_NODES {
             self.oracle
                 .applied
@@ -221,6 +241,9 @@ impl World {
 
     /// A node is about to send an answer.
     pub(crate) fn see_serving(&mut self, attempt: usize, served: &Served) -> Checked {
+        if self.oracle.forks.is_some() {
+            return self.serves_all_that_is_known(attempt, served);
+        }
         match served {
             Served::Written(Outcome::Done { version }) => {
                 return self.see_acknowledgement(*version);
@@ -242,6 +265,9 @@ impl World {
         let app = &self.clients.all[operation.client].caller.app;
         if let (Kind::Derive(path), Served::Key(key)) = (&operation.kind, served) {
             return self.oracle.p1_same_key(app, path, key);
+        }
+        if self.oracle.forks.is_some() {
+            return self.client_never_reads_behind(number, served);
         }
         if self.oracle.times.excused_at.is_some() {
             self.oracle.history.unhide();

@@ -106,7 +106,7 @@ impl World {
         let mut views = own.iter().chain(self.oracle.views.values().rev());
         require!(
             P3Sealed,
-            views.any(|view| view.seat_of(&asker.id).is_some()),
+            views.any(|view| view.seat_of(&asker.id).is_some()) || self.oracle.forks.is_some(),
             "{holder} answered {}, which was never registered",
             asker.name
         );

@@ -205,7 +205,10 @@ impl World {
                 self.processes[pid].history().apply(&block, || None);
                 self.see_applied(pid, &block)?;
             }
-            Output::Skipped(header) => self.processes[pid].history().skip_to(&header),
+            Output::Skipped(header) => {
+                self.processes[pid].history().skip_to(&header);
+                self.see_position(pid, &header)?;
+            }
             Output::Flush => {}
             Output::Stopped => self.end(pid, Ending::Kill),
             // A host can hold back what is already queued, so closing a link may not matter.

@@ -11,7 +11,7 @@ use kedge_core::{
     crypto::{SecretKey, SigningKey, Statement},
     format::Format,
     ids::{ClusterId, Hash, NodeId, Nonce},
-    trust::{AdminSet, Charter, Endorsed, RegistryRoot, TrustRoot},
+    trust::{AdminSet, Charter, Endorsed, RegistryRoot, Succession, TrustRoot},
 };
 use rand_chacha::ChaCha8Rng;
 
@@ -19,12 +19,28 @@ pub(crate) struct Keys {
     pub trust: TrustRoot,
     pub cluster: ClusterId,
     pub root: RegistryRoot,
-    /// Of three admins, two must sign.
-    pub admin: SigningKey,
-    second_admin: SigningKey,
+    pub admins: Admins,
     pub issuer: SigningKey,
     authority: SigningKey,
     platforms: SecretKey,
+}
+
+/// Of three admins, two must sign. The third is always away.
+#[derive(Clone)]
+pub(crate) struct Admins {
+    pub keys: [SigningKey; 2],
+    pub successions: Vec<Succession>,
+}
+
+impl Admins {
+    pub fn endorse<T: Statement>(&self, statement: T, cluster: &ClusterId) -> Endorsed<T> {
+        self.endorse_alone(statement, cluster)
+            .signed_by(&self.keys[1], cluster)
+    }
+
+    fn endorse_alone<T: Statement>(&self, statement: T, cluster: &ClusterId) -> Endorsed<T> {
+        Endorsed::unsigned(statement, self.successions.clone()).signed_by(&self.keys[0], cluster)
+    }
 }
 
 impl Keys {
@@ -54,8 +70,10 @@ impl Keys {
             cluster: trust.cluster(),
             trust,
             root,
-            admin,
-            second_admin,
+            admins: Admins {
+                keys: [admin, second_admin],
+                successions: Vec::new(),
+            },
             issuer,
             authority,
             platforms,
@@ -94,12 +112,11 @@ impl Keys {
     }
 
     pub fn endorse<T: Statement>(&self, statement: T) -> Endorsed<T> {
-        self.endorse_alone(statement)
-            .signed_by(&self.second_admin, &self.cluster)
+        self.admins.endorse(statement, &self.cluster)
     }
 
     pub fn endorse_alone<T: Statement>(&self, statement: T) -> Endorsed<T> {
-        Endorsed::unsigned(statement, Vec::new()).signed_by(&self.admin, &self.cluster)
+        self.admins.endorse_alone(statement, &self.cluster)
     }
 }
 

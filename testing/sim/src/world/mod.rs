@@ -148,6 +148,12 @@ impl World {
         self.add_machine(self.nodes().len(), Role::Node)
     }
 
+    /// The present admins certify a key node's platform anew.
+    pub fn reissue(&mut self, machine: MachineId) {
+        let host = &mut self.machines[machine];
+        host.credential = (self.keys).credential(machine, REGIONS[host.region], Role::Node);
+    }
+
     pub fn replicas(&self) -> std::ops::Range<MachineId> {
         0..self.layout.replicas
     }

@@ -1,0 +1,65 @@
+//! The oracle for runs in which any disks may go back. It keeps a tree of blocks, and for each
+//! acknowledged write and order it knows who could still tell of it.
+//!
+//! Such a fact may be missing only where no design could know better, or the admins gave it up.
+
+mod facts;
+mod memory;
+mod numbers;
+mod recoveries;
+mod serving;
+mod tree;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use kedge_core::{guard::Guard, view::View};
+
+pub(crate) use facts::{Effect, Fact};
+pub(crate) use memory::Past;
+pub(crate) use tree::name_of;
+
+use crate::world::MachineId;
+
+#[derive(Default)]
+pub(crate) struct Forks {
+    /// How often each excuse was needed, and how much else happened.
+    pub counts: BTreeMap<String, u64>,
+    /// Platforms that the true admins have ordered revoked, in any history. They have no say.
+    pub outcasts: BTreeSet<MachineId>,
+    /// Those of every view so far, with which disks' keys are mixed.
+    pub(super) guards: Vec<Vec<Guard>>,
+    /// What former admins' orders did, each with the generation of those admins.
+    trespasses: Vec<(Effect, u32)>,
+    tree: tree::Tree,
+    facts: BTreeMap<Fact, facts::Standing>,
+    nodes: BTreeMap<MachineId, memory::Memory>,
+    /// When each key node last ran.
+    stopped_at: BTreeMap<MachineId, Duration>,
+    registry: memory::Registry,
+    recoveries: recoveries::Recoveries,
+    numbers: numbers::Numbers,
+    /// The writes that the real library has been shown, each with the time.
+    library_saw: BTreeMap<usize, Duration>,
+}
+
+impl Forks {
+    pub(super) fn note_guards(&mut self, view: &View) {
+        let guards = &view.policy.custody.guards;
+        if !self.guards.contains(guards) {
+            self.guards.push(guards.clone());
+        }
+    }
+
+    pub fn count(&mut self, what: &str) {
+        *self.counts.entry(what.to_owned()).or_default() += 1;
+    }
+}
+
+impl crate::world::World {
+    pub(crate) fn forks(&mut self) -> &mut Forks {
+        self.oracle.forks.as_mut().expect("the run began with it")
+    }
+}

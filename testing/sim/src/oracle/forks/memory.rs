@@ -1,0 +1,227 @@
+//! Who could still tell of a fact, after all that the hosts have done.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use kedge_core::view::View;
+use kedge_testkit::MemDisk;
+
+use super::{Effect, Fact, Forks, tree::Writes};
+use crate::world::{MachineId, World};
+
+/// A node that has served with a view for this long must have saved it.
+const SAVED_AFTER: Duration = Duration::from_secs(1);
+
+/// A key node's: its process's while it runs, and otherwise its disk's.
+#[derive(Clone, Default)]
+pub(super) struct Memory {
+    /// Those that it has applied. One that is only stored looks like one that a failover dropped.
+    pub writes: Writes,
+    pub orders: BTreeMap<Effect, Seen>,
+    /// Its disk was emptied, and it has applied nothing since.
+    pub is_blank: bool,
+    /// Its disk was damaged, and it has not served for long since. So its saved view may be gone.
+    pub is_damaged: bool,
+    pub running_since: Option<Duration>,
+    serving_since: Option<Duration>,
+    /// The last that gave its disk keys.
+    view: Option<Arc<View>>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Seen {
+    pub at: Duration,
+    pub serving_since: Option<Duration>,
+    pub is_saved: bool,
+    /// The generation of the admins in that view.
+    pub admins: u32,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Registry {
+    /// The replicas that have lost state, or were answered for, since all last agreed.
+    harmed: BTreeSet<MachineId>,
+    /// Each time that more than a minority had.
+    pub setbacks: Vec<Duration>,
+    pub restarted_at: Duration,
+}
+
+/// What the disks knew when they were copied.
+pub(crate) struct Past {
+    nodes: BTreeMap<MachineId, Memory>,
+    registry: Registry,
+    in_registry: BTreeSet<Fact>,
+}
+
+impl Memory {
+    /// Whether its disk has keys that this view does not lead to. It then can't show its data.
+    pub fn is_locked_out_by(&self, view: &View) -> bool {
+        self.view
+            .as_ref()
+            .is_some_and(|own| has_more_keys(own, view))
+    }
+
+    pub fn has(&self, fact: &Fact) -> bool {
+        match fact {
+            Fact::Write(write) => self.writes.contains_key(write),
+            Fact::Order(effect) => self.orders.contains_key(effect),
+        }
+    }
+}
+
+impl Forks {
+    pub fn past(&self) -> Past {
+        let facts = self.facts.iter().filter(|(_, it)| it.is_in_registry);
+        Past {
+            nodes: self.nodes.clone(),
+            registry: self.registry.clone(),
+            in_registry: facts.map(|(fact, _)| fact.clone()).collect(),
+        }
+    }
+
+    /// Whether the registry may have gone back since then, so that those disks are of another history.
+    pub fn has_parted_from(&self, past: &Past) -> bool {
+        past.registry.setbacks != self.registry.setbacks
+    }
+
+    pub fn partings(&self) -> u64 {
+        self.tree.partings
+    }
+
+    pub fn node_goes_back(&mut self, machine: MachineId, past: &Past) {
+        let mut then = past.nodes.get(&machine).cloned().unwrap_or_default();
+        then.running_since = None;
+        self.nodes.insert(machine, then);
+    }
+
+    /// Its saved view may be gone. [`World::has_stopped`] finds out about its blocks.
+    pub fn node_is_damaged(&mut self, machine: MachineId, is_emptied: bool) {
+        let memory = self.nodes.entry(machine).or_default();
+        memory.orders.clear();
+        memory.is_blank |= is_emptied;
+        memory.is_damaged = true;
+    }
+
+    /// Every replica has been given its undamaged disk of that time.
+    pub fn registry_is_as_in(&mut self, past: &Past) {
+        for (fact, standing) in &mut self.facts {
+            standing.is_in_registry =
+                past.registry.harmed.is_empty() && past.in_registry.contains(fact);
+        }
+    }
+}
+
+impl World {
+    pub(crate) fn has_started(&mut self, machine: MachineId) {
+        let (now, is_replica) = (self.now, self.replicas().contains(&machine));
+        match is_replica {
+            true => self.forks().registry.restarted_at = now,
+            false => self.forks().nodes.entry(machine).or_default().running_since = Some(now),
+        }
+    }
+
+    /// A key node now knows only what is on its disk.
+    pub(crate) fn has_stopped(&mut self, machine: MachineId) {
+        let store = self.open(machine, &self.machines[machine].disk);
+        let now = self.now;
+        let forks = self.forks();
+        let writes = store.and_then(|it| forks.tree.writes_through(&it.applied().head().hash));
+        let memory = forks.nodes.entry(machine).or_default();
+        memory.writes = writes.unwrap_or_default();
+        if memory.running_since.take().is_some() {
+            forks.stopped_at.insert(machine, now);
+        }
+        memory.serving_since = None;
+        memory.orders.retain(|_, it| it.is_saved);
+    }
+
+    pub(crate) fn has_sound_disk(&mut self, machine: MachineId) -> bool {
+        !self.forks().nodes[&machine].is_damaged
+            && self.has_whole_state(machine, &self.machines[machine].disk)
+    }
+
+    pub(crate) fn has_whole_state(&self, machine: MachineId, disk: &MemDisk) -> bool {
+        (self.open(machine, disk)).is_some_and(|it| it.is_whole() && it.applied().height > 0)
+    }
+
+    /// A replica's disk goes back, is damaged or is answered for. One from another history outweighs the rest.
+    pub(crate) fn replica_is_harmed(&mut self, slot: MachineId, is_of_another_history: bool) {
+        let (now, replicas) = (self.now, self.layout.replicas);
+        let forks = self.forks();
+        forks.registry.harmed.insert(slot);
+        if 2 * forks.registry.harmed.len() > replicas || is_of_another_history {
+            forks.registry.setbacks.push(now);
+            forks.recoveries.forget_the_fence();
+            (forks.facts.values_mut()).for_each(|it| it.is_in_registry = false);
+        }
+    }
+
+    /// Every replica is up and current, and every node has just served.
+    pub(crate) fn all_agree(&mut self, view: &View) {
+        let forks = self.forks();
+        forks.registry.harmed.clear();
+        for (fact, standing) in &mut forks.facts {
+            standing.is_in_registry |= match fact {
+                Fact::Write(_) => forks.nodes.values().all(|it| it.has(fact)),
+                Fact::Order(effect) => effect.is_in(view),
+            };
+        }
+    }
+
+    /// Notes the orders that each running node has in its view.
+    pub(crate) fn look_at_views(&mut self) {
+        let (now, Some(forks)) = (self.now, &mut self.oracle.forks) else {
+            return;
+        };
+        for (machine, memory) in &mut forks.nodes {
+            let pid = self.machines[*machine].running.first();
+            let Some(gate) = pid.and_then(|pid| self.processes[*pid].gate()) else {
+                continue;
+            };
+            let node = gate.standing();
+            let (Some(view), serves) = (&node.view, node.refusal().is_none()) else {
+                continue;
+            };
+            memory.serving_since = serves.then(|| memory.serving_since.unwrap_or(now));
+            memory.is_damaged &= memory.serving_since.is_none_or(|it| now < it + SAVED_AFTER);
+            if serves
+                || memory
+                    .view
+                    .as_ref()
+                    .is_none_or(|it| has_more_keys(view, it))
+            {
+                memory.view = Some(view.clone());
+            }
+            let orders = forks.facts.iter().rev();
+            for (fact, standing) in orders.take_while(|it| matches!(it.0, Fact::Order(_))) {
+                let Fact::Order(effect) = fact else { continue };
+                // A view that no majority has borne out may be a false one, and counts only for what it revokes.
+                if effect.is_in(view)
+                    && (serves || effect.is_revocation() || memory.orders.contains_key(effect))
+                {
+                    let seen = memory.orders.entry(effect.clone()).or_insert(Seen {
+                        at: now,
+                        serving_since: None,
+                        is_saved: false,
+                        admins: 0,
+                    });
+                    seen.admins = view.policy.admins.generation;
+                    seen.serving_since = serves.then(|| seen.serving_since.unwrap_or(now));
+                    seen.is_saved |= seen.serving_since.is_some_and(|it| now >= it + SAVED_AFTER);
+                } else if standing.waived_at.is_some() || (serves && standing.is_met(effect, view))
+                {
+                    memory.orders.remove(effect);
+                }
+            }
+        }
+    }
+}
+
+fn has_more_keys(view: &View, other: &View) -> bool {
+    let known = &other.policy.custody.guards;
+    view.key_generation > other.key_generation
+        || !(view.policy.custody.guards.iter()).all(|it| known.contains(it))
+}

@@ -1,0 +1,200 @@
+//! What a recovery must keep, judged at the moment at which it ends.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::Duration,
+};
+
+use kedge_core::{ids::Nonce, view::View};
+use kedge_registry::{Registry, admin::Recover};
+
+use super::{Effect, Fact, Forks};
+use crate::{oracle::require, violation::Checked, world::World};
+
+/// A node that starts during a recovery has answered after this long.
+const ANSWERS_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Recoveries {
+    /// When one with `--accept-loss` last ended.
+    pub loss_accepted_at: Option<Duration>,
+    /// As the registry last told a node.
+    pub era: u32,
+    /// When each was first given out.
+    began: BTreeMap<u32, Duration>,
+    orders: HashMap<Nonce, Recover>,
+    fence: Option<Fence>,
+    /// By era: whether a recovery with `--accept-loss` had ended by the time that it was given out.
+    eras: BTreeMap<u32, bool>,
+}
+
+struct Fence {
+    attempt: Nonce,
+    since: Duration,
+    /// The leader's, when it was last asked.
+    epoch: u64,
+}
+
+impl Recoveries {
+    pub fn forget_the_fence(&mut self) {
+        self.fence = None;
+    }
+}
+
+impl Forks {
+    pub fn recovery_is_ordered(&mut self, nonce: Nonce, recover: Recover) {
+        self.recoveries.orders.insert(nonce, recover);
+    }
+
+    /// The hosts may bring back a registry whose recovery knew nothing of a history that has grown since,
+    /// in an earlier era. Its nodes can't tell that from having been away while the admins gave it up.
+    pub(in crate::oracle) fn see_era(&mut self, era: u32, now: Duration) {
+        let recoveries = &mut self.recoveries;
+        if recoveries.fence.is_some() || std::mem::replace(&mut recoveries.era, era) == era {
+            return;
+        }
+        let began = recoveries.began.get(&era).copied().unwrap_or(now);
+        for standing in self.facts.values_mut() {
+            if standing.era < era && began < standing.done_at && !standing.is_in_registry {
+                standing.waived_at.get_or_insert(now);
+            }
+        }
+    }
+}
+
+impl World {
+    fn ready_leader(&self) -> Option<&Registry> {
+        (self.processes[self.leader()?].registry()).filter(|it| it.is_ready())
+    }
+
+    pub(crate) fn see_fence(&mut self, attempt: Nonce) {
+        let since = self.now;
+        let fence = self.forks().recoveries.fence.as_ref();
+        if fence.is_some_and(|it| it.attempt == attempt) {
+            return;
+        }
+        let status = self.ready_leader().map(Registry::status);
+        if let Some(status) = status.filter(|it| it.recovery.is_some()) {
+            let epoch = status.view.epoch;
+            self.forks().recoveries.fence = Some(Fence {
+                attempt,
+                since,
+                epoch,
+            });
+        }
+    }
+
+    /// At each step of a key node, so before any can act on the recovery's end.
+    pub(crate) fn watch_the_recovery(&mut self) -> Checked {
+        let Some(epoch) = self.forks().recoveries.fence.as_ref().map(|it| it.epoch) else {
+            return Ok(());
+        };
+        let Some(leader) = self.ready_leader().filter(|it| it.view().epoch != epoch) else {
+            return Ok(());
+        };
+        let (view, goes_on) = (leader.view().clone(), leader.status().recovery.is_some());
+        let recoveries = &mut self.forks().recoveries;
+        (recoveries.fence.iter_mut()).for_each(|it| it.epoch = view.epoch);
+        let Some(fence) = recoveries.fence.take_if(|_| !goes_on) else {
+            return Ok(());
+        };
+        let order = recoveries.orders[&fence.attempt].clone();
+        tracing::info!("a recovery ends in era {}: {order:?}", view.era);
+        self.era_has_one_meaning(view.era, &order)?;
+        self.no_former_admins_order_counts(&view)?;
+        self.recovery_keeps_what_is_known(&view, &order, fence.since)
+    }
+
+    /// A recovery that asks for no flag can't know of an era of which no trace answers. One that
+    /// does must leap past any that plain recoveries gave, and only chance can part it from its like.
+    fn era_has_one_meaning(&mut self, era: u32, order: &Recover) -> Checked {
+        let now = self.now;
+        let forks = self.forks();
+        let recoveries = &mut forks.recoveries;
+        recoveries.began.entry(era).or_insert(now);
+        if order.accept_loss {
+            recoveries.loss_accepted_at = Some(now);
+        }
+        let earlier = (recoveries.eras).insert(era, recoveries.loss_accepted_at.is_some());
+        require!(
+            P2Saved,
+            !order.accept_loss || earlier != Some(false),
+            "a number has two meanings: era {era} is given out again"
+        );
+        if earlier.is_some() {
+            forks.count("eras given again, where none could know");
+            forks.numbers.repeated_eras.insert(era);
+        }
+        forks.count(match (order.accept_loss, order.told) {
+            (false, _) => "recoveries, plain",
+            (true, None) => "recoveries without silent members",
+            (true, Some(_)) => "recoveries with a shown loss",
+        });
+        Ok(())
+    }
+
+    /// Orders are checked here. Writes that it must keep are checked at each later answer.
+    fn recovery_keeps_what_is_known(
+        &mut self,
+        view: &View,
+        order: &Recover,
+        fenced_at: Duration,
+    ) -> Checked {
+        let (now, members) = (self.now, self.members_of(view));
+        let heard = Vec::from_iter(self.nodes().filter(|it| self.has_a_say(*it, view)));
+        let forks = self.forks();
+        let witnesses = forks.nodes.iter().filter(|(machine, it)| {
+            let has_answered = |at| at <= fenced_at || at + ANSWERS_AFTER <= now;
+            // No view that is left leads to its disk's keys. The flag covers it, as it does a silent node.
+            let is_locked_out =
+                it.is_locked_out_by(view) || (it.is_damaged && !members.contains(machine));
+            heard.contains(machine)
+                && it.running_since.is_some_and(has_answered)
+                && !(order.accept_loss && is_locked_out)
+        });
+        // A majority that lacks a write shows that it was never acknowledged. A blank disk shows nothing.
+        let able = members.iter().filter(|machine| {
+            let memory = &forks.nodes[machine];
+            (memory.running_since.is_some() && !memory.is_blank)
+                || forks.stopped_at.get(machine) >= Some(&fenced_at)
+        });
+        let able = able.count();
+        require!(
+            NothingLost,
+            order.accept_loss || 2 * able > members.len(),
+            "a recovery goes on unasked: {able} of the members {members:?} can vouch"
+        );
+        let mut waived = 0;
+        for (fact, standing) in &mut forks.facts {
+            let witness = witnesses.clone().find(|(_, it)| match fact {
+                // Under other admins, its signers may not count.
+                Fact::Order(effect) if effect.is_revocation() => (it.orders.get(effect))
+                    .is_some_and(|seen| seen.admins == view.policy.admins.generation),
+                _ => it.has(fact),
+            });
+            let witness = witness.map(|it| it.0);
+            let is_given_up = match fact {
+                Fact::Write(_) => order.told.is_some_and(|it| standing.version > it.version),
+                Fact::Order(Effect::App(_) | Effect::Generation(..)) => order.accept_loss,
+                Fact::Order(_) => false,
+            };
+            let is_known = standing.is_in_registry || witness.is_some();
+            if standing.waived_at.is_some() || is_given_up || !is_known {
+                waived += u64::from(standing.waived_at.replace(now).is_none());
+                continue;
+            }
+            if let Fact::Order(effect) = fact {
+                require!(
+                    NothingLost,
+                    standing.is_met(effect, view),
+                    "a recovery drops an order: {effect:?} is known to machine {witness:?}, and \
+                     to the registry: {}",
+                    standing.is_in_registry
+                );
+            }
+            standing.is_in_registry = true;
+        }
+        tracing::info!("it may have given up {waived} facts");
+        Ok(())
+    }
+}

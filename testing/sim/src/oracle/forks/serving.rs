@@ -1,0 +1,197 @@
+//! What an answer may lack.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use kedge_core::{
+    view::{SlotState, View},
+    write::Outcome,
+};
+
+use super::{Effect, Fact, facts::Standing, tree::write_of};
+use crate::{
+    clients::{Kind, Served},
+    oracle::require,
+    violation::Checked,
+    world::{MachineId, World},
+};
+
+/// A node that has run beside the registry for this long has been heard.
+const HEARD_AFTER: Duration = Duration::from_secs(4);
+
+/// What an answer to a read says of the writes.
+struct Shown {
+    versions: Vec<(usize, u64)>,
+    /// The one that was asked for, unless all were.
+    only: Option<usize>,
+    found: BTreeSet<usize>,
+}
+
+impl Shown {
+    fn of(kind: &Kind, served: &Served) -> Option<Self> {
+        let (versions, only): (Vec<_>, _) = match (kind, served) {
+            (Kind::Get(name), Served::Value(found)) => {
+                let write = write_of(name)?;
+                (found.iter().map(|it| (write, it.0)).collect(), Some(write))
+            }
+            (Kind::List(""), Served::Page(page)) if page.next.is_none() => {
+                let version = |(name, version): &(String, u64)| Some((write_of(name)?, *version));
+                (page.secrets.iter().filter_map(version).collect(), None)
+            }
+            (Kind::Write(write), Served::Written(Outcome::Done { version })) => {
+                let write = write_of(&write.name)?;
+                (vec![(write, *version)], Some(write))
+            }
+            _ => return None,
+        };
+        Some(Self {
+            found: versions.iter().map(|it| it.0).collect(),
+            versions,
+            only,
+        })
+    }
+
+    fn lacks(&self, write: usize) -> bool {
+        self.only.is_none_or(|it| it == write) && !self.found.contains(&write)
+    }
+}
+
+impl World {
+    /// A node is about to answer a read, or to acknowledge a write.
+    pub(crate) fn serves_all_that_is_known(&mut self, attempt: usize, served: &Served) -> Checked {
+        let attempt = &self.clients.attempts[attempt];
+        let (pid, operation) = (attempt.node, &self.clients.operations[attempt.operation]);
+        let (began, is_write) = (operation.started_at, matches!(served, Served::Written(_)));
+        let process = &self.processes[pid];
+        let (name, machine) = (process.name, process.machine);
+        let view = process.gate().and_then(|it| it.standing().view.clone());
+        let (Some(shown), Some(view)) = (Shown::of(&operation.kind, served), view) else {
+            return Ok(());
+        };
+        self.generation_has_one_meaning(pid)?;
+        self.no_former_admins_order_counts(&view)?;
+
+        let applied = self
+            .forks()
+            .nodes
+            .entry(machine)
+            .or_default()
+            .writes
+            .clone();
+        for (write, version) in &shown.versions {
+            require!(
+                P2Saved,
+                applied.get(write) == Some(version),
+                "an answer fits no history: {name} shows write {write} as version {version}"
+            );
+        }
+        let lacks = |fact: &Fact, standing: &Standing| match fact {
+            Fact::Write(write) if is_write => !applied.contains_key(write),
+            Fact::Write(write) => shown.lacks(*write),
+            Fact::Order(effect) => !standing.is_met(effect, &view),
+        };
+        let facts = self.forks().facts.iter();
+        let due = facts.filter(|(_, it)| it.done_at < began && it.waived_at.is_none());
+        let lacking = due.filter(|it| lacks(it.0, it.1)).map(|it| it.0.clone());
+        let lacking: Vec<_> = lacking.collect();
+        for fact in &lacking {
+            let telling = self.who_could_tell(fact, &view, began);
+            require!(
+                P2Saved,
+                telling.is_none(),
+                "an answer lacks what is known: {name} serves without {fact:?}, and {}",
+                telling.unwrap_or_default()
+            );
+        }
+        if !lacking.is_empty() {
+            self.forks().count("answers behind what none could know");
+        }
+
+        let now = self.now;
+        if let (true, [(write, version)]) = (is_write, &shown.versions[..]) {
+            let facts = &mut self.forks().facts;
+            for (fact, standing) in facts.iter_mut() {
+                if standing.waived_at.is_some_and(|at| at < began) && !lacks(fact, standing) {
+                    standing.waived_at = None;
+                }
+            }
+            facts.insert(Fact::Write(*write), Standing::new(now, view.era, *version));
+            // Clients may use a generation as soon as it is in a view.
+            for (number, it) in &view.policy.generations.anchored {
+                let fact = Fact::Order(Effect::Generation(*number, it.hash));
+                facts.entry(fact).or_insert(Standing::new(now, view.era, 0));
+            }
+        }
+        Ok(())
+    }
+
+    /// Why the cluster should have stopped, rather than serve without the fact.
+    fn who_could_tell(&self, fact: &Fact, view: &View, began: Duration) -> Option<String> {
+        let forks = self.oracle.forks.as_ref()?;
+        if forks.facts[fact].is_in_registry {
+            return Some("the registry has not lost it".to_owned());
+        }
+        let knowing = forks.nodes.iter().filter(|(machine, memory)| {
+            memory.has(fact) && self.has_a_say(**machine, view) && {
+                let Fact::Order(effect) = fact else {
+                    return true;
+                };
+                // It may have been ordered again just now, or by admins who have been replaced since.
+                let seen = memory.orders[effect];
+                seen.at < began
+                    && (!effect.is_revocation() || seen.admins >= view.policy.admins.generation)
+            }
+        });
+        let heard = knowing.clone().find(|(_, memory)| {
+            let since = memory
+                .running_since
+                .map(|it| it.max(forks.registry.restarted_at));
+            since.is_some_and(|since| since + HEARD_AFTER <= began)
+        });
+        if let Some((machine, _)) = heard {
+            return Some(format!("machine {machine} runs, and remembers it"));
+        }
+        let members = self.members_of(view);
+        let knowing = Vec::from_iter(knowing.map(|it| it.0).filter(|it| members.contains(it)));
+        (2 * knowing.len() >= members.len())
+            .then(|| format!("every majority has one of {knowing:?}, which remember it"))
+    }
+
+    pub(super) fn has_a_say(&self, machine: MachineId, view: &View) -> bool {
+        let is_outcast = (self.oracle.forks.iter()).any(|it| it.outcasts.contains(&machine));
+        !is_outcast && !Effect::RevokedNode(self.machines[machine].node).is_in(view)
+    }
+
+    pub(super) fn members_of(&self, view: &View) -> Vec<MachineId> {
+        let is_member = |machine: &MachineId| {
+            let seat = view.seat_of_node(&self.machines[*machine].node);
+            seat.is_some_and(|seat| view.slots[&seat].state == SlotState::Member)
+        };
+        self.nodes().filter(is_member).collect()
+    }
+
+    /// Whatever the hosts do, unless the admins have accepted a loss since.
+    pub(crate) fn client_never_reads_behind(&mut self, number: usize, served: &Served) -> Checked {
+        let (now, operation) = (self.now, &self.clients.operations[number]);
+        let (began, is_real) = (operation.started_at, self.is_real(operation.client));
+        let Some(shown) = Shown::of(&operation.kind, served).filter(|_| is_real) else {
+            return Ok(());
+        };
+        let forks = self.forks();
+        let accepted_at = forks.recoveries.loss_accepted_at;
+        for (write, at) in &forks.library_saw {
+            require!(
+                P2Saved,
+                began <= *at || Some(*at) <= accepted_at || !shown.lacks(*write),
+                "a running client reads behind itself: operation {number} lacks write {write}, \
+                 which it saw at {at:?}"
+            );
+        }
+        for write in shown.found {
+            let at = forks.library_saw.entry(write).or_insert(began);
+            if Some(*at) <= accepted_at && Some(began) > accepted_at || *at == began {
+                *at = now;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,127 @@
+//! One seed's rounds of disasters that no majority masks. In each, any disks go back to any earlier
+//! moment, are damaged or emptied, or stay off, and the admins then do only what `status` says.
+
+mod admins;
+mod hosts;
+mod remedies;
+#[cfg(test)]
+mod scripts;
+mod stage;
+
+use std::{hash::Hasher, time::Duration};
+
+use kedge_core::format::Format;
+use kedge_registry::admin::Action;
+use kedge_store::Tuning;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use stage::Stage;
+
+use crate::{
+    Report,
+    oracle::require,
+    progress::PATIENCE,
+    scenario::violation_in,
+    violation::Checked,
+    world::{Layout, World},
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// The first key nodes. They are in every view, and the true admins never revoke them.
+const FOUNDERS: usize = 3;
+
+pub fn run(seed: u64) -> Report {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let layout = Layout {
+        replicas: [1, 3, 3, 3, 3, 5][rng.random_range(0..6)],
+        regions: [1, 1, 3][rng.random_range(0..3)],
+        min_nodes: FOUNDERS as u16,
+        tuning: match rng.random_ratio(1, 4) {
+            true => Tuning::default(),
+            false => Tuning::tiny(),
+        },
+    };
+    // The promises hold from the raise on.
+    let format = [Format::V3, Format::NEWEST][usize::from(!rng.random_ratio(1, 4))];
+    let mut stage = Stage::new(World::at_format(layout, format, rng));
+    let violation = violation_in(|| play(&mut stage));
+    let world = &mut stage.world;
+    let mut counts = std::mem::take(&mut world.forks().counts);
+    counts.insert("partings".to_owned(), world.forks().partings());
+    counts.insert("library results".to_owned(), world.clients.library_results);
+    Report {
+        seed,
+        violation,
+        fingerprint: world.fingerprint.finish(),
+        simulated: world.now,
+        counts,
+    }
+}
+
+fn play(stage: &mut Stage) -> Checked {
+    let nodes = [3, 3, 4, 5][stage.world.rng.random_range(0..4)];
+    found(stage, nodes)?;
+    for round in 0..stage.world.rng.random_range(3..=5) {
+        tracing::info!("round {round}");
+        for _ in 0..stage.world.rng.random_range(1..=3) {
+            stage.work(2 * SECOND)?;
+            stage.chore()?;
+        }
+        stage.work(2 * SECOND)?;
+        let lots = stage.draw_lots();
+        stage.strike(&lots);
+        // Until an admin looks, a second history may grow.
+        for _ in 0..stage.world.rng.random_range(0..=2) {
+            stage.work(4 * SECOND)?;
+            match stage.world.rng.random_range(0..3) {
+                0 => stage.chore()?,
+                _ => stage.trespass()?,
+            }
+        }
+        match stage.world.rng.random_range(0..6) {
+            // The next disaster may come in the middle of a recovery.
+            0 => {
+                let span = stage.world.up_to(8 * SECOND);
+                stage.follow_status(span)?;
+            }
+            1 | 2 => drop(stage.follow_status(PATIENCE)?),
+            choice => {
+                if choice == 3 {
+                    let span = stage.world.up_to(PATIENCE);
+                    stage.follow_status(span)?;
+                }
+                stage.demand_recovery()?;
+            }
+        }
+    }
+    stage.demand_recovery()?;
+    stage.world.no_term_has_two_chains()
+}
+
+/// Ends with the first snapshot.
+fn found(stage: &mut Stage, nodes: usize) -> Checked {
+    let world = &mut stage.world;
+    world.start(nodes);
+    world.await_service(PATIENCE)?;
+    world.allowed_format = Format::NEWEST;
+    // A replica refuses until it has heard what each node reads.
+    while (world
+        .leader()
+        .and_then(|pid| world.processes[pid].registry()))
+    .is_none_or(|it| it.view().format < Format::NEWEST)
+    {
+        require!(Progress, world.now < PATIENCE, "the format is not raised");
+        world.order(Action::RaiseFormat(Format::NEWEST));
+        world.await_service(PATIENCE)?;
+    }
+    if world.one_in(3) {
+        world.start_library();
+    }
+    for machine in 0..world.machines.len() {
+        world.machines[machine].genesis.learn(world.oracle.secret);
+        world.has_started(machine);
+    }
+    world.run_for(SECOND)?;
+    stage.take_snapshot();
+    Ok(())
+}
