@@ -158,6 +158,11 @@ fn roll_back_nodes(world: &mut World) -> Checked {
     }
     let outage = Duration::from_secs(1) + world.up_to(Duration::from_secs(5));
     world.run_for(outage)?;
+    // The registry may be between two leaders just now.
+    let deadline = world.now + PATIENCE;
+    while world.stamp().is_none() && world.now < deadline {
+        world.run_for(Duration::from_millis(10))?;
+    }
     let Some(stamp) = world.stamp() else {
         return Ok(());
     };

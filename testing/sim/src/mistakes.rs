@@ -309,6 +309,8 @@ fn use_a_foreign_folder(world: &mut World) -> Checked {
     let disk = other.machines[*theirs.choose(&mut world.rng).expect("it has three")]
         .disk
         .after_power_loss();
+    // It must fetch the secret again, and the other holders may all be forgers.
+    world.machines.iter_mut().for_each(|it| it.forges = false);
     restart_from(world, machine, &disk);
     world.demand_progress(PATIENCE)?;
     world.run_for(2 * SECOND)?;

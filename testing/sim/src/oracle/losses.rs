@@ -50,10 +50,11 @@ impl World {
         if let Some(loss) = self.oracle.losses.resumes_from.take_if(is_fork) {
             let before = self.oracle.history.last_write();
             self.cut_back(height - 1);
-            let kept = self.oracle.history.last_write();
+            // Its highest version may be no secret's.
+            let kept = self.oracle.history.version;
             require!(
                 NothingLost,
-                kept == before || kept >= loss.version,
+                self.oracle.history.last_write() == before || kept >= loss.version,
                 "the admins agreed to lose {loss}, and all after version {kept} is lost"
             );
         }

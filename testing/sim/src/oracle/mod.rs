@@ -135,7 +135,9 @@ impl World {
         if old.as_ref().is_some_and(|old| old.era < view.era) {
             self.take_agreed_loss();
             // A recovery takes a time that was pushed ahead back to the admin's clock.
-            if !self.is_time_honest() {
+            let latest_ms = self.oracle.history.latest_ms;
+            let has_fallen = self.stamp().is_none_or(|it| it.time_ms < latest_ms);
+            if has_fallen && !self.is_time_honest() {
                 self.oracle.times.excused_at = Some(self.now);
             }
         }
