@@ -3,19 +3,20 @@
 
 mod admins;
 mod hosts;
+mod office;
 mod remedies;
 #[cfg(test)]
 mod scripts;
 mod stage;
 
-use std::{hash::Hasher, time::Duration};
+use std::hash::Hasher;
 
 use kedge_core::format::Format;
 use kedge_registry::admin::Action;
 use kedge_store::Tuning;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use stage::Stage;
+use stage::{FOUNDERS, SECOND, Stage};
 
 use crate::{
     Report,
@@ -25,10 +26,6 @@ use crate::{
     violation::Checked,
     world::{Layout, World},
 };
-
-const SECOND: Duration = Duration::from_secs(1);
-/// The first key nodes. They are in every view, and the true admins never revoke them.
-const FOUNDERS: usize = 3;
 
 pub fn run(seed: u64) -> Report {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);

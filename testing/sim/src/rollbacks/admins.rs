@@ -15,61 +15,23 @@ use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom},
 };
-use rand_chacha::ChaCha8Rng;
 
-use super::{FOUNDERS, SECOND, remedies::Incident, stage::Stage};
+use super::{
+    office::{FIRST_CALL, generation},
+    stage::{FOUNDERS, SECOND, Stage},
+};
 use crate::{
     clients::app,
     oracle::{MAX_NODES, forks::Effect},
     violation::Checked,
     world::{
         Event, Input,
-        keys::{Admins, Keys, measurement},
+        keys::{Admins, measurement},
     },
 };
 
 /// A replica answers every call within a second.
 const CALL_ENDS_AFTER: Duration = Duration::from_millis(1200);
-/// Above the ids of the world's own errands.
-const FIRST_CALL: u64 = 1 << 32;
-
-pub(super) struct Office {
-    /// Oldest first. The last are the true admins.
-    pub admins: Vec<Admins>,
-    pub incident: Incident,
-    calls: u64,
-    revoked: Vec<(Revocation, Effect)>,
-}
-
-impl Office {
-    pub fn new(keys: &Keys) -> Self {
-        Self {
-            admins: vec![keys.admins.clone()],
-            incident: Incident::default(),
-            calls: FIRST_CALL,
-            revoked: Vec::new(),
-        }
-    }
-
-    pub fn begin_incident(&mut self, rng: &mut ChaCha8Rng) {
-        self.incident = Incident::new(rng.random());
-    }
-
-    /// Where no trace of a change of admins is left, the true admins must borrow the former ones' keys.
-    pub fn in_office(&self, status: &Status) -> usize {
-        let present = status.view.policy.admins.generation;
-        let found = self.admins.iter().position(|it| generation(it) == present);
-        found.expect("no others were made")
-    }
-
-    pub fn true_admins(&self) -> Admins {
-        self.admins[self.admins.len() - 1].clone()
-    }
-}
-
-pub(super) fn generation(admins: &Admins) -> u32 {
-    (admins.successions.last()).map_or(0, |it| it.admins.generation)
-}
 
 impl Stage {
     pub fn call(&mut self, admins: &Admins, slot: usize, call: Call) -> Checked<Option<Answer>> {

@@ -4,7 +4,7 @@ use kedge_store::Disk;
 use kedge_testkit::MemDisk;
 use rand::RngExt;
 
-use super::{FOUNDERS, SECOND, stage::Stage};
+use super::stage::{FOUNDERS, SECOND, Stage};
 use crate::{faults::corrupt, world::MachineId};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

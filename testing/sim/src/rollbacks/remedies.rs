@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use kedge_core::{ids::Nonce, trust::Endorsed, write::Outcome};
+use kedge_core::{ids::Nonce, write::Outcome};
 use kedge_registry::admin::{Action, Answer, Call, Order, Recover, Revocation, Status};
 use kedge_server::overview::{Health, Overview};
 use kedge_store::Disk;
 
-use super::{SECOND, stage::Stage};
+use super::stage::{SECOND, Stage};
 use crate::{
     clients::{Kind, PROBE_CLIENT, Served},
     disasters::recovery,
@@ -24,39 +24,6 @@ const ADVICE_STANDS: Duration = Duration::from_secs(3);
 const LOSS_ADVICE_STANDS: Duration = Duration::from_secs(6);
 /// After this long, an order to recover that has not shown in the status is given again.
 const TAKES_HOLD: Duration = Duration::from_secs(10);
-
-/// What the admin has done about the last disaster.
-#[derive(Default)]
-pub(super) struct Incident {
-    /// Whether to accept a loss rather than wait for the machines that are off.
-    is_hasty: bool,
-    /// With the replica whose challenge it carries.
-    order: Option<(usize, Box<Endorsed<Order>>)>,
-    ordered_at: Duration,
-    advice: Option<(Recover, Duration)>,
-    last_status: String,
-    has_gone_back: bool,
-}
-
-impl Incident {
-    pub fn new(is_hasty: bool) -> Self {
-        Self {
-            is_hasty,
-            ..Self::default()
-        }
-    }
-
-    fn terms(&self) -> Option<Recover> {
-        match &self.order.as_ref()?.1.statement.action {
-            Action::Recover(it) => Some(Recover {
-                challenge: Nonce::default(),
-                clock_ms: 0,
-                ..it.clone()
-            }),
-            _ => None,
-        }
-    }
-}
 
 impl Stage {
     /// Every machine comes back, and the cluster must then serve at every node.

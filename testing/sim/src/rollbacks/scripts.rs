@@ -4,7 +4,11 @@ use kedge_store::Tuning;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::{SECOND, found, hosts::Lot, stage::Stage};
+use super::{
+    found,
+    hosts::Lot,
+    stage::{SECOND, Stage},
+};
 use crate::{
     disasters::restart_from,
     progress::PATIENCE,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kedge_testkit::MemDisk;
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::{SECOND, admins::Office};
+use super::office::Office;
 use crate::{
     clients::Kind,
     disasters::copy_disks,
@@ -14,6 +14,9 @@ use crate::{
     world::{Ending, MachineId, World},
 };
 
+pub(super) const SECOND: Duration = Duration::from_secs(1);
+/// The first key nodes. They are in every view, and the true admins never revoke them.
+pub(super) const FOUNDERS: usize = 3;
 const STEP: Duration = Duration::from_millis(100);
 /// Those of the first app: two plain, and two with leases.
 const CLIENTS: usize = 4;
