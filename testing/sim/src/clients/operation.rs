@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kedge_core::{
+    branches::Seen,
     error::Error,
     ids::Nonce,
     lease::{Lease, Roster},
@@ -120,6 +121,6 @@ pub(crate) struct Frame {
     pub(super) id: u64,
     pub(super) epoch: u64,
     pub(super) is_datagram: bool,
-    /// With a request for a lease: the highest version that the library has been given.
-    pub(super) seen: u64,
+    /// With a request for a lease: the most that the library has been given.
+    pub(super) seen: Seen,
 }

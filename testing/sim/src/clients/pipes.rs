@@ -97,8 +97,8 @@ impl World {
                 epoch,
                 is_datagram,
                 seen: match request {
-                    Request::Lease { seen, .. } => seen.unwrap_or(0),
-                    _ => 0,
+                    Request::Lease { seen, .. } => seen.unwrap_or_default(),
+                    _ => Default::default(),
                 },
             },
             None,

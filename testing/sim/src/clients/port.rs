@@ -156,9 +156,11 @@ impl World {
         let (Some(view), Some(epoch @ 1..)) = (view, attempt.epoch) else {
             return Ok(());
         };
-        let seen = operation.frame.map_or(0, |it| it.seen);
+        let seen = operation.frame.map(|it| it.seen).unwrap_or_default();
+        let is_behind = view.branches.has_forgotten(epoch, seen.version)
+            || view.branches.has_lost_block(epoch, seen.height);
         match operation.kind {
-            Kind::Lease(_) if view.branches.has_forgotten(epoch, seen) => {
+            Kind::Lease(_) if is_behind => {
                 Err(Error::new(code, "the cluster is behind this client"))
             }
             Kind::Lease(_) | Kind::Derive(_) => Ok(()),
