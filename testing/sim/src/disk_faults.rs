@@ -111,8 +111,7 @@ fn a_lost_value_comes_back_with_a_disk_that_has_it() -> Checked {
 
 fn takes_write(world: &mut World, write: Write) -> bool {
     let number = world.begin(PROBE_CLIENT, Kind::Write(write), None);
-    // The oracles may object to the stop as well.
-    world.run_for(20 * SECOND).ok();
+    world.run_for(20 * SECOND).unwrap();
     world.clients.operations[number].answer.is_some()
 }
 
@@ -139,7 +138,7 @@ fn known_issue_a_record_that_every_disk_has_lost_stops_all_writes() {
         }
         restart_from(&mut world, machine, &disk);
     }
-    world.run_for(20 * SECOND).ok();
+    world.run_for(20 * SECOND).unwrap();
     let write = world.put("other".into(), 10);
     assert!(takes_write(&mut world, write), "no write is taken");
 }
