@@ -6,14 +6,16 @@
 
 **Cause.** A plain write gets its id when a node reads it, so only its `Idempotency-Key` protects it. That key had been erased, and nothing looked at how old the write was.
 
-**Fix.** A key ends a whole window after its write's `Date`. The block that erases keys now also notes the latest of their ends, in one record for each app. A keyed write whose `Date` would give an end at or before
-that, and whose key is not there, gets `outcome_unknown`. The note is a key with an empty name and an end that never comes, so every release can hold it, and it needs no new format.
+**Fix.** A key ends a whole window after its write's `Date`. The block that erases keys now also notes the latest of their ends, in one record for each app. A keyed write whose `Date` is before
+that, and 15 minutes or more from cluster time, and whose key is not there, gets `outcome_unknown`. The note is a key with an empty name and an end that never comes, so every release can hold it, and it needs no new format.
 
 **What was weighed.** Comparing the `Date` with cluster time needs no record, but then servers' clocks that are ahead would refuse every keyed write, and so would a client's clock that is slow. Keeping the
 app's latest `Date` in the sequencer's memory fails at the first new term.
 
-**What is left.** A keyed write without `Date` can't be aged. Keys that 0.3.0 erased left no note.
+**The first fix had two faults,** which another model tester found. It let through a repeat with a later `Date` of its own. And after `time set` had taken the time back, the note refused every keyed write.
 
-**Cost.** A client whose clock is 15 minutes behind its app's other clients gets 504 for keyed writes. Each sweep that erases keys takes one more version.
+**What is left.** A repeat that is dated anew is not refused if its `Date` is after its key's window, or under 15 minutes old. A keyed write without `Date` can't be aged. Keys that 0.3.0 erased left no note.
+
+**Cost.** A client whose clock is 15 minutes from cluster time, and behind its app's other clients, can get 504 for keyed writes. Each sweep that erases keys takes one more version.
 
 **Tests.** `lifetimes::a_write_that_was_held_until_its_key_was_erased_is_refused_by_any_later_sequencer`, and `an_app_whose_clocks_are_all_slow_is_not_taken_for_held` for the other side.

@@ -528,6 +528,49 @@ fn a_write_that_was_held_until_its_key_was_erased_is_refused_by_any_later_sequen
     );
 }
 
+/// A key from `START`, and its erasure 40 minutes later.
+fn with_an_erased_key() -> Scene {
+    let mut scene = Scene::new();
+    scene.write(keyed("once", put("name", None)));
+    for minutes in [20, 40] {
+        scene.clock_ms = Some(START + minutes * 60_000);
+        scene.set_time(START + minutes * 60_000);
+        scene.write(put("name", None));
+    }
+    scene.run();
+    scene
+}
+
+#[test]
+fn a_held_repeat_with_a_later_date_of_its_own_is_refused_too() {
+    let mut scene = with_an_erased_key();
+    for seconds in [5, 14 * 60] {
+        scene.clock_ms = Some(START + seconds * 1000);
+        let outcome = scene.write(keyed("once", put("name", None)));
+        assert_eq!(outcome, Outcome::IdTooOld);
+    }
+}
+
+#[test]
+fn keyed_writes_go_on_after_the_time_is_set_back() {
+    let mut scene = with_an_erased_key();
+    scene.script.begin_term(ME);
+    scene.clock_ms = Some(START - DAY);
+    scene.set_time(START - DAY);
+    scene.run();
+    let outcome = scene.write(keyed("new", put("name", None)));
+    assert!(outcome.into_result().is_ok());
+}
+
+#[test]
+#[should_panic(expected = "applied again")]
+fn known_issue_a_repeat_that_is_dated_after_its_keys_window_applies_again() {
+    let mut scene = with_an_erased_key();
+    scene.clock_ms = Some(START + 16 * 60_000);
+    let outcome = scene.write(keyed("once", put("name", None)));
+    assert!(outcome == Outcome::IdTooOld, "applied again");
+}
+
 #[test]
 #[should_panic(expected = "applied again")]
 fn known_issue_a_held_write_without_a_date_applies_again_once_its_key_is_erased() {

@@ -4,7 +4,7 @@ use kedge_core::{
     branches::{Cause, Mark, Version},
     format::Format,
     ids::NodeId,
-    log::{ERA_SHIFT, Head, Header},
+    log::{ERA_LEAP, ERA_SHIFT, Head, Header},
     session::DiskReport,
     view::{Slot, SlotState, View},
 };
@@ -22,8 +22,6 @@ use crate::{
     state::{Leap, Onset, Resumption},
 };
 
-/// A recovery that accepts a loss skips from this many eras to twice as many.
-const ERA_LEAP: u32 = 64;
 /// Versions of later eras are no longer exact as JSON's numbers.
 const LAST_ERA: u32 = (1 << (53 - ERA_SHIFT)) - 1;
 

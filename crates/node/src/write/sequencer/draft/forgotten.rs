@@ -1,7 +1,7 @@
 //! Refusing a write whose idempotency key may have been erased.
 //!
 //! A host can hold a request for any length of time, as a suspended node's socket does. So each app has a record
-//! of the latest end among its erased keys, and a key ends a whole window after its write's own `Date`.
+//! of the latest end among its erased keys, and a key ends a whole window after its first attempt's `Date`.
 
 use bytes::Bytes;
 use kedge_core::{
@@ -36,9 +36,10 @@ impl Draft {
     /// Whether an earlier attempt of a write with this `Date` would have left no trace.
     pub(super) fn may_be_forgotten(&self, app: AppId, date_ms: u64, facts: &Facts<'_>) -> bool {
         let noted = self.record(&key(app), facts).and_then(|it| it.expires_ms);
-        let end_ms = date_ms + IDEMPOTENCY_WINDOW.as_millis() as u64 + SLACK_MS;
-        // † It would apply again, over whatever was written since.
-        noted.is_some_and(|it| NEVER_MS + end_ms <= it)
+        // The note may be from a time that has been set back since.
+        let is_timely = date_ms.abs_diff(facts.time_ms) < IDEMPOTENCY_WINDOW.as_millis() as u64;
+        // † It would apply again, over whatever was written since. A repeat may bear any date in its key's window.
+        !is_timely && noted.is_some_and(|it| NEVER_MS + date_ms + SLACK_MS < it)
     }
 
     /// In the same block as the erasure of a key with this end.
