@@ -181,6 +181,11 @@ impl World {
                 tracing::info!("the admin recovers again: {why}");
                 errand.order = None;
             }
+            // As the refusal tells it to.
+            (Answer::Refused(why), action) if why == kedge_registry::admin::CHANGED_SINCE => {
+                tracing::info!("the admin makes it again: {action}");
+                errand.order = None;
+            }
             (Answer::Refused(why), action) => {
                 tracing::info!("refused: {action}: {why}");
                 if let Action::Remove(nodes) = action {
