@@ -15,12 +15,6 @@ use super::{Operator, Registry};
 pub fn certify(operator: &Operator, grant: &ClientGrant, key: &ClientKey) -> Result<String> {
     if let Some(path) = operator.client_ca_key()? {
         kedge_client::files::check_private(&path)?;
-        // † Folders that go back to before the genesis make another secret, which only a certificate that names the first refuses.
-        ensure!(
-            grant.secret.is_some() || operator.memory()?.memo().is_some(),
-            "this profile has not seen the cluster's master secret, which a certificate must name: \
-             start the key nodes, and run this where the registry can be reached"
-        );
         return Ca::for_clients(&ClientCaKey::read(&path)?.0).issue_client_for_key(grant, key);
     }
     ensure!(

@@ -189,6 +189,9 @@ impl Issue {
         };
         text += &format!("\n  kedge --profile {} {example}", quoted(&profile));
         let secret = Certified::from_pem(&read_text(&pem)?)?.grant.secret;
+        if memo.is_none() && secret.is_none() {
+            text += "\nIt names no master secret, since this profile has seen none. Renew it once the cluster serves.";
+        }
         json["secret_hash"] = json!(secret);
         json["profile"] = json!(profile.to_string_lossy());
         Ok(Report::new(text, json))
@@ -237,6 +240,11 @@ fn recall_genesis(operator: &Operator) -> Result<Option<Memo>> {
         && let Ok(status) = Registry::connect(operator).and_then(|it| it.any_status())
     {
         memory.note(&status.view);
+        // † Folders that go back to before the genesis make another secret, which only a certificate that names the first refuses.
+        ensure!(
+            memory.memo().is_some(),
+            "the registry has no master secret, which a certificate must name: start the key nodes first"
+        );
     }
     Ok(memory.memo())
 }
