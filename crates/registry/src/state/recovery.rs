@@ -53,6 +53,9 @@ pub(crate) struct Resumption {
     /// It takes the place of `tip`.
     #[serde(with = "kedge_core::format::since_4")]
     pub branch: Option<(Leap, Onset)>,
+    /// The later of the admin's clock and the leader's, if cluster time is far past both.
+    #[serde(with = "kedge_core::format::since_4")]
+    pub corrected_ms: Option<u64>,
 }
 
 /// The head that a new era begins with.
@@ -207,6 +210,13 @@ impl State {
         {
             (self.head, self.head_term, version) = (head, term, known);
             self.carried.clear();
+        }
+        if let Some(clock_ms) = resumption.corrected_ms {
+            let cluster_ms = self.time_ms;
+            self.set_time(crate::admin::SetTime {
+                cluster_ms,
+                clock_ms,
+            });
         }
         // † An old or empty registry's time would bring back what has expired since.
         self.time_ms = self.time_ms.max(resumption.time_ms);

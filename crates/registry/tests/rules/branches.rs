@@ -480,3 +480,34 @@ fn known_issue_a_rollback_to_before_the_raise_is_deaf_to_one_node() {
     let objectors = world.status().objectors;
     assert!(!objectors.is_empty(), "one node's word stops nothing");
 }
+
+#[test]
+fn a_withdrawal_begins_an_epoch_so_that_nodes_would_miss_it() {
+    let mut world = with_app(3);
+    let (order, epoch) = (world.draft(create(&["unwanted"])), world.view().epoch);
+    world.must(Action::Withdraw(order.hash()));
+    assert!(world.view().epoch > epoch);
+}
+
+#[test]
+fn a_recovery_does_not_bring_back_a_time_that_the_admins_had_mended() {
+    const DAY_MS: u64 = 86_400_000;
+    let set_time = |world: &mut World, ahead_ms| {
+        world.must(Action::SetTime(SetTime {
+            cluster_ms: world.stamp().time_ms,
+            clock_ms: world.unix_ms() + ahead_ms,
+        }));
+        world.run(3000);
+    };
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    set_time(&mut world, DAY_MS);
+    let (old, epoch) = (disks(&world), world.view().epoch);
+    set_time(&mut world, 0);
+    assert!(world.view().epoch > epoch);
+    restart_from(&mut world, old);
+    let recovery = world.recovery(|_| {});
+    await_done(&mut world, &recovery);
+    world.run(3000);
+    assert!(world.stamp().time_ms.abs_diff(world.unix_ms()) < 5000);
+}

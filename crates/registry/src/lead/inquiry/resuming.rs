@@ -25,6 +25,9 @@ use crate::{
 /// Versions of later eras are no longer exact as JSON's numbers.
 const LAST_ERA: u32 = (1 << (53 - ERA_SHIFT)) - 1;
 
+/// More than clocks that are kept right differ by.
+const FAR_AHEAD_MS: u64 = 60_000;
+
 /// A way to go on.
 #[derive(Clone, Copy)]
 struct Way<'a> {
@@ -318,8 +321,17 @@ impl Review<'_> {
             epoch: past(epoch),
             term: past(term),
             time_ms: self.least_time(),
+            corrected_ms: self.corrected_time(),
             branch: group.map(|it| (Leap::new(it, &mut self.chance("leap")), onset)),
         }
+    }
+
+    /// A registry that went back may have lost the `time set` that mended it.
+    fn corrected_time(&self) -> Option<u64> {
+        let (state, vote_ms) = (self.cx.state(), self.cx.vote_ms);
+        let clock_ms = self.terms()?.clock_ms.max(vote_ms);
+        let is_far_ahead = state.time_ms > clock_ms.saturating_add(FAR_AHEAD_MS);
+        (is_far_ahead && vote_ms > 0 && state.view.format >= Format::V4).then_some(clock_ms)
     }
 
     fn least_time(&self) -> u64 {
