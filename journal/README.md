@@ -21,6 +21,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Time that hosts control](time-that-hosts-control.md)
 - [One genesis, even after a restore](one-genesis.md)
 - [Rebuilding the registry from the key nodes](recover.md)
+- [Names for the registry's histories](name-the-registrys-histories.md)
 
 ## Writes
 - [The relay tree](relay-tree.md)
@@ -107,6 +108,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Hostile hosts around an unmodified binary](hostile-hosts.md)
 - [Fault tests on real processes](fault-tests-on-real-processes.md)
 - [What the simulator found](what-the-simulator-found.md)
+- [Rounds of rollbacks in the simulator](rounds-of-rollbacks.md)
 - [What the models found](what-the-models-found.md)
 - [Which checks can fail](which-checks-can-fail.md)
 - [An independent check](an-independent-check.md)
@@ -123,3 +125,136 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The scale of 0.2.0](scale-of-0.2.0.md)
 - [What real machines showed of 0.3.0](on-real-machines.md)
 - [The figures midway to 0.3.0](figures-midway-to-0.3.0.md)
+
+## Bugs
+One file for each: who found it, how it showed, its cause, the fix and its test.
+
+- [A certificate from before the genesis could get keys of two secrets](bugs/a-certificate-from-before-the-genesis.md)
+- [A client stayed with nodes that had been revoked or removed](bugs/a-client-stayed-with-revoked-nodes.md)
+- [A cold start gave up on each log before it had arrived](bugs/a-cold-start-gave-up-on-each-log.md)
+- [A seed that a recovery had given up lived on in one node's memory](bugs/a-lost-seed-lived-on-in-memory.md)
+- [A name's first address hid its second](bugs/a-names-first-address-hid-its-second.md)
+- [A node without news refused good certificates](bugs/a-node-without-news-refused-certificates.md)
+- [A session that was probed too soon was lost, and its client stayed on TLS](bugs/a-session-probed-too-soon.md)
+- [A shut HTTP/2 window had no timer](bugs/a-shut-http2-window-had-no-timer.md)
+- [A name that did not resolve stalled a server's other work](bugs/a-silent-name-stalled-other-work.md)
+- [Nodes signed for callers who had gone](bugs/abandoned-batches.md)
+- [`admin set` said that the registry refused, although it was carried out](bugs/admin-set-refused-but-applied.md)
+- [The agent aborted if it could not write its log](bugs/agent-dies-of-its-log.md)
+- [Long answers were charged only once they were ready to send](bugs/answers-were-charged-too-late.md)
+- [A bundle dropped a root whose key another had](bugs/bundle-drops-a-renamed-root.md)
+- [A running client read behind its own write](bugs/client-reads-behind-itself.md)
+- [Custody left the first admin's CAs and delegates](bugs/custody-leaves-a-way-in.md)
+- [One altered byte in a replica's log kept it down](bugs/damaged-format-byte-stops-a-replica.md)
+- [A write was dated after a later one](bugs/dates-fell-along-the-log.md)
+- [A dead boot took the running one's slot](bugs/dead-boot-takes-the-slot.md)
+- [A destroyed key stayed in `set-aside/`, and nobody was told](bugs/destroyed-key-stays-aside.md)
+- [A dismissed auditor's keys opened later records](bugs/dismissed-auditor-reads-on.md)
+- [An order said "Done" before any key node had saved it](bugs/done-before-it-was-saved.md)
+- [Empty replicas knew only the first machines and the first admins](bugs/empty-replicas-ignored-their-folders.md)
+- [A named key's version was used before a majority had its seed](bugs/encrypted-under-an-unsaved-seed.md)
+- [`admin set` did not end earlier issuers](bugs/ended-issuer-revived.md)
+- [Two recoveries gave out one era](bugs/era-given-out-twice.md)
+- [One app's expiries made a block that no link carried](bugs/expiries-make-too-large-a-block.md)
+- [The audit export skipped records, and exited with 0](bugs/export-skips.md)
+- [A revoked node could pose as a key node to library clients](bugs/first-root-signs-leases.md)
+- [One former admin and one node's host read secrets from after custody](bugs/former-admin-opens-a-new-node.md)
+- [A recovery kept the wrong orders](bugs/former-admin-outlasts-recovery.md)
+- [A client with four silent links looked no further](bugs/four-silent-links-ended-the-search.md)
+- [At a frozen node, a revoked client decrypted and signed](bugs/frozen-node-named-keys.md)
+- [A node with a full disk asked for the same blocks without a pause](bugs/full-disk-asks-without-pause.md)
+- [One admin could end all revocation of clients](bugs/full-revocation-table.md)
+- [A suspended node applied an old write over a newer one](bugs/held-write-applies-again.md)
+- [HTTP/1.1 went on after a framing error, and `x#old` erased `x`](bugs/http1-goes-on-after-an-error.md)
+- [`import` skipped secrets, or took other teams', and exited with 0](bugs/import-misreads.md)
+- [Backups that the present holders could not restore](bugs/increment-after-escrow-change.md)
+- [The install guide broke its own first sentence](bugs/install-guide-let-one-admin-in.md)
+- [An interrupted `restore --dev` became a cluster with another secret](bugs/interrupted-restore.md)
+- [Two subjects got one URI, and some listed keys logged nobody in](bugs/issuer-keys-misread.md)
+- [After `admin set`, new issuers and nodes could not join](bugs/issuer-made-again-is-dead.md)
+- [Joiners with bad disks stopped a healthy majority](bugs/joiners-cost-the-majority.md)
+- [One keeper locked out another CA's clients](bugs/keeper-locks-out-others.md)
+- [A key's change ignored `If-Match`](bugs/key-change-ignores-its-condition.md)
+- [Key nodes' clocks, or one replica's, held time back](bugs/key-nodes-held-time-back.md)
+- [After a planned stop and start, nodes were thrown out and looked healthy](bugs/leaver-removed-after-its-restart.md)
+- [What the clients and tools still get wrong](bugs/limits-of-the-tools.md)
+- [What is left under the trust model's limits, and why](bugs/limits-of-trust.md)
+- [A link under `data/` gave away the platform key](bugs/links-under-data.md)
+- [A stranger's chain of certificates held a client thread for seconds](bugs/long-chain-holds-a-thread.md)
+- [Compacting long histories held up other apps](bugs/long-histories-stall-others.md)
+- [One secret's history stopped every join](bugs/long-history-stops-joins.md)
+- [A client stayed on datagrams that could not carry its secrets](bugs/long-secrets-stuck-on-datagrams.md)
+- [`status` advised a loss on one node's word](bugs/loss-advised-on-one-word.md)
+- [A value that no disk had could not be replaced or destroyed](bugs/lost-value-stops-its-own-cure.md)
+- [A lost value let its last holder be removed, and kept a survivor from going on](bugs/lost-values-and-removals.md)
+- [`admin set` took a key that was no key](bugs/mistyped-admin-key.md)
+- [An intermediate with `--name` escaped revocation and narrowing](bugs/named-intermediate.md)
+- [Before the raise, a node stored audit records that the old release called damaged](bugs/new-audit-record-before-raise.md)
+- [The command said "not applied" for changes that were](bugs/not-applied-but-applied.md)
+- [An authority that was not upgraded attested nobody after the next `admin set`](bugs/old-authority-after-the-raise.md)
+- [One replica's clock made key nodes' certificates last for years](bugs/one-clock-lengthened-node-certificates.md)
+- [One host could push every node's audit heads out of the registry](bugs/one-host-evicts-audit-heads.md)
+- [One value that no disk had stopped every app for good](bugs/one-lost-value-stops-all.md)
+- [The first rule for doubt let one replica's clock stop service](bugs/one-replicas-clock-stopped-service.md)
+- [Small untruths of the operator's commands and manual](bugs/operators-false-sentences.md)
+- [An order with no basis never went stale](bugs/order-without-a-basis.md)
+- [`node remove` said "Done" after it was called off](bugs/orders-that-wait.md)
+- [Backups, exports and restores trusted versions from another history](bugs/outsiders-on-another-history.md)
+- [One admin could end all administration by padding a proposal](bugs/padded-admin-set.md)
+- [A password turned into JSON after Vault's delete](bugs/plain-secret-turns-json.md)
+- [Python called an applied write invalid](bugs/python-doubt.md)
+- [After a fork, Python's `get` gave another secret's value](bugs/python-fork.md)
+- [Python's `Client.login` let its certificate and its nodes run out](bugs/python-login-upkeep.md)
+- [One rate's 429 stopped all of Python's requests](bugs/python-one-rate.md)
+- [Python's watch needed the right to list, and a long read failed after `main`](bugs/python-small-faults.md)
+- [The quota's alert never fired for library clients](bugs/quota-alert-never-fires.md)
+- [Read errors that passed made every node erase its store](bugs/read-errors-erase-the-store.md)
+- [The agent was ready while a folder was stale, closed or gone](bugs/ready-with-a-stale-folder.md)
+- [A node that was certified again kept its old region and issuer](bugs/recertified-node-keeps-its-slot.md)
+- [`recover` counted nodes that could not know, and missed some that did](bugs/recover-took-any-witness.md)
+- [A renewal replaced a good certificate with one that no node took](bugs/renewal-locks-out.md)
+- [Short runs never renewed, and a renewal took the file from its service](bugs/renewals-lock-out.md)
+- [Renewals were dropped after a new profile, or ended at one error](bugs/renewals-that-stop.md)
+- [A dismissed certifier got new certificates by repeating an order](bugs/repeated-certify.md)
+- [`registry replace` misreported, once its order came first](bugs/replace-after-its-order.md)
+- [`registry replace` took the quorum away](bugs/replace-takes-the-quorum.md)
+- [Replacing the replicas in turn lost most of a long admin log](bugs/replaced-replicas-lose-the-admin-log.md)
+- [A replica that was replaced before format 3 was still a replica](bugs/replica-replaced-before-raise.md)
+- [`repoint` said "Moved", and clients trusted only the old root](bugs/repoint-moves-nobody.md)
+- [A sequencer resigned after a mere stall](bugs/resigns-after-a-stall.md)
+- [Each restart left a segment open](bugs/restarts-use-up-the-files.md)
+- [A restore revived a retired root's certificates, and broke renewals](bugs/restore-and-renewals.md)
+- [`restore --app` took another cluster's file, and left lifetimes](bugs/restore-app.md)
+- [`ca restore` brought back renewals that had been turned off](bugs/restored-ca-renews-again.md)
+- [`node restore` did not bring a node back after `admin set`](bugs/restored-node-stays-out.md)
+- [`root retire` cut off the clients that had moved](bugs/retire-cuts-off-the-moved.md)
+- [One write id applied twice](bugs/retry-applied-twice.md)
+- [A revoked issuer's node came back with another certificate](bugs/revoked-issuers-node-returns.md)
+- [Replicas could not roll off a release that was revoked first](bugs/revoked-release-blocks-the-roll.md)
+- [`rollback` left bad values, revived hidden ones, and exited with 0](bugs/rollback-misjudges.md)
+- [A registry that went back overtook the true one](bugs/rolled-back-registry-overtakes.md)
+- [Three ways in which room was miscounted](bugs/room-is-miscounted.md)
+- [`status` said SAFE when one failure would stop the cluster](bugs/safe-when-it-was-not.md)
+- [A new mapping revived a certificate that was revoked by its serial number](bugs/serial-revived-by-mapping.md)
+- [Servers' clocks and an unrelated write erased live secrets](bugs/servers-clocks-erased.md)
+- [A service never heard of its new secret](bugs/service-never-told.md)
+- [A returning node with a disk of the documented size never caught up](bugs/set-aside-fills-the-disk.md)
+- [A watch stayed silent when its prefix became a share](bugs/share-under-a-watch.md)
+- [A recovery lost more than it showed, or asked where nothing was lost](bugs/shown-loss-untrue.md)
+- [Silent callers took every file of a server](bugs/silent-callers-took-every-file.md)
+- [On a slow link a node never caught up](bugs/slow-link-never-catches-up.md)
+- [One damaged byte in each disk's checkpoint stopped a small cluster](bugs/small-checkpoint-one-frame.md)
+- [A small file that could not be read was taken for a missing or foreign one](bugs/small-files-taken-for-foreign.md)
+- [A replica that was cut off refused a new admin for everyone](bugs/stale-replica-refuses-the-admin.md)
+- [After an outage, the time at which it began passed for the present](bugs/stale-time-passed-for-the-present.md)
+- [Suspended replicas left time behind for good](bugs/suspended-replicas-left-time-behind.md)
+- [The shipped HAProxy file never failed over to another region](bugs/the-balancer-never-went-abroad.md)
+- [Cluster time stopped for good after `time set`](bugs/time-stopped-after-a-correction.md)
+- [Transit dropped settings and contexts, and said 200](bugs/transit-drops-fields.md)
+- [Two renderers left a folder with some of its secrets](bugs/two-renderers.md)
+- [Two secrets of one read came from two moments](bugs/two-secrets-of-two-moments.md)
+- [A token that was asked for with limits had every right, for ever](bugs/vault-token-limits.md)
+- [A watch skipped its first changes after a lapsed lease](bugs/watch-skips.md)
+- [A withdrawal said "Done" in vain, or cut off nodes that served](bugs/withdrawals-that-misfire.md)
+- [A withdrawn proposal still gave away a root, a release or a backup](bugs/withdrawn-proposals.md)
+- [What a wrong time had dated outlived `time set`](bugs/wrong-time-outlived-its-correction.md)
