@@ -25,6 +25,8 @@ const DOUBT_FOR: Duration = Duration::from_secs(10);
 pub(crate) struct TimeVote {
     /// Since 1970.
     vote: Duration,
+    /// The wall clock at the last reading. Unlike the vote, it may be behind cluster time.
+    pub wall_ms: u64,
     /// The monotonic clock at the last reading.
     read_at: Option<Duration>,
     /// Since then, while that clock stood still.
@@ -60,6 +62,7 @@ impl TimeVote {
     /// Returns whether the process has been away, or its vote has leapt.
     pub fn read(&mut self, clock: Clock, timer: Duration, state: &State) -> bool {
         let before_ms = self.vote_ms();
+        self.wall_ms = clock.unix_ms;
         let wall = Duration::from_millis(clock.unix_ms);
         let cluster = Duration::from_millis(state.time_ms);
         let slept = std::mem::take(&mut self.slept);

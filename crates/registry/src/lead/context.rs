@@ -21,6 +21,7 @@ pub(crate) struct Context<'a> {
     pub genesis: Known,
     pub now: Duration,
     pub vote_ms: u64,
+    pub wall_ms: u64,
 }
 
 impl Context<'_> {

@@ -101,6 +101,7 @@ impl Registry {
             genesis: self.genesis,
             now: self.timer.now(),
             vote_ms: self.time_vote.vote_ms(),
+            wall_ms: self.time_vote.wall_ms,
         }
     }
 }

@@ -328,10 +328,10 @@ impl Review<'_> {
 
     /// A registry that went back may have lost the `time set` that mended it.
     fn corrected_time(&self) -> Option<u64> {
-        let (state, vote_ms) = (self.cx.state(), self.cx.vote_ms);
-        let clock_ms = self.terms()?.clock_ms.max(vote_ms);
+        let state = self.cx.state();
+        let clock_ms = self.terms()?.clock_ms.max(self.cx.wall_ms);
         let is_far_ahead = state.time_ms > clock_ms.saturating_add(FAR_AHEAD_MS);
-        (is_far_ahead && vote_ms > 0 && state.view.format >= Format::V4).then_some(clock_ms)
+        (is_far_ahead && state.view.format >= Format::V4).then_some(clock_ms)
     }
 
     fn least_time(&self) -> u64 {
