@@ -16,11 +16,10 @@ A model that did not write [the new recovery](name-the-registrys-histories.md) w
 - **CI pins scripts, and only 20 seeds.** Any change of the protocol moves every seed's run. A script of set disasters stays what it is.
 
 ## On the old code
-With 0.3.0's logic and an empty format 4 (ebd58ed), 139 of seeds 0 to 299 failed.
+With 0.3.0's logic and an empty format 4 (ebd58ed), 139 of seeds 0 to 299 failed: 59 recoveries went on without a majority that could vouch, 22 answers lacked what a server knew, 16 clients read
+behind themselves, 14 terms had two chains, 12 numbers had two meanings, 11 recoveries dropped an order, and 5 more made no progress. That was before the oracle's last corrections.
 
 ## What it found in the new recovery
-On the first 600 seeds, before any tester had seen that code:
-
 | Find | Outcome |
 |---|---|
 | A plain `recover` dropped writes, and once a change of admins, that most members showed, because one node came back from a higher era of another history | Mended; `a_node_from_a_later_era_takes_no_writes_away_unasked` |
@@ -30,6 +29,15 @@ On the first 600 seeds, before any tester had seen that code:
 | A node that was turned away went on saying `run kedge recover` | Mended |
 | The only whole state began a copy from a damaged one, and the recovery waited for ever | The status now points to the state that was set aside |
 | A registry of a higher era is brought back, and running nodes give up writes that they took since in a lower one | A limit: to them it is a recovery that went on while they were away. The oracle excuses it |
+| `--accept-loss` showed no loss, though a member with damaged records had applied later blocks | Mended |
+| A nonce held 48 bits of the epoch, which a few accepted losses pass. No key node could then restart | Seven seeds showed it within minutes of that change, and pass with 56 bits |
+| A node seals its secret under a new key before it has saved the view that leads to it, and the registry then goes back. No recovery ends | Open: `known_issue_a_disk_gets_keys_that_no_saved_view_leads_to` |
+| A replica with a disk from an abandoned recovery never votes again | Open: `known_issue_a_replica_with_a_disk_from_an_abandoned_recovery_never_votes` |
+| Only a joiner that saved no view has the last writes, the registry is empty, and a plain `recover` goes on without them | Open; one seed, and no script |
+| `--accept-loss` waits for ever for one running node's data | Open; one seed, not traced |
+
+Seeds 0 to 699 passed at daec24b. Of about 220 more at 3579b2c, 13 failed: seven for the nonce, and six for the open finds, of which two only look alike.
+So a long run still fails, and 20,000 seeds were not tried. A seed takes about 0.5 CPU-seconds in the dev profile.
 
 ## Wrong guesses
 - Most first failures were the harness's. It opened disks with the running replicas' keys while none ran, and it opened what a power loss would leave, which brought back files that a host had removed.
@@ -43,3 +51,5 @@ On the first 600 seeds, before any tester had seen that code:
 | 46842 | The good disk was never given back if the registry was between leaders | Wait for a leader |
 | 60085 | A node on a foreign folder could only ask forgers for the secret | The forgers stop first |
 | | Any recovery after clocks had lied ended the checks that time never falls and that answers have an order | Only one in which time does fall |
+
+Those three seeds run otherwise since format 4, and were not replayed with these changes.

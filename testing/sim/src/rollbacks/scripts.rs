@@ -141,6 +141,45 @@ fn a_node_from_a_later_era_takes_no_writes_away_unasked() -> Checked {
     })
 }
 
+/// One node runs alone for a while. The registry then goes back, and the other nodes' disks are lost.
+fn leave_one_disk(stage: &mut Stage, revokes: bool) -> Checked {
+    let before = stage.mark();
+    stage.strike_as(0, "... .oo");
+    stage.pass(10 * SECOND)?;
+    if revokes {
+        stage.revoke_a_release()?;
+    }
+    stage.pass(SECOND)?;
+    stage.strike_as(before, "bbb ree");
+    stage.demand_recovery()
+}
+
+#[test]
+fn the_one_disk_that_is_left_is_enough() -> Checked {
+    leave_one_disk(&mut cluster(3, 0)?, false)
+}
+
+#[test]
+#[should_panic(expected = "it does not yet hold the secret")]
+fn known_issue_a_disk_gets_keys_that_no_saved_view_leads_to() {
+    leave_one_disk(&mut cluster(3, 0).unwrap(), true).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "a recovery does not end")]
+fn known_issue_a_replica_with_a_disk_from_an_abandoned_recovery_never_votes() {
+    let played = ends_in(PLAIN, 1, 3, |stage| {
+        stage.strike_as(0, "bbb ...");
+        stage.demand_recovery()?;
+        let recovered = stage.mark();
+        stage.strike_as(0, "bbb bbb");
+        stage.goes_on()?;
+        stage.strike_as(recovered, "b.. ...");
+        Ok(())
+    });
+    played.unwrap();
+}
+
 #[test]
 fn the_oracle_notices_a_rollback_that_it_is_not_told_of() -> Checked {
     let mut stage = cluster(3, 0)?;
