@@ -513,6 +513,8 @@ fn a_longer_chain_from_an_earlier_era_does_not_hide_the_loss_of_this_ones() {
             (node.applied, node.tip) = (Some(given_up.head()), Some(given_up.clone()));
         }
         if one_is_current {
+            // Another history's terms may be the higher.
+            world.nodes[1].tip = Some(block(head.term + 1, given_up.height + 1));
             let (mut tip, node) = (block(head.term, head.height + 1), &mut world.nodes[0]);
             tip.version = 1 << kedge_core::log::ERA_SHIFT;
             (node.applied, node.tip) = (Some(head.head()), Some(tip));

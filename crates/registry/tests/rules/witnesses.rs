@@ -97,13 +97,29 @@ fn a_damaged_disk_that_is_behind_is_no_loss_after_a_recovery_that_found_no_secre
 
 #[test]
 fn a_revoked_node_has_no_say_before_a_registry_that_has_forgotten_it() {
-    let (mut world, _) = with_a_revoked_node();
+    use kedge_core::{
+        policy::{Moment, PolicyChange, Standing, Subject},
+        view::{Change, SignedView, View},
+    };
+    let (mut world, before) = with_a_revoked_node();
     restart_from(&mut world, vec![Vec::new(); 5]);
+    let (mut view, id) = (View::clone(&before), world.nodes[3].id());
+    let (at, revoked) = (Moment::of(u64::MAX), false);
+    let restore = PolicyChange::Standing(Subject::Node(id), Standing { at, revoked });
+    view.apply(Change::Policy(restore));
+    view.epoch += 1000;
+    let (forged, root) = (view.epoch, world.keys.root.signing_key());
+    let (seal, view) = (
+        root.sign(&world.keys.trust.cluster(), view.seal()),
+        view.into(),
+    );
+    world.nodes[3].view = Some(SignedView { view, seal });
     let mut stamp = world.nodes[0].boot.stamp.unwrap();
     stamp.head.height += 1_000_000;
     world.nodes[3].boot.stamp = Some(stamp);
     let order = world.recovery(|it| it.accept_empty = true);
     await_done(&mut world, &order);
+    assert!(world.view().branches.last().unwrap().after.epoch < forged);
 }
 
 #[test]
