@@ -28,6 +28,10 @@ const RISKS_BEFORE: &[(Format, &str)] = &[
     ),
     (
         Format::V4,
+        "after a rollback, an incremental backup or an audit export can skip writes",
+    ),
+    (
+        Format::V4,
         "one admin can fill the lists of what is revoked",
     ),
     (
