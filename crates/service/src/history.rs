@@ -41,6 +41,8 @@ struct Recent {
     floor: u64,
     /// No change up to the floor has a later date. `None` until some time is known.
     floor_s: Option<u32>,
+    /// Whether a write has come since the floor.
+    has_write: bool,
     through: u64,
     bytes: usize,
     apps: HashMap<AppId, AppChanges>,
@@ -88,12 +90,9 @@ impl History {
         {
             let first = block.entries().map(|it| it.version()).min();
             recent.floor = first.map_or(header.version, |first| first.saturating_sub(1));
-            recent.floor_s = (recent.floor == 0).then_some(0);
+            (recent.floor_s, recent.has_write) = ((recent.floor == 0).then_some(0), false);
         }
-        // A replay can come to writes that are older than the first time that was known.
-        let known_s = written_s.or_else(|| recent.floor_s.is_none().then(&now_s)?);
-        let known_s = known_s.map(|it| it.saturating_add(SKEW_S));
-        recent.floor_s = recent.floor_s.into_iter().chain(known_s).min();
+        recent.date_floor(written_s, &now_s);
         (recent.head, recent.through) = (Some(block.head().hash), header.version);
         recent.height = header.height;
         // Only an app's destruction deletes with no writer.
@@ -118,7 +117,7 @@ impl History {
         let mut recent = self.0.write();
         (recent.head, recent.floor, recent.through) =
             (Some(header.head().hash), header.version, header.version);
-        recent.floor_s = (header.version == 0).then_some(0);
+        (recent.floor_s, recent.has_write) = ((header.version == 0).then_some(0), false);
         recent
             .apps
             .values()
@@ -248,6 +247,22 @@ impl AppChanges {
 }
 
 impl Recent {
+    fn date_floor(&mut self, written_s: Option<u32>, now_s: impl Fn() -> Option<u32>) {
+        let skewed = |time_s: u32| time_s.saturating_add(SKEW_S);
+        match (self.floor_s, written_s) {
+            (None, _) => self.floor_s = written_s.or_else(now_s).map(skewed),
+            // A replay can come to a write that is older than the first time that was known.
+            // But one from a time that was set back says nothing of the changes before it.
+            (Some(floor_s), Some(written_s))
+                if !self.has_write && now_s().map(skewed) >= Some(floor_s) =>
+            {
+                self.floor_s = Some(floor_s.min(skewed(written_s)));
+            }
+            _ => {}
+        }
+        self.has_write |= written_s.is_some();
+    }
+
     fn push(&mut self, app: AppId, name: &[u8], version: u64, deleted: bool, turn: Turn) {
         let app = self.apps.entry(app).or_default();
         let change = Noted {
@@ -349,6 +364,37 @@ mod tests {
         assert_eq!(
             [99, 1000].map(|it| has_all(&history, BUSY, it)),
             [false, true]
+        );
+    }
+
+    #[test]
+    fn only_a_replayed_write_lowers_the_floors_date() {
+        let floor_after = |writes: &[(u32, u32)]| {
+            let mut recent = Recent::default();
+            recent.date_floor(None, || Some(100));
+            for &(written_s, now_s) in writes {
+                recent.date_floor(Some(written_s), || Some(now_s));
+            }
+            recent.floor_s.map(|it| it - SKEW_S)
+        };
+        assert_eq!(floor_after(&[(50, 101)]), Some(50));
+        assert_eq!(floor_after(&[(50, 50), (51, 120)]), Some(100));
+        assert_eq!(floor_after(&[(110, 110), (50, 120)]), Some(100));
+    }
+
+    #[test]
+    #[should_panic(expected = "it claims changes from before its start")]
+    fn known_issue_a_node_that_starts_while_the_time_is_set_back_claims_too_much() {
+        let history = History::default();
+        let copied = block_after(&Header::genesis(), &[(BUSY, "a")]);
+        history.skip_to(copied.header());
+        let idle = block_after(copied.header(), &[]);
+        // It is 100 in truth.
+        history.apply(&idle, || Some(50));
+        history.apply(&block_after(idle.header(), &[]), || Some(101));
+        assert!(
+            !has_all(&history, BUSY, 70),
+            "it claims changes from before its start"
         );
     }
 

@@ -22,7 +22,7 @@ use kedge_core::{
 };
 use serde_json::{Value, json};
 
-use self::plan::{Judge, Since, Step, current};
+use self::plan::{Judge, Since, Step, current, has_changed_since};
 use super::patience::Patience;
 use crate::{
     exit,
@@ -119,6 +119,12 @@ impl Asker<'_> {
         let unlisted = changes.keys().filter(|it| !histories.contains_key(*it));
         let mut unlisted = self.histories(Vec::from_iter(unlisted.cloned())).await?;
         histories.append(&mut unlisted);
+        // A node that started while the time was set back takes its memory for longer than it is.
+        let is_missed = |(name, it)| has_changed_since(it, time_s) && !changes.contains_key(name);
+        if plan.blind.is_none() && histories.iter().any(is_missed) {
+            let why = "the key nodes don't remember a change that a history shows";
+            plan.blind = Some(Error::new(Code::TooOld, why));
+        }
         let judge = Judge {
             time_s,
             latest_s: (now() + CLOCK_SLACK)

@@ -144,6 +144,12 @@ pub fn current(history: &History) -> Option<&Kept> {
     history.revisions.last().filter(|it| is_live(it))
 }
 
+pub fn has_changed_since(history: &History, time_s: u32) -> bool {
+    (history.revisions.last()).is_some_and(|it| {
+        it.created_s > time_s || (!it.is_destroyed && it.deleted_s > Some(time_s))
+    })
+}
+
 fn is_live(version: &Kept) -> bool {
     !version.is_destroyed && version.deleted_s.is_none()
 }
