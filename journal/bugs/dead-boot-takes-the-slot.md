@@ -12,3 +12,6 @@ The replica then gives that process a new nonce, so one that lives attests again
 **Cost.** No new format; it holds once the replicas run this release. A boot that is overtaken waits up to 2 s more. After a power loss a node may attest twice, up to 0.4 s apart. Neither was measured. The nonce's tag has 80 bits in place of 128.
 
 **Test.** `registry/tests/rules/reboots.rs`.
+
+**What the first fix broke.** It gave the epoch six bytes of the nonce. Each skipped era adds 2^40 to the epoch, so after a few recoveries with `--accept-loss` the epoch was cut, every boot looked overtaken, and no key node could restart.
+The simulator's rounds of rollbacks found it in 4% of seeds. It now has seven: `a_nonce_holds_the_epochs_of_the_last_era`.

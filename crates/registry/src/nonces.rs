@@ -10,8 +10,8 @@ use kedge_core::{
 
 use crate::candidate::MAX_SLOTS;
 
-/// The rest of a nonce is its tag.
-const EPOCH_BYTES: usize = 6;
+/// Recoveries take epochs up to 2^53. The rest of a nonce is its tag.
+const EPOCH_BYTES: usize = 7;
 
 pub(crate) struct Nonces {
     key: SecretKey,
@@ -54,5 +54,18 @@ impl Nonces {
         let mut nonce = Nonce(Hash(*self.key.subkey("nonce", &context).expose()).truncated());
         nonce.0[..EPOCH_BYTES].copy_from_slice(epoch);
         nonce
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_nonce_holds_the_epochs_of_the_last_era() {
+        let mut nonces = Nonces::new(SecretKey::from_bytes([1; 32]));
+        let (id, epoch) = (IncarnationId([2; 32]), (1 << 53) + 5);
+        let nonce = nonces.give(id, Format::NEWEST, epoch, 0);
+        assert_eq!(nonces.read(&id, nonce), Some((Format::NEWEST, epoch)));
     }
 }
