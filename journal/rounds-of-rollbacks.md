@@ -16,8 +16,8 @@ A model that did not write [the new recovery](name-the-registrys-histories.md) w
 - **CI pins scripts, and only 20 seeds.** Any change of the protocol moves every seed's run. A script of set disasters stays what it is.
 
 ## On the old code
-With 0.3.0's logic and an empty format 4 (ebd58ed), 139 of seeds 0 to 299 failed: 59 recoveries went on without a majority that could vouch, 22 answers lacked what a server knew, 16 clients read
-behind themselves, 14 terms had two chains, 12 numbers had two meanings, 11 recoveries dropped an order, and 5 more made no progress. That was before the oracle's last corrections.
+With 0.3.0's logic and an empty format 4 (ebd58ed), 139 of seeds 0 to 299 failed: 57 recoveries went on without a majority that could vouch, 22 answers or nodes lacked a known write or order, 16 clients read
+behind themselves, 14 terms had two chains, 13 recoveries dropped an order, 12 numbers had two meanings, and 5 recoveries did not end. Only the harness's calls that need format 4's types were taken out.
 
 ## What it found in the new recovery
 | Find | Outcome |
@@ -30,7 +30,7 @@ behind themselves, 14 terms had two chains, 12 numbers had two meanings, 11 reco
 | The only whole state began a copy from a damaged one, and the recovery waited for ever | The status now points to the state that was set aside |
 | A registry of a higher era is brought back, and running nodes give up writes that they took since in a lower one | A limit: to them it is a recovery that went on while they were away. The oracle excuses it |
 | `--accept-loss` showed no loss, though a member with damaged records had applied later blocks | Mended |
-| A nonce held 48 bits of the epoch, which a few accepted losses pass. No key node could then restart | Seven seeds showed it within minutes of that change, and pass with 56 bits |
+| A nonce held 48 bits of the epoch, which a few accepted losses pass. No key node could then restart | Seven seeds showed it within minutes of that change. Mended |
 | A node seals its secret under a new key before it has saved the view that leads to it, and the registry then goes back. No recovery ends | Open: `known_issue_a_disk_gets_keys_that_no_saved_view_leads_to` |
 | A replica with a disk from an abandoned recovery never votes again | Open: `known_issue_a_replica_with_a_disk_from_an_abandoned_recovery_never_votes` |
 | Only a joiner that saved no view has the last writes, the registry is empty, and a plain `recover` goes on without them | Open; one seed, and no script |
