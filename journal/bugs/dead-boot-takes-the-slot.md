@@ -9,7 +9,7 @@
 **Fix.** A nonce carries the epoch at which the replica gave it, and the candidate takes that to the leader, in a field that was zero until seating. The leader seats no boot whose nonce is from before the present holder was seated.
 The replica then gives that process a new nonce, so one that lives attests again and gets the slot. Otherwise a process keeps its nonce, or a storm of joins would outrun every attestation.
 
-**Cost.** No new format; it holds once the replicas run this release. A boot that is overtaken waits up to 2 s more. After a power loss a node may attest twice, up to 0.4 s apart. Neither was measured. The nonce's tag has 80 bits in place of 128.
+**Cost.** No new format; it holds once the replicas run this release. A boot that is overtaken waits up to 2 s more. After a power loss a node may attest twice, up to 0.4 s apart. Neither was measured. The nonce's tag has 72 bits in place of 128.
 
 **Test.** `registry/tests/rules/reboots.rs`.
 
