@@ -37,7 +37,8 @@ use crate::{
 };
 
 /// Connections that wait for this thread's first look. The rest wait in the kernel's backlog.
-const ARRIVALS: usize = 256;
+/// Few, since each step of a handshake waits behind them, and behind the handshakes that they start.
+const ARRIVALS: usize = 32;
 /// No handshake begins with less than this left of its time.
 const TIME_TO_FINISH: Duration = Duration::from_secs(1);
 /// How long a client's derives are summed over in the audit trail.

@@ -18,8 +18,8 @@ use tokio::{sync::oneshot, time::Instant};
 
 /// Until the oldest has waited this long, it goes first.
 const SHORT_WAIT: Duration = Duration::from_millis(20);
-/// A caller that is still there after this long will probably stay, and gets one turn in `PATIENT_EVERY`.
-const PATIENT_WAIT: Duration = Duration::from_millis(600);
+/// Many give up after about a second. A caller that is still there after this long will probably stay, and gets one turn in `PATIENT_EVERY`.
+const PATIENT_WAIT: Duration = Duration::from_millis(1200);
 const PATIENT_EVERY: u64 = 4;
 /// Taking in this many callers costs half of what a handshake does. More would starve the handshakes.
 const ARRIVALS_A_TURN: u64 = 4;

@@ -14,6 +14,7 @@ mod http;
 mod http1;
 mod http2;
 pub mod identity;
+mod listener;
 mod login;
 mod port;
 mod socket;

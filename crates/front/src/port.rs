@@ -2,7 +2,6 @@
 
 use std::{io, num::NonZeroUsize, path::PathBuf, sync::Arc, thread, time::Duration};
 
-use kedge_api::listen;
 use kedge_core::{
     limits::DEADLINE,
     log::{Block, Header},
@@ -14,7 +13,6 @@ use prometheus_client::registry::Registry;
 use rustix::process::{Resource, getrlimit};
 use rustls::sign::SigningKey;
 use tokio::{
-    net::TcpListener,
     runtime,
     sync::Notify,
     time::{Instant, sleep},
@@ -23,7 +21,7 @@ use tokio::{
 use crate::{
     connections::Connections,
     datagrams::{self, Datagrams},
-    socket,
+    listener::Listener,
     tls::Tls,
 };
 
@@ -109,9 +107,8 @@ impl Front {
             datagrams: datagrams.into(),
             stop_accepting: Arc::default(),
         };
-        socket::prepare(&setup.listener)?;
         let _entered = runtimes[0].enter();
-        let accept = front.clone().accept(TcpListener::from_std(setup.listener)?);
+        let accept = front.clone().accept(Listener::new(setup.listener)?);
         front.threads[0].lane.strangers.spawn(accept).detach();
         Ok(front)
     }
@@ -174,11 +171,11 @@ impl Front {
     }
 
     /// One acceptor, because it can balance the threads. The kernel's hash over several leaves some idle.
-    async fn accept(self, listener: TcpListener) {
+    async fn accept(self, mut listener: Listener) {
         loop {
             let stream = tokio::select! {
                 biased;
-                stream = listen::accept(&listener) => stream,
+                stream = listener.accept() => stream,
                 () = self.stop_accepting.notified() => return,
             };
             let lightest = self.threads.iter().min_by_key(|it| it.load());
