@@ -261,6 +261,13 @@ fn a_connected_majority_of_60_nodes_goes_on() -> Checked {
 }
 
 #[test]
+#[ignore = "replays one seed, as in `SEED=1042`"]
+fn one_cut_of_60_nodes() -> Checked {
+    let seed = std::env::var("SEED").map_or(0, |it| it.parse().unwrap());
+    a_connected_majority_goes_on(60, seed..seed + 1)
+}
+
+#[test]
 fn writes_outlast_the_loss_of_the_leaders_region() -> Checked {
     for seed in 0..6 {
         let mut world = settled(15, seed)?;

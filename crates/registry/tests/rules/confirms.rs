@@ -176,3 +176,17 @@ fn a_replica_whose_disk_hangs_is_named_in_the_status() {
     world.replicas[slot].sync_ms = 2;
     world.until(5000, |it| it.status().stalled_replicas.is_empty());
 }
+
+/// The restarted process could be a clone, beside a first that still makes a quorum with the silent slot.
+#[test]
+#[should_panic(expected = "two of three replicas have no quorum")]
+fn known_issue_a_replica_that_restarts_while_another_is_down_stops_the_registry() {
+    let mut world = World::with_replicas(3).with_members(3);
+    world.kill_replica(2);
+    world.run(15_000);
+    world.kill_replica(1);
+    world.start_replica(1);
+    world.run(20_000);
+    let is_ready = world.process(0).unwrap().is_ready();
+    assert!(is_ready, "two of three replicas have no quorum");
+}

@@ -194,3 +194,15 @@ fn a_slow_copier_stays_and_a_dead_joiner_frees_the_window() {
     world.until(45_000, |it| it.is_member(slow));
     assert_eq!(world.slot(slow).unwrap().incarnation, since.incarnation);
 }
+
+/// A slot counts from when it is given, and only one with a slot can try to reach the members.
+#[test]
+#[should_panic(expected = "anchors stop again")]
+fn known_issue_a_needed_joiner_that_reaches_no_peer_stops_anchors_at_each_try() {
+    let (mut world, joiner) = needing_a_joiner();
+    world.script([joiner], |it| it.exchange_ms = 600_000);
+    world.run(5000);
+    world.longest_gap = 0;
+    world.run(20_000);
+    assert!(world.longest_gap < 3000, "anchors stop again");
+}
