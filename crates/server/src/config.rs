@@ -60,6 +60,9 @@ pub struct NodeConfig {
     pub metrics: Option<SocketAddr>,
     /// How many threads serve clients.
     pub threads: Option<NonZeroUsize>,
+    // Frees the slot with no admin: 140 of 200 nodes were gone in 2.1 s. Off, since a node that has left must join
+    // again, which it can't after `admin set`. Turn it on for machines that an autoscaler ends. See
+    // journal/running-at-scale.md and journal/figures-of-0.1.0.md.
     /// Whether SIGTERM also removes the node from the cluster.
     #[serde(default)]
     pub leave_on_stop: bool,

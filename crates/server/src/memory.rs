@@ -10,7 +10,7 @@ pub fn keep_private() -> Result<()> {
 }
 
 /// All of it, since keys pass through stacks and buffers. Locked memory is never given back, so
-/// this is done only on a machine that has swap.
+/// this is done only on a machine that has swap, where it turns itself on. See journal/custody.md.
 pub fn keep_out_of_swap() {
     let swaps = std::fs::read_to_string("/proc/swaps").unwrap_or_default();
     if swaps.lines().count() > 1

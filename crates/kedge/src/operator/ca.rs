@@ -44,6 +44,8 @@ pub enum Command {
         /// Take a whole bundle of roots, in PEM or SPIFFE's JSON, under this name. The next replaces it
         #[arg(long)]
         name: Option<CaName>,
+        // Lets roots rotate with no admin. Off, since the keeper can then admit any of this CA's clients. Turn it on
+        // where roots rotate often, as SPIRE's do. See journal/logging-in.md.
         /// Clients with a URI like this may replace the bundle, with `kedge publish`
         #[arg(long, requires = "name", value_name = "PATTERN", value_parser = parse_pattern)]
         keeper: Option<String>,
@@ -52,6 +54,8 @@ pub enum Command {
     AddIssuer(issuers::AddIssuer),
     /// Write the profile with which an issuer's clients log in
     Profile(issuers::WriteProfile),
+    // Spares admins all renewals. Off, since a stolen certificate then lasts until it is revoked. Turn it on before `app
+    // issue --renewable`. See journal/logging-in.md.
     /// Let certificates from `app issue --renewable` renew themselves. `off` also ends those that did
     Renewals {
         #[arg(value_name = "on|off", action = clap::ArgAction::Set)]
@@ -62,6 +66,8 @@ pub enum Command {
     Revoke {
         /// Its hash or its name, as `ca list` prints them
         id: String,
+        // Lets one of two overlapping CAs go. Off, since the admin may think that all its clients are cut off. Use it
+        // when the other is meant to go on. No journal entry.
         /// Even though another listed CA goes on admitting some of its clients
         #[arg(long)]
         only: bool,

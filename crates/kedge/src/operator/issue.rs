@@ -58,6 +58,8 @@ pub struct Issue {
     /// you give others. Running clients pick up the new one
     #[arg(long)]
     pub renew: bool,
+    // Spares an admin each renewal. Off, since a stolen certificate then lasts until it is revoked. Turn it on for
+    // long-lived clients that have no token to log in with. See journal/logging-in.md.
     /// Let its client renew it online, for as long as it is not revoked. See `kedge ca renewals`
     #[arg(long)]
     pub renewable: bool,

@@ -325,6 +325,7 @@ pub struct NodeOptions {
     /// One more name for its certificate, such as a load balancer's; repeat for several
     #[arg(long = "name", value_name = "HOST")]
     pub names: Vec<String>,
+    // Sets `leave_on_stop` in the node's configuration, whose comment gives the trade. See journal/running-at-scale.md.
     /// Make the node remove itself from the cluster on SIGTERM
     #[arg(long)]
     pub leave_on_stop: bool,

@@ -27,6 +27,8 @@ pub enum Command {
     Revoke {
         /// The node's id, or its first 6 digits or more
         id: String,
+        // Bans ahead of time. Off, since a mistyped id would say Done and ban nothing. Use it for a machine that has not
+        // joined. See journal/trying-it-as-a-new-user.md.
         /// Ban a platform that the registry does not list. Needs the whole id
         #[arg(long)]
         unlisted: bool,
@@ -43,6 +45,8 @@ pub enum Command {
         /// Call off a removal that is still waiting
         #[arg(long, conflicts_with = "ids")]
         cancel: bool,
+        // Lets such a member go. Off, since the value goes with it. Use it when its disk is lost for good. See
+        // journal/bugs/lost-values-and-removals.md.
         /// Remove a member even if it may have the last copy of a value that the others have lost
         #[arg(long, conflicts_with = "cancel")]
         accept_loss: bool,

@@ -55,6 +55,8 @@ pub enum Command {
     RevokeIssuer {
         /// As `platform delegate` and `node list --json` print it
         key: PublicKey,
+        // Bans ahead of time. Off, since a mistyped key would say Done and ban nothing. Use it for an issuer whose nodes
+        // have not joined. See journal/trying-it-as-a-new-user.md.
         /// Revoke an issuer that has no node in the cluster
         #[arg(long)]
         unlisted: bool,

@@ -14,12 +14,18 @@ use crate::report::Report;
 
 #[derive(Args)]
 pub struct Recover {
+    // Brings service back without a replica. Off, since that replica's disk may be the newest, or it may still run. Use
+    // it when the machine is destroyed. See journal/recover.md.
     /// Answer for a registry slot whose machine is gone for good; repeat for several
     #[arg(long, value_name = "SLOT")]
     dead: Vec<u8>,
+    // Rebuilds the registry from the key nodes. Off, since a disk that is only unmounted has orders that they may lack.
+    // Use it when the registry's disks are lost. See journal/recover.md.
     /// Go on although the registry's disks are empty
     #[arg(long)]
     accept_empty: bool,
+    // Brings service back without a majority. Off, since the silent nodes may have acknowledged writes. Use it when
+    // their disks are lost for good. See journal/recover.md.
     /// Go on without silent key nodes. A loss that is certain is shown first, and needs its own signatures
     #[arg(long)]
     accept_loss: bool,

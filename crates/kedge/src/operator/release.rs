@@ -31,6 +31,8 @@ pub enum Command {
     Allow {
         /// An executable or its measurement
         release: PathBuf,
+        // Works with no registry. Off, since the registry then does not list the release. Use it when the registry is
+        // stopped. No journal entry.
         /// Don't tell the registry, as when it is stopped
         #[arg(long)]
         offline: bool,
@@ -47,6 +49,8 @@ pub enum Command {
 pub struct Named {
     /// An executable or its measurement
     release: PathBuf,
+    // Bans ahead of time. Off, since a mistyped measurement would say Done and ban nothing. Use it for a release that
+    // the registry does not list. See journal/trying-it-as-a-new-user.md.
     /// Take a measurement that the registry does not list
     #[arg(long)]
     unlisted: bool,

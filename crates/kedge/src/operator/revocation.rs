@@ -52,6 +52,8 @@ pub struct Target {
 pub struct Revoke {
     #[command(flatten)]
     target: Target,
+    // Saves 16 bytes for each entry in every server's view. Off, since too short a time lets a revoked client back in.
+    // Use it for many clients whose certificates' end is known. See journal/revoking-without-a-new-term.md.
     /// Their last certificate expires within this time, such as 90d, and they get no new one. `app prune` then drops the entries [default: they stay]
     #[arg(long, requires = "clients", value_name = "TIME", value_parser = humantime::parse_duration)]
     expires_within: Option<Duration>,

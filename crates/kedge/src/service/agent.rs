@@ -19,15 +19,21 @@ pub struct Agent {
     /// The Unix socket, which only this user can use [default: ~/.kedge/agent.sock]
     #[arg(long, value_name = "PATH", conflicts_with = "listen")]
     socket: Option<PathBuf>,
+    // Serves clients that can't use a Unix socket, as most of Vault's. Off, since any local process can reach a port,
+    // and only a token guards it. Turn it on for such a client. No journal entry.
     /// Serve plain HTTP on this loopback address instead
     #[arg(long, value_name = "127.0.0.1:PORT", requires = "token_file")]
     listen: Option<SocketAddr>,
     /// Holds the token that --listen requires of callers; made if it is missing
     #[arg(long, value_name = "FILE", requires = "listen")]
     token_file: Option<PathBuf>,
+    // Saves a request for each repeated derive; the gain was not measured. Off, since a revocation must bite in 10 s.
+    // Turn it on for a service that derives one key often, and can bear the delay. No journal entry.
     /// Reuse derived keys for this long, which delays a revocation by as much
     #[arg(long, value_name = "SECONDS")]
     cache_keys: Option<u32>,
+    // Saves a round trip for each repeated read; the gain was not measured. Off, since reads must be current. Turn it on
+    // for a service that reads one secret often, and can bear an old value. No journal entry.
     /// Reuse secrets for this long, so reads can be as much out of date
     #[arg(long, value_name = "SECONDS")]
     cache_secrets: Option<u32>,

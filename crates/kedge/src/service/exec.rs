@@ -39,6 +39,9 @@ pub struct Exec {
     /// How the names of --prefix's variables start. Whoever may write secrets can set any that start so
     #[arg(long, default_value = "KEDGE_SECRET_", requires = "prefix", value_parser = parse_variable)]
     namespace: String,
+    // Gives a program the bare names that it expects. Off, since each must be listed: whoever writes secrets must not
+    // choose variables such as LD_PRELOAD. Use it, or another --namespace, when the program's names are fixed. See
+    // journal/names-that-set-variables.md.
     /// Of the secrets under PREFIX, set exactly these variables, with no namespace
     #[arg(long, value_name = "VAR,...", value_delimiter = ',', requires = "prefix", conflicts_with = "namespace", value_parser = parse_variable)]
     only: Vec<String>,

@@ -3,6 +3,10 @@
 //! A confirm that began after one request arrived shows that the node was not revoked when the client stamped
 //! it. So it vouches for the same connection's derives until their stamps are a lease's lifetime later. The
 //! node keeps the lease that the library would keep itself, and no server's clock has a part in it.
+//!
+//! It saves a derive's round trip: 56,000 derives per CPU-second in place of 38,000. It is off unless the client sends
+//! `Kedge-Time`, since a stamp that stands still would keep a revoked node in use. Send it from clients that keep their
+//! connection and stamp each request anew. See journal/a-lease-for-plain-clients.md.
 
 use kedge_core::lease::{LEASE_LIFETIME, LEASE_RENEWAL};
 

@@ -30,6 +30,8 @@ impl Index {
     ) {
         let key = pack(record.app, record.name);
         let whole = |old: Option<&Entry>| Some(Entry::new(&record.puts.decode(()), place, old));
+        // Checks the quick path against the general one. Off in release builds, since it does each put twice; the cost
+        // was not measured. Build with debug assertions after changing either path. See journal/a-put-on-the-bytes.md.
         let expected = cfg!(debug_assertions).then(|| {
             let old = self.get(&key);
             let new = whole(old.as_ref());

@@ -42,6 +42,8 @@ pub struct Selection {
     /// Only the names that start with this
     #[arg(long, requires = "app", default_value = "", hide_default_value = true)]
     prefix: String,
+    // Makes the prefix equal to the backup. Off, since it deletes what was written since. Use it when those secrets are
+    // unwanted too. No journal entry.
     /// Also delete the secrets there that the backup does not have
     #[arg(long, requires = "app")]
     prune: bool,

@@ -36,12 +36,16 @@ pub struct Import {
     /// The file's format [default: JSON if it is named .json or starts with { or [, else .env]
     #[arg(long)]
     format: Option<Format>,
+    // Takes values that only look wrong. Off, since a masked or encrypted export would be stored as the secrets. Use it
+    // once you have checked the refused values. See journal/files-that-are-not-what-they-seem.md.
     /// Store values that look encrypted or masked, and do not unwrap other tools' JSON
     #[arg(long, conflicts_with = "vault")]
     as_is: bool,
     /// Put every name under this folder
     #[arg(long, default_value = "", hide_default_value = true)]
     prefix: String,
+    // Lets an import update secrets. Off, since an old source would replace newer values. Use it while the source is
+    // still the one that is kept current. No journal entry.
     /// Replace secrets that exist with other values
     #[arg(long)]
     overwrite: bool,

@@ -43,6 +43,8 @@ pub struct Rollback {
     /// Only show what it would do
     #[arg(long)]
     dry_run: bool,
+    // Lets a script roll back. Off, since a wrong time or prefix changes many secrets. Use it after --dry-run. No
+    // journal entry.
     /// Don't ask first
     #[arg(long, conflicts_with = "dry_run")]
     yes: bool,

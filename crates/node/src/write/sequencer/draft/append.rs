@@ -75,6 +75,8 @@ impl Draft {
         }
         let name = write.name.as_bytes();
         let record = PutsRecord { app, name, puts };
+        // Checks the quick path against the general one. Off in release builds, since it does each put twice; the cost
+        // was not measured. Build with debug assertions after changing either path. See journal/a-put-on-the-bytes.md.
         if cfg!(debug_assertions) {
             let key = Key::secret(app, &write.name);
             let mut edit = Edit {
