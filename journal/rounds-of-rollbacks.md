@@ -33,8 +33,8 @@ behind themselves, 14 terms had two chains, 13 recoveries dropped an order, 12 n
 | A nonce held 48 bits of the epoch, which a few accepted losses pass. No key node could then restart | Seven seeds showed it within minutes of that change. Mended |
 | A node seals its secret under a new key before it has saved the view that leads to it, and the registry then goes back. No recovery ends | Open: `known_issue_a_disk_gets_keys_that_no_saved_view_leads_to` |
 | A replica with a disk from an abandoned recovery never votes again | Open: `known_issue_a_replica_with_a_disk_from_an_abandoned_recovery_never_votes` |
-| Only a joiner that saved no view has the last writes, the registry is empty, and a plain `recover` goes on without them | Open; one seed, and no script |
-| `--accept-loss` waits for ever for one running node's data | Open; one seed, not traced |
+| Only a joiner that saved no view has the last writes, the registry is empty, and a plain `recover` goes on without them | Open; one seed, in `tests/open_seeds.rs`, and no script |
+| `--accept-loss` waits for ever for one running node's data | Open; one seed, in the same file, not traced |
 
 Seeds 0 to 699 passed at daec24b. Of about 220 more at 3579b2c, 13 failed: seven for the nonce, and six for the open finds, of which two only look alike.
 So a long run still fails, and 20,000 seeds were not tried. A seed takes about 0.5 CPU-seconds in the dev profile.
