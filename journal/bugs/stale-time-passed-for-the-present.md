@@ -19,7 +19,8 @@ to be up to 8 s later than it last heard.
 
 Votes can be stale too. A replica that was paused, or hears another leap ahead, forgets the votes that it had, and a paused one sends its own
 before anything else. For 2.4 s after a break, others' votes do not outvote its own. That also ends the simulator's seed 24570, in
-which votes that a cut had held for 3 s ran evenly and were believed.
+which votes that a cut had held for 3 s ran evenly and were believed. A later seed showed votes from before a cut of 1.9 s vouching for a time
+3.5 s old, so the upper bound adds each vote's age. That seed passes now, but three scripts failed to repeat it, so only the simulator's oracle guards this.
 
 **Rejected.**
 

@@ -37,19 +37,25 @@ impl Dissents {
     pub fn count(&mut self, cx: &Context) -> Option<Votes> {
         let mut by_slot = BTreeMap::new();
         for (id, fellow) in cx.fellows.iter() {
-            if let Some((vote_ms, _)) = fellow.vote.filter(|it| cx.since(it.1) < VOTE_COUNTS_FOR) {
-                by_slot.insert(usize::from(fellow.slot), (Some(id), vote_ms));
+            if let Some((vote_ms, at)) = fellow.vote.filter(|it| cx.since(it.1) < VOTE_COUNTS_FOR) {
+                by_slot.insert(usize::from(fellow.slot), (Some(id), vote_ms, cx.since(at)));
             }
         }
-        by_slot.insert(cx.me.slot.into(), (None, cx.vote_ms));
-        by_slot.retain(|_, (_, vote_ms)| *vote_ms > 0);
+        by_slot.insert(cx.me.slot.into(), (None, cx.vote_ms, Duration::ZERO));
+        by_slot.retain(|_, (_, vote_ms, _)| *vote_ms > 0);
         let all = in_order(by_slot.values().map(|it| it.1));
         let minority = cx.state().view.policy.replicas.len() / 2;
-        let (low, high) = (*all.iter().nth_back(minority)?, *all.get(minority)?);
+        // Each clock has gone on since its vote.
+        let aged = in_order(
+            by_slot
+                .values()
+                .map(|it| it.1.saturating_add(it.2.as_millis() as u64)),
+        );
+        let (low, high) = (*all.iter().nth_back(minority)?, *aged.get(minority)?);
 
         let is_agreed = all.iter().filter(|it| it.abs_diff(low) < LEAP).count() > minority;
         for (slot, dissent) in self.0.iter_mut().enumerate() {
-            let Some(&(process, vote_ms)) = by_slot.get(&slot) else {
+            let Some(&(process, vote_ms, _)) = by_slot.get(&slot) else {
                 continue;
             };
             dissent.take_if(|it| it.process != process || !(is_agreed || it.is_lasting));
