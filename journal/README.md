@@ -201,6 +201,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [`node remove` said "Done" after it was called off](bugs/orders-that-wait.md)
 - [Backups, exports and restores trusted versions from another history](bugs/outsiders-on-another-history.md)
 - [One admin could end all administration by padding a proposal](bugs/padded-admin-set.md)
+- [After a pause, plain clients stayed late for as long as their load lasted](bugs/plain-crowd-stays-down.md)
 - [A password turned into JSON after Vault's delete](bugs/plain-secret-turns-json.md)
 - [Python called an applied write invalid](bugs/python-doubt.md)
 - [After a fork, Python's `get` gave another secret's value](bugs/python-fork.md)
@@ -232,6 +233,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A revoked issuer's node came back with another certificate](bugs/revoked-issuers-node-returns.md)
 - [Replicas could not roll off a release that was revoked first](bugs/revoked-release-blocks-the-roll.md)
 - [`rollback` left bad values, revived hidden ones, and exited with 0](bugs/rollback-misjudges.md)
+- [After a time that was set back, a rollback changed nothing and exited with 0](bugs/rollback-trusted-a-lowered-floor.md)
 - [A registry that went back overtook the true one](bugs/rolled-back-registry-overtakes.md)
 - [Three ways in which room was miscounted](bugs/room-is-miscounted.md)
 - [`status` said SAFE when one failure would stop the cluster](bugs/safe-when-it-was-not.md)
