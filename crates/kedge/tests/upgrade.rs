@@ -239,12 +239,19 @@ fn roll_back_and_forth_and_raise(old: &Old) {
             check_facts(cluster);
         };
         let raise = |cluster: &Cluster| cluster.admin(&["format", "raise"]);
+        cluster.restart_authority_as(new);
         roll(cluster, &[0, 1, 2, 3, 4], new);
         raise(cluster).fails(1, "registry slot 2");
         roll(cluster, &[5], new);
+        cluster.restart_authority_as(&old.executable);
         roll(cluster, &[5, 4, 3, 2, 1, 0], &old.executable);
         roll(cluster, &[1, 3, 5, 0, 2], new);
-        raise(cluster).fails(1, "not known to read format 4");
+        raise(cluster).fails(1, "the authority at");
+        cluster.restart_authority_as(new);
+        let refused = wait_for("the replicas to ask the authority again", || {
+            Some(raise(cluster)).filter(|it| !it.stderr.contains("the authority at"))
+        });
+        refused.fails(1, "not known to read format 4");
         roll(cluster, &[4], new);
         assert_eq!(cluster.status()["format"], old.format);
         let names_risks = |cluster: &Cluster| {

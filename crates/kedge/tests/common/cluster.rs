@@ -132,8 +132,12 @@ impl Cluster {
     }
 
     pub fn stop(&mut self, server: &Server, how: Signal) {
-        super::signal(server.pid, how);
-        let gone = format!("/proc/{}", server.pid);
+        self.end(server.pid, how);
+    }
+
+    fn end(&mut self, pid: u32, how: Signal) {
+        super::signal(pid, how);
+        let gone = format!("/proc/{pid}");
         wait_until("a process to go", || {
             self.restarted.retain_mut(|it| it.exit().is_none());
             !Path::new(&gone).exists()
@@ -151,6 +155,16 @@ impl Cluster {
             .iter_mut()
             .chain(&mut self.manifest.registry);
         all.find(|it| it.data == server.data).unwrap().pid = running.pid();
+        self.restarted.push(running);
+    }
+
+    pub fn restart_authority_as(&mut self, executable: &Path) {
+        self.end(self.manifest.authority.pid, Signal::TERM);
+        let mut command = Command::new(executable);
+        let arguments = &self.manifest.authority.command[1..];
+        command.args(arguments).arg("--stop-with-stdin");
+        let running = Running::start(&mut command, &self.path("authority.log"));
+        self.manifest.authority.pid = running.pid();
         self.restarted.push(running);
     }
 
