@@ -14,6 +14,10 @@ app's latest `Date` in the sequencer's memory fails at the first new term.
 
 **The first fix had two faults,** which another model tester found. It let through a repeat with a later `Date` of its own. And after `time set` had taken the time back, the note refused every keyed write.
 
+**So had the second.** It let every timely `Date` through. A third model tester had the time run ahead until the key was erased, set it back, and repeated the write. Now a timely `Date` passes the note only if it is from
+after the sequencer last saw the time fall, or began its term. So until the time reaches the note again, a keyed write that was first sent before a change of sequencer can get 504.
+`a_timely_repeat_is_refused_if_its_key_went_while_the_time_was_ahead` shows it.
+
 **What is left.** A repeat that is dated anew is not refused if its `Date` is after its key's window, or under 15 minutes old. A keyed write without `Date` can't be aged. Keys that 0.3.0 erased left no note.
 
 **Cost.** A client whose clock is 15 minutes from cluster time, and behind its app's other clients, can get 504 for keyed writes. Each sweep that erases keys takes one more version.

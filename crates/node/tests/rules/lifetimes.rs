@@ -563,6 +563,19 @@ fn keyed_writes_go_on_after_the_time_is_set_back() {
 }
 
 #[test]
+fn a_timely_repeat_is_refused_if_its_key_went_while_the_time_was_ahead() {
+    let mut scene = with_an_erased_key();
+    scene.set_time(START + 30_000);
+    scene.run();
+    scene.clock_ms = Some(START);
+    let outcome = scene.write(keyed("once", put("name", None)));
+    assert_eq!(outcome, Outcome::IdTooOld);
+    scene.clock_ms = Some(START + 30_000);
+    let outcome = scene.write(keyed("new", put("name", None)));
+    assert!(outcome.into_result().is_ok());
+}
+
+#[test]
 #[should_panic(expected = "applied again")]
 fn known_issue_a_repeat_that_is_dated_after_its_keys_window_applies_again() {
     let mut scene = with_an_erased_key();

@@ -71,6 +71,7 @@ pub(super) struct Draft {
     usage: HashMap<AppId, Usage>,
     settings: HashMap<AppId, Settings>,
     lifetimes: Lifetimes,
+    steady: forgotten::Steady,
     /// Where the search for destroyed apps goes on.
     purged_through: Option<AppName>,
     decided: Decided,
@@ -101,6 +102,7 @@ impl Draft {
             usage: HashMap::new(),
             settings: HashMap::new(),
             lifetimes: Lifetimes::default(),
+            steady: Default::default(),
             purged_through: None,
             decided: Decided::new(receipts.iter()),
         }

@@ -11,7 +11,7 @@ use kedge_core::{
     session::MAX_LIFETIME_LAG_MS,
 };
 
-use super::{Draft, Facts};
+use super::{Draft, Facts, lifetimes::MAX_WOBBLE_MS};
 
 /// What each lifetime gets on top, with a second for the age of the clocks' votes, so that none ends early.
 pub(super) const SLACK_MS: u64 = MAX_LIFETIME_LAG_MS + 1000;
@@ -32,14 +32,36 @@ pub(super) fn is_note(found: &Key) -> bool {
     *found == key(found.app)
 }
 
+/// The stretch of cluster time in which this sequencer knows that it was not set back.
+#[derive(Default)]
+pub(super) struct Steady(Option<(u64, u64)>);
+
+impl Steady {
+    pub fn follow(&mut self, time_ms: u64) {
+        let goes_on = |it: &(u64, u64)| time_ms + MAX_WOBBLE_MS >= it.1;
+        self.0 = Some((self.0.filter(goes_on).map_or(time_ms, |it| it.0), time_ms));
+    }
+
+    /// A `Date` is rounded down to a second.
+    fn covers(&self, date_ms: u64) -> bool {
+        self.0
+            .is_some_and(|(since_ms, _)| date_ms + 1000 >= since_ms)
+    }
+}
+
 impl Draft {
     /// Whether an earlier attempt of a write with this `Date` would have left no trace.
     pub(super) fn may_be_forgotten(&self, app: AppId, date_ms: u64, facts: &Facts<'_>) -> bool {
         let noted = self.record(&key(app), facts).and_then(|it| it.expires_ms);
-        // The note may be from a time that has been set back since.
-        let is_timely = date_ms.abs_diff(facts.time_ms) < IDEMPOTENCY_WINDOW.as_millis() as u64;
-        // † It would apply again, over whatever was written since. A repeat may bear any date in its key's window.
-        !is_timely && noted.is_some_and(|it| NEVER_MS + date_ms + SLACK_MS < it)
+        let window_ms = IDEMPOTENCY_WINDOW.as_millis() as u64;
+        // A late repeat may bear any date in its key's window. A timely one's key went only if the time has been set back since.
+        let key_lasts_ms = match date_ms.abs_diff(facts.time_ms) < window_ms {
+            true if self.steady.covers(date_ms) => return false,
+            true => window_ms - 1,
+            false => 0,
+        };
+        // † It would apply again, over whatever was written since.
+        noted.is_some_and(|it| NEVER_MS + date_ms + key_lasts_ms + SLACK_MS < it)
     }
 
     /// In the same block as the erasure of a key with this end.

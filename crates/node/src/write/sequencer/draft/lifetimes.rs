@@ -31,7 +31,7 @@ use crate::message::ClientWrite;
 /// With the registry's own allowance, as long as any term waits for an anchor.
 const DATE_HOLDS_FOR_MS: u64 = MAX_SEQUENCER_SLOW_FOR.as_millis() as u64 - MAX_LIFETIME_LAG_MS;
 /// A node's reckoning of the time steps back by less. A longer step is a correction, which dates must follow.
-const MAX_WOBBLE_MS: u64 = 2 * MAX_TIME_GAP_MS;
+pub(super) const MAX_WOBBLE_MS: u64 = 2 * MAX_TIME_GAP_MS;
 /// Hosts may have held cluster time back this far when a secret's lifetime began, and still erase nothing early.
 const HELD_BACK_MS: u64 = 3_600_000;
 /// A write tells the time of its first attempt.
@@ -200,6 +200,7 @@ impl Draft {
 
     /// Gives each app with work an equal part of a bounded effort.
     pub fn sweep(&mut self, facts: &Facts<'_>) {
+        self.steady.follow(facts.time_ms);
         self.purge(facts);
         self.erase_misdated_keys(facts);
         for (turn, queue) in [Queue::Live, Queue::Revivable].into_iter().enumerate() {
