@@ -15,9 +15,10 @@ says "In the registry only". So a revocation bites as soon as before, and works 
 The wait is a call of its own, and not part of the order's answer. A long list of revocations is many orders and should wait once, and a rotation holds at a later epoch than its order's.
 
 **What the first fix missed.** A model tester found two orders that change no view, so that there was nothing for nodes to save: a withdrawal, and `time set`. After a rollback of the registry a withdrawn escrow was carried out,
-and a mended time was a day ahead again. Each now begins an epoch, so that the nodes notice a registry without it. The recovery then ends every waiting order. It also takes cluster time back if that is over a minute past both the admin's clock and the leader's.
+and a mended time was a day ahead again. Each now begins an epoch, so that the nodes notice a registry without it. The recovery then ends every waiting order. It also takes cluster time back if that is over a minute past both the admin's clock and most replicas'.
+At first only the leader's clock counted, and the next tester showed one wrong clock setting a true time back, and another keeping a wrong one.
 
 **Cost.** Format 4. An order's command waits for a sync on the key nodes, and up to the nodes' pause: 0.5 s for revocations in a row, 4 s with a million revoked clients. While key nodes are down it takes 1 s more.
 
 **Tests.** `revocations_that_said_done_outlast_the_registry_and_a_power_loss` in `kedge/tests/forgetting.rs`. `a_withdrawal_begins_an_epoch_so_that_nodes_would_miss_it` and
-`a_recovery_does_not_bring_back_a_time_that_the_admins_had_mended` in `registry/tests/rules/branches.rs`.
+`a_recovery_does_not_bring_back_a_time_that_the_admins_had_mended`, with the test after it, in `registry/tests/rules/branches.rs`.

@@ -46,8 +46,10 @@ pub(crate) struct Fellow {
     pub release: Hash,
     /// The newest format that it reads.
     pub reads: Format,
-    /// Its wall clock, and when that was heard.
+    /// Its vote for the time, and when that was heard.
     pub vote: Option<(u64, Duration)>,
+    /// Its wall clock, likewise.
+    pub wall: Option<(u64, Duration)>,
     /// Its last vote was well ahead of this replica's.
     is_ahead: bool,
     /// When it last made the other votes lapse.
@@ -76,6 +78,7 @@ impl Fellow {
             release: attested.claims.measurement,
             reads: Format::of_nonce(attested.claims.nonce),
             vote: None,
+            wall: None,
             is_ahead: false,
             leapt_at: None,
         })
@@ -220,6 +223,10 @@ impl Fellows {
         }
         (self.attested.entry(*id)).and_modify(|it| it.vote = Some((clock_ms, now)));
         has_leapt
+    }
+
+    pub fn record_wall(&mut self, id: &IncarnationId, wall_ms: Option<u64>, now: Duration) {
+        (self.attested.entry(*id)).and_modify(|it| it.wall = wall_ms.map(|ms| (ms, now)));
     }
 
     pub fn forget_votes(&mut self) {

@@ -68,6 +68,9 @@ pub(crate) struct Gossip {
     pub links: Vec<(IncarnationId, Links)>,
     #[serde(with = "kedge_core::format::since_4")]
     pub has_hung_disk: bool,
+    /// Unlike the vote in `clock_ms`, it may be behind cluster time.
+    #[serde(with = "kedge_core::format::since_4")]
+    pub wall_ms: Option<u64>,
 }
 
 /// What only the leader can act on. Whoever asked repeats it, so it may be dropped.

@@ -484,6 +484,7 @@ impl Registry {
         let mut gossip = std::mem::take(&mut self.news);
         gossip.clock_ms = self.time_vote.vote_ms();
         gossip.has_hung_disk = self.has_hung_disk();
+        gossip.wall_ms = (self.view().format >= Format::V4).then_some(self.time_vote.wall_ms);
         if let Some(leader) = &self.leader {
             gossip.recovery = leader.recovery_note();
             self.recovery_note.clone_from(&gossip.recovery);
@@ -501,6 +502,7 @@ impl Registry {
         if (self.fellows).record_vote(&from, (gossip.clock_ms, bar_ms), now) {
             self.time.forget_count();
         }
+        self.fellows.record_wall(&from, gossip.wall_ms, now);
         self.census.record_disk(from, gossip.has_hung_disk, now);
         for (id, report) in gossip.reports {
             self.census.record_report(&id, report, now);

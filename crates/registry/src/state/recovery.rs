@@ -53,7 +53,7 @@ pub(crate) struct Resumption {
     /// It takes the place of `tip`.
     #[serde(with = "kedge_core::format::since_4")]
     pub branch: Option<(Leap, Onset)>,
-    /// The later of the admin's clock and the leader's, if cluster time is far past both.
+    /// The later of the admin's clock and most replicas', if cluster time is far past both.
     #[serde(with = "kedge_core::format::since_4")]
     pub corrected_ms: Option<u64>,
 }

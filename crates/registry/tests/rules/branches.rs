@@ -506,8 +506,28 @@ fn a_recovery_does_not_bring_back_a_time_that_the_admins_had_mended() {
     set_time(&mut world, 0);
     assert!(world.view().epoch > epoch);
     restart_from(&mut world, old);
+    let leader = world.leader().unwrap();
+    world.replicas[leader].shift.1 = DAY_MS as i64;
     let recovery = world.recovery(|_| {});
     await_done(&mut world, &recovery);
     world.run(3000);
     assert!(world.stamp().time_ms.abs_diff(world.unix_ms()) < 5000);
+}
+
+#[test]
+fn a_minority_of_slow_clocks_does_not_help_a_recovery_to_set_the_time_back() {
+    const HOUR_MS: u64 = 3_600_000;
+    for slow in [[0, 1], [2, 3], [4, 0]] {
+        let mut world = with_app(3);
+        let old = disks(&world);
+        write_up_to(&mut world, 10);
+        restart_from(&mut world, old);
+        for slot in slow {
+            world.replicas[slot].shift.1 = -(HOUR_MS as i64);
+        }
+        let recovery = world.recovery(|it| it.clock_ms -= HOUR_MS / 2);
+        await_done(&mut world, &recovery);
+        let time_ms = world.stamp().time_ms;
+        assert!(time_ms.abs_diff(world.unix_ms()) < 60_000, "{slow:?}");
+    }
 }

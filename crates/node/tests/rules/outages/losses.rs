@@ -113,6 +113,15 @@ fn a_value_is_not_written_off_while_the_registry_may_carry_it() {
     ));
 }
 
+/// The order does not say that it accepted the loss, and a restart forgets the write-off.
+#[test]
+#[should_panic(expected = "the node stays out")]
+fn known_issue_a_removal_that_accepts_a_loss_keeps_a_restarted_node_out() {
+    let mut script = with_a_lost_value(true);
+    mark_leaving(&mut script, SEQUENCER);
+    assert!(is_whole_beside(&mut script, &[OTHER]), "the node stays out");
+}
+
 /// Only `kedge node remove` looks for this, and the order may be signed before the write-off.
 #[test]
 #[should_panic(expected = "the removal would end")]

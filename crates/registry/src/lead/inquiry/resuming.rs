@@ -1,5 +1,7 @@
 //! The last step of a recovery: the block to go on from, what that loses, and the new era's numbers.
 
+use std::collections::BTreeMap;
+
 use kedge_core::{
     branches::{Cause, Mark, Version},
     format::Format,
@@ -329,7 +331,18 @@ impl Review<'_> {
     /// A registry that went back may have lost the `time set` that mended it.
     fn corrected_time(&self) -> Option<u64> {
         let state = self.cx.state();
-        let clock_ms = self.terms()?.clock_ms.max(self.cx.wall_ms);
+        // The latest of the earliest majority, so that a minority moves it neither way.
+        let mut by_slot = BTreeMap::from([(self.cx.me.slot, self.cx.wall_ms)]);
+        for (_, fellow) in self.cx.fellows.iter() {
+            if let Some((wall_ms, at)) = fellow.wall {
+                let age_ms = self.cx.since(at).as_millis() as u64;
+                (by_slot.entry(fellow.slot)).or_insert(wall_ms.saturating_add(age_ms));
+            }
+        }
+        let mut walls = Vec::from_iter(by_slot.into_values());
+        walls.sort_unstable();
+        let wall_ms = *walls.get(state.view.policy.replicas.len() / 2)?;
+        let clock_ms = self.terms()?.clock_ms.max(wall_ms);
         let is_far_ahead = state.time_ms > clock_ms.saturating_add(FAR_AHEAD_MS);
         (is_far_ahead && state.view.format >= Format::V4).then_some(clock_ms)
     }
