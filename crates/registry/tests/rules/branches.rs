@@ -499,19 +499,22 @@ fn a_recovery_does_not_bring_back_a_time_that_the_admins_had_mended() {
         }));
         world.run(3000);
     };
-    let mut world = with_app(3);
-    write_up_to(&mut world, 10);
-    set_time(&mut world, DAY_MS);
-    let (old, epoch) = (disks(&world), world.view().epoch);
-    set_time(&mut world, 0);
-    assert!(world.view().epoch > epoch);
-    restart_from(&mut world, old);
-    let leader = world.leader().unwrap();
-    world.replicas[leader].shift.1 = DAY_MS as i64;
-    let recovery = world.recovery(|_| {});
-    await_done(&mut world, &recovery);
-    world.run(3000);
-    assert!(world.stamp().time_ms.abs_diff(world.unix_ms()) < 5000);
+    for fast in [[0, 1], [2, 3], [4, 0]] {
+        let mut world = with_app(3);
+        write_up_to(&mut world, 10);
+        set_time(&mut world, DAY_MS);
+        let (old, epoch) = (disks(&world), world.view().epoch);
+        set_time(&mut world, 0);
+        assert!(world.view().epoch > epoch);
+        restart_from(&mut world, old);
+        for slot in fast {
+            world.replicas[slot].shift.1 = DAY_MS as i64;
+        }
+        let recovery = world.recovery(|_| {});
+        await_done(&mut world, &recovery);
+        world.run(3000);
+        assert!(world.stamp().time_ms.abs_diff(world.unix_ms()) < 5000);
+    }
 }
 
 #[test]

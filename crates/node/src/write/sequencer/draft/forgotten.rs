@@ -5,16 +5,20 @@
 
 use bytes::Bytes;
 use kedge_core::{
+    clock::MAX_TIME_GAP_MS,
     ids::AppId,
     limits::IDEMPOTENCY_WINDOW,
     log::{Key, Space},
     session::MAX_LIFETIME_LAG_MS,
 };
 
-use super::{Draft, Facts, lifetimes::MAX_WOBBLE_MS};
+use super::{Draft, Facts};
 
 /// What each lifetime gets on top, with a second for the age of the clocks' votes, so that none ends early.
 pub(super) const SLACK_MS: u64 = MAX_LIFETIME_LAG_MS + 1000;
+
+/// A node's reckoning of the time steps back by less. A longer step is a correction, which dates must follow.
+pub(super) const MAX_WOBBLE_MS: u64 = 2 * MAX_TIME_GAP_MS;
 
 /// The record's own end is that time and this, so no release ever finds it due.
 const NEVER_MS: u64 = 1 << 62;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use hashbrown::HashMap;
 use kedge_core::{
-    clock::{MAX_TIME_GAP_MS, Span},
+    clock::Span,
     format::Format,
     ids::AppId,
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
@@ -23,15 +23,13 @@ use kedge_store::{Queue, Usage};
 
 use super::{
     Draft, Facts,
-    forgotten::{self, SLACK_MS},
+    forgotten::{self, MAX_WOBBLE_MS, SLACK_MS},
     revisions::REVISION_BYTES,
 };
 use crate::message::ClientWrite;
 
 /// With the registry's own allowance, as long as any term waits for an anchor.
 const DATE_HOLDS_FOR_MS: u64 = MAX_SEQUENCER_SLOW_FOR.as_millis() as u64 - MAX_LIFETIME_LAG_MS;
-/// A node's reckoning of the time steps back by less. A longer step is a correction, which dates must follow.
-pub(super) const MAX_WOBBLE_MS: u64 = 2 * MAX_TIME_GAP_MS;
 /// Hosts may have held cluster time back this far when a secret's lifetime began, and still erase nothing early.
 const HELD_BACK_MS: u64 = 3_600_000;
 /// A write tells the time of its first attempt.
