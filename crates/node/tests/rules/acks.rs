@@ -158,6 +158,15 @@ fn no_copy_starts_while_a_majority_may_rest_on_this_nodes_acks() {
 }
 
 #[test]
+#[should_panic(expected = "it drops its acknowledged blocks")]
+fn known_issue_a_new_term_lets_a_copy_start_while_a_majority_rests_on_this_node() {
+    let mut script = Script::serving();
+    script.begin_term(OTHER);
+    let is_copying = offer_a_copy(script, 0).0.refusal() == Some(Refusal::Copying);
+    assert!(!is_copying, "it drops its acknowledged blocks");
+}
+
+#[test]
 fn a_relay_drops_the_ack_of_a_process_that_is_replaced_while_it_is_held() {
     for is_replaced in [false, true] {
         let mut script = Script::serving();
@@ -220,7 +229,10 @@ fn via_me(spread: Spread) -> Message {
 
 /// A peer offers its state at a carried head. A majority has stored `missed` blocks past the node's.
 fn offered_a_copy(missed: u64) -> (Script, Block) {
-    let mut script = Script::serving();
+    offer_a_copy(Script::serving(), missed)
+}
+
+fn offer_a_copy(mut script: Script, missed: u64) -> (Script, Block) {
     let carried = block(Header {
         height: 5,
         digest: Digest([1; 16]),
