@@ -200,8 +200,8 @@ impl State {
     /// A joiner goes at once, since no data depends on it. A member goes in an anchor.
     pub(super) fn start_removal(&mut self, seat: Seat) {
         match self.view.slots[&seat].state {
-            SlotState::Joining => self.vacate(seat, Some(Refusal::Removed)),
             SlotState::Member => self.edit(seat, |slot| slot.leaving = true),
+            _ => self.vacate(seat, Some(Refusal::Removed)),
         }
     }
 

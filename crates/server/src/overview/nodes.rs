@@ -63,8 +63,8 @@ pub fn all(status: &Status) -> Vec<Node> {
             address: process.map_or(String::new(), |it| it.client_address.clone()),
             state: match slot.state {
                 _ if slot.leaving => "leaving",
-                SlotState::Joining => "joining",
                 SlotState::Member => "member",
+                _ => "joining",
             },
             live: heard.is_some(),
             serving: reason.is_none(),
