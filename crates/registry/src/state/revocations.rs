@@ -123,7 +123,7 @@ impl State {
             }
             // No data depends on a joiner, and without a process nothing could send it back to waiting.
             // † A member's slot still counts, since its disk may be the only one with the newest writes.
-            if slot.state == SlotState::Joining || (is_banned && view.format == Format::V1) {
+            if slot.state != SlotState::Member || (is_banned && view.format == Format::V1) {
                 self.vacate(seat, Some(Refusal::Revoked));
             } else if slot.incarnation.is_some() {
                 self.dismiss(seat, Refusal::Revoked);
