@@ -56,6 +56,8 @@ pub struct Slot {
 pub enum SlotState {
     Joining,
     Member,
+    /// From format 4: a joiner that counts for nothing until an anchor names its ack.
+    Trial,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -287,6 +289,7 @@ impl View {
     fn is_quorum_among(&self, storers: &Storers, counts: impl Fn(&Slot) -> bool) -> bool {
         let (mut slots, mut stored, mut members, mut members_stored) = (0, 0, 0, 0);
         let (mut regions, mut regions_stored) = (BTreeSet::new(), BTreeSet::new());
+        let counts = |slot: &Slot| slot.state != SlotState::Trial && counts(slot);
         for (&seat, slot) in self.slots.iter().filter(|(_, slot)| counts(slot)) {
             let member = slot.state == SlotState::Member;
             let acked = storers.whole.contains(seat) || (!member && storers.tail.contains(seat));

@@ -326,7 +326,7 @@ impl World {
                 self.processes[it].name.to_string()
             });
             match (slot.state, slot.leaving) {
-                (SlotState::Joining, _) => format!("({name})"),
+                (SlotState::Joining | SlotState::Trial, _) => format!("({name})"),
                 (SlotState::Member, true) => format!("{name}-leaving"),
                 (SlotState::Member, false) => name,
             }
