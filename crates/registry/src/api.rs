@@ -10,7 +10,7 @@ use kedge_core::{
     crypto::SecretKey,
     ids::{Hash, IncarnationId, NodeId},
     login::Petition,
-    session::ToNode,
+    session::{Admission, ToNode},
     trust::{RegistryRoot, TrustRoot},
     view::View,
 };
@@ -69,6 +69,18 @@ pub struct Admit {
     pub names: Vec<String>,
     /// From which the certificate's lifetime counts.
     pub time_ms: u64,
+}
+
+impl Admit {
+    /// With the certificates from the first root, and from each later one.
+    pub fn admission(&self, certificate: Vec<u8>, later: Vec<(u32, Vec<u8>)>) -> Admission {
+        Admission {
+            node_keys: self.node_keys.clone(),
+            guards: self.guards.clone(),
+            certificate,
+            later,
+        }
+    }
 }
 
 /// A change to the one log file. The bytes are already framed and encrypted.

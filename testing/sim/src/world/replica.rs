@@ -6,7 +6,7 @@ use kedge_core::{
     attest::{BootKeys, Enclave, StandIn},
     crypto::SecretKey,
     format::Format,
-    session::{Admission, Stamp, ToNode},
+    session::{Stamp, ToNode},
     wire,
 };
 use kedge_registry::{Config, Output, Registry, StartError, Store};
@@ -156,12 +156,7 @@ impl World {
             Output::ToReplica(to, message) => self.send(pid, self.pids[&to], &message),
             Output::Hear(_) => {}
             Output::Admit(to, admit) => {
-                let admitted = ToNode::Admitted(Admission {
-                    later: Vec::new(),
-                    node_keys: admit.node_keys,
-                    guards: admit.guards,
-                    certificate: Vec::new(),
-                });
+                let admitted = ToNode::Admitted(admit.admission(Vec::new(), Vec::new()));
                 self.send(pid, self.pids[&to], &admitted);
             }
             Output::ToAdmin(_, reply) => {

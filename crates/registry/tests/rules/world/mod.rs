@@ -450,13 +450,8 @@ impl World {
             Output::ToNode(to, message) => (to, message),
             Output::Hear(_) => return,
             Output::Admit(to, admit) => {
-                let admission = Admission {
-                    later: Vec::new(),
-                    node_keys: admit.node_keys,
-                    guards: admit.guards,
-                    // Only its date.
-                    certificate: admit.time_ms.to_be_bytes().into(),
-                };
+                // The certificate is only its date.
+                let admission = admit.admission(admit.time_ms.to_be_bytes().into(), Vec::new());
                 (to, ToNode::Admitted(admission))
             }
             Output::ToReplica(to, message) => {
