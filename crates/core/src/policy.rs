@@ -68,6 +68,9 @@ pub struct Policy {
     pub custody: Shared<Custody>,
     #[serde(with = "crate::format::since_3")]
     pub generations: Shared<Generations>,
+    /// The admins' latest corrections of cluster time, from and to, in seconds. A date between those two may be wrong.
+    #[serde(with = "crate::format::since_4")]
+    pub time_corrections: Vec<(u32, u32)>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -279,6 +282,7 @@ pub enum PolicyChange {
     Share(AppName, AppName, BTreeSet<String>),
     Custody(CustodyChange),
     Generations(GenerationChange),
+    TimeCorrections(Vec<(u32, u32)>),
 }
 
 impl Policy {
@@ -298,6 +302,7 @@ impl Policy {
             standings: Shared::default(),
             custody: Shared::default(),
             generations: Shared::default(),
+            time_corrections: Vec::new(),
         };
         let ca = ClientCa::new(root.client_ca.clone(), UriScheme::Native);
         policy.apply(PolicyChange::AddClientCa(ca));
@@ -436,6 +441,7 @@ impl Policy {
             }
             PolicyChange::Generations(change) => self.generations.edit().apply(change),
             PolicyChange::Custody(change) => self.custody.edit().apply(change),
+            PolicyChange::TimeCorrections(all) => self.time_corrections = all,
             PolicyChange::Rates(name, rates) => self.app_mut(name).rates = rates,
         }
     }
