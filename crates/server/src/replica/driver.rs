@@ -238,7 +238,7 @@ impl Driver {
     }
 
     fn certify(&self, admit: Admit) -> Result<Admission> {
-        let mut names = admit.names;
+        let mut names = admit.names.clone();
         names.insert(0, host_of(&admit.client_address)?.to_owned());
         // Before format 3 a node may not know to renew its own.
         let end_ms = (self.registry.view().format >= Format::V3)
@@ -246,14 +246,8 @@ impl Driver {
         let issue = |root: &Held| (root.nodes).issue_node(&admit.tls_key, &names, end_ms);
         let later = self.roots().later.iter();
         let later = later.filter_map(|root| Some((root.number, self.keyring.open(root)?)));
-        Ok(Admission {
-            certificate: issue(self.keyring.first())?,
-            later: later
-                .map(|(number, root)| Ok((number, issue(&root)?)))
-                .collect::<Result<_>>()?,
-            node_keys: admit.node_keys,
-            guards: admit.guards,
-        })
+        let later = later.map(|(number, root)| Ok((number, issue(&root)?)));
+        Ok(admit.admission(issue(self.keyring.first())?, later.collect::<Result<_>>()?))
     }
 
     fn tell_node(&mut self, to: IncarnationId, message: &ToNode) {
