@@ -49,6 +49,9 @@ pub struct Slot {
     pub holds_claim: bool,
     /// `None` after it or its release was revoked; the slot still counts.
     pub incarnation: Option<Incarnation>,
+    /// While it leaves: the admins have given up the values that only it may have.
+    #[serde(with = "since_4")]
+    pub accepts_loss: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +142,12 @@ pub struct Storers {
     pub whole: Seats,
     /// Durably hold every block from an anchored head through this one, but not yet the state.
     pub tail: Seats,
+    /// Those of `whole` that go on without some values.
+    #[serde(with = "since_4")]
+    pub lacking: Seats,
+    /// Whether all of those lack the same values.
+    #[serde(with = "since_4")]
+    pub lack_the_same: bool,
 }
 
 impl View {
@@ -280,10 +289,24 @@ impl View {
         self.is_quorum_among(storers, |_| true)
     }
 
-    /// Whether some slots are leaving, and these storers are a quorum of those that remain.
+    /// Whether some slots are leaving, and these storers are a quorum of those that remain, with all the data.
     pub fn completes_removal(&self, storers: &Storers) -> bool {
-        self.slots.values().any(|slot| slot.leaving)
-            && self.is_quorum_among(storers, |slot| !slot.leaving)
+        let mut leavers = self.slots.iter().filter(|(_, slot)| slot.leaving);
+        if leavers.clone().next().is_none() {
+            return false;
+        }
+        let lacks_them_too = |seat| {
+            storers.lack_the_same
+                && storers.lacking.contains(seat)
+                && self.seated_since(seat, storers.epoch)
+        };
+        let mut counted = storers.clone();
+        // † One that leaves may have the last copy of a value that the others go on without.
+        if !leavers.all(|(&seat, slot)| slot.accepts_loss || lacks_them_too(seat)) {
+            let whole = storers.whole.iter();
+            counted.whole = whole.filter(|it| !storers.lacking.contains(*it)).collect();
+        }
+        self.is_quorum_among(&counted, |slot| !slot.leaving)
     }
 
     fn is_quorum_among(&self, storers: &Storers, counts: impl Fn(&Slot) -> bool) -> bool {

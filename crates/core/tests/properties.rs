@@ -62,6 +62,7 @@ fn view(slots: &[(u8, bool)]) -> View {
             state,
             leaving: false,
             holds_claim: false,
+            accepts_loss: false,
             incarnation: Some(process),
         };
         view.slots.insert(seat as u16, Arc::new(slot));
@@ -74,6 +75,7 @@ fn storers(whole: &[u16], tail: &[u16]) -> Storers {
         epoch: 1,
         whole: whole.iter().copied().collect(),
         tail: tail.iter().copied().collect(),
+        ..Storers::default()
     }
 }
 

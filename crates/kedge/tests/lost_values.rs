@@ -35,15 +35,33 @@ fn with_a_bad_bit() -> (Cluster, Vec<Server>) {
     (cluster, nodes)
 }
 
+fn await_status(cluster: &Cluster, words: &str) {
+    wait_until(words, || cluster.admin(&["status"]).text().contains(words));
+}
+
 #[test]
 fn a_member_that_may_have_a_lost_value_is_removed_only_on_request() {
     let (cluster, nodes) = with_a_bad_bit();
-    wait_until("the value to be written off", || {
-        cluster.admin(&["status"]).text().contains("1 stored value")
-    });
+    await_status(&cluster, "1 stored value");
     let remove = ["node", "remove", &nodes[2].id, "--accept-loss"];
     cluster.admin(&remove[..3]).fails(1, "the last copy");
     cluster.admin(&remove).ok();
+}
+
+/// It leaves by itself, so no command checks.
+#[test]
+fn a_revoked_member_that_may_have_a_lost_value_keeps_its_slot() {
+    let (cluster, nodes) = with_a_bad_bit();
+    await_status(&cluster, "1 stored value");
+    cluster.admin(&["node", "minimum", "2"]).ok();
+    cluster.admin(&["node", "revoke", &nodes[2].id]).ok();
+    for node in 0..2 {
+        let curl = cluster.curl("demo", node);
+        wait_until("a write", || curl.put("after", "value").status == 200);
+    }
+    let status = cluster.admin(&["status"]).text();
+    assert!(status.contains("may be on no other disk"), "{status}");
+    (cluster.admin(&["node", "remove", &nodes[2].id, "--accept-loss"])).ok();
 }
 
 fn largest_log(node: &Server) -> std::path::PathBuf {

@@ -222,6 +222,9 @@ pub struct AckGroup {
     pub head: Head,
     pub whole: Seats,
     pub tail: Seats,
+    /// The digest of the values that they go on without.
+    #[serde(with = "kedge_core::format::since_4")]
+    pub lost: Option<u64>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -58,6 +58,7 @@ mod tests {
             head: Header::genesis().head(),
             whole: [u16::MAX].into_iter().collect(),
             tail: Default::default(),
+            lost: None,
         };
         let (term, groups) = (0, vec![group; 16]);
         let envelope = Envelope {

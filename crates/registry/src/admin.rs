@@ -236,6 +236,8 @@ pub enum Action {
     Rotate,
     /// A generation, and whether the app is refused it from now on.
     Retire(AppName, u32, bool),
+    /// As `Remove`, even if they may have the last copy of a value that the others have lost.
+    RemoveWithLoss(Vec<NodeId>),
 }
 
 impl Action {
@@ -298,6 +300,7 @@ impl Action {
             | Self::Recover(_)
             | Self::RaiseFormat(_) => Format::needed_by(self),
             Self::SetTime(_) => Format::V2,
+            Self::RemoveWithLoss(_) => Format::V4,
             Self::Custody(CustodyChange::Guard(_)) => Format::V4,
             Self::Custody(CustodyChange::Escrow(_)) => Format::needed_by(self).max(Format::V3),
             Self::Custody(_) | Self::Certify(_) | Self::Rotate | Self::Retire(..) => Format::V3,
@@ -387,6 +390,13 @@ impl fmt::Display for Action {
             Self::Remove(nodes) => {
                 write!(f, "remove node{}", plural(nodes.len()))?;
                 nodes.iter().try_for_each(|node| write!(f, " {node}"))
+            }
+            Self::RemoveWithLoss(nodes) => {
+                let removal = Self::Remove(nodes.clone());
+                write!(
+                    f,
+                    "{removal}, and give up the values that the others have lost"
+                )
             }
             Self::Custody(change) => change.fmt(f),
             Self::Certify(certify) => certify.fmt(f),

@@ -138,8 +138,14 @@ impl Census {
     pub fn storers(&self, view: &View, now: Duration, counts: impl Fn(&Slot) -> bool) -> Storers {
         let storing = self.seated.values();
         let storing = storing.filter(|node| node.is_storing(now) && counts(&node.slot));
+        let lacks = |node: &&Seated| node.live_report(now).is_some_and(|it| it.lost.is_some());
         Storers {
             epoch: view.epoch,
+            lacking: storing
+                .clone()
+                .filter(lacks)
+                .map(|node| node.seat)
+                .collect(),
             whole: storing.map(|node| node.seat).collect(),
             ..Storers::default()
         }

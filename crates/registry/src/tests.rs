@@ -182,6 +182,7 @@ fn put(state: &mut State, seat: Seat, edit: fn(&mut Slot)) {
         state: SlotState::Member,
         leaving: false,
         holds_claim: false,
+        accepts_loss: false,
         incarnation: Some(Incarnation {
             id: process(seat),
             seal_key: SealKey::default(),

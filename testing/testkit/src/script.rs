@@ -203,6 +203,7 @@ impl Script {
             state: SlotState::Member,
             leaving: false,
             holds_claim: true,
+            accepts_loss: false,
             incarnation: Some(Incarnation {
                 id: IncarnationId::of_tls_key(&tls_key(since_epoch)),
                 seal_key: unseal_key().public(),
@@ -378,7 +379,12 @@ impl Script {
         let (whole, tail) = ([seat].into_iter().collect(), Default::default());
         Message::Acks {
             term: self.stamp.term,
-            groups: vec![AckGroup { head, whole, tail }],
+            groups: vec![AckGroup {
+                head,
+                whole,
+                tail,
+                lost: None,
+            }],
         }
     }
 

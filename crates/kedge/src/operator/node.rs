@@ -4,6 +4,7 @@ use anyhow::{Result, bail};
 use clap::{Subcommand, value_parser};
 use kedge_core::{
     error::{Code, Error},
+    format::Format,
     ids::NodeId,
     view::SlotState,
 };
@@ -81,7 +82,10 @@ impl Command {
                 if !accept_loss {
                     spare_last_holders(&ids, &status)?;
                 }
-                Action::Remove(ids)
+                match accept_loss && status.view.format >= Format::V4 {
+                    true => Action::RemoveWithLoss(ids),
+                    false => Action::Remove(ids),
+                }
             }
             Self::Minimum { count } => Action::SetMinNodes(count),
         };
@@ -93,7 +97,7 @@ impl Command {
     }
 }
 
-/// A node that has written values off counts as whole, so the removal itself would not wait.
+/// From format 4 the removal itself would wait. Before, a node that has written values off counts as whole.
 fn spare_last_holders(ids: &[NodeId], status: &Status) -> Result<()> {
     let lacking = status.nodes.iter().filter(|it| has_lost_values(it));
     let lacking = Vec::from_iter(lacking.map(|it| it.node));

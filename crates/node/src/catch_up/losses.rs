@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
+    format::Format,
     ids::IncarnationId,
     log::{ERA_LEAP, ERA_SHIFT},
     view::{Slot, SlotState, View},
@@ -53,8 +54,8 @@ impl Losses {
         let asked = Vec::from_iter(asked.map(|it| it.peer));
         let members = members(&cx.view).filter_map(|it| Some(it.incarnation.as_ref()?.id));
         let members = Vec::from_iter(members);
-        let has_accepted_loss = has_accepted_loss(ledger, &cx.view);
-        let is_alone = is_proof(&[cx.me], has_accepted_loss, &cx.view);
+        let is_proof = |lacking: &[_], view: &_| is_proof(lacking, ledger, view);
+        let is_alone = is_proof(&[cx.me], &cx.view);
         if is_alone {
             peers.on_alone(cx.now);
         }
@@ -90,7 +91,7 @@ impl Losses {
             peers.ask((seat, *peer), Ask::Piece { height, request }, cx);
             true
         });
-        if !is_proof(&attempt.lacking, has_accepted_loss, &cx.view) {
+        if !is_proof(&attempt.lacking, &cx.view) {
             self.attempt.take_if(|it| it.open.is_empty());
             return;
         }
@@ -130,12 +131,19 @@ fn members(view: &View) -> impl Iterator<Item = &Slot> + Clone {
 }
 
 /// Whether the word of these processes is enough to call a value lost.
-fn is_proof(lacking: &[IncarnationId], has_accepted_loss: bool, view: &View) -> bool {
+fn is_proof(lacking: &[IncarnationId], ledger: &Ledger, view: &View) -> bool {
     let lacks =
         |slot: &&Slot| (slot.incarnation.as_ref()).is_some_and(|it| lacking.contains(&it.id));
-    let counted = members(view).filter(|it| !(it.leaving && has_accepted_loss));
-    // † A write-off would end the removal of what may be the last holder.
-    let is_awaited = |it: &Slot| it.leaving && !view.policy.banned_platforms.contains(&it.node);
+    let is_given_up = |it: &Slot| {
+        it.leaving
+            && (it.accepts_loss || has_accepted_loss(ledger, view))
+            && !ledger.lacks_anchored()
+    };
+    let counted = members(view).filter(|it| !is_given_up(it));
+    // † Before format 4 an ack can't tell of a write-off, which would end the removal of what may be the last holder.
+    let is_awaited = |it: &Slot| {
+        view.format < Format::V4 && it.leaving && !view.policy.banned_platforms.contains(&it.node)
+    };
     let is_anyone_awaited = counted.clone().any(|it| is_awaited(it) && !lacks(&it));
     // † A minority that is cut off must not call a value lost, and vouch for a state without it.
     let is_majority = 2 * counted.clone().filter(lacks).count() > counted.count();
@@ -145,7 +153,7 @@ fn is_proof(lacking: &[IncarnationId], has_accepted_loss: bool, view: &View) -> 
 /// Whether the admins have given up what silent nodes have, since the newest block was made.
 fn has_accepted_loss(ledger: &Ledger, view: &View) -> bool {
     let era = ledger.store.applied().version >> ERA_SHIFT;
-    u64::from(view.era) > era + u64::from(ERA_LEAP) && !ledger.lacks_anchored()
+    u64::from(view.era) > era + u64::from(ERA_LEAP)
 }
 
 pub(super) fn is_inquest(ask: &Ask) -> bool {

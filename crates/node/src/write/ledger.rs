@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration
 
 use kedge_core::{
     crypto::SecretKey,
+    format::Format,
     ids::Hash,
     log::{Block, Head, Header},
     session::{Stamp, TermEnd},
@@ -435,6 +436,7 @@ impl Ledger {
         let claim = Ack {
             head: self.tip(),
             whole: self.store.is_whole(),
+            lost: (self.store.lost_digest()).filter(|_| cx.view.format >= Format::V4),
         };
         if let Some(job) = self.store.sync() {
             (self.syncing, self.synced_from) = (Some(claim), cx.now);

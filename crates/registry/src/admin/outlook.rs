@@ -51,7 +51,7 @@ impl Action {
             Self::AllowRelease(it) | Self::DeprecateRelease(it) => format!("release {it}"),
             Self::ReplaceReplica { slot, .. } => format!("replica {slot}"),
             Self::SetMinNodes(_) => "min_nodes".into(),
-            Self::Remove(_) | Self::CancelRemoval => "removal".into(),
+            Self::Remove(_) | Self::RemoveWithLoss(_) | Self::CancelRemoval => "removal".into(),
             Self::Custody(CustodyChange::Grant(key, _)) => format!("delegate {key}"),
             Self::SetTime(_) => "time".into(),
             Self::Retire(app, number, _) => format!("generation {number} {app}"),
@@ -108,6 +108,11 @@ impl Action {
             Self::RaiseFormat(format) => Outlook::on((), view.format < *format),
             Self::Remove(nodes) => {
                 Outlook::on((), nodes.iter().any(|it| leaving().all(|node| node != *it)))
+            }
+            Self::RemoveWithLoss(nodes) => {
+                let slots = view.slots.values().filter(|it| it.accepts_loss);
+                let given_up = Vec::from_iter(slots.map(|it| it.node));
+                Outlook::on((), nodes.iter().any(|it| !given_up.contains(it)))
             }
             Self::Prune { clock_ms } => {
                 Outlook::on((), policy.has_lapses(Expiry::before(*clock_ms)))

@@ -120,6 +120,10 @@ impl State {
         self.term += leap.terms;
         let view = Arc::make_mut(&mut self.view);
         view.epoch += leap.epochs;
+        if cause == Cause::Loss {
+            let leavers = view.slots.values_mut().filter(|it| it.leaving);
+            leavers.for_each(|it| Arc::make_mut(it).accepts_loss = true);
+        }
         view.branches.0.push(Branch {
             cause,
             era: view.era,

@@ -269,6 +269,12 @@ impl State {
                 self.retire_banned();
             }
             Action::Remove(nodes) => self.remove(&nodes)?,
+            Action::RemoveWithLoss(nodes) => {
+                self.remove(&nodes)?;
+                for seat in self.seats_where(|it| nodes.contains(&it.node) && !it.accepts_loss) {
+                    self.edit(seat, |slot| slot.accepts_loss = true);
+                }
+            }
             Action::CancelRemoval => {
                 for seat in self.seats_where(|slot| slot.leaving) {
                     self.edit(seat, |slot| slot.leaving = false);

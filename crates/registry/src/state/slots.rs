@@ -185,6 +185,7 @@ impl State {
             state: SlotState::Joining,
             leaving: false,
             holds_claim: false,
+            accepts_loss: false,
             incarnation: Some(incarnation),
         };
         if let Some(seat) = (0..Seat::MAX).find(|seat| !self.view.slots.contains_key(seat)) {
@@ -246,6 +247,7 @@ impl State {
     pub(super) fn edit(&mut self, seat: Seat, edit: impl FnOnce(&mut Slot)) {
         let mut slot = Slot::clone(&self.view.slots[&seat]);
         edit(&mut slot);
+        slot.accepts_loss &= slot.leaving;
         self.change(Change::Slot(seat, Arc::new(slot)));
     }
 

@@ -122,6 +122,33 @@ fn remove_rescues_a_cluster_that_lost_most_machines() {
 }
 
 #[test]
+fn a_member_leaves_those_who_lack_values_only_if_it_lacks_them_too_or_they_are_given_up() {
+    for (lacking, lack_the_same, accepts_loss, members) in [
+        (0..0, false, false, 2),
+        (0..2, true, false, 3),
+        (0..3, false, false, 3),
+        (0..3, true, false, 2),
+        (0..2, true, true, 2),
+    ] {
+        let mut world = World::serving(3);
+        let (sequencer, mut anchor) = next_anchor(&mut world);
+        let order = [0, 1, 2].map(|it| (sequencer + it) % 3);
+        let leaver = vec![world.nodes[order[2]].id()];
+        // A cancelled removal's consent does not last.
+        world.must(Action::RemoveWithLoss(leaver.clone()));
+        world.must(Action::CancelRemoval);
+        world.must(match accepts_loss {
+            true => Action::RemoveWithLoss(leaver),
+            false => Action::Remove(leaver),
+        });
+        anchor.storers.lacking = storers(&world, order[lacking].to_vec()).whole;
+        anchor.storers.lack_the_same = lack_the_same;
+        assert!(is_anchored(&mut world, sequencer, &anchor));
+        assert_eq!(world.members(), members);
+    }
+}
+
+#[test]
 fn remove_waits_for_a_majority_of_those_who_stay_and_names_the_missing() {
     let mut world = World::serving(5);
     world.stop_nodes(0..4);

@@ -11,7 +11,7 @@ use kedge_registry::admin::{Removal, ReplicaStatus, Status};
 
 use super::{
     finding::{Finding, Health, count, finding, some_of},
-    nodes::{Node, REJECTED},
+    nodes::{Node, REJECTED, has_lost_values},
 };
 
 /// An idle sequencer anchors several times a second.
@@ -49,6 +49,19 @@ pub fn is_voting(replica: &ReplicaStatus) -> bool {
 
 pub fn removal(removal: &Removal, status: &Status) -> Finding {
     let leaving = count(removal.leaving.len(), "node");
+    let mut slots = status.view.slots.values();
+    if slots.any(|it| it.leaving && !it.accepts_loss) && status.nodes.iter().any(has_lost_values) {
+        return finding(
+            Health::Degraded,
+            format!(
+                "the removal of {leaving} waits: the rest lack values that may be on no other disk"
+            ),
+            format!(
+                "start {}, or give those values up with `kedge node remove --accept-loss`",
+                some_of(&removal.leaving)
+            ),
+        );
+    }
     let head = status.stamp.head.height;
     let state = match removal.best_height {
         Some(best) if best >= head => {

@@ -43,6 +43,10 @@ const RISKS_BEFORE: &[(Format, &str)] = &[
         Format::V4,
         "a node that stopped before it had left can be removed after its restart",
     ),
+    (
+        Format::V4,
+        "`node remove` can drop the last copy of a value that the others have lost",
+    ),
     (Format::V4, "cut links are not shown here"),
     (
         Format::V4,

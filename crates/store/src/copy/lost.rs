@@ -77,6 +77,12 @@ impl Store {
         self.shared.state.read().lost_values() > 0
     }
 
+    /// The same at two stores only if they have written off the same values.
+    pub fn lost_digest(&self) -> Option<u64> {
+        let state = self.shared.state.read();
+        (state.lost_values() > 0).then_some(state.index.totals().missing_digest)
+    }
+
     pub fn lost(&self) -> Option<Lost> {
         let (state, mut first) = (self.shared.state.read(), Vec::new());
         let values = Some(state.lost_values()).filter(|it| *it > 0)?;

@@ -22,6 +22,8 @@ pub struct Totals {
     pub value_bytes: u64,
     pub leaf_bytes: u64,
     pub missing_values: u64,
+    /// Tells one set of missing values from another.
+    pub missing_digest: u64,
     /// No client chooses an app's id or a segment's, so a quick hash will do.
     pub by_app: FxHashMap<AppId, Usage>,
     /// The bytes in use, for each segment that has any.
@@ -44,6 +46,8 @@ impl Totals {
             add(&mut self.value_bytes, placed.value.len.into());
             if placed.is_missing() {
                 add(&mut self.missing_values, 1);
+                let term = digest_term(placed.value).wrapping_mul(sign as u64);
+                self.missing_digest = self.missing_digest.wrapping_add(term);
                 continue;
             }
             if run.0 != placed.place.segment {
@@ -89,6 +93,7 @@ impl Totals {
             value_bytes,
             leaf_bytes,
             missing_values,
+            missing_digest,
             by_app,
             by_segment,
         } = other;
@@ -98,6 +103,7 @@ impl Totals {
         self.value_bytes += value_bytes;
         self.leaf_bytes += leaf_bytes;
         self.missing_values += missing_values;
+        self.missing_digest = self.missing_digest.wrapping_add(missing_digest);
         for (app, usage) in by_app {
             self.by_app.entry(app).or_default().add(usage);
         }
@@ -105,6 +111,12 @@ impl Totals {
             *self.by_segment.entry(segment).or_default() += used;
         }
     }
+}
+
+/// A value's hash is keyed, but an older version's record keeps only its first four bytes.
+fn digest_term(value: ValueRef) -> u64 {
+    let [a, b, c, d, ..] = value.hash;
+    u64::from(u32::from_le_bytes([a, b, c, d])).wrapping_mul(value.version | 1) ^ value.version
 }
 
 fn disk_bytes(key: &[u8], value: ValueRef) -> u64 {

@@ -50,7 +50,7 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
         // So that `app issue` knows that `client-ca.key` is retired.
         registry.status(operator)?;
     }
-    if let Action::Remove(nodes) = action {
+    if let Action::Remove(nodes) | Action::RemoveWithLoss(nodes) = action {
         await_removal(&registry, operator, nodes)?;
     }
     ensure!(

@@ -122,6 +122,7 @@ fn begin(
             state: SlotState::Member,
             leaving: false,
             holds_claim: true,
+            accepts_loss: false,
             incarnation: None,
         };
         view.slots.insert(seat, Arc::new(slot));

@@ -1,6 +1,6 @@
 //! What a node says that it has stored, and sets of such words.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_core::{
     log::Head,
@@ -13,6 +13,8 @@ use kedge_core::{
 pub(crate) struct Ack {
     pub head: Head,
     pub whole: bool,
+    /// The digest of the values that a whole state goes on without. From format 4.
+    pub lost: Option<u64>,
 }
 
 /// By their seats in this view.
@@ -21,7 +23,10 @@ pub(crate) fn storers<'a>(acks: impl Iterator<Item = (&'a Seat, &'a Ack)>, view:
         epoch: view.epoch,
         ..Storers::default()
     };
+    let mut digests = BTreeSet::new();
     for (&seat, ack) in acks {
+        storers.lacking.extend(ack.lost.map(|_| seat));
+        digests.extend(ack.lost);
         if ack.whole {
             &mut storers.whole
         } else {
@@ -29,6 +34,7 @@ pub(crate) fn storers<'a>(acks: impl Iterator<Item = (&'a Seat, &'a Ack)>, view:
         }
         .insert(seat);
     }
+    storers.lack_the_same = digests.len() == 1;
     storers
 }
 

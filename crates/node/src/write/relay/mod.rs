@@ -278,11 +278,12 @@ fn pass_down(children: &[(Seat, Seats)], spread: &Spread, cx: &mut Context) {
 impl AckGroup {
     pub(crate) fn of(acks: &BTreeMap<Seat, Ack>) -> Vec<Self> {
         let mut groups = BTreeMap::new();
-        for (&seat, &Ack { head, whole }) in acks {
-            let group = groups.entry(head).or_insert_with(|| Self {
+        for (&seat, &Ack { head, whole, lost }) in acks {
+            let group = groups.entry((head, lost)).or_insert_with(|| Self {
                 head,
                 whole: Seats::default(),
                 tail: Seats::default(),
+                lost,
             });
             if whole {
                 &mut group.whole
@@ -302,6 +303,7 @@ impl AckGroup {
                     Ack {
                         head: self.head,
                         whole,
+                        lost: self.lost,
                     },
                 )
             }

@@ -154,6 +154,7 @@ mod tests {
             state: SlotState::Member,
             leaving: false,
             holds_claim: false,
+            accepts_loss: false,
             incarnation: Some(process.clone()),
         };
         View {

@@ -1,10 +1,11 @@
 //! When a node goes on without a value that it has lost.
 
 use kedge_core::{
+    format::Format,
     log::ERA_LEAP,
     seats::Seat,
     session::{ToNode, ToRegistry},
-    view::Change,
+    view::{Change, Slot},
     write::{Action, Condition, Write},
 };
 use kedge_node::{Answer, Ask, Event, Message, Output, Request};
@@ -85,16 +86,21 @@ fn a_value_is_written_off_only_if_a_majority_lacks_it() {
     assert!(is_whole_beside(&mut with_a_lost_value(true), &[OTHER]));
 }
 
-fn mark_leaving(script: &mut Script, seat: Seat) {
+fn edit_slot(script: &mut Script, seat: Seat, edit: impl FnOnce(&mut Slot)) {
     let mut slot = (*script.view.slots[&seat]).clone();
-    slot.leaving = true;
+    edit(&mut slot);
     script.change(Change::Slot(seat, slot.into()));
     script.confirm();
 }
 
+fn mark_leaving(script: &mut Script, seat: Seat) {
+    edit_slot(script, seat, |slot| slot.leaving = true);
+}
+
 #[test]
-fn a_silent_member_that_leaves_is_given_up_only_by_accepting_a_loss() {
+fn before_format_4_a_silent_member_that_leaves_is_given_up_only_by_accepting_a_loss() {
     let mut script = with_a_lost_value(true);
+    script.view.format = Format::V3;
     mark_leaving(&mut script, SEQUENCER);
     assert!(!is_whole_beside(&mut script, &[OTHER]));
     for (eras, is_whole) in [(1, false), (ERA_LEAP, true)] {
@@ -113,24 +119,22 @@ fn a_value_is_not_written_off_while_the_registry_may_carry_it() {
     ));
 }
 
-/// The order does not say that it accepted the loss, and a restart forgets the write-off.
 #[test]
-#[should_panic(expected = "the node stays out")]
-fn known_issue_a_removal_that_accepts_a_loss_keeps_a_restarted_node_out() {
+fn a_removal_that_waits_does_not_keep_a_restarted_node_out() {
     let mut script = with_a_lost_value(true);
     mark_leaving(&mut script, SEQUENCER);
-    assert!(is_whole_beside(&mut script, &[OTHER]), "the node stays out");
+    assert!(is_whole_beside(&mut script, &[OTHER]));
 }
 
-/// Only `kedge node remove` looks for this, and the order may be signed before the write-off.
 #[test]
-#[should_panic(expected = "the removal would end")]
-fn known_issue_an_earlier_write_off_lets_the_last_holder_be_removed() {
+fn a_sole_survivor_goes_on_once_the_removal_accepts_a_loss() {
     let mut script = with_a_lost_value(true);
-    assert!(is_whole_beside(&mut script, &[OTHER]));
-    mark_leaving(&mut script, SEQUENCER);
-    assert!(
-        !is_whole_beside(&mut script, &[OTHER]),
-        "the removal would end"
-    );
+    for (accepts_loss, is_whole) in [(false, false), (true, true)] {
+        for seat in [SEQUENCER, OTHER] {
+            edit_slot(&mut script, seat, |slot| {
+                (slot.leaving, slot.accepts_loss) = (true, accepts_loss)
+            });
+        }
+        assert_eq!(is_whole_beside(&mut script, &[]), is_whole);
+    }
 }
