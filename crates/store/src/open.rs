@@ -121,6 +121,7 @@ impl Store {
             digest_key,
             applied,
             chain,
+            opened_damaged: !is_clean,
         };
         if is_garbled && tolerate == Tolerate::NoFailedReads {
             return Err(io::Error::other("its files read as nothing that was written").into());

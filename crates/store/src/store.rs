@@ -36,6 +36,8 @@ pub struct Store {
     pub(crate) log: Log,
     pub(crate) copy: Copy,
     pub(crate) maintenance: Maintenance,
+    /// Whether the open had to skip damage, and the store has not jumped since.
+    pub(crate) opened_damaged: bool,
 }
 
 impl Store {
@@ -59,6 +61,11 @@ impl Store {
     /// Values may still be missing.
     pub fn has_all_records(&self) -> bool {
         self.shared.state.read().is_verified()
+    }
+
+    /// Whether it lacks records that it never had. What damage has taken can be pooled instead.
+    pub fn is_copying(&self) -> bool {
+        !self.has_all_records() && !self.opened_damaged
     }
 
     /// How many values must come from a peer, as far as it knows.
@@ -149,6 +156,7 @@ impl Store {
     ///
     /// The old state is given up, so call this only when a peer has the new one.
     pub fn begin_copy(&mut self, header: &Header) {
+        self.opened_damaged = false;
         self.advance(header);
         self.log.require_all();
         self.restart_copy();

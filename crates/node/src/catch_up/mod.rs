@@ -272,5 +272,5 @@ impl CatchUp {
 }
 
 fn is_joiner(peer: &IncarnationId, cx: &Context) -> bool {
-    (cx.seat_of(peer)).is_some_and(|seat| cx.view.slots[&seat].state == SlotState::Joining)
+    (cx.seat_of(peer)).is_some_and(|seat| cx.view.slots[&seat].state != SlotState::Member)
 }

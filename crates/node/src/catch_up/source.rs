@@ -169,6 +169,8 @@ impl Reading {
         let mut starts = vec![tip, applied];
         starts.dedup();
         starts.retain(|start| applied.height > 0 || own <= start.height + MAX_BLOCKS_FOR_NEW);
+        // † The asker would give up a whole state, perhaps the last, for one that may never be.
+        let has_state = !ledger.store.is_copying() || tip.height == 0;
         Self {
             starts: starts.into_iter().map(run).collect(),
             own: ledger.store.applied().clone(),
@@ -177,7 +179,7 @@ impl Reading {
             asker_height: applied.height,
             bytes,
             // A state ahead of a confirmed head is one that a recovery gave up.
-            may_copy: own >= confirmed || own > applied.height,
+            may_copy: has_state && (own >= confirmed || own > applied.height),
         }
     }
 }

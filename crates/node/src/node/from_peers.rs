@@ -203,8 +203,8 @@ impl Node {
     /// † Whether a majority may rest on this node's acks. A copy drops the blocks behind them, and
     /// is not needed: the registry carries all that was anchored after those.
     fn is_counted_on(&self) -> bool {
-        let tip = self.ledger.as_ref().map(Ledger::tip_header);
-        tip.is_some_and(|tip| tip.height > 0 && (tip.term, tip.height) >= self.knowledge.stored)
+        let stored = self.knowledge.stored.1.max(self.knowledge.stamp.stored);
+        (self.ledger.as_ref()).is_some_and(|ledger| ledger.may_have_anchored(stored))
     }
 
     fn hear_of_term(&mut self, term: u64) {

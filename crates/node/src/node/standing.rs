@@ -8,6 +8,7 @@ use kedge_core::{
     branches::Cause,
     format::Format,
     status::{Refusal, Report, Served, Unheard, Waits},
+    view::View,
 };
 
 use self::company::Company;
@@ -121,7 +122,9 @@ impl Node {
         {
             published.derive_refusal.clone_from(&derive_refusal);
             (published.refusal, published.epoch) = (refusal.clone(), epoch);
+            let policy_since = policy_since(&self.cx.gate.standing(), &self.cx.view);
             self.cx.gate.publish(Standing {
+                policy_since,
                 view: (epoch > 0).then(|| self.cx.view.clone()),
                 to_derive: derive_refusal.map_or_else(|| self.right_to_derive(), Err),
                 to_read: refusal.map_or_else(|| self.right_to_read(), Err),
@@ -307,6 +310,18 @@ impl Node {
             Refusal::NoMajority,
         )?;
         require(self.cx.is_member(), Refusal::CatchingUp)
+    }
+}
+
+/// Revocations of clients are left out: they only take rights away, and come in storms.
+fn policy_since(before: &Standing, view: &View) -> u64 {
+    let is_alike = |old: &View| {
+        let (was, is) = (&old.policy, &view.policy);
+        (old.era, &was.apps, &was.generations) == (view.era, &is.apps, &is.generations)
+    };
+    match before.view.as_deref().is_some_and(is_alike) {
+        true => before.policy_since,
+        false => view.epoch,
     }
 }
 

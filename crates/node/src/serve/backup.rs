@@ -20,7 +20,7 @@ pub struct Backup {
 }
 
 impl Gate {
-    /// `None` while this node has yet to apply block `height`. It is a full backup if it can't follow `base`.
+    /// `None` while this node has yet to apply block `height`, or one from its policy's time. It is a full backup if it can't follow `base`.
     pub fn backup(
         &self,
         trust: &TrustRoot,
@@ -37,7 +37,10 @@ impl Gate {
         let standing = self.standing().clone();
         let secret = standing.to_derive.as_ref().map_err(refused)?;
         let (secret, header) = (secret.deriver.secret(), snapshot.header.clone());
-        let Some(view) = standing.view.as_ref().filter(|_| header.height >= height) else {
+        // † Nor newer: it would name a generation whose seed is not there, or share what had been deleted first.
+        let is_due = header.height >= height && header.floor >= standing.policy_since;
+        let era = before.view.as_ref().map(|it| it.era);
+        let Some(view) = (standing.view.as_ref()).filter(|it| is_due && Some(it.era) == era) else {
             return Ok(None);
         };
         let escrow = view.policy.escrow(trust);

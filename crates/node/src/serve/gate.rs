@@ -88,6 +88,8 @@ pub struct Counters {
 pub struct Standing {
     /// `None` until the first confirm.
     pub view: Option<Arc<View>>,
+    /// The epoch since which this node knows the view's apps and generations to be unchanged.
+    pub(crate) policy_since: u64,
     pub(crate) to_derive: Result<RightToDerive, Refusal>,
     /// Never without the right to derive.
     pub(crate) to_read: Result<RightToRead, Refusal>,
@@ -144,6 +146,7 @@ impl Gate {
     pub(crate) fn new(node: NodeId) -> Self {
         let standing = Standing {
             view: None,
+            policy_since: 0,
             to_derive: Err(Refusal::Registering),
             to_read: Err(Refusal::Registering),
         };

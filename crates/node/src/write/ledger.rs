@@ -190,6 +190,17 @@ impl Ledger {
         !self.anchored.is_empty()
     }
 
+    /// Whether its chain reaches this height, and is not known to be another than the anchored one.
+    /// A block's term does not tell, since a later term may go on from it.
+    pub fn may_have_anchored(&self, height: u64) -> bool {
+        let newest = (self.anchored.last_key_value()).map(|(&height, &hash)| Head { height, hash });
+        let parent = |head: &Head| Some(parent_of(&self.pending.get(head)?.block));
+        let lacked = std::iter::successors(newest, parent).last();
+        let is_astray = lacked
+            .is_some_and(|it| it != self.applied && it.height <= height.max(self.applied.height));
+        self.tip().height >= height.max(1) && !is_astray
+    }
+
     /// Whether these blocks, or knowing that this head is anchored, would take this node further.
     pub fn is_news(&self, blocks: &[Block], anchored: Head) -> bool {
         let is_new =

@@ -2,12 +2,12 @@
 
 use kedge_core::{
     ids::{IncarnationId, Nonce},
-    log::{Block, Digest, Header},
+    log::{Block, Digest, Head, Header},
     session::ToNode,
     status::Refusal,
     view::Change,
 };
-use kedge_node::{Answer, Envelope, Event, Message, Output, Route, Spread};
+use kedge_node::{Answer, Ask, Envelope, Event, Message, Output, Route, Spread};
 
 use kedge_testkit::script::*;
 
@@ -158,12 +158,55 @@ fn no_copy_starts_while_a_majority_may_rest_on_this_nodes_acks() {
 }
 
 #[test]
-#[should_panic(expected = "it drops its acknowledged blocks")]
-fn known_issue_a_new_term_lets_a_copy_start_while_a_majority_rests_on_this_node() {
+fn a_new_term_lets_no_copy_start_while_a_majority_rests_on_this_node() {
     let mut script = Script::serving();
     script.begin_term(OTHER);
-    let is_copying = offer_a_copy(script, 0).0.refusal() == Some(Refusal::Copying);
-    assert!(!is_copying, "it drops its acknowledged blocks");
+    assert_eq!(offer_a_copy(script, 0).0.refusal(), None);
+}
+
+#[test]
+fn a_node_whose_blocks_lead_elsewhere_copies_however_high_they_go() {
+    let mut script = Script::serving();
+    let own = child_of(&script.header);
+    let stored = block(Header {
+        term: 2,
+        digest: Digest([1; 16]),
+        ..own.header().clone()
+    });
+    script.spread(&own);
+    script.anchor(&stored);
+    let carried = child_of(stored.header());
+    script.carry(&carried);
+    script.begin_term(OTHER);
+    let offer = |script: &mut Script| {
+        let (source, id, _) = script.await_question();
+        let answer = Answer::CopyFrom(carried.header().clone());
+        script.hear(source, Message::Answer { id, answer });
+        script.refusal() == Some(Refusal::Copying)
+    };
+    assert!(!offer(&mut script), "it can't yet tell which is stored");
+    script.spread(&carried);
+    assert!(offer(&mut script));
+}
+
+#[test]
+fn a_node_that_is_copying_offers_a_copy_only_to_an_empty_one() {
+    for (height, is_offered) in [(1, false), (0, true)] {
+        let (mut script, _) = offered_a_copy(1);
+        let applied = Head {
+            height,
+            ..Header::genesis().head()
+        };
+        let (id, tip) = (7, applied);
+        let ask = Ask::Blocks { applied, tip };
+        script.hear(script.process(OTHER), Message::Ask { id, ask });
+        script.confirm();
+        let answer = script.sent().find_map(|(_, message)| match message {
+            Message::Answer { answer, .. } => Some(answer),
+            _ => None,
+        });
+        assert_eq!(matches!(answer.unwrap(), Answer::CopyFrom(_)), is_offered);
+    }
 }
 
 #[test]

@@ -4,11 +4,11 @@ use kedge_backup::{Base, File, Label};
 use kedge_core::{
     crypto::SigningKey,
     custody::{CustodyChange, Escrow},
-    policy::PolicyChange,
+    policy::{PolicyChange, Quota},
     trust::{AdminSet, Endorsed, Succession, TrustRoot},
 };
 
-use kedge_testkit::script::{Script, key, root};
+use kedge_testkit::script::{OTHER, Script, child_of, key, root};
 
 fn admin(byte: u8) -> SigningKey {
     SigningKey::from_seed(&key(byte))
@@ -21,7 +21,8 @@ fn trust() -> TrustRoot {
 }
 
 fn label(script: &mut Script, base: Option<Base>) -> Result<Label, String> {
-    script.commit();
+    script.confirm();
+    script.commit_in_term();
     script.confirm();
     let backup = script
         .node
@@ -100,4 +101,30 @@ fn no_increment_follows_a_backup_of_another_history() {
             goes_back
         );
     }
+}
+
+/// A new generation's seed is such a record, and its anchor such a change.
+#[test]
+fn a_backup_waits_for_the_records_that_are_older_than_its_policy() {
+    let mut script = Script::serving();
+    label(&mut script, None).unwrap();
+    let begins = |script: &Script| {
+        let gate = script.node.gate();
+        let backup = gate.backup(&trust(), 0, None, &mut rand::rng());
+        backup.unwrap().is_some()
+    };
+    // The coming and going of nodes holds up none.
+    script.replace(OTHER);
+    script.confirm();
+    assert!(begins(&script));
+
+    let missed = child_of(&script.header);
+    script.anchor(&missed);
+    script.change_policy(PolicyChange::App("new".parse().unwrap(), Quota::default()));
+    script.confirm();
+    assert!(!begins(&script));
+    script.spread(&missed);
+    script.commit_in_term();
+    script.confirm();
+    assert!(begins(&script));
 }

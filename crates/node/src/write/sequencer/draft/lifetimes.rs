@@ -55,7 +55,7 @@ pub(super) struct Lifetimes {
     /// The earliest time on which a decision in this block rests.
     rests_on_ms: Option<u64>,
     /// Of the write in hand.
-    date_ms: u64,
+    pub date_ms: u64,
 }
 
 #[derive(Clone, Copy, Default)]
