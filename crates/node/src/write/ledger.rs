@@ -190,10 +190,15 @@ impl Ledger {
         !self.anchored.is_empty()
     }
 
+    /// Highest first.
+    fn anchored_heads(&self) -> impl Iterator<Item = Head> {
+        (self.anchored.iter().rev()).map(|(&height, &hash)| Head { height, hash })
+    }
+
     /// Whether its chain reaches this height, and is not known to be another than the anchored one.
     /// A block's term does not tell, since a later term may go on from it.
     pub fn may_have_anchored(&self, height: u64) -> bool {
-        let newest = (self.anchored.last_key_value()).map(|(&height, &hash)| Head { height, hash });
+        let newest = self.anchored_heads().next();
         let parent = |head: &Head| Some(parent_of(&self.pending.get(head)?.block));
         let lacked = std::iter::successors(newest, parent).last();
         let is_astray = lacked
@@ -313,13 +318,7 @@ impl Ledger {
                     .get(head)
                     .is_some_and(|pending| pending.chained)
         };
-        let Some(target) = self
-            .anchored
-            .iter()
-            .rev()
-            .map(|(&height, &hash)| Head { height, hash })
-            .find(reachable)
-        else {
+        let Some(target) = self.anchored_heads().find(reachable) else {
             return Vec::new();
         };
         let blocks = self.chain_to(target);
