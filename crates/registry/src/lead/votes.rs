@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{clock::MAX_TIME_GAP_MS, ids::IncarnationId};
 
-use crate::{lead::context::Context, time_vote::LEAP};
+use crate::{fellows::Fellow, lead::context::Context, time_vote::LEAP};
 
 const VOTE_COUNTS_FOR: Duration = Duration::from_secs(2);
 /// After a break, old votes arrive first, and the members' clocks last. By then they have lapsed, or come.
@@ -19,9 +19,19 @@ pub(super) struct Votes {
     pub passed_by_few: Duration,
 }
 
-/// For each slot, whether its vote is far from a majority that agrees.
+/// A vote never falls behind cluster time, so only its wall clock shows a replica to be slow.
 #[derive(Default, Clone, Copy)]
-pub(super) struct Dissents([Option<Dissent>; MAX_SLOTS]);
+pub(super) struct Dissents {
+    votes: BySlot,
+    walls: BySlot,
+}
+
+/// For each slot, whether its reading is far from a majority that agrees.
+#[derive(Default, Clone, Copy)]
+struct BySlot([Option<Dissent>; MAX_SLOTS]);
+
+/// Each slot's process, its reading, and that reading's age.
+type Readings = BTreeMap<usize, (Option<IncarnationId>, u64, Duration)>;
 
 #[derive(Clone, Copy)]
 struct Dissent {
@@ -35,14 +45,7 @@ struct Dissent {
 impl Dissents {
     /// `None` without a majority of votes.
     pub fn count(&mut self, cx: &Context) -> Option<Votes> {
-        let mut by_slot = BTreeMap::new();
-        for (id, fellow) in cx.fellows.iter() {
-            if let Some((vote_ms, at)) = fellow.vote.filter(|it| cx.since(it.1) < VOTE_COUNTS_FOR) {
-                by_slot.insert(usize::from(fellow.slot), (Some(id), vote_ms, cx.since(at)));
-            }
-        }
-        by_slot.insert(cx.me.slot.into(), (None, cx.vote_ms, Duration::ZERO));
-        by_slot.retain(|_, (_, vote_ms, _)| *vote_ms > 0);
+        let mut by_slot = readings(cx, cx.vote_ms, |it| it.vote);
         let all = in_order(by_slot.values().map(|it| it.1));
         let minority = cx.state().view.policy.replicas.len() / 2;
         // Each clock has gone on since its vote.
@@ -53,25 +56,11 @@ impl Dissents {
         );
         let (low, high) = (*all.iter().nth_back(minority)?, *aged.get(minority)?);
 
-        let is_agreed = all.iter().filter(|it| it.abs_diff(low) < LEAP).count() > minority;
-        for (slot, dissent) in self.0.iter_mut().enumerate() {
-            let Some(&(process, vote_ms, _)) = by_slot.get(&slot) else {
-                continue;
-            };
-            dissent.take_if(|it| it.process != process || !(is_agreed || it.is_lasting));
-            if is_agreed {
-                let since = dissent.map_or(cx.now, |it| it.since);
-                *dissent =
-                    (Duration::from_millis(vote_ms).abs_diff(low) > MAX_GAP).then(|| Dissent {
-                        process,
-                        since,
-                        is_lasting: cx.since(since) >= SETTLES_IN,
-                    });
-            }
-        }
+        self.votes.review(&by_slot, minority, cx);
+        (self.walls).review(&readings(cx, cx.wall_ms, |it| it.wall), minority, cx);
 
-        // A clock that the others have outvoted casts no doubt when one of them falls silent.
-        by_slot.retain(|slot, _| high - low <= MAX_GAP || !self.is_wrong(*slot));
+        // A clock that the others have outvoted sets no pace, and casts no doubt, when one of them falls silent.
+        by_slot.retain(|slot, _| !self.is_wrong(*slot));
         let sound = in_order(by_slot.values().map(|it| it.1));
         Some(Votes {
             reached_by_most: sound.first().map_or(low, |it| *it.clamp(&low, &high)),
@@ -85,8 +74,48 @@ impl Dissents {
     }
 
     fn is_wrong(&self, slot: usize) -> bool {
-        (self.0.get(slot).copied().flatten()).is_some_and(|it| it.is_lasting)
+        let is_lasting = |of: &BySlot| of.0.get(slot).copied().flatten().filter(|it| it.is_lasting);
+        is_lasting(&self.votes)
+            .or(is_lasting(&self.walls))
+            .is_some()
     }
+}
+
+impl BySlot {
+    fn review(&mut self, by_slot: &Readings, minority: usize, cx: &Context) {
+        let all = in_order(by_slot.values().map(|it| it.1));
+        let Some(&low) = all.iter().nth_back(minority) else {
+            return;
+        };
+        let is_agreed = all.iter().filter(|it| it.abs_diff(low) < LEAP).count() > minority;
+        for (slot, dissent) in self.0.iter_mut().enumerate() {
+            let Some(&(process, read_ms, _)) = by_slot.get(&slot) else {
+                continue;
+            };
+            dissent.take_if(|it| it.process != process || !(is_agreed || it.is_lasting));
+            if is_agreed {
+                let since = dissent.map_or(cx.now, |it| it.since);
+                *dissent =
+                    (Duration::from_millis(read_ms).abs_diff(low) > MAX_GAP).then(|| Dissent {
+                        process,
+                        since,
+                        is_lasting: cx.since(since) >= SETTLES_IN,
+                    });
+            }
+        }
+    }
+}
+
+fn readings(cx: &Context, own_ms: u64, of: fn(&Fellow) -> Option<(u64, Duration)>) -> Readings {
+    let mut by_slot = Readings::new();
+    for (id, fellow) in cx.fellows.iter() {
+        if let Some((read_ms, at)) = of(fellow).filter(|it| cx.since(it.1) < VOTE_COUNTS_FOR) {
+            by_slot.insert(fellow.slot.into(), (Some(id), read_ms, cx.since(at)));
+        }
+    }
+    by_slot.insert(cx.me.slot.into(), (None, own_ms, Duration::ZERO));
+    by_slot.retain(|_, (_, read_ms, _)| *read_ms > 0);
+    by_slot
 }
 
 /// A vote of 0 is none.

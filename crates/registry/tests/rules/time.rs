@@ -257,6 +257,21 @@ fn a_clock_that_has_been_outvoted_is_named_and_costs_nothing_when_another_replic
 }
 
 #[test]
+fn a_clock_that_is_behind_is_named_and_sets_no_pace_when_another_replica_stops() {
+    for restarts in [true, false] {
+        let mut world = World::with_replicas(3).with_members(3);
+        world.replicas[0].shift.1 = -60 * MINUTE;
+        restarts.then(|| world.start_replica(0));
+        world.run(5000);
+        assert_eq!(world.status().wrong_clocks, [0]);
+        world.kill_replica(1);
+        world.run(200_000);
+        assert!(confirms(&mut world, 5000).iter().all(|it| it.now.is_none()));
+        stays_at(&mut world, 0, 2);
+    }
+}
+
+#[test]
 fn a_follower_whose_clocks_swing_holds_up_no_other_replica() {
     let mut world = World::with_replicas(3).with_members(3);
     let slot = (world.leader().unwrap() + 1) % 3;
