@@ -152,6 +152,11 @@ impl Node {
         self.cx.gate.clone()
     }
 
+    /// The machine slept, and its monotonic clock left that out. Call it before the next event.
+    pub fn was_suspended(&mut self, slept: Duration) {
+        self.knowledge.time.on_sleep(self.cx.now, slept);
+    }
+
     pub fn handle(&mut self, clock: Clock, event: Event) {
         self.cx.set_clock(clock);
         self.stirred = true;

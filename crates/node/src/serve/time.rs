@@ -11,7 +11,13 @@ const VOTES_AGE_MS: u64 = 250;
 const COUNTS_FOR: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
-pub(crate) struct Reckoning(Option<Reading>);
+pub(crate) struct Reckoning {
+    /// Its moments count the machine's sleeps, which the node's own clock leaves out.
+    reading: Option<Reading>,
+    slept: Duration,
+    /// When the last sleep began, and how long it was.
+    last_sleep: (Duration, Duration),
+}
 
 #[derive(Clone, Copy)]
 struct Reading {
@@ -23,17 +29,25 @@ struct Reading {
 }
 
 impl Reckoning {
+    pub fn on_sleep(&mut self, began_at: Duration, length: Duration) {
+        self.slept += length;
+        self.last_sleep = (began_at, length);
+    }
+
     pub fn on_confirmed(
         &mut self,
         (time_ms, span): (u64, Option<Span>),
         asked_at: Duration,
         at: Duration,
     ) {
+        let (slept_at, length) = self.last_sleep;
+        let asked_at = asked_at + self.slept - length * u32::from(asked_at <= slept_at);
+        let at = at + self.slept;
         let said_ms = span.map_or(time_ms + USUAL_LAG_MS, |it| it.earliest_ms + VOTES_AGE_MS);
         // The registry may have said so at any moment of the round. The last reading tells which.
-        let expected_ms = self.0.map_or(u64::MAX, |it| it.earliest_ms(at));
+        let expected_ms = self.reading.map_or(u64::MAX, |it| it.earliest_ms(at));
         let earliest_ms = expected_ms.clamp(said_ms, said_ms + elapsed_ms(asked_at, at));
-        self.0 = Some(Reading {
+        self.reading = Some(Reading {
             earliest_ms,
             at,
             asked_at,
@@ -43,12 +57,13 @@ impl Reckoning {
 
     /// The registry's doubt, until the cluster time `time_ms` has caught up with it.
     pub fn doubt(&self, time_ms: u64) -> Option<Span> {
-        (self.0?.span).filter(|it| it.latest_ms > time_ms + MAX_TIME_GAP_MS)
+        (self.reading?.span).filter(|it| it.latest_ms > time_ms + MAX_TIME_GAP_MS)
     }
 
     /// † `None` after an outage, until the registry has vouched for the time again.
     pub fn now(&self, time_ms: u64, now: Duration) -> Option<Span> {
-        let reading = self.0.filter(|it| now < it.asked_at + COUNTS_FOR)?;
+        let now = now + self.slept;
+        let reading = self.reading.filter(|it| now < it.asked_at + COUNTS_FOR)?;
         let earliest_ms = reading.earliest_ms(now).max(time_ms);
         let latest_ms = (self.doubt(time_ms)).map_or(0, |it| it.latest_ms + VOTES_AGE_MS);
         Some(Span {

@@ -387,6 +387,27 @@ fn a_write_waits_for_word_of_the_time_and_is_dated_by_it() {
 }
 
 #[test]
+fn a_write_is_not_dated_before_a_suspension() {
+    for (slept_s, is_dated) in [(2, true), (5, false)] {
+        let mut scene = Scene::new();
+        scene.script.node.was_suspended(slept_s * SECOND);
+        let date_ms = scene.date_of(put("name", None));
+        assert_eq!(date_ms.is_some(), is_dated);
+        assert!(date_ms.is_none_or(|it| it >= START + 1000 * u64::from(slept_s)));
+    }
+}
+
+#[test]
+fn word_of_the_time_that_was_asked_for_before_a_suspension_is_that_much_older() {
+    let mut scene = Scene::new();
+    let id = scene.script.await_round();
+    scene.script.node.was_suspended(5 * SECOND);
+    let confirmed = scene.script.confirmed(id);
+    scene.script.answer(confirmed);
+    assert_eq!(scene.date_of(put("name", None)), None);
+}
+
+#[test]
 fn a_write_names_its_date_to_the_registry() {
     let mut scene = Scene::new();
     scene.write(put("first", None));

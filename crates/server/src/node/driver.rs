@@ -14,7 +14,12 @@ use tokio::{
 
 use super::{guarding::Guarding, log::StandingLog};
 use crate::genesis::Memory;
-use crate::{errand::desk::Desk, metrics, process::Timer, vetting::Vetting};
+use crate::{
+    errand::desk::Desk,
+    metrics,
+    process::{Sleeps, Timer},
+    vetting::Vetting,
+};
 
 /// Events between two polls. Those in one batch share a confirm or a block.
 const BATCH: usize = 1024;
@@ -62,7 +67,11 @@ impl Driver {
         mut local: mpsc::UnboundedReceiver<Event>,
     ) {
         let (mut timer, mut from_links, mut from_here) = (Timer::new(), Vec::new(), Vec::new());
+        let mut sleeps = Sleeps::new();
         loop {
+            if let Some(slept) = sleeps.take() {
+                self.node.was_suspended(slept);
+            }
             let clock = timer.now();
             let received = from_links
                 .drain(..)
