@@ -25,7 +25,7 @@ use kedge_core::{
     format::Format,
     genesis::Genesis as Known,
     ids::{Hash, IncarnationId, Nonce},
-    view::SecretState,
+    view::{SecretState, SlotState},
 };
 use rand_chacha::ChaCha20Rng;
 use rotation::Rotation;
@@ -294,6 +294,10 @@ impl Leader {
             ..SlotChanges::default()
         };
         if state.is_open() {
+            changes.passed = (cx.census.seated.iter())
+                .filter(|(_, it)| it.slot.state == SlotState::Trial && it.is_storing(cx.now))
+                .map(|(&id, _)| id)
+                .collect();
             changes.back_to_waiting = self.window.evict(cx, !newcomers.is_empty());
             changes.joins = self.window.admit(cx, newcomers);
         }

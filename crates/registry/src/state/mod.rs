@@ -166,6 +166,9 @@ pub(crate) struct SlotChanges {
     pub joins: Vec<Candidate>,
     pub holding: Vec<(IncarnationId, Hash)>,
     pub leaving: Vec<IncarnationId>,
+    /// Joiners on trial that have shown that they store blocks.
+    #[serde(with = "kedge_core::format::since_4")]
+    pub passed: Vec<IncarnationId>,
 }
 
 /// What became of an anchor.
