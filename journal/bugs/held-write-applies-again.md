@@ -18,7 +18,7 @@ app's latest `Date` in the sequencer's memory fails at the first new term.
 after the sequencer last saw the time fall, or began its term. So until the time reaches the note again, a keyed write that was first sent before a change of sequencer can get 504.
 `a_timely_repeat_is_refused_if_its_key_went_while_the_time_was_ahead` shows it.
 
-**What is left.** A repeat that is dated anew is not refused if its `Date` is after its key's window, or under 15 minutes old. A keyed write without `Date` can't be aged. Keys that 0.3.0 erased left no note.
+**What was left** was a repeat with [no `Date`, or a new one](held-write-without-a-date.md).
 
 **Cost.** A client whose clock is 15 minutes from cluster time, and behind its app's other clients, can get 504 for keyed writes. Each sweep that erases keys takes one more version.
 

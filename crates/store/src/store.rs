@@ -10,7 +10,7 @@ use kedge_core::{
 };
 
 use crate::{
-    DiskError, Queue, Reader, Stats, SyncDone, SyncJob, Usage,
+    DiskError, Queue, Reader, Stats, SyncDone, SyncJob, Tuning, Usage,
     chain::{Chain, Stored},
     copy::Copy,
     file::Source,
@@ -41,6 +41,10 @@ pub struct Store {
 }
 
 impl Store {
+    pub fn tuning(&self) -> &Tuning {
+        &self.shared.tuning
+    }
+
     pub fn applied(&self) -> &Header {
         &self.applied
     }

@@ -1,4 +1,4 @@
-//! The sizes that trade speed against space. None of them bears on what is right.
+//! The sizes that trade speed against space. None of them bears on what the store gives.
 
 #[derive(Debug, Clone)]
 pub struct Tuning {
@@ -23,6 +23,8 @@ pub struct Tuning {
     /// Bytes of blocks a second from which a load is heavy. One connection across an ocean carries not much more,
     /// and the registry should not.
     pub heavy_rate: u32,
+    /// An app's newest idempotency keys stay, however old, so that a repeat that a host has held is still known.
+    pub kept_keys: u64,
 }
 
 impl Default for Tuning {
@@ -39,6 +41,7 @@ impl Default for Tuning {
             recent_keys: 400_000,
             large_batch_bytes: 64 << 10,
             heavy_rate: 20_000_000,
+            kept_keys: 10_000,
         }
     }
 }
@@ -58,6 +61,7 @@ impl Tuning {
             recent_keys: 200,
             large_batch_bytes: 512,
             heavy_rate: 15_000,
+            kept_keys: 4,
         }
     }
 

@@ -13,7 +13,7 @@ use kedge_core::{
 use kedge_node::{
     ClientWrite, Event, Forwarded, HashedWrite, Message, Output, Permit, Reply, Request,
 };
-use kedge_store::Which;
+use kedge_store::{Tuning, Which};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -169,6 +169,11 @@ fn keyed(key: &str, write: Write) -> Write {
     }
 }
 
+/// Enough that an older key may go.
+fn newer_keys() -> impl Iterator<Item = Write> {
+    (0..Tuning::tiny().kept_keys).map(|n| keyed(&format!("newer-{n}"), put("name", None)))
+}
+
 /// What a watch would report.
 fn changes(blocks: &[Block]) -> Vec<(&str, bool)> {
     let effects = blocks.iter().flat_map(Block::effects);
@@ -212,6 +217,8 @@ fn a_writers_clock_erases_what_has_ended_in_its_own_app_and_watchers_hear_nothin
     scene.script.confirm();
     scene.write(keyed("once", put("brief", Some(60))));
     scene.write(put("lasting", Some(200_000)));
+    scene.forward(newer_keys());
+    scene.run();
     scene.set_time(START + DAY);
 
     (scene.caller, scene.clock_ms) = (other, Some(START + 365 * DAY));
@@ -226,7 +233,7 @@ fn a_writers_clock_erases_what_has_ended_in_its_own_app_and_watchers_hear_nothin
 
     scene.clock_ms = Some(START + 365 * DAY + 900_000);
     scene.forward([put("name", None)]);
-    assert_eq!(erased(&scene.run()), ["once"]);
+    assert_eq!(erased(&scene.run())[..1], ["once"]);
 }
 
 #[test]
@@ -527,13 +534,7 @@ fn a_node_without_news_gives_no_key_to_a_certificate_that_may_have_expired_since
 
 #[test]
 fn a_write_that_was_held_until_its_key_was_erased_is_refused_by_any_later_sequencer() {
-    let mut scene = Scene::new();
-    scene.write(keyed("once", put("name", None)));
-    for minutes in [20, 40] {
-        scene.clock_ms = Some(START + minutes * 60_000);
-        scene.set_time(START + minutes * 60_000);
-        scene.write(put("name", None));
-    }
+    let mut scene = with_an_erased_key();
     scene.script.begin_term(ME);
     scene.run();
     assert!(
@@ -553,13 +554,19 @@ fn a_write_that_was_held_until_its_key_was_erased_is_refused_by_any_later_sequen
 fn with_an_erased_key() -> Scene {
     let mut scene = Scene::new();
     scene.write(keyed("once", put("name", None)));
+    scene.forward(newer_keys());
+    scene.run();
+    go_on_writing(&mut scene);
+    scene
+}
+
+fn go_on_writing(scene: &mut Scene) {
     for minutes in [20, 40] {
         scene.clock_ms = Some(START + minutes * 60_000);
         scene.set_time(START + minutes * 60_000);
         scene.write(put("name", None));
     }
     scene.run();
-    scene
 }
 
 #[test]
@@ -597,31 +604,55 @@ fn a_timely_repeat_is_refused_if_its_key_went_while_the_time_was_ahead() {
 }
 
 #[test]
+fn a_held_repeat_of_one_of_the_newest_keys_is_known_whatever_its_date() {
+    let late = |minutes: u64| Some(START + minutes * 60_000);
+    for (first_ms, again_ms) in [(None, None), (late(0), late(16)), (late(0), late(40))] {
+        let mut scene = Scene::new();
+        scene.clock_ms = first_ms;
+        let first = scene.write(keyed("once", put("name", None)));
+        go_on_writing(&mut scene);
+        scene.script.begin_term(ME);
+        scene.clock_ms = again_ms;
+        assert_eq!(scene.write(keyed("once", put("name", None))), first);
+    }
+}
+
+/// Such a write can't be told from a new one. The node that a host held it at refuses it, but an agent does not.
+#[test]
 #[should_panic(expected = "applied again")]
-fn known_issue_a_repeat_that_is_dated_after_its_keys_window_applies_again() {
+fn known_issue_an_undated_repeat_applies_again_once_newer_keys_have_taken_its_place() {
     let mut scene = with_an_erased_key();
-    scene.clock_ms = Some(START + 16 * 60_000);
+    scene.clock_ms = None;
     let outcome = scene.write(keyed("once", put("name", None)));
     assert!(outcome == Outcome::IdTooOld, "applied again");
 }
 
 #[test]
-#[should_panic(expected = "applied again")]
-fn known_issue_a_held_write_without_a_date_applies_again_once_its_key_is_erased() {
+#[ignore = "no caller dates a key yet"]
+fn keys_from_a_clock_that_was_ahead_make_room_once_they_are_old() {
     let mut scene = Scene::new();
-    scene.clock_ms = None;
-    let first = scene.write(keyed("once", put("name", None)));
-    for minutes in [20, 40] {
-        scene.clock_ms = Some(START + minutes * 60_000);
-        scene.set_time(START + minutes * 60_000);
-        scene.write(put("name", None));
+    let quota = Quota {
+        secrets: 1,
+        ..Quota::default()
+    };
+    (scene.script).change_policy(PolicyChange::App(caller().app, quota));
+    scene.confirm();
+    scene.clock_ms = Some(START + 365 * DAY);
+    for batch in 0..91 {
+        scene.forward((0..1000).map(|n| keyed(&format!("{batch}/{n}"), put("name", None))));
+        scene.run();
     }
-    scene.clock_ms = None;
-    let again = scene.write(keyed("once", put("name", None)));
-    assert!(
-        again == first || again == Outcome::IdTooOld,
-        "applied again"
-    );
+    let mut erases = |minutes: u64, clock_ms: Option<u64>| {
+        scene.script.begin_term(ME);
+        scene.clock_ms = clock_ms.or(Some(START + minutes * 60_000));
+        scene.set_time(START + minutes * 60_000);
+        scene.forward([put("name", None)]);
+        !erased(&scene.run()).is_empty()
+    };
+    assert!(!erases(70, None));
+    // It may be the servers' clocks that are wrong.
+    assert!(!erases(90, Some(START + 365 * DAY)));
+    assert!(erases(90, None));
 }
 
 #[test]

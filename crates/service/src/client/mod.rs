@@ -54,6 +54,9 @@ use crate::{
 /// Roughly what a waiting request takes, besides its body.
 const REQUEST_BYTES: usize = 2 << 10;
 
+/// Four times as long as a connection may idle.
+const LONGEST_SILENCE_MS: u64 = 300_000;
+
 pub struct Client {
     pub lane: Arc<Lane>,
     pub caller: Arc<Caller>,
@@ -64,6 +67,8 @@ pub struct Client {
     /// Keys given since the last audit record.
     derived: AtomicU64,
     last_active: AtomicU64,
+    /// The cluster time of its last request, up to the first gap.
+    heard_ms: AtomicU64,
     order: AtomicU8,
     ordered: Notify,
     stamps: Mutex<Option<Box<Stamps>>>,
@@ -126,6 +131,7 @@ impl Client {
             is_a_sessions: false,
             derived: AtomicU64::new(0),
             last_active: AtomicU64::new(lane.seconds()),
+            heard_ms: AtomicU64::new(lane.service.gate.time_ms()),
             order: AtomicU8::new(0),
             ordered: Notify::new(),
             stamps: Mutex::default(),
@@ -258,6 +264,14 @@ impl Client {
 
     pub fn touch(&self) {
         self.last_active.store(self.lane.seconds(), Relaxed);
+        if !self.may_have_been_held() {
+            self.heard_ms.store(self.gate().time_ms(), Relaxed);
+        }
+    }
+
+    /// Whether it has outlasted a silence that would have closed it, had its host not stopped the node or its timers.
+    fn may_have_been_held(&self) -> bool {
+        self.gate().time_ms() > self.heard_ms.load(Relaxed) + LONGEST_SILENCE_MS
     }
 
     pub fn idle_seconds(&self) -> u64 {

@@ -9,7 +9,7 @@ use kedge_core::{
     write::{Outcome, Write, WriteId},
 };
 
-use super::Client;
+use super::{Client, Order};
 use crate::{account::Rate, call::Call, mailbox::Forward, shares::Held, ticket::Need, turns::Step};
 
 /// Leave to send one write on.
@@ -76,6 +76,13 @@ impl Writing<'_> {
     pub async fn finish(self, write: Write, writer: Writer, held: Held) -> Result<Outcome, Error> {
         let Client { caller, lane, .. } = self.client;
 
+        // † A plain write gets its id only now, and its key may have been erased while it waited.
+        let is_plain = matches!(writer, Writer::Plain { .. });
+        if is_plain && write.idempotency_key.is_some() && self.client.may_have_been_held() {
+            self.client.order(Order::Close);
+            let why = "this connection was silent for minutes, so the write may be a stale repeat; send it again on a new one";
+            return Err(Error::new(Code::OutcomeUnknown, why));
+        }
         let mut write = self.client.gate().take_write(write)?;
         let id;
         (id, write.clock_ms) = match writer {

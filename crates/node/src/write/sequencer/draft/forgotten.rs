@@ -6,9 +6,10 @@
 use bytes::Bytes;
 use kedge_core::{
     clock::MAX_TIME_GAP_MS,
+    format::Format,
     ids::AppId,
     limits::IDEMPOTENCY_WINDOW,
-    log::{Key, Space},
+    log::{Effect, Key, Record, Space, ValueRef},
     session::MAX_LIFETIME_LAG_MS,
 };
 
@@ -24,7 +25,7 @@ pub(super) const MAX_WOBBLE_MS: u64 = 2 * MAX_TIME_GAP_MS;
 const NEVER_MS: u64 = 1 << 62;
 
 /// No client's key is empty.
-fn key(app: AppId) -> Key {
+pub(super) fn key(app: AppId) -> Key {
     Key {
         app,
         space: Space::Idempotency,
@@ -34,6 +35,11 @@ fn key(app: AppId) -> Key {
 
 pub(super) fn is_note(found: &Key) -> bool {
     *found == key(found.app)
+}
+
+/// In cluster time, for a key whose writer's clock was far ahead of that.
+pub(super) fn began_ms(key: &Record) -> Option<u64> {
+    Some(1000 * u64::from(key.current()?.created_s)).filter(|it| *it > 0)
 }
 
 /// The stretch of cluster time in which this sequencer knows that it was not set back.
@@ -66,6 +72,27 @@ impl Draft {
         };
         // † It would apply again, over whatever was written since.
         noted.is_some_and(|it| NEVER_MS + date_ms + key_lasts_ms + SLACK_MS < it)
+    }
+
+    /// A key whose end is far off also says when it began, or one wrong clock could take its app's room until then.
+    #[allow(dead_code)]
+    pub(super) fn put_key(
+        &mut self,
+        key: Key,
+        old: Option<Record>,
+        (value, hash): (Bytes, [u8; 16]),
+        end_ms: u64,
+        facts: &Facts<'_>,
+    ) -> u64 {
+        let near_ms = self.lifetimes.date_ms() + 2 * IDEMPOTENCY_WINDOW.as_millis() as u64;
+        if end_ms <= near_ms || facts.format < Format::V2 {
+            return self.put(key, old, (value, hash), Some(end_ms), facts);
+        }
+        let (version, len) = (self.header.version + 1, value.len() as u32);
+        let current = ValueRef { version, len, hash }.shortened();
+        let mut record = Record::plain(key, current, None, Some(end_ms));
+        record.revisions[0].created_s = self.lifetimes.now_s();
+        self.push(old, Effect::Put { record, value }, facts)
     }
 
     /// In the same block as the erasure of a key with this end.

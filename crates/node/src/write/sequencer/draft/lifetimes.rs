@@ -38,8 +38,9 @@ const LONGEST_RETRY_MS: u64 = RECEIPTS_KEPT_FOR.as_millis() as u64;
 const SWEEP: usize = 2000;
 /// An expiry carries its whole record, so one counts once more for each this many revisions. A sweep so adds about 1 MiB to a block.
 const REVISIONS_A_RECORD: usize = 16;
-/// Fewer take no room that an app would miss.
-const MIN_KEYS_TO_SEARCH: u64 = MIN_IDEMPOTENCY_KEYS / 100;
+/// Between searches of an app that is short of keys.
+const SEARCH_PAUSE_MS: u64 = 60_000;
+const WINDOW_MS: u64 = IDEMPOTENCY_WINDOW.as_millis() as u64;
 
 #[derive(Default)]
 pub(super) struct Lifetimes {
@@ -49,13 +50,34 @@ pub(super) struct Lifetimes {
     leave: BTreeMap<AppId, Leave>,
     /// For each app, a writer's clock, cluster time and the log's version at one moment.
     marks: HashMap<AppId, (u64, u64, u64)>,
-    /// Searches for keys whose ends came from a wrong time: where each goes on, the last version that is old enough,
-    /// and the time by which those keys have rightly ended.
-    searches: BTreeMap<AppId, (Key, u64, u64)>,
+    searches: BTreeMap<AppId, Search>,
+    /// When each app's last search began, in cluster time.
+    searched_ms: HashMap<AppId, u64>,
     /// The earliest time on which a decision in this block rests.
     rests_on_ms: Option<u64>,
     /// Of the write in hand.
     pub date_ms: u64,
+}
+
+/// For keys whose ends came from a wrong time.
+struct Search {
+    from: Key,
+    /// The last that is old enough, by the app's own clocks.
+    old_version: u64,
+    /// The time by which old keys have rightly ended.
+    ended_ms: u64,
+    /// The later of the writer's clock and cluster time.
+    latest_ms: u64,
+}
+
+impl Search {
+    fn finds(&self, key: &Record, time_ms: u64) -> bool {
+        let began_ms = forgotten::began_ms(key);
+        let has_ended = |at: u64| at + HELD_BACK_MS + WINDOW_MS <= self.ended_ms;
+        (key.version <= self.old_version && key.expires_ms > Some(time_ms + WINDOW_MS))
+            || (began_ms.is_some_and(has_ended)
+                && key.expires_ms > Some(self.latest_ms + 2 * WINDOW_MS))
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -83,25 +105,33 @@ impl Lifetimes {
             0 => &mut Leave::default(),
             _ => self.leave.entry(app).or_default(),
         };
-        let window_ms = IDEMPOTENCY_WINDOW.as_millis() as u64;
+        let mut old_version = None;
         let mark = self
             .marks
             .entry(app)
             .or_insert((clock_ms, time_ms, version));
         // † Hosts can hold cluster time back while a key begins, so its age goes by two of the app's own readings.
-        if clock_ms >= mark.0 + window_ms && time_ms >= mark.1 {
-            leave.keys_ms = mark.1 + window_ms;
-            if usage.idempotency_keys > MIN_KEYS_TO_SEARCH && time_ms + SLACK_MS >= leave.keys_ms {
-                let (space, name) = (Space::Idempotency, "".into());
-                let ended_ms = clock_ms.min(time_ms) + SLACK_MS;
-                (self.searches.entry(app)).or_insert((Key { app, space, name }, mark.2, ended_ms));
-            }
+        if clock_ms >= mark.0 + WINDOW_MS && time_ms >= mark.1 {
+            leave.keys_ms = mark.1 + WINDOW_MS;
+            old_version = (time_ms + SLACK_MS >= leave.keys_ms).then_some(mark.2);
         }
-        if clock_ms.abs_diff(mark.0) >= window_ms || time_ms < mark.1 {
+        if clock_ms.abs_diff(mark.0) >= WINDOW_MS || time_ms < mark.1 {
             *mark = (clock_ms, time_ms, version);
         }
         leave.clock_ms = leave.clock_ms.max(clock_ms);
         leave.quota = quota;
+        let is_short = excess_keys(quota, usage) > 0
+            && (self.searched_ms.get(&app)).is_none_or(|it| it.abs_diff(time_ms) > SEARCH_PAUSE_MS);
+        if is_short || old_version.is_some() {
+            self.searched_ms.insert(app, time_ms);
+            let search = Search {
+                from: forgotten::key(app),
+                old_version: old_version.unwrap_or(0),
+                ended_ms: clock_ms.min(time_ms) + SLACK_MS,
+                latest_ms: clock_ms.max(time_ms),
+            };
+            self.searches.insert(app, search);
+        }
     }
 
     /// Dates the write in hand. `None` if it must wait, since that or its certificate's end is in doubt.
@@ -140,6 +170,19 @@ impl Lifetimes {
     fn rest_on(&mut self, time_ms: u64) {
         self.rests_on_ms = self.rests_on_ms.into_iter().chain([time_ms]).min();
     }
+}
+
+/// How many of an app's keys must go before it has room enough.
+fn excess_keys(quota: Quota, usage: Usage) -> u64 {
+    let most = quota.secrets.max(MIN_IDEMPOTENCY_KEYS);
+    usage.idempotency_keys.saturating_sub(most * 9 / 10)
+}
+
+/// How many of an app's keys may go at all.
+fn spare_keys(app: AppId, facts: &Facts<'_>) -> usize {
+    // † Only its key stops a repeat that a host has held, unless it bears its first attempt's `Date`.
+    let kept = facts.store.tuning().kept_keys;
+    facts.store.usage(app).idempotency_keys.saturating_sub(kept) as usize
 }
 
 /// Whether a put is to keep an expired secret's history, since by its writer's clock nothing has ended.
@@ -254,25 +297,24 @@ impl Draft {
 
     /// A key that began while a clock was ahead would hold its app's allowance until that time comes.
     fn erase_misdated_keys(&mut self, facts: &Facts<'_>) {
-        let Some((app, (from, old_version, ended_ms))) = self.lifetimes.searches.pop_first() else {
+        let is_needed = |(app, _): &(AppId, Search)| spare_keys(*app, facts) > 0;
+        let mut searches = std::iter::from_fn(|| self.lifetimes.searches.pop_first());
+        let Some((app, search)) = searches.find(is_needed) else {
             return;
         };
-        let records = facts.store.reader().records_from(&from, SWEEP);
-        if let Some(last) = records.get(SWEEP - 1) {
-            (self.lifetimes.searches).insert(app, (last.key.clone(), old_version, ended_ms));
-        }
-        let latest_end_ms = facts.time_ms + IDEMPOTENCY_WINDOW.as_millis() as u64;
+        let records = facts.store.reader().records_from(&search.from, SWEEP);
+        let next = records.get(SWEEP - 1).map(|it| it.key.clone());
         for record in records
             .into_iter()
             .filter(|it| !forgotten::is_note(&it.key))
         {
-            let is_misdated =
-                record.version <= old_version && record.expires_ms > Some(latest_end_ms);
+            let is_misdated = search.finds(&record, facts.time_ms);
             if is_misdated && self.overlay.get(record.key.parts()).is_none() {
-                self.note_forgotten(app, ended_ms, facts);
+                self.note_forgotten(app, search.ended_ms, facts);
                 self.erase(record, facts);
             }
         }
+        (self.lifetimes.searches).extend(next.map(|from| (app, Search { from, ..search })));
     }
 
     /// Up to `limit` of the app's oldest records, among those whose end has come by both clocks.
@@ -280,8 +322,6 @@ impl Draft {
     fn erasable(&self, app: AppId, leave: Leave, limit: usize, facts: &Facts<'_>) -> Vec<Key> {
         // Counts and queues must be of one state, or what is already on its way out would count twice.
         let (usage, quota) = (facts.store.usage(app), leave.quota);
-        let most_keys = quota.secrets.max(MIN_IDEMPOTENCY_KEYS);
-        let excess_keys = (usage.idempotency_keys).saturating_sub(most_keys * 9 / 10);
         let excess_bytes = (usage.bytes + usage.expired_bytes).saturating_sub(quota.bytes);
         let excess_secrets = ((usage.secrets + usage.expired).saturating_sub(quota.secrets))
             .max(excess_bytes.div_ceil((usage.expired_bytes / usage.expired.max(1)).max(1)));
@@ -289,15 +329,21 @@ impl Draft {
         // † A clock that hosts can't set must agree.
         let agreed_ms = leave.clock_ms.min(facts.time_ms);
         let mut keys = Vec::new();
-        for (queue, excess, vouched_ms) in [
-            (Queue::IdempotencyKeys, excess_keys, leave.keys_ms),
+        for (queue, most, excess, vouched_ms) in [
+            (
+                Queue::IdempotencyKeys,
+                spare_keys(app, facts),
+                excess_keys(quota, usage),
+                leave.keys_ms,
+            ),
             (
                 Queue::Expired,
+                usize::MAX,
                 excess_secrets,
                 leave.clock_ms.saturating_sub(HELD_BACK_MS),
             ),
         ] {
-            let limit = limit - keys.len();
+            let limit = most.min(limit - keys.len());
             let mut due = facts
                 .store
                 .due(queue, app, vouched_ms.min(agreed_ms), limit);
