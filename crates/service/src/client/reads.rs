@@ -9,7 +9,7 @@ use kedge_core::{
     error::{Code, Error},
     frames::{LEASE_IS_STALE, Listed, Page, Which},
     limits,
-    policy::Caller,
+    policy::{Caller, Right},
     query::{Found, Query},
 };
 use kedge_node::Permit;
@@ -74,6 +74,18 @@ impl Client {
             let part = room.min(limits::MAX_PAGE);
             let part = permit.list(&self.caller, prefix, next.as_deref(), part)?;
             let version = *version.get_or_insert(part.version);
+            // A page is of one moment, so it ends before a part that may show a later change.
+            if part.version != version && !self.is_unchanged(prefix, version, part.version) {
+                self.record(Event::List { prefix });
+                return Ok((
+                    Page {
+                        secrets,
+                        next,
+                        version,
+                    },
+                    held,
+                ));
+            }
             let parts_bytes = part
                 .secrets
                 .iter()
@@ -103,6 +115,14 @@ impl Client {
             }
             turns::pause().await;
         }
+    }
+
+    /// Whether this node knows that nothing under the prefix changed between these versions.
+    fn is_unchanged(&self, prefix: &str, from: u64, to: u64) -> bool {
+        let service = &self.lane.service;
+        let place = service.gate.allow(&self.caller, Right::List, prefix);
+        let since = place.and_then(|it| service.history.since(it.app, it.name, from));
+        since.is_ok_and(|it| it.changes.is_empty() && it.through >= to)
     }
 
     /// Keep what it holds until the answer has been dropped. That has room for its JSON too.
