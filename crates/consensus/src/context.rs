@@ -23,6 +23,7 @@ pub(crate) struct Context<M: StateMachine> {
     pub retiring: bool,
     pub is_format_2: bool,
     pub has_bad_links: bool,
+    pub is_borne_out: bool,
     /// Each input adds a bounded number, and the caller drains them after each batch.
     pub events: VecDeque<Event<M::Output>>,
     /// Messages to this very process, drained within a poll.

@@ -1,7 +1,7 @@
 //! The stored log and promise, kept apart from Raft's own log, which truncations and snapshots can shorten.
 //!
-//! Invariants: the log's rank and the promised group never fall; one write is outstanding at most, and whatever
-//! changes meanwhile goes into the next one.
+//! Invariants: the promised group never falls, nor does the log's rank while only a minority of slots goes back; one
+//! write is outstanding at most, and whatever changes meanwhile goes into the next one.
 
 use std::{borrow::Cow, time::Duration};
 
@@ -155,6 +155,17 @@ impl Disk {
             self.log = Some(log);
             self.needs_rewrite = true;
             self.appended_bytes = 0;
+        }
+    }
+
+    /// For a process that a leader of `group` has taken in. A group commits nothing once a later one has formed,
+    /// so if this log is of one, most slots have gone back from it. The file stays until a new log replaces it.
+    pub fn give_up_log_above(&mut self, group: u64) {
+        if self.rank().is_some_and(|rank| rank.group() > group) {
+            (self.promised, self.log, self.needs_rewrite) = (self.promised(), None, false);
+            // † Or it would acknowledge entries that it has not stored.
+            let outstanding = self.outstanding.iter_mut().map(|(_, durable)| durable);
+            (outstanding.chain([&mut self.durable])).for_each(|it| it.rank = Position::default());
         }
     }
 

@@ -76,6 +76,7 @@ impl<M: StateMachine> Replica<M> {
                 retiring: false,
                 is_format_2: false,
                 has_bad_links: false,
+                is_borne_out: false,
                 events: VecDeque::new(),
                 loopback: VecDeque::new(),
             },
@@ -216,6 +217,12 @@ impl<M: StateMachine> Replica<M> {
     /// While this is set, another voter leads if one is fit to.
     pub fn set_bad_links(&mut self, has_bad_links: bool) {
         self.cx.has_bad_links = has_bad_links;
+    }
+
+    /// Set it while others have checked this group's history against their own, and go on with it. As leader, it then
+    /// takes in a process whose disk is from a later group, at the cost of that disk's log.
+    pub fn set_borne_out(&mut self, is_borne_out: bool) {
+        self.cx.is_borne_out = is_borne_out;
     }
 
     /// The state as of `applied`.
@@ -373,6 +380,8 @@ impl<M: StateMachine> Replica<M> {
                     self.cx.send(from, answer);
                 }
             }
+            // † Its state is of a later group's history, and must not pass for a newer one of theirs.
+            Body::Witness { witness, .. } if group_of(witness.term) < self.cx.applied.group() => {}
             Body::Witness { round, witness } if slot_of(witness.id) == from.slot => {
                 self.cx
                     .events
@@ -414,9 +423,8 @@ impl<M: StateMachine> Replica<M> {
             message.kind,
             RaftKind::Append { .. } | RaftKind::Heartbeat { .. }
         );
-        // In a group below that of its stored log, this process would acknowledge entries that it never stores.
-        let may_join = number >= self.cx.disk.rank().map_or(0, Position::group);
-        if self.group.is_none() && is_from_leader && may_join {
+        if self.group.is_none() && is_from_leader {
+            self.cx.disk.give_up_log_above(number);
             // The leader has committed this identity, which is younger than any promise: its group still has a
             // quorum, and the attempt is off.
             self.promise = None;

@@ -404,6 +404,10 @@ impl Registry {
         if self.state().view.format >= Format::V2 {
             self.group.use_format_2();
         }
+        // A majority of key nodes, none of which has objected, stores this history's blocks.
+        let is_anchoring = (self.census.anchored_at).is_some_and(|at| now < at + READY_FOR);
+        let state = self.state();
+        (self.group).set_borne_out(is_anchoring && state.is_open() && !state.is_on_probation());
         self.census.expire(now);
         self.census.graph.review(&self.group.machine().view, now);
         self.tell_of_reach();

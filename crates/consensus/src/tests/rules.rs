@@ -224,3 +224,54 @@ fn ask_about(world: &mut World, from: usize, to: usize, attempt: Attempt, forced
     let (now, from) = (world.hosts[to].clock, world.peer(from));
     world.replica(to).receive(now, from, message);
 }
+
+/// The first slot gets a disk from a later group, whose history every other disk has gone back from.
+fn with_an_abandoned_disk() -> World {
+    let mut other = three();
+    for _ in 0..3 {
+        (0..3).for_each(|host| other.restart(host));
+        other.run(ms(4000));
+    }
+    let mut world = three();
+    world.restart_from(0, other.hosts[0].disk.clone());
+    world
+}
+
+fn stored_group(world: &World, host: usize) -> Option<u64> {
+    let disk = Disk::load(&world.hosts[host].records()).unwrap();
+    disk.rank().map(|it| it.group())
+}
+
+#[test]
+fn a_later_groups_log_is_kept_while_nothing_bears_this_group_out() {
+    let mut world = with_an_abandoned_disk();
+    world.confirm(0);
+    world.run(ms(5000));
+    assert!(stored_group(&world, 0) > world.replica(1).group());
+    assert!(world.is_waiting(0), "it would answer by its own state");
+}
+
+#[test]
+fn a_disk_from_an_abandoned_group_learns_and_votes_in_one_that_is_borne_out() {
+    let mut world = with_an_abandoned_disk();
+    let group = world.replica(1).group();
+    world.hosts[0].sync_time = ms(3000);
+    (1..3).for_each(|host| world.replica(host).set_borne_out(true));
+    world.run(ms(2500));
+    assert_eq!(
+        world.role(0),
+        Role::Learner,
+        "its old log vouches for nothing"
+    );
+    world.hosts[0].sync_time = ms(2);
+    world.settle();
+    world.kill(2);
+    world.commit();
+    assert_eq!(
+        (world.replica(0).group(), stored_group(&world, 0)),
+        (group, group)
+    );
+
+    (0..3).for_each(|host| world.restart(host));
+    world.settle();
+}
