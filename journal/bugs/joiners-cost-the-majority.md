@@ -12,6 +12,6 @@ A joiner that was sent back registers again only when its store is open and its 
 Counting only acks in anchors was considered and not built: an anchor leaves at the first quorum, so far joiners are seldom in one.
 
 **Cost.** No new format. A joiner that stays out is in `status` for only a minute; its `/readyz` says why. One that replays for over 30 s while others wait may lose its turn.
-Where anchors need the joiner's ack, its first try still stops writes for up to 2 s, and one that reaches the registry but no peer still does so at each try. Only a slot that does not count yet would end that.
+Where anchors need the joiner's ack, it took [a slot that does not count yet](a-needed-joiner-that-reaches-no-peer.md).
 
 **Test.** `node/tests/rules/joiners.rs`, and two in `registry/tests/rules/joining.rs`.

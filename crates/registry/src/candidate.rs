@@ -2,7 +2,7 @@
 
 use kedge_core::{
     attest::{Issuer, PlatformCertificate, Role},
-    format::{Format, since_2},
+    format::{Format, since_2, since_4},
     ids::{Hash, IncarnationId, NodeId, Nonce},
     policy::{Policy, ReleaseState},
     session::Registration,
@@ -31,6 +31,9 @@ pub(crate) struct Candidate {
     /// The view's format when it asked, or its own newest if that is older.
     #[serde(with = "since_2")]
     pub reads: Format,
+    /// The join window's verdict, that its slot must not count yet.
+    #[serde(with = "since_4")]
+    pub is_on_trial: bool,
 }
 
 /// The admin sets, after the trust root's, through which an endorsement was verified.
@@ -104,6 +107,7 @@ impl Candidate {
             platform_lineage: Lineage::of(successions),
             release_lineage: Lineage::of(&attestation.release.successions),
             reads: Format::V1,
+            is_on_trial: false,
         };
         Ok((candidate, attested.claims.nonce))
     }

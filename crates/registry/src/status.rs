@@ -192,8 +192,9 @@ impl Registry {
     fn margin(&self) -> Margin {
         let (state, view) = (self.state(), &self.state().view);
         let is_member = |slot: &Slot| slot.state == SlotState::Member;
-        let (slots, members) = (view.slots.len(), state.count(is_member));
-        let storing = state.count(|slot| self.is_storing(slot));
+        let counts = |slot: &Slot| slot.state != SlotState::Trial;
+        let (slots, members) = (state.count(counts), state.count(is_member));
+        let storing = state.count(|slot| counts(slot) && self.is_storing(slot));
         let members_storing = state.count(|slot| is_member(slot) && self.is_storing(slot));
         let spare = |storing: usize, of: usize| storing as i32 - (of / 2 + 1) as i32;
         let regions: BTreeSet<_> = view.slots.values().map(|slot| &slot.region).collect();

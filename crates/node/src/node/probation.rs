@@ -1,9 +1,9 @@
-//! A joiner's slot counts against the majority at once, so it claims no more than it has shown,
-//! and asks for no slot that it could not fill.
+//! A joiner's slot counts against the majority at once, or as soon as it claims to store blocks. So it
+//! claims no more than it has shown, and asks for no slot that it could not fill.
 
 use std::time::Duration;
 
-use kedge_core::status::Refusal;
+use kedge_core::{status::Refusal, view::SlotState};
 
 use super::Node;
 
@@ -19,6 +19,7 @@ pub(super) struct Probation {
     /// A height that a majority has stored and this node has not, and since when.
     owed: Option<(u64, Duration)>,
     keeps_up: bool,
+    is_unheard: bool,
 }
 
 impl Probation {
@@ -28,7 +29,7 @@ impl Probation {
 
     /// Whether it is a joiner on whose acks nobody should count.
     pub fn is_idle(&self) -> bool {
-        self.is_on && !self.keeps_up
+        self.is_on && (!self.keeps_up || self.is_unheard)
     }
 }
 
@@ -47,6 +48,9 @@ impl Node {
         } else if self.cx.now >= since + ACK_WITHIN {
             it.keeps_up = false;
         }
+        // Its acks are of no use unless they reach the sequencer.
+        let state = self.cx.seat.map(|seat| self.cx.view.slots[&seat].state);
+        it.is_unheard = state == Some(SlotState::Trial) && !self.reaching.is_heard(self.cx.now);
         if it.is_idle() != was_idle {
             self.rounds.want_report();
         }

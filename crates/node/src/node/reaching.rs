@@ -65,6 +65,11 @@ impl Reaching {
         }
     }
 
+    /// Whether the log moves, and its sequencer has lately had an ack from this node.
+    pub fn is_heard(&self, now: Duration) -> bool {
+        self.progress != (0, 0) && now < self.progress_at + TREE_QUIET_AFTER
+    }
+
     pub fn is_stuck(&self, now: Duration) -> bool {
         self.troubled_since.is_some() && now >= self.progress_at + TREE_QUIET_AFTER
     }

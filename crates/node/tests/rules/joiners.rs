@@ -8,13 +8,17 @@ use kedge_core::{
     status::{Refusal, Report},
     view::{Change, Slot, SlotState},
 };
-use kedge_node::Output;
+use kedge_node::{Message, Output};
 use kedge_testkit::script::*;
 
 fn joiner() -> Script {
+    in_state(SlotState::Joining)
+}
+
+fn in_state(state: SlotState) -> Script {
     let mut script = Script::serving();
     let slot = Slot {
-        state: SlotState::Joining,
+        state,
         ..Slot::clone(&script.view.slots[&ME])
     };
     script.change(Change::Slot(ME, Arc::new(slot)));
@@ -29,14 +33,17 @@ fn report_after(script: &mut Script, step: impl Fn(&mut Script)) -> Report {
         script.confirm();
         script.pass(SECOND / 2);
     }
-    let mut reports = script.outputs.iter().filter_map(|it| match it {
+    reports(script).last().unwrap()
+}
+
+fn reports(script: &Script) -> impl Iterator<Item = Report> {
+    script.outputs.iter().filter_map(|it| match it {
         Output::Registry {
             message: ToRegistry::Confirm(confirm),
             ..
         } => confirm.report.clone(),
         _ => None,
-    });
-    reports.next_back().unwrap()
+    })
 }
 
 fn claims_to_store(report: &Report) -> bool {
@@ -67,6 +74,26 @@ fn a_joiner_claims_to_store_blocks_only_while_it_acknowledges_them() {
 
     let is_cut_off = |script: &mut Script| script.anchor(&child_of(&script.header));
     assert!(!claims_to_store(&report_after(&mut script, is_cut_off)));
+}
+
+#[test]
+fn a_joiner_on_trial_claims_to_store_blocks_only_once_the_sequencer_hears_it() {
+    let mut script = in_state(SlotState::Trial);
+    let mut claims = |is_heard: bool| {
+        let commit = |script: &mut Script| {
+            let block = child_of(&script.header);
+            let mut news = script.news_of(&block);
+            news.route.heard = is_heard.then_some(ME).into_iter().collect();
+            script.hear(script.process(SEQUENCER), Message::Spread(news));
+            script.anchor(&block);
+        };
+        report_after(&mut script, commit);
+        script.outputs.clear();
+        report_after(&mut script, commit);
+        reports(&script).any(|it| claims_to_store(&it))
+    };
+    assert!(!claims(false));
+    assert!(claims(true));
 }
 
 #[test]

@@ -1,8 +1,11 @@
 //! The join window: who becomes a joiner, and which joiners go back to waiting.
+//!
+//! From format 4, one whose ack the anchors would need begins on trial, so it can't hold them up.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
+    format::Format,
     ids::{IncarnationId, NodeId},
     status::Refusal,
     view::SlotState,
@@ -14,8 +17,8 @@ use crate::{candidate::Candidate, census::Seated, lead::context::Context};
 const STALL: Duration = Duration::from_millis(600);
 /// By now a new sequencer has failed too, and any joiner may be the cause, whatever it reports.
 const LONG_STALL: Duration = Duration::from_secs(4);
-/// How long a new joiner may hold up anchors. It doubles each time that the node is sent back, or
-/// a slow one could never join a cluster that needs its ack.
+/// How long a joiner on trial may keep others waiting, or before format 4 hold up anchors. It doubles each
+/// time that the node is sent back, or a slow one could never join a cluster that needs its ack.
 const START_WITHIN: Duration = Duration::from_secs(2);
 const MAX_DOUBLINGS: u32 = 3;
 /// A joiner that does no harm but fills the window goes after this long.
@@ -66,6 +69,7 @@ impl Window {
         for slot in cx.state().view.slots.values() {
             *sizes.entry(&slot.region).or_default() += 1;
         }
+        let is_on_trial = has_trials(cx) && needs_the_next_ack(cx);
         let mut joins = Vec::new();
         for _ in 0..room {
             // Even regions keep the next window wide.
@@ -78,7 +82,9 @@ impl Window {
             };
             let joiner = newcomers.swap_remove(best);
             *sizes.entry(&joiner.region).or_default() += 1;
-            joins.push(joiner.clone());
+            let mut joiner = joiner.clone();
+            joiner.is_on_trial = is_on_trial;
+            joins.push(joiner);
         }
         joins
     }
@@ -114,6 +120,11 @@ impl Window {
             let has_died = node.report.is_some() && silence >= 2 * STALL;
             let refusal = node.live_report(cx.now).and_then(|it| it.refusal.as_ref());
             let has_failed = matches!(refusal, Some(Refusal::Disk(_)));
+            if node.slot.state == SlotState::Trial {
+                return silence >= SILENT_FOR || has_failed || (others_wait && is_idle && had_time);
+            }
+            // It can start again on trial, for as long as it needs.
+            let had_time = had_time || (has_trials(cx) && (costs_majority || age >= START_WITHIN));
             silence >= SILENT_FOR
                 || (costs_majority && is_idle && (had_time || has_died || has_failed))
                 || (stall >= LONG_STALL && had_time)
@@ -132,6 +143,17 @@ impl Window {
         let count = self.sent_back.get(node).map_or(0, |&(count, _)| count);
         START_WITHIN * (1 << count.min(MAX_DOUBLINGS))
     }
+}
+
+fn has_trials(cx: &Context) -> bool {
+    cx.state().view.format >= Format::V4
+}
+
+/// Whether those that store blocks would be no majority with one more slot.
+fn needs_the_next_ack(cx: &Context) -> bool {
+    let seated = cx.census.seated.values();
+    let storing = seated.filter(|it| it.slot.state != SlotState::Trial && it.is_storing(cx.now));
+    2 * storing.count() <= cx.state().count(|slot| slot.state != SlotState::Trial) + 1
 }
 
 /// How many more slots leave those that store blocks a majority, also after the worst likely loss.

@@ -28,6 +28,7 @@ impl SlotChanges {
             && self.joins.is_empty()
             && self.holding.is_empty()
             && self.leaving.is_empty()
+            && self.passed.is_empty()
     }
 }
 
@@ -94,9 +95,8 @@ impl State {
     pub fn may_leave(&self, id: &IncarnationId) -> bool {
         let staying = self.count(|slot| slot.state == SlotState::Member && !slot.leaving);
         let is_spare = staying > usize::from(self.view.policy.min_nodes.max(1));
-        self.slot_of(id).is_some_and(|(_, slot)| {
-            slot.state == SlotState::Joining || (is_spare && !slot.leaving)
-        })
+        self.slot_of(id)
+            .is_some_and(|(_, slot)| slot.state != SlotState::Member || (is_spare && !slot.leaving))
     }
 
     fn has_min_nodes(&self) -> bool {
@@ -123,9 +123,16 @@ impl State {
         }
         for id in changes.back_to_waiting {
             if let Some((seat, slot)) = self.slot_of(&id)
-                && slot.state == SlotState::Joining
+                && slot.state != SlotState::Member
             {
                 self.vacate(seat, None);
+            }
+        }
+        for id in changes.passed {
+            if let Some((seat, slot)) = self.slot_of(&id)
+                && slot.state == SlotState::Trial
+            {
+                self.edit(seat, |slot| slot.state = SlotState::Joining);
             }
         }
         changes
@@ -182,7 +189,10 @@ impl State {
             node: candidate.node,
             region: candidate.region,
             issuer: candidate.issuer.map(|issuer| issuer.key),
-            state: SlotState::Joining,
+            state: match candidate.is_on_trial {
+                true => SlotState::Trial,
+                false => SlotState::Joining,
+            },
             leaving: false,
             holds_claim: false,
             accepts_loss: false,

@@ -1,4 +1,10 @@
-use kedge_core::{ids::Hash, session::ToRegistry, status::Refusal, view::SecretState};
+use kedge_core::{
+    format::Format,
+    ids::Hash,
+    session::ToRegistry,
+    status::Refusal,
+    view::{SecretState, SlotState},
+};
 
 use crate::world::World;
 
@@ -150,8 +156,8 @@ fn a_joiner_that_holds_up_anchors_goes_back_to_waiting() {
 }
 
 /// Of three members one is down, so that anchors need the ack of any joiner.
-fn needing_a_joiner() -> (World, usize) {
-    let mut world = World::serving(3);
+fn needing_a_joiner(format: Format) -> (World, usize) {
+    let mut world = World::at_format(5, format).with_members(3);
     world.stop_nodes([(world.sequencer().unwrap() + 1) % 3]);
     world.run(3000);
     let joiner = world.add_node();
@@ -160,23 +166,29 @@ fn needing_a_joiner() -> (World, usize) {
 
 #[test]
 fn a_joiner_whose_disk_fails_is_given_no_time_to_start() {
-    let (mut world, joiner) = needing_a_joiner();
-    world.script([joiner], |it| it.disk_fails = true);
-    world.until(2000, |it| it.slot(joiner).is_some());
-    world.until(1200, |it| it.slot(joiner).is_none());
-    world.await_anchors(2000);
+    for format in [Format::V3, Format::NEWEST] {
+        let (mut world, joiner) = needing_a_joiner(format);
+        world.script([joiner], |it| it.disk_fails = true);
+        world.until(2000, |it| it.slot(joiner).is_some());
+        world.until(1200, |it| it.slot(joiner).is_none());
+        world.await_anchors(2000);
+    }
 }
 
 #[test]
 fn a_joiner_gains_no_time_by_restarting() {
-    let (mut world, joiner) = needing_a_joiner();
-    world.script([joiner], |it| it.exchange_ms = 60_000);
-    world.until(2000, |it| it.slot(joiner).is_some());
-    for _ in 0..3 {
-        world.reboot(joiner);
-        world.run(1000);
+    for format in [Format::V3, Format::NEWEST] {
+        let (mut world, joiner) = needing_a_joiner(format);
+        world.script([joiner], |it| it.exchange_ms = 60_000);
+        world.until(2000, |it| it.slot(joiner).is_some());
+        // On trial it holds up nothing but the next joiner.
+        world.add_nodes(usize::from(format >= Format::V4));
+        for _ in 0..3 {
+            world.reboot(joiner);
+            world.run(1000);
+        }
+        assert!(world.slot(joiner).is_none());
     }
-    assert!(world.slot(joiner).is_none());
 }
 
 #[test]
@@ -195,14 +207,32 @@ fn a_slow_copier_stays_and_a_dead_joiner_frees_the_window() {
     assert_eq!(world.slot(slow).unwrap().incarnation, since.incarnation);
 }
 
-/// A slot counts from when it is given, and only one with a slot can try to reach the members.
 #[test]
-#[should_panic(expected = "anchors stop again")]
-fn known_issue_a_needed_joiner_that_reaches_no_peer_stops_anchors_at_each_try() {
-    let (mut world, joiner) = needing_a_joiner();
+fn a_needed_joiner_that_reaches_no_peer_holds_up_neither_anchors_nor_the_next_joiner() {
+    let (mut world, joiner) = needing_a_joiner(Format::NEWEST);
     world.script([joiner], |it| it.exchange_ms = 600_000);
-    world.run(5000);
     world.longest_gap = 0;
-    world.run(20_000);
-    assert!(world.longest_gap < 3000, "anchors stop again");
+    world.run(25_000);
+    let next = world.add_node();
+    world.until(3000, |it| it.is_member(next));
+    assert!(world.longest_gap < 500, "{}", world.longest_gap);
+}
+
+#[test]
+fn a_needed_joiner_counts_once_it_stores_blocks_and_goes_at_once_if_it_stops() {
+    let (mut world, joiner) = needing_a_joiner(Format::NEWEST);
+    world.script([joiner], |it| it.copy_ms = 600_000);
+    let counts = |it: &World| {
+        it.slot(joiner)
+            .is_some_and(|it| it.state == SlotState::Joining)
+    };
+    for _ in 0..4 {
+        world.script([joiner], |it| it.exchange_ms = 200);
+        world.until(20_000, counts);
+        world.script([joiner], |it| it.exchange_ms = 600_000);
+        world.longest_gap = 0;
+        world.until(2000, |it| it.slot(joiner).is_none());
+        world.await_anchors(2000);
+        assert!(world.longest_gap < 1500, "{}", world.longest_gap);
+    }
 }

@@ -27,7 +27,7 @@ impl World {
         let has_joiner = self.oracle.view().is_some_and(|view| {
             view.slots
                 .values()
-                .any(|slot| slot.state == SlotState::Joining)
+                .any(|slot| slot.state != SlotState::Member)
         });
         let is_sampled = has_joiner || u64::from(block.head().hash.0[0]) % SAMPLE == 0;
         if !is_sampled || self.nodes().len() > MAX_NODES {
@@ -44,7 +44,13 @@ impl World {
             .oracle
             .views
             .range(since.map_or(0, |(epoch, _)| *epoch)..);
-        let staying = |view: &View| view.slots.values().filter(|slot| !slot.leaving).count();
+        let staying = |view: &View| {
+            let counted = view
+                .slots
+                .values()
+                .filter(|it| it.state != SlotState::Trial);
+            counted.filter(|slot| !slot.leaving).count()
+        };
         let slots = views.map(|(_, view)| staying(view)).min().unwrap_or(0);
         // A host may destroy what was stored, which is why it takes a majority.
         let holders = self.nodes().filter(|&machine| {
