@@ -22,6 +22,7 @@ use crate::{
     Written,
     config::Config,
     driver::{self, Answer, Command, Derive, Operation},
+    pin,
     renewal::{self, Session},
 };
 
@@ -41,12 +42,8 @@ pub struct Client {
 impl Client {
     /// Returns at once and connects in the background, on the current Tokio runtime.
     pub fn new(config: Config) -> Self {
-        Self {
-            session: Session::of(&config.credential),
-            commands: driver::spawn(config),
-            changed_keys: Arc::default(),
-            writes: Arc::default(),
-        }
+        let session = Session::of(&config.credential);
+        Self::over(driver::spawn(config), session)
     }
 
     /// Like [`Client::new`], and keeps its certificate good: it logs in, or renews a renewable one, or
@@ -60,16 +57,54 @@ impl Client {
             ));
         }
         let config = profile.config()?;
-        let client = Self::new(config.clone());
-        let (session, commands) = (client.session.clone(), client.commands.downgrade());
+        let ((commands, receiver), session) = (driver::channel(), Session::of(&config.credential));
         let renew_at = session.first_renewal(&config.credential);
-        tokio::spawn(renewal::follow_files(
-            profile.clone(),
-            (config, renew_at),
-            session,
-            commands,
-        ));
+        let (profile, weak) = (profile.clone(), commands.downgrade());
+        let client = Self::over(commands, session.clone());
+        tokio::spawn(async move {
+            let config = Self::pin(&profile, config, &weak).await;
+            driver::start(config.clone(), receiver);
+            renewal::follow_files(profile, (config, renew_at), session, weak).await
+        });
         Ok(client)
+    }
+
+    /// Gives `config` its [pin], if it wants one. Unless a node answers soon, that comes later, by the profile's files.
+    async fn pin(
+        profile: &Profile,
+        mut config: Config,
+        user: &mpsc::WeakSender<Command>,
+    ) -> Config {
+        let Some(file) = pin::wanted(profile, &config) else {
+            return config;
+        };
+        let (files, first, user) = (profile.clone(), config.clone(), user.clone());
+        let asking = tokio::spawn(async move {
+            let mut pause = pin::PATIENCE;
+            while user.strong_count() > 0 {
+                let client = Self::new(files.config().unwrap_or_else(|_| first.clone()));
+                if let Ok(status) = client.status().await
+                    && pin::note(file.clone(), status).await.is_some()
+                {
+                    return;
+                }
+                drop(client);
+                tokio::time::sleep(pause).await;
+                pause = pin::LONGEST_PAUSE.min(2 * pause);
+            }
+        });
+        _ = tokio::time::timeout(pin::PATIENCE, asking).await;
+        config.credential = profile.read_credential().unwrap_or(config.credential);
+        config
+    }
+
+    fn over(commands: mpsc::Sender<Command>, session: Arc<Session>) -> Self {
+        Self {
+            commands,
+            session,
+            changed_keys: Arc::default(),
+            writes: Arc::default(),
+        }
     }
 
     /// Returns at once. Requests wait for the first login.
@@ -83,12 +118,7 @@ impl Client {
             session.clone(),
             channel,
         ));
-        Self {
-            commands,
-            session,
-            changed_keys: Arc::default(),
-            writes: Arc::default(),
-        }
+        Self::over(commands, session)
     }
 
     /// When its certificate ends, in Unix time, if it has one.

@@ -24,6 +24,7 @@ mod driver;
 mod named;
 mod notary;
 mod pages;
+mod pin;
 mod profile;
 mod renewal;
 #[doc(hidden)]

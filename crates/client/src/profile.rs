@@ -8,7 +8,7 @@ use std::{
 };
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use kedge_core::{trust::TrustRoot, wire};
+use kedge_core::{format::Format, ids::Hash, trust::TrustRoot, wire};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -203,7 +203,20 @@ impl Profile {
 
     pub(crate) fn read_credential(&self) -> Result<Credential, ProfileError> {
         let (path, pem) = self.credential_pem()?;
-        Credential::from_pem(&pem).map_err(|error| ProfileError::Credential(path, error))
+        let mut credential =
+            Credential::from_pem(&pem).map_err(|error| ProfileError::Credential(path, error))?;
+        if let Some(file) = self.pin_file(&credential) {
+            credential.1 = read_pin(&file)?;
+        }
+        Ok(credential)
+    }
+
+    /// Where it notes the master secret's hash, if nothing else holds this credential to one secret.
+    pub(crate) fn pin_file(&self, credential: &Credential) -> Option<PathBuf> {
+        // A cluster that began at format 1 never makes another.
+        let may_change = self.trust_root.charter.format >= Format::V2;
+        (may_change && self.path.is_some() && !credential.names_a_secret())
+            .then(|| self.beside(format!("secret-{:.8}.pin", self.trust_root.cluster())))
     }
 
     /// The certificate's file, and the text of the certificate and its key.
@@ -289,6 +302,15 @@ impl fmt::Debug for Profile {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Profile({:?})", self.source())
     }
+}
+
+fn read_pin(file: &Path) -> Result<Option<Hash>, ProfileError> {
+    if matches!(file.try_exists(), Ok(false)) {
+        return Ok(None);
+    }
+    let why = "it must hold the master secret's hash, as `kedge status` shows it";
+    let pinned = files::read_text(file)?.trim().parse().map(Some);
+    pinned.map_err(|_| ProfileError::Invalid(file.into(), why.into()))
 }
 
 const DAMAGED_ROOT: &str = "its trust_root is damaged; copy the profile again";

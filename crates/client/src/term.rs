@@ -2,8 +2,13 @@
 
 use std::time::Duration;
 
-use kedge_core::login::{BACKDATE, RENEWABLE};
+use kedge_core::{
+    genesis::UNBOUND,
+    login::{BACKDATE, RENEWABLE},
+    policy::split_uri,
+};
 use rand::RngExt;
+use x509_parser::extensions::GeneralName;
 
 use crate::Credential;
 
@@ -25,6 +30,18 @@ impl Credential {
             ends_ms: ms(certificate.validity().not_after),
             is_renewable: units.any(|it| it.as_str() == Ok(RENEWABLE)),
         })
+    }
+
+    pub(crate) fn names_a_secret(&self) -> bool {
+        let named = || {
+            let (_, certificate) = x509_parser::parse_x509_certificate(self.certificate()).ok()?;
+            let names = certificate.subject_alternative_name().ok()??;
+            names.value.general_names.iter().find_map(|it| match it {
+                GeneralName::URI(uri) => split_uri(uri)?.1,
+                _ => None,
+            })
+        };
+        named().is_some_and(|it| it != UNBOUND)
     }
 
     /// The client's own, in DER.

@@ -8,6 +8,7 @@ use std::{
 
 use kedge_core::{
     check_handshake_signatures,
+    hello::pin_offer,
     ids::{ClusterId, Hash, PublicKey},
     lease::Roster,
     login::PetitionKey,
@@ -89,6 +90,7 @@ impl Trust {
     pub(crate) fn tls(&self, credential: &Credential) -> Arc<ClientConfig> {
         let mut config = self.config();
         config.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(credential.0.clone()));
+        config.alpn_protocols = Vec::from_iter(credential.1.map(pin_offer));
         Arc::new(config)
     }
 
@@ -115,7 +117,11 @@ pub(crate) fn signer(key: PrivateKeyDer<'static>) -> Result<Arc<dyn SigningKey>,
 
 /// A client certificate and its private key.
 #[derive(Clone)]
-pub struct Credential(pub(crate) Arc<CertifiedKey>);
+pub struct Credential(
+    pub(crate) Arc<CertifiedKey>,
+    /// The master secret that its client is pinned to, if the certificate names none.
+    pub(crate) Option<Hash>,
+);
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum CredentialError {
@@ -143,10 +149,10 @@ impl Credential {
     }
 
     pub(crate) fn of(certificate: bytes::Bytes, key: Arc<dyn SigningKey>) -> Self {
-        Self(Arc::new(CertifiedKey::new(
-            vec![certificate.to_vec().into()],
-            key,
-        )))
+        Self(
+            Arc::new(CertifiedKey::new(vec![certificate.to_vec().into()], key)),
+            None,
+        )
     }
 
     pub(crate) fn sign(&self, message: &[u8]) -> Result<(SignatureScheme, Vec<u8>), rustls::Error> {
@@ -163,7 +169,7 @@ impl Credential {
         key: PrivateKeyDer<'static>,
     ) -> Result<Self, CredentialError> {
         match CertifiedKey::from_der(chain, key, &PROVIDER) {
-            Ok(key) => Ok(Self(Arc::new(key))),
+            Ok(key) => Ok(Self(Arc::new(key), None)),
             Err(rustls::Error::InconsistentKeys(_)) => Err(CredentialError::Mismatch),
             Err(error) => Err(CredentialError::Unusable(error.to_string())),
         }
@@ -172,7 +178,7 @@ impl Credential {
 
 impl PartialEq for Credential {
     fn eq(&self, other: &Self) -> bool {
-        self.0.cert == other.0.cert
+        self.0.cert == other.0.cert && self.1 == other.1
     }
 }
 

@@ -6,9 +6,13 @@
 use crate::{
     error::{Code, Error},
     ids::Hash,
-    policy::{App, Caller},
+    policy::{App, Caller, Policy, Role},
     view::{SecretState, View},
 };
+
+/// What a certificate names in place of the master secret, if its issuer has never seen one. It gets keys
+/// only by a [pin](crate::hello::pin_offer). Releases before 0.4.0 take it for another secret's, and refuse it.
+pub const UNBOUND: Hash = Hash([0xff; 32]);
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Genesis {
@@ -43,12 +47,40 @@ impl View {
     /// Returns the caller's app if it may read and derive here, at cluster time `time_ms`.
     pub fn authorize(&self, caller: &Caller, time_ms: u64) -> Result<&App, Error> {
         // † After a restore of every folder, only the client's certificate remembers the first secret.
-        if caller.secret.is_some() && caller.secret != self.secret.anchored_hash() {
-            let why = "this certificate is for another master secret: the cluster was restored from \
+        if (caller.secret)
+            .is_some_and(|it| it != UNBOUND && Some(it) != self.secret.anchored_hash())
+        {
+            let why = "this certificate is for another master secret, or its client has had keys from one: the cluster was restored from \
                        before its genesis; see docs/recovery.md, and issue no new certificate";
             return Err(Error::new(Code::Forbidden, why));
         }
         self.policy.authorize(caller, time_ms)
+    }
+}
+
+impl Caller {
+    /// Holds it to the secret that its client has had keys from, unless its certificate names one.
+    pub fn pin(&mut self, pinned: Option<Hash>) {
+        if self.secret.is_none_or(|it| it == UNBOUND) {
+            self.secret = pinned.or(self.secret);
+        }
+    }
+}
+
+impl Policy {
+    /// As [`Self::role_of`], for a caller that asks for keys.
+    pub fn role_for_keys<'a>(
+        &self,
+        app: &'a App,
+        caller: &Caller,
+    ) -> Result<Option<&'a Role>, Error> {
+        // † A cluster whose folders have all gone back can't know that this client has had other keys.
+        if caller.secret == Some(UNBOUND) {
+            let why = "this certificate names no master secret, so its keys could change: have an admin run \
+                       `kedge app issue --renew`, or use Kedge's own client with a profile in a folder that it can write";
+            return Err(Error::new(Code::Forbidden, why));
+        }
+        self.role_of(app, caller)
     }
 }
 

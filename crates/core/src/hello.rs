@@ -1,13 +1,26 @@
 //! What a library client says in its TLS hello, before the node has spent anything on it.
 //!
 //! It travels as further protocols beside [`frames::ALPN`], which no node chooses and older ones ignore.
-//! Nothing here is proved, so it decides only whose handshake comes first.
+//! Nothing here is proved, so it decides only whose handshake comes first, and what the client asks to be refused.
 
 use std::time::Duration;
 
-use crate::{frames, ids::Nonce};
+use crate::{
+    frames,
+    ids::{Hash, Nonce},
+};
 
 const NEED_PREFIX: &[u8] = b"kedge/1 need ";
+const PIN_PREFIX: &[u8] = b"kedge/1 secret ";
+
+/// Names the only master secret that the client takes, for a certificate that names none. The handshake's signatures cover it.
+pub fn pin_offer(secret: Hash) -> Vec<u8> {
+    [PIN_PREFIX, &secret.0].concat()
+}
+
+pub fn pin_among<'a>(mut protocols: impl Iterator<Item = &'a [u8]>) -> Option<Hash> {
+    protocols.find_map(|it| it.strip_prefix(PIN_PREFIX)?.try_into().ok().map(Hash))
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Hello {

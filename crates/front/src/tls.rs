@@ -7,7 +7,7 @@ use std::{
 
 use kedge_core::{
     check_handshake_signatures, frames,
-    hello::Hello,
+    hello::{Hello, pin_among},
     login::ALPN as LOGIN_ALPN,
     policy::{Caller, Policy},
     trust::TrustRoot,
@@ -85,6 +85,7 @@ impl Tls {
         }
         let mut start = LazyConfigAcceptor::new(Acceptor::default(), Socket::new(stream)).await?;
         let hello = start.client_hello().alpn().and_then(Hello::read);
+        let pinned = start.client_hello().alpn().and_then(pin_among);
         start.io.awaits_turn = true;
         tokio::select! {
             biased;
@@ -143,10 +144,11 @@ impl Tls {
             Box::pin(login::serve(stream, from, lane)).await?;
             return Ok(None);
         }
-        let Some(caller) = verifier.caller.get().cloned() else {
+        let Some(mut caller) = verifier.caller.get().cloned() else {
             Box::pin(unjudged::turn_away(stream, refuges(gate))).await?;
             return Ok(None);
         };
+        caller.pin(pinned);
         Ok(Some(Accepted {
             stream,
             caller,

@@ -2,11 +2,15 @@
 
 mod common;
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Command};
 
-use common::{Cluster, Ran, Run, Running, kedge, wait_until};
+use common::{Cluster, Curl, Ran, Run, Running, kedge, wait_until};
 use kedge_client::Profile;
-use kedge_server::genesis::{Memory, RegistryMemo};
+use kedge_server::{
+    files::{ClientCaKey, Stored},
+    genesis::{Memory, RegistryMemo},
+    x509::{Ca, Certified},
+};
 use rustix::process::Signal;
 
 fn admin(cluster: &Cluster, line: &str) -> Ran {
@@ -110,7 +114,7 @@ fn replicas_that_were_all_replaced_form_a_group_from_empty_disks() {
 }
 
 fn lay_out(home: &Path) {
-    let mut init = std::process::Command::new(common::KEDGE);
+    let mut init = Command::new(common::KEDGE);
     init.arg("init").arg(home);
     init.args(["--authority", &common::own_address()]);
     for region in ["a", "b", "c"] {
@@ -141,13 +145,80 @@ fn no_certificate_is_issued_before_there_is_a_master_secret() {
     assert!(!out.with_extension("pem").exists());
 }
 
+/// Runs a copy of `home`, in which nothing has ever run, until it serves the app `pay`.
+fn begin(home: &Path, copy: &Path) -> Vec<Running> {
+    Command::new("cp").arg("-a").args([home, copy]).run().ok();
+    let mut servers = vec![Running::serve("authority", &copy.join("authority-0"))];
+    for (role, number) in ["registry", "node"]
+        .iter()
+        .flat_map(|it| [0, 1, 2].map(|n| (it, n)))
+    {
+        servers.push(Running::serve(role, &copy.join(format!("{role}-{number}"))));
+    }
+    let admin = |arguments: &[&str]| kedge(copy.join("admin.toml")).args(arguments).run().ok();
+    admin(&["status", "--wait", "2m"]);
+    admin(&["app", "create", "pay"]);
+    servers
+}
+
 #[test]
-#[should_panic(expected = "the certificate names no secret")]
-fn known_issue_a_profile_that_never_reached_the_registry_issues_for_any_secret() {
+fn a_certificate_that_names_no_secret_gets_no_keys_of_a_second() {
     let folder = tempfile::tempdir().unwrap();
-    let (home, out) = (folder.path().join("prod"), folder.path().join("early.toml"));
+    let path = |name: &str| folder.path().join(name);
+    let (home, addresses) = (path("prod"), [(); 3].map(|()| common::own_address()));
     lay_out(&home);
-    let issued = issue(&home, &out);
-    let is_safe = issued.code != Some(0) || !issued.json()["secret_hash"].is_null();
-    assert!(is_safe, "the certificate names no secret");
+    for (number, address) in addresses.iter().enumerate() {
+        let mut issue = kedge(home.join("admin.toml"));
+        issue.args([
+            "platform",
+            "issue",
+            "--region",
+            ["a", "b", "c"][number],
+            "--address",
+            address,
+        ]);
+        issue
+            .arg("--out")
+            .arg(home.join(format!("node-{number}")))
+            .run()
+            .ok();
+    }
+    let profiles = ["early", "foreign"].map(|it| path(it).join("client.toml"));
+    profiles.iter().for_each(|it| drop(issue(&home, it).ok()));
+    // Like one from a user's own CA, or from an earlier release.
+    let pem = profiles[1].with_extension("pem");
+    let mut grant = Certified::from_pem(&fs::read_to_string(&pem).unwrap())
+        .unwrap()
+        .grant;
+    grant.secret = None;
+    let ca = Ca::for_clients(&ClientCaKey::read(&home.join("client-ca.key")).unwrap().0);
+    let made = ca.issue_client(&grant).unwrap();
+    fs::write(&pem, made.certificate + &made.key).unwrap();
+    let derive = |profile: &Path| kedge(profile).args(["derive", "k"]).run();
+    let url = format!("https://{}", addresses[0]);
+    let plain = Curl::new(
+        &home.join("ca.pem"),
+        &profiles[0].with_extension("pem"),
+        &url,
+    );
+    let derive_plainly = || plain.derive("k").status;
+
+    let first = begin(&home, &path("first"));
+    for profile in &profiles {
+        wait_until("a key", || derive(profile).code == Some(0));
+        derive(profile).ok();
+    }
+    drop(first);
+
+    let _second = begin(&home, &path("second"));
+    for profile in &profiles {
+        derive(profile).fails(7, "another master secret");
+    }
+    let mut renew = kedge(path("second/admin.toml"));
+    renew
+        .args(["app", "issue", "pay", "--renew", "--out"])
+        .arg(&profiles[0])
+        .run()
+        .ok();
+    assert_eq!(derive_plainly(), 200);
 }

@@ -123,8 +123,9 @@ impl Connection {
             let tcp = connect(&address, source).await?;
             tcp.set_nodelay(true)?;
             let (local, node) = (tcp.local_addr()?, tcp.peer_addr()?);
+            let protocols = [hello.protocols(), tls.alpn_protocols.clone()].concat();
             let stream = TlsConnector::from(tls)
-                .with_alpn(hello.protocols())
+                .with_alpn(protocols)
                 .connect(node.ip().into(), tcp)
                 .await?;
             let tls = stream.get_ref().1;

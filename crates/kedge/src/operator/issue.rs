@@ -11,6 +11,7 @@ use kedge_client::{Profile, files::read_text};
 use kedge_core::beacon::SEED_PREFIX;
 use kedge_core::{
     format::Format,
+    genesis::UNBOUND,
     ids::{AppName, Nonce},
     policy::{Access, RoleName},
     roots::Roots,
@@ -141,7 +142,9 @@ impl Issue {
              see \"Two master secrets\" in docs/recovery.md",
             pem.display()
         );
-        grant.secret = grant.secret.or(secret);
+        // † The first secret that its client gets keys from may be followed by another.
+        let is_unbound = memo.is_none() && operator.trust().charter.format >= Format::V2;
+        grant.secret = (grant.secret.or(secret)).or(is_unbound.then_some(UNBOUND));
         let instance = &grant.instance;
         let has_key = old_text.is_some_and(|text| text.contains("PRIVATE KEY"));
         let key = match &self.csr {
@@ -191,10 +194,11 @@ impl Issue {
         };
         text += &format!("\n  kedge --profile {} {example}", quoted(&profile));
         let secret = Certified::from_pem(&read_text(&pem)?)?.grant.secret;
-        if memo.is_none() && secret.is_none() {
-            text += "\nIt names no master secret, since this profile has seen none. Renew it once the cluster serves.";
+        if secret == Some(UNBOUND) {
+            text += "\nIt names no master secret, since this profile has seen none. Until you renew it, it gets keys \
+                     only through Kedge's own clients, which note the secret beside their profile.";
         }
-        json["secret_hash"] = json!(secret);
+        json["secret_hash"] = json!(secret.filter(|it| *it != UNBOUND));
         json["profile"] = json!(profile.to_string_lossy());
         Ok(Report::new(text, json))
     }
@@ -229,7 +233,7 @@ impl Issue {
             instance: kept_instance.map_or(instance, |old| old.instance.clone()),
             may_write: self.write || (!self.read_only && old.is_some_and(|old| old.may_write)),
             lifetime: lifetime.unwrap_or(LIFETIME),
-            secret: old.and_then(|old| old.secret),
+            secret: old.and_then(|old| old.secret).filter(|it| *it != UNBOUND),
             is_renewable: self.renewable || old.is_some_and(|old| old.is_renewable),
         })
     }
