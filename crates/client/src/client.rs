@@ -32,7 +32,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Client {
     commands: mpsc::Sender<Command>,
-    session: Arc<Session>,
+    pub(crate) session: Arc<Session>,
     /// The version of its last change to a named key.
     changed_keys: Arc<AtomicU64>,
     /// How many of its writes are not known to have been refused.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     crypto::{SecretKey, Signed, SigningKey, Statement, UnsealKey},
-    format::{Format, since_3},
+    format::{Format, since_3, since_4},
     ids::{ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey, SealKey},
     trust::{AdminSet, Endorsed, NotEndorsed, Succession, TrustRoot},
 };
@@ -31,6 +31,27 @@ pub fn sealing_key(seed: &SecretKey, cluster: &ClusterId) -> SecretKey {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Release {
     pub measurement: Hash,
+    /// It was proposed with an order, and counts only with the registry's [`Listed`] among its signatures.
+    #[serde(with = "since_4")]
+    pub awaits_order: bool,
+}
+
+impl Release {
+    /// One that the admins' signatures alone allow.
+    pub fn of(measurement: Hash) -> Self {
+        Self {
+            measurement,
+            awaits_order: false,
+        }
+    }
+}
+
+/// The registry's word that it has taken an order to allow this executable.
+#[derive(Serialize)]
+pub struct Listed(pub Hash);
+
+impl Statement for Listed {
+    const LABEL: &'static str = "kedge listed release";
 }
 
 impl Statement for Release {
@@ -168,6 +189,10 @@ pub enum AttestError {
         "the running executable ({0}) is not the allowed release; run `kedge release allow` on it, and copy the file that this makes into the server's releases folder"
     )]
     Measurement(Hash),
+    #[error(
+        "the registry has not taken the order for this release; run `kedge release allow` again"
+    )]
+    Unlisted,
     #[error("the claims are not signed by the credential's platform key")]
     Evidence,
     #[error("the attestation is not signed by this cluster's authority")]
@@ -286,6 +311,16 @@ fn check_release(
         return Err(AttestError::Measurement(measurement));
     }
     release.verify(root).map_err(AttestError::Release)?;
+    let is_listed = || {
+        let receipt = release.signatures.get(&root.registry);
+        receipt.is_some_and(|it| {
+            (it.verify(&root.registry, &root.cluster(), &Listed(measurement))).is_ok()
+        })
+    };
+    // † Whoever adds the last signature has the paper, also if its order has lapsed.
+    if release.statement.awaits_order && !is_listed() {
+        return Err(AttestError::Unlisted);
+    }
     Ok(())
 }
 

@@ -31,7 +31,14 @@ pub struct Custody {
     /// New data is stored under the last.
     #[serde(with = "crate::format::since_4")]
     pub guards: Vec<Guard>,
+    /// When the certificates of each dismissed key end at the latest, in cluster time. Those of an
+    /// app that it was a certifier of have their own entry.
+    #[serde(with = "crate::format::since_4")]
+    pub graces: BTreeMap<PublicKey, BTreeMap<Option<AppName>, u64>>,
 }
+
+/// How long a certificate can outlast its certifier: the default lifetime, so that the usual ones run their course.
+pub const GRACE_MS: u64 = 90 * 24 * 3_600_000;
 
 /// Any `threshold` of the holders can open a backup together.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +87,8 @@ pub enum CustodyChange {
     Roots(RootChange),
     /// The registry's own.
     Guard(Guard),
+    /// The registry's own, for [`Custody::graces`].
+    Grace(PublicKey, Option<AppName>, u64),
 }
 
 impl Custody {
@@ -94,10 +103,18 @@ impl Custody {
             || self.upheld.contains(&(*certifier, app.clone()))
     }
 
+    /// Whether it is too late for what `certifier` had certified for the app, whatever lifetime it chose.
+    pub fn has_ended(&self, certifier: &PublicKey, app: &AppName, time_ms: u64) -> bool {
+        let ends = self.graces.get(certifier);
+        let end = ends.and_then(|it| it.get(&Some(app.clone())).or(it.get(&None)));
+        end.is_some_and(|it| time_ms > *it) && !self.stands_by(certifier, app)
+    }
+
     /// A restored cluster has no delegates, and renews just what the old one did.
     pub fn inherit(&mut self, old: &Self) {
         self.dismissed.clone_from(&old.dismissed);
         self.upheld.clone_from(&old.upheld);
+        self.graces.clone_from(&old.graces);
         for (key, duties) in old
             .delegates
             .iter()
@@ -125,6 +142,9 @@ impl Custody {
             CustodyChange::BackedUp(note) => self.last_backup = Some(note),
             CustodyChange::Roots(change) => self.roots.apply(change),
             CustodyChange::Guard(guard) => self.guards.push(guard),
+            CustodyChange::Grace(key, app, end_ms) => {
+                self.graces.entry(key).or_default().insert(app, end_ms);
+            }
         }
     }
 }
@@ -196,6 +216,9 @@ impl fmt::Display for CustodyChange {
             Self::Escrow(escrow) => escrow.statement.fmt(f),
             Self::Roots(change) => change.fmt(f),
             Self::Guard(_) => f.write_str("do what only the registry may do with the disks' keys"),
+            Self::Grace(..) => {
+                f.write_str("do what only the registry may do with certificates' ends")
+            }
             Self::Grant(key, duties) => {
                 let duties = Vec::from_iter(duties.iter().map(Duty::to_string));
                 write!(f, "let key {key} {}", duties.join(", "))

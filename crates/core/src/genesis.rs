@@ -47,11 +47,11 @@ impl View {
     /// Returns the caller's app if it may read and derive here, at cluster time `time_ms`.
     pub fn authorize(&self, caller: &Caller, time_ms: u64) -> Result<&App, Error> {
         // † After a restore of every folder, only the client's certificate remembers the first secret.
-        if (caller.secret)
-            .is_some_and(|it| it != UNBOUND && Some(it) != self.secret.anchored_hash())
+        if caller.secret.is_some()
+            && ![Some(UNBOUND), self.secret.anchored_hash()].contains(&caller.secret)
         {
-            let why = "this certificate is for another master secret, or its client has had keys from one: the cluster was restored from \
-                       before its genesis; see docs/recovery.md, and issue no new certificate";
+            let why = "this certificate is for another master secret, or its client has had keys from one: \
+                       the cluster was restored from before its genesis; see docs/recovery.md, and issue no new certificate";
             return Err(Error::new(Code::Forbidden, why));
         }
         self.policy.authorize(caller, time_ms)

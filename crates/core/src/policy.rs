@@ -342,6 +342,14 @@ impl Policy {
         if (caller.chain.root).is_some_and(|it| it < self.custody.roots.retired_below) {
             return forbid("the root that signed this certificate is retired; get a new one");
         }
+        // † It chose the certificate's lifetime itself.
+        if (caller.chain.certifier)
+            .is_some_and(|it| self.custody.has_ended(&it, &caller.app, time_ms))
+        {
+            return forbid(
+                "the key that certified this client was dismissed over 90 days ago; get a new certificate",
+            );
+        }
         if self.has_nearer_ca(caller) {
             return forbid(
                 "a listed intermediate CA now decides who this is; connect again, or have its present certificate added",

@@ -45,6 +45,9 @@ pub struct Roots {
     pub retired_below: u32,
     /// Platforms that have lost their registry slot.
     pub former_replicas: BTreeSet<NodeId>,
+    /// The newest to which clients have been moved.
+    #[serde(with = "crate::format::since_4")]
+    pub moved: u32,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +59,7 @@ pub struct Root {
     pub copies: BTreeMap<NodeId, Sealed>,
 }
 
-/// Admins order the first two. The rest are the registry's own.
+/// Admins order the first two, and the last. The rest are the registry's own.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RootChange {
     Order,
@@ -65,6 +68,8 @@ pub enum RootChange {
     Add(Root),
     Copy(u32, NodeId, Sealed),
     Depart(NodeId),
+    /// Clients are being moved to this one.
+    Moved(u32),
 }
 
 impl Roots {
@@ -74,6 +79,19 @@ impl Roots {
 
     pub fn is_due(&self) -> bool {
         self.ordered > self.newest()
+    }
+
+    /// Whether the earlier roots can be retired, if clients were last moved to this one.
+    pub fn check_moved(&self, moved: u32) -> Result<(), String> {
+        // † Those clients trust no other root.
+        if (1..self.newest()).contains(&moved) {
+            return Err(format!(
+                "nothing was retired: clients were last moved to root {moved}, and the registry has made root {} since. \
+                 Retiring would cut them off, so move them again first: see docs/custody.md",
+                self.newest()
+            ));
+        }
+        Ok(())
     }
 
     /// The numbers and node CAs of those that are not retired, oldest first. `first` is the trust root's.
@@ -100,6 +118,7 @@ impl Roots {
         }
         self.ordered = self.ordered.max(other.ordered);
         self.retired_below = self.retired_below.max(other.retired_below);
+        self.moved = self.moved.max(other.moved);
         self.former_replicas.extend(&other.former_replicas);
     }
 
@@ -107,6 +126,7 @@ impl Roots {
         match change {
             RootChange::Order => self.ordered += 1,
             RootChange::Retire(below) => self.retired_below = below,
+            RootChange::Moved(number) => self.moved = number,
             RootChange::Add(root) => self.later.push(root),
             RootChange::Copy(number, platform, sealed) => {
                 if let Some(root) = self.later.iter_mut().find(|it| it.number == number) {
@@ -131,6 +151,7 @@ impl fmt::Display for RootChange {
                 f,
                 "retire the registry's roots before number {below}, and revoke their client CAs"
             ),
+            Self::Moved(number) => write!(f, "note that clients move to root {number}"),
             Self::Add(_) | Self::Copy(..) | Self::Depart(_) => {
                 f.write_str("do what only the registry may do with its roots")
             }

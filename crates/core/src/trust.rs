@@ -135,6 +135,19 @@ impl TrustRoot {
         Ok(admins)
     }
 
+    /// Whether papers that were signed for an earlier set can pass for those of the last of these.
+    pub fn revives_papers(&self, successions: &[Succession]) -> bool {
+        let Some((Succession { admins, .. }, before)) = successions.split_last() else {
+            return false;
+        };
+        let could_sign = |earlier: &AdminSet| {
+            let stayed = earlier.keys.iter().filter(|it| admins.keys.contains(it));
+            stayed.count() >= admins.threshold.into()
+        };
+        let mut earlier = before.iter().map(|it| &it.admins).chain([&self.admins]);
+        admins.generation < FIRST_BINDING_GENERATION && earlier.any(could_sign)
+    }
+
     /// Drops each signature that is not by one of the admins before. Anyone can add such entries.
     pub fn trim(&self, successions: &mut [Succession]) {
         let mut before = &self.admins;
@@ -193,11 +206,6 @@ impl AdminSet {
             true => next | FIRST_BINDING_GENERATION,
             false => next,
         }
-    }
-
-    /// Whether papers that some of its keys signed for earlier sets can pass for its own.
-    pub fn takes_earlier_papers(&self) -> bool {
-        (1..FIRST_BINDING_GENERATION).contains(&self.generation)
     }
 
     /// † Successions are public, so with a bare signature they would revive what `admin set` ended.

@@ -242,7 +242,7 @@ fn endorse<T: Statement>(statement: T, signers: &[u8]) -> Endorsed<T> {
 }
 
 fn release(measurement: Hash) -> Release {
-    Release { measurement }
+    Release::of(measurement)
 }
 
 fn platform() -> Platform {

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
-    ids::Hash,
+    ids::{Hash, PublicKey},
     login::RENEWABLE,
     policy::{Caller, ClientCa, ClientId, ClientUri, Policy},
 };
@@ -85,6 +85,11 @@ impl Grounds {
             }
         }
     }
+}
+
+/// The key that had the registry issue a certificate is its subject's locality.
+pub fn certifier_in(subject: &X509Name<'_>) -> Option<PublicKey> {
+    (subject.iter_locality()).find_map(|it| it.as_str().ok()?.parse().ok())
 }
 
 /// A listed CA with its hash, and one certificate from which its chains start, with that anchor's id.
@@ -193,6 +198,7 @@ pub fn identify(
             .filter_map(|it| ClientId::of_ca(&it.der()))
             .collect();
         caller.chain.serial = Some(ClientId::of(&ClientId::serial_name(leaf.serial())));
+        caller.chain.certifier = terms.certifier;
         // A bundle's root goes by its key, under whichever name it vouched.
         let is_bundled = ca.named.is_some() && ca.tokens().is_none();
         let key = is_bundled.then(|| ClientId::of_ca(root)).flatten();
@@ -245,6 +251,7 @@ struct Terms {
     may_certify: bool,
     max_intermediates: usize,
     grounds: Option<Grounds>,
+    certifier: Option<PublicKey>,
 }
 
 impl Terms {
@@ -259,6 +266,7 @@ impl Terms {
         Ok(Self {
             issuer: certificate.issuer().as_raw().into(),
             grounds: Grounds::of_subject(certificate.subject()),
+            certifier: certifier_in(certificate.subject()),
             starts_ms: ms(certificate.validity().not_before),
             ends_ms: ms(certificate.validity().not_after),
             may_sign: usage.as_ref().is_none_or(|it| it.value.digital_signature()),

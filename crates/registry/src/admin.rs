@@ -12,7 +12,7 @@ mod status;
 use std::{collections::BTreeSet, fmt};
 
 pub use certify::Certify;
-pub use delegates::{Member, Members};
+pub use delegates::{Lineup, Member, Members};
 use kedge_core::{
     attest::Platform,
     audit::{AuditHead, AuditKey},
@@ -113,6 +113,8 @@ pub enum Call {
     RootFor(Box<Endorsed<Platform>>),
     /// Whether a majority of members have saved a view of this epoch or later. From format 4 on.
     Saved(u64),
+    /// The registry's signature on [`Listed`](kedge_core::attest::Listed), for an allowed release. From format 4 on.
+    Receipt(Hash),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -147,6 +149,7 @@ pub enum Answer {
     Certificate(String),
     /// False if too few members store blocks, so that waiting would not help.
     Saved(bool),
+    Receipt(Signature),
 }
 
 /// What it takes to read one key node's audit trail, and to see that none of it is missing.
@@ -247,7 +250,15 @@ impl Action {
             self,
             Self::Revoke(_) | Self::Destroy(_, Destruction::CallOff)
                 // An escrow carries the threshold's signatures itself.
-                | Self::Custody(CustodyChange::Escrow(_) | CustodyChange::Dismiss(_) | CustodyChange::BackedUp(_)) | Self::Withdraw(_)
+                | Self::Custody(CustodyChange::Escrow(_) | CustodyChange::Dismiss(_) | CustodyChange::BackedUp(_) | CustodyChange::Roots(RootChange::Moved(_))) | Self::Withdraw(_)
+        )
+    }
+
+    /// Whoever can move clients may note that, so any delegate too.
+    pub(crate) fn notes_a_move(&self) -> bool {
+        matches!(
+            self,
+            Self::Custody(CustodyChange::Roots(RootChange::Moved(_)))
         )
     }
 
@@ -301,7 +312,11 @@ impl Action {
             | Self::RaiseFormat(_) => Format::needed_by(self),
             Self::SetTime(_) => Format::V2,
             Self::RemoveWithLoss(_) => Format::V4,
-            Self::Custody(CustodyChange::Guard(_)) => Format::V4,
+            Self::Custody(
+                CustodyChange::Guard(_)
+                | CustodyChange::Grace(..)
+                | CustodyChange::Roots(RootChange::Moved(_)),
+            ) => Format::V4,
             Self::Custody(CustodyChange::Escrow(_)) => Format::needed_by(self).max(Format::V3),
             Self::Custody(_) | Self::Certify(_) | Self::Rotate | Self::Retire(..) => Format::V3,
             Self::Withdraw(_) | Self::Prune { .. } => Format::V3,

@@ -1,6 +1,7 @@
 //! A replica's side of its talk with admins.
 
 mod delegates;
+mod papers;
 mod saved;
 mod shelf;
 
@@ -75,6 +76,7 @@ enum Wish {
     Foresee(Box<Action>),
     Order(Box<Pending>),
     Saved(u64),
+    Receipt(Hash),
 }
 
 struct Pending {
@@ -84,7 +86,7 @@ struct Pending {
     insists: bool,
 }
 
-/// A recovery that answered this replica's challenge, until the new group has recorded it.
+/// A recovery that answered this replica's challenge, until it has ended.
 struct Recovering {
     order: Pending,
     leave: Authorisation,
@@ -161,6 +163,7 @@ impl Registry {
             Call::Members => return Ok(Wish::Members),
             Call::RootFor(platform) => return Ok(Wish::Root(platform)),
             Call::Saved(epoch) => return Ok(Wish::Saved(epoch)),
+            Call::Receipt(release) => return Ok(Wish::Receipt(release)),
             Call::Status => return Ok(Wish::Status),
             Call::Actions => return Ok(Wish::Actions(u64::MAX)),
             Call::ActionsThrough(last) => return Ok(Wish::Actions(last)),
@@ -246,8 +249,11 @@ impl Registry {
     pub(crate) fn serve_admins(&mut self) {
         self.log_actions();
         if let Some(mut recovering) = self.desk.recovering.take()
-            && self.state().record_of(&recovering.order.hash).is_none()
-            && self.now() < recovering.until
+            && match self.state().record_of(&recovering.order.hash) {
+                None => self.now() < recovering.until,
+                // The leader accepts a loss only on an order that a running replica repeats.
+                Some(_) => self.state().attempt() == Some(recovering.order.signed.order.nonce),
+            }
         {
             if self.group.group() > recovering.leave.group_above {
                 self.submit(&mut recovering.order, RESEND_RECOVERY_AFTER);
@@ -287,6 +293,7 @@ impl Registry {
                 Some(root)
             }
             Wish::Saved(epoch) if is_confirmed => self.saved(*epoch, is_late),
+            Wish::Receipt(release) if is_confirmed => Some(self.receipt_for(*release)),
             Wish::Members if is_confirmed => Some(Answer::Members(self.members())),
             Wish::Actions(last) if is_confirmed && !is_late => self.records_through(*last),
             Wish::Admits(caller) if is_confirmed => {
@@ -387,7 +394,7 @@ impl Registry {
         let checked = (state.check_order(&order.signed))
             .and_then(|()| state.scrutinize(&order.signed))
             .and_then(|()| state.check_renewers(&order.signed.order.action, &self.trust))
-            .and_then(|()| self.check_spare(&order.signed.order.action));
+            .and_then(|()| self.check_spare(&mut order.signed));
         if let Err(why) = checked.and_then(|()| self.check_readers(&mut order.signed)) {
             return Some(Answer::Refused(why));
         }

@@ -1,20 +1,21 @@
 //! Whether the registry can spare a replica.
 
 use kedge_consensus::Role;
-use kedge_core::ids::IncarnationId;
+use kedge_core::{format::Format, ids::IncarnationId};
 
-use crate::{Registry, admin::Action};
+use crate::{Registry, admin::Action, state::SignedOrder};
 
 impl Registry {
     /// Checks an order that shuts a replica out. Its successor votes only once a quorum has admitted it.
-    pub(crate) fn check_spare(&self, action: &Action) -> Result<(), String> {
-        let &Action::ReplaceReplica { slot, .. } = action else {
+    pub(crate) fn check_spare(&self, signed: &mut SignedOrder) -> Result<(), String> {
+        let Action::ReplaceReplica { slot, .. } = signed.order.action else {
             return Ok(());
         };
         let (pinned, processes) = (
             &self.state().view.policy.replicas,
             self.group.status().processes,
         );
+        signed.spared_among = (self.state().view.format >= Format::V4).then(|| pinned.clone());
         let votes = |slot: &u8| {
             let mut of_slot = processes.iter().filter(|it| it.peer.slot == *slot);
             of_slot.any(|it| {

@@ -17,6 +17,7 @@ use kedge_core::{
     trust::{Succession, TrustRoot},
     view::View,
 };
+use kedge_registry::admin::Lineup;
 use serde::{Deserialize, Serialize};
 
 use crate::files::Stored;
@@ -102,11 +103,25 @@ impl Memory {
         }
     }
 
-    /// A folder that can't be written goes without.
     pub fn note(&mut self, view: &View) {
-        if (self.note_secret(view) | self.note_registry(view))
-            && let Err(error) = self.copy_to(&self.folder)
-        {
+        let (policy, has_lineup) = (&view.policy, view.format >= Format::V3);
+        let is_news =
+            has_lineup && self.note_registry(view.epoch, Lineup::of(policy), &policy.custody.roots);
+        if self.note_secret(view) | is_news {
+            self.save();
+        }
+    }
+
+    /// For a delegate, which gets no view.
+    pub fn note_lineup(&mut self, epoch: u64, lineup: Lineup, roots: &Roots) {
+        if self.note_registry(epoch, lineup, roots) {
+            self.save();
+        }
+    }
+
+    /// A folder that can't be written goes without.
+    fn save(&self) {
+        if let Err(error) = self.copy_to(&self.folder) {
             tracing::warn!(
                 "cannot note the master secret's hash, and who the registry is: {error:#}"
             );
@@ -127,20 +142,20 @@ impl Memory {
         news.is_some()
     }
 
-    fn note_registry(&mut self, view: &View) -> bool {
-        let (policy, old) = (&view.policy, self.registry.as_deref());
-        if view.format < Format::V3 || old.is_some_and(|it| it.epoch >= view.epoch) {
+    fn note_registry(&mut self, epoch: u64, lineup: Lineup, roots: &Roots) -> bool {
+        let old = self.registry.as_deref();
+        if old.is_some_and(|it| it.epoch >= epoch) {
             return false;
         }
         let mut new = RegistryMemo {
             epoch: old.map_or(0, |it| it.epoch),
-            successions: policy.successions.clone(),
-            replicas: policy.replicas.clone(),
-            roots: policy.custody.roots.clone(),
+            successions: lineup.successions,
+            replicas: lineup.replicas,
+            roots: roots.clone(),
         };
         // The view notes no departure from before format 3, and a withdrawn replica only as revoked.
-        let left = (self.first_replicas.iter()).chain(&policy.banned_platforms);
-        (new.roots.former_replicas).extend(left.filter(|it| !policy.replicas.contains(it)));
+        let left = (self.first_replicas.iter()).chain(&lineup.banned);
+        (new.roots.former_replicas).extend(left.filter(|it| !new.replicas.contains(it)));
         // A registry that was rolled back counts its epochs up again.
         if let Some(old) = old {
             new.roots.keep(&old.roots);
@@ -153,7 +168,7 @@ impl Memory {
         }
         let is_news = old != Some(&new);
         if is_news {
-            new.epoch = view.epoch;
+            new.epoch = epoch;
             self.registry = Some(Arc::new(new));
         }
         is_news

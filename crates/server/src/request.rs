@@ -18,7 +18,7 @@ pub struct Certified {
     pub grant: ClientGrant,
     pub key: ClientKey,
     pub serial: Vec<u8>,
-    /// Of a renewable one from the registry.
+    /// Of one from the registry.
     pub certifier: Option<kedge_core::ids::PublicKey>,
 }
 
@@ -58,8 +58,7 @@ impl Certified {
                     .any(|it| it.as_str() == Ok(RENEWABLE)),
             },
             serial: certificate.serial.to_bytes_be(),
-            certifier: (certificate.subject().iter_locality())
-                .find_map(|it| it.as_str().ok()?.parse().ok()),
+            certifier: kedge_front::identity::certifier_in(certificate.subject()),
             key: ClientKey::new(certificate.public_key())?,
         })
     }

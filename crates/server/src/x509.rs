@@ -128,7 +128,7 @@ impl Ca {
         let key = SubjectPublicKeyInfo::from_der(&order.key).context("the key is not valid")?;
         let from = OffsetDateTime::from_unix_timestamp(order.from_s.try_into()?)?;
         let mut params = grant.params(from.into())?;
-        name_certifier(&mut params, order.is_renewable.then_some(order.certifier));
+        name_certifier(&mut params, Some(order.certifier));
         // Or a repeat of the order would escape a revocation by serial number.
         let serial: [u8; 16] = Hash::of("kedge serial", order).truncated();
         params.serial_number = Some(serial.to_vec().into());

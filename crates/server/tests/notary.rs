@@ -5,19 +5,23 @@ use std::time::{Duration, SystemTime};
 use kedge_core::{
     clock::Span,
     crypto::SecretKey,
+    custody::CustodyChange,
     error::Code,
     format::Format,
-    ids::Hash,
+    ids::{Hash, PublicKey},
     login::{Envelope, Petition, Plea, Ruling, Verdict, Wish},
     policy::{ClientCa, PolicyChange, Quota, UriScheme},
     trust::{RegistryRoot, TrustRoot},
     view::{Change, SecretState, View},
 };
+use kedge_front::identity::identify;
+use kedge_registry::admin::Certify;
 use kedge_server::{
     notary::{Facts, Notary, anchors::certificates},
-    x509::{Ca, ClientGrant},
+    x509::{Ca, ClientGrant, ClientKey},
 };
 use rcgen::{KeyPair, SigningKey};
+use rustls::crypto::aws_lc_rs;
 
 const ECDSA_P256_SHA256: u16 = 0x0403;
 
@@ -149,4 +153,45 @@ fn a_certificate_that_may_have_expired_is_neither_renewed_nor_refused() {
         });
         assert_eq!(scene.renew().err(), verdict);
     }
+}
+
+#[test]
+fn a_certificate_is_refused_once_its_certifiers_grace_is_over() {
+    let (mut scene, ca) = (
+        Scene::new(),
+        Ca::for_clients(&SecretKey::random(&mut rand::rng())),
+    );
+    let order = Certify {
+        app: "pay".parse().unwrap(),
+        instance: "a".into(),
+        may_write: false,
+        role: None,
+        from_s: scene.time_ms / 1000,
+        lifetime_s: 9999 * DAY_MS / 1000,
+        is_renewable: false,
+        certifier: PublicKey([7; 32]),
+        key: ClientKey::generate().unwrap().0.spki(),
+    };
+    let leaf = certificates(&ca.obey(&order, None).unwrap())
+        .unwrap()
+        .remove(0);
+    let (key, end_ms) = (order.certifier, scene.time_ms + DAY_MS);
+    let listed = ClientCa::new(ca.certificate().unwrap(), UriScheme::Native);
+    scene
+        .view
+        .apply(Change::Policy(PolicyChange::AddClientCa(listed)));
+    let algorithms = aws_lc_rs::default_provider().signature_verification_algorithms;
+    let cas = (&*scene.view.policy, &[][..]);
+    // Its connection is older than the dismissal.
+    let caller = identify(cas, &leaf.into(), &[], scene.time_ms, algorithms.all).unwrap();
+    for change in [
+        CustodyChange::Grace(key, None, end_ms),
+        CustodyChange::Dismiss(key),
+    ] {
+        scene
+            .view
+            .apply(Change::Policy(PolicyChange::Custody(change)));
+    }
+    let is_served = |time_ms| scene.view.authorize(&caller, time_ms).is_ok();
+    assert_eq!([end_ms, end_ms + 1].map(is_served), [true, false]);
 }

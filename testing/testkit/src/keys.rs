@@ -77,7 +77,7 @@ impl Keys {
     }
 
     pub fn release(&self, measurement: Hash) -> Endorsed<Release> {
-        self.endorse(Release { measurement })
+        self.endorse(Release::of(measurement))
     }
 
     pub fn enclave(&self, credential: &PlatformCredential, release: &Endorsed<Release>) -> StandIn {

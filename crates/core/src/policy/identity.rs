@@ -16,7 +16,7 @@ use super::{
 use crate::{
     error::{Code, Error},
     format::{Format, since_3},
-    ids::{AppName, Hash},
+    ids::{AppName, Hash, PublicKey},
 };
 
 const MAX_URI_BYTES: usize = 2048;
@@ -44,6 +44,9 @@ pub struct Chain {
     /// Which of the registry's roots signed it, after a login or a renewal.
     #[serde(with = "since_3")]
     pub root: Option<u32>,
+    /// The key that had the registry certify it. The first node checks it, so it stays there.
+    #[serde(skip)]
+    pub certifier: Option<PublicKey>,
     /// The CA as it was at the handshake. While it is the same, no mapping is matched again.
     #[serde(skip)]
     admitted_by: Aside<Option<Arc<ClientCa>>>,

@@ -2,10 +2,16 @@
 
 use anyhow::Result;
 use clap::Subcommand;
-use kedge_core::format::Format;
+use kedge_core::{
+    format::Format,
+    trust::{AdminSet, Endorsed},
+};
 use kedge_registry::admin::Action;
 
-use super::{Operator, proposal};
+use super::{
+    Operator, Registry,
+    proposal::{self, Change},
+};
 use crate::report::Report;
 
 #[derive(Subcommand)]
@@ -16,6 +22,25 @@ pub enum Command {
 
 impl Command {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
-        proposal::order(operator, Action::RaiseFormat(Format::NEWEST))
+        let (action, status) = (
+            Action::RaiseFormat(Format::NEWEST),
+            Registry::connect(operator)?.status(operator)?,
+        );
+        operator.check_genesis(&status.view)?;
+        let (order, policy) = (proposal::draft(action, &status), &status.view.policy);
+        let change = match operator.trust().revives_papers(&policy.successions) {
+            true => {
+                let admins = AdminSet {
+                    generation: policy.admins.next_generation(Format::NEWEST),
+                    ..policy.admins.clone()
+                };
+                Change::Raise(
+                    order,
+                    Endorsed::unsigned(admins, policy.successions.clone()),
+                )
+            }
+            false => Change::Order(order),
+        };
+        proposal::propose(operator, change, None)
     }
 }

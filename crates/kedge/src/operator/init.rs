@@ -227,7 +227,7 @@ impl Shape {
             platforms: Vec::new(),
         };
         let measurement = files::measure_self()?;
-        let release = founding.endorse(Release { measurement });
+        let release = founding.endorse(Release::of(measurement));
         fs::create_dir(operator.releases())?;
         if let Some(client_ca) = client_ca {
             client_ca.write(&folder.join(CLIENT_CA_KEY))?;

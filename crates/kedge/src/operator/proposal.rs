@@ -19,6 +19,7 @@ use kedge_core::{
     attest::{Issuer, Platform, Release, Role},
     crypto::{SecretKey, SigningKey, Statement},
     custody::{CustodyChange, Escrow},
+    format::Format,
     ids::{AppName, ClusterId, Hash, NodeId, Nonce, PublicKey},
     policy::App,
     trust::{AdminSet, Endorsed, Succession, TrustRoot},
@@ -72,6 +73,8 @@ pub enum Change {
     OwnReplica(Endorsed<Platform>, String, Endorsed<Order>),
     OwnIssuer(Endorsed<Issuer>),
     First(charter::First),
+    /// With the present admins as a new set, where papers from before them would otherwise still count.
+    Raise(Endorsed<Order>, Endorsed<AdminSet>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -194,6 +197,12 @@ impl Proposal {
                 "this proposal was made for admins who have since been replaced; make it again"
             );
         }
+        if let Change::Release(release, Some(_)) = &self.change {
+            ensure!(
+                release.statement.awaits_order || operator.memory()?.format() < Format::V4,
+                "this proposal would allow its release even if its order lapsed; make it again"
+            );
+        }
         match self.change.order() {
             // The registry judges what the last signer sends it.
             Some(order) if !is_last => origin::check_early(operator, &order.statement),
@@ -300,15 +309,17 @@ impl Change {
                 platforms.chain([&mut first.release as _]).collect()
             }
             Self::Admins(admins) => vec![admins],
+            Self::Raise(order, admins) => vec![order, admins],
             Self::Escrow(escrow) => vec![escrow],
         }
     }
 
     fn order(&self) -> Option<&Endorsed<Order>> {
         match self {
-            Self::Order(order) | Self::Replica(.., order) | Self::OwnReplica(.., order) => {
-                Some(order)
-            }
+            Self::Order(order)
+            | Self::Replica(.., order)
+            | Self::OwnReplica(.., order)
+            | Self::Raise(order, _) => Some(order),
             Self::Release(_, order) => order.as_ref(),
             _ => None,
         }
@@ -316,9 +327,10 @@ impl Change {
 
     fn order_mut(&mut self) -> Option<&mut Endorsed<Order>> {
         match self {
-            Self::Order(order) | Self::Replica(.., order) | Self::OwnReplica(.., order) => {
-                Some(order)
-            }
+            Self::Order(order)
+            | Self::Replica(.., order)
+            | Self::OwnReplica(.., order)
+            | Self::Raise(order, _) => Some(order),
             Self::Release(_, order) => order.as_mut(),
             _ => None,
         }
@@ -411,7 +423,14 @@ impl Effect for Order {
 
 impl Effect for Release {
     fn effect(&self) -> String {
-        format!("endorse the executable that measures {}", self.measurement)
+        let terms = match self.awaits_order {
+            true => "once the registry has taken its order",
+            false => "with or without an order, so that it never lapses",
+        };
+        format!(
+            "endorse the executable that measures {}, {terms}",
+            self.measurement
+        )
     }
 }
 

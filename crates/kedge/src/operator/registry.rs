@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, IsTerminal},
+    path::PathBuf,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -10,10 +11,10 @@ use std::{
 use anyhow::{Result, bail};
 use kedge_core::{
     attest::Platform,
-    crypto::Sealed,
+    crypto::{Sealed, Signature},
     error::{Code, Error},
     format::Format,
-    ids::{NodeId, Nonce},
+    ids::{Hash, NodeId, Nonce},
     policy::Caller,
     roots::Roots,
     trust::{Endorsed, Succession, TrustRoot},
@@ -25,6 +26,7 @@ use kedge_registry::admin::{
 use kedge_server::{
     admin::Admin,
     errand::{Errand, Pieces},
+    genesis::Memory,
     vetting::Vetting,
 };
 use tokio::runtime::{self, Runtime};
@@ -45,6 +47,8 @@ pub struct Registry {
     admin: Admin,
     runtime: Runtime,
     trust: TrustRoot,
+    /// The profile's.
+    folder: PathBuf,
 }
 
 impl Operator {
@@ -81,6 +85,7 @@ impl Registry {
             admin,
             runtime,
             trust,
+            folder: operator.resolve(".".as_ref()),
         })
     }
 
@@ -126,10 +131,17 @@ impl Registry {
         }
     }
 
-    /// What a delegate may know of the cluster.
+    /// What a delegate may know of the cluster. Its folder learns from this who the registry is.
     pub fn members(&self) -> Result<Members> {
         match self.settled(Call::Members)? {
-            Answer::Members(members) => Ok(members),
+            Answer::Members(members) => {
+                if let Some(lineup) = &members.lineup {
+                    self.trust.admins_after(&lineup.successions)?;
+                    let mut memory = Memory::of(&self.folder, &self.trust)?;
+                    memory.note_lineup(members.epoch, lineup.clone(), &members.roots);
+                }
+                Ok(members)
+            }
             other => Err(unexpected(other)),
         }
     }
@@ -177,6 +189,13 @@ impl Registry {
     pub fn root_for(&self, replica: &Endorsed<Platform>) -> Result<Sealed> {
         match self.settled(Call::RootFor(Box::new(replica.clone())))? {
             Answer::Root(sealed) => Ok(sealed),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    pub fn receipt_for(&self, release: Hash) -> Result<Signature> {
+        match self.settled(Call::Receipt(release))? {
+            Answer::Receipt(signature) => Ok(signature),
             other => Err(unexpected(other)),
         }
     }

@@ -7,6 +7,7 @@ use clap::{Args, Subcommand};
 use kedge_core::{
     attest::Release,
     error::{Code, Error},
+    format::Format,
     ids::Hash,
     trust::Endorsed,
 };
@@ -96,13 +97,14 @@ impl Named {
 }
 
 pub fn allow(operator: &mut Operator, measurement: Hash, offline: bool) -> Result<Report> {
-    let mut order = None;
+    let (mut order, mut release) = (None, Release::of(measurement));
     if !offline {
         let status = Registry::connect(operator)?.status(operator);
         let status = status.map_err(|it| it.context("if the cluster is stopped, add --offline"))?;
         order = Some(proposal::draft(Action::AllowRelease(measurement), &status));
+        release.awaits_order = status.view.format >= Format::V4;
     }
-    let release = Endorsed::unsigned(Release { measurement }, operator.present_successions()?);
+    let release = Endorsed::unsigned(release, operator.present_successions()?);
     proposal::propose(operator, Change::Release(release, order), None)
 }
 

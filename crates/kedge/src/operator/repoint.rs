@@ -36,7 +36,7 @@ impl Repoint {
             issue::blank_profile(operator)?,
             issue::later_cas(operator, &roots),
         );
-        root::note_moved(operator, &roots);
+        root::note_moved(operator, &roots)?;
         for (path, mut profile) in profiles {
             if profile.trust_root != new.trust_root {
                 (profile.seeds, profile.trust_root) = (new.seeds.clone(), new.trust_root.clone());

@@ -6,10 +6,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use kedge_core::{
     custody::CustodyChange,
+    format::Format,
     roots::{RootChange, Roots},
 };
 use kedge_registry::admin::Action;
@@ -48,7 +49,7 @@ impl Command {
         let change = match self {
             Self::List => return Ok(list(roots, &policy.replicas)),
             Self::Ca => {
-                note_moved(operator, roots);
+                note_moved(operator, roots)?;
                 let cas = roots.node_cas(&trust.node_ca);
                 let pem: String = cas.map(|it| certificate_pem(it.1)).collect();
                 return Ok(Report::new(pem.trim_end(), json!({"ca": pem})));
@@ -59,15 +60,9 @@ impl Command {
                     roots.newest() > 0,
                     "there is only one root; run `kedge root replace` first"
                 );
-                if let Some(moved) =
-                    moved_to(operator)?.filter(|it| (1..roots.newest()).contains(it))
-                {
-                    bail!(
-                        "nothing was retired: clients were last moved to root {moved}, and the registry has made root {} since. \
-                         Retiring would cut them off, so move them again first: see docs/custody.md",
-                        roots.newest()
-                    );
-                }
+                // From format 4 the registry knows too, also of other folders' moves.
+                let moved = moved_to(operator)?.unwrap_or(0).max(roots.moved);
+                roots.check_moved(moved).map_err(anyhow::Error::msg)?;
                 RootChange::Retire(roots.newest())
             }
         };
@@ -91,10 +86,20 @@ fn moved_path(operator: &Operator) -> PathBuf {
     operator.resolve(format!("moved-{:.8}.pem", operator.trust().cluster()).as_ref())
 }
 
-pub(super) fn note_moved(operator: &Operator, roots: &Roots) {
+/// Before any client gets the newest root, so that no admin retires it unawares.
+pub(super) fn note_moved(operator: &Operator, roots: &Roots) -> Result<()> {
+    if roots.moved < roots.newest() {
+        let registry = Registry::connect(operator)?;
+        if registry.members()?.format >= Format::V4 {
+            let action = Action::Custody(CustodyChange::Roots(RootChange::Moved(roots.newest())));
+            (registry.carry_out(&registry.own_order(operator, action)?))
+                .context("cannot tell the registry which root the clients get")?;
+        }
+    }
     if let Err(error) = Moved(roots.newest()).write(&moved_path(operator)) {
         eprintln!("kedge: cannot note which root the clients have: {error:#}");
     }
+    Ok(())
 }
 
 fn moved_to(operator: &Operator) -> Result<Option<u32>> {

@@ -19,7 +19,7 @@ pub struct Certify {
     pub from_s: u64,
     pub lifetime_s: u64,
     pub is_renewable: bool,
-    /// Who asks. A renewable certificate names it, and is not renewed once it is dismissed.
+    /// Who asks. The certificate names it, so that its dismissal ends renewals, and in time the certificate.
     pub certifier: PublicKey,
     /// The SubjectPublicKeyInfo to certify.
     pub key: Vec<u8>,

@@ -1,9 +1,13 @@
 //! What the registry tells a delegate, which has no admin's key.
 
+use std::collections::BTreeSet;
+
 use kedge_core::{
     format::Format,
     ids::{NodeId, Nonce},
+    policy::Policy,
     roots::Roots,
+    trust::Succession,
     view::Incarnation,
 };
 use serde::{Deserialize, Serialize};
@@ -27,6 +31,26 @@ pub struct Members {
     pub nodes: Vec<Member>,
     #[serde(with = "kedge_core::format::since_4")]
     pub branches: kedge_core::branches::Branches,
+    #[serde(with = "kedge_core::format::since_4")]
+    pub lineup: Option<Lineup>,
+}
+
+/// What it takes to tell the present replicas from former ones.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineup {
+    pub successions: Vec<Succession>,
+    pub replicas: Vec<NodeId>,
+    pub banned: BTreeSet<NodeId>,
+}
+
+impl Lineup {
+    pub fn of(policy: &Policy) -> Self {
+        Self {
+            successions: policy.successions.clone(),
+            replicas: policy.replicas.clone(),
+            banned: policy.banned_platforms.clone(),
+        }
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -4,13 +4,14 @@ use kedge_core::{
     attest::{Platform, Role},
     crypto::Sealed,
     custody::Duty,
+    format::Format,
     ids::{IncarnationId, NodeId, PublicKey},
     trust::Endorsed,
 };
 
 use crate::{
     Registry,
-    admin::{Answer, Call, Member, Members, Session},
+    admin::{Answer, Call, Lineup, Member, Members, Session},
 };
 
 impl Registry {
@@ -21,6 +22,9 @@ impl Registry {
             Call::Members => custody.delegates.contains_key(key),
             Call::Audit(_) | Call::Actions | Call::ActionsThrough(_) => {
                 custody.has(key, &Duty::Audit)
+            }
+            Call::Order(order) if order.statement.action.notes_a_move() => {
+                custody.delegates.contains_key(key)
             }
             Call::Order(order) => {
                 (order.statement.action.duty()).is_some_and(|duty| custody.has(key, &duty))
@@ -98,6 +102,7 @@ impl Registry {
             roots: view.policy.custody.roots.clone(),
             nodes: nodes.collect(),
             branches: view.branches.clone(),
+            lineup: (view.format >= Format::V4).then(|| Lineup::of(&view.policy)),
         }
     }
 }

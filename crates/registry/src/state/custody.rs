@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kedge_core::{
-    custody::{CustodyChange, Duty},
+    custody::{CustodyChange, Duty, GRACE_MS},
     format::Format,
     ids::{Hash, PublicKey},
     log::Header,
@@ -74,7 +74,31 @@ impl State {
             self.change_audit_keys();
         }
         for key in leavers {
+            self.begin_grace(key);
             self.set(PolicyChange::Custody(CustodyChange::Dismiss(key)));
+        }
+    }
+
+    /// Sets an end for what this key has certified, before it loses its duties.
+    pub(super) fn begin_grace(&mut self, key: PublicKey) {
+        let custody = &self.view.policy.custody;
+        let duties = custody.delegates.get(&key).into_iter().flatten();
+        let certified = duties.filter_map(|duty| match duty {
+            Duty::Certify(app) => Some(app),
+            _ => None,
+        });
+        let upheld = custody
+            .upheld
+            .iter()
+            .filter(|it| it.0 == key)
+            .map(|it| &it.1);
+        let mut apps = Vec::from_iter(certified.chain(upheld).cloned().map(Some));
+        // A second dismissal must not bring back what the first has ended.
+        apps.extend((!custody.graces.contains_key(&key)).then_some(None));
+        apps.retain(|_| self.view.format >= Format::V4);
+        for app in apps {
+            let grace = CustodyChange::Grace(key, app, self.time_ms.saturating_add(GRACE_MS));
+            self.set(PolicyChange::Custody(grace));
         }
     }
 
@@ -135,7 +159,9 @@ impl State {
                 if custody.has(key, &Duty::Audit) {
                     self.change_audit_keys();
                 }
+                self.begin_grace(*key);
             }
+            CustodyChange::Grace(..) => return Err("only the registry sets those ends".into()),
             CustodyChange::Guard(_) => return Err("only the registry makes its guards".into()),
             CustodyChange::Roots(change) => self.obey_on_roots(change, first_ca)?,
             // Or one wrong note would silence the warning for years.

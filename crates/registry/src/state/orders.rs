@@ -42,6 +42,9 @@ pub(crate) struct SignedOrder {
     /// For an order about roots: the trust root's client CA.
     #[serde(with = "kedge_core::format::since_3")]
     first_ca: Option<Hash>,
+    /// For a replica's replacement: those among whom a replica found that it can be spared.
+    #[serde(with = "kedge_core::format::since_4")]
+    pub spared_among: Option<Vec<NodeId>>,
 }
 
 impl SignedOrder {
@@ -62,6 +65,7 @@ impl SignedOrder {
                 .then(|| Lineage::of(&endorsed.successions)),
             appointers,
             readers: BTreeSet::new(),
+            spared_among: None,
             first_ca: matches!(order.action, Action::Custody(CustodyChange::Roots(_)))
                 .then(|| Hash::of_bytes(&trust.client_ca)),
         }
@@ -76,7 +80,10 @@ impl SignedOrder {
                 .iter()
                 .any(|key| policy.custody.has(key, &duty))
         };
-        if self.order.action.duty().is_some_and(has) {
+        let is_delegate = |key| policy.custody.delegates.contains_key(key);
+        if self.order.action.duty().is_some_and(has)
+            || (self.order.action.notes_a_move() && self.signers.iter().any(is_delegate))
+        {
             return Ok(());
         }
         let needed = match self.needs_one_admin() {
@@ -165,6 +172,8 @@ impl State {
         if self.record_of(&order).is_some()
             || self.check_order(&signed).is_err()
             || self.defers(action)
+            // † Another has lost its slot since. With no record, its replica judges this one again.
+            || (signed.spared_among.as_ref()).is_some_and(|it| *it != self.view.policy.replicas)
             || (self.view.format >= Format::V4 && self.scrutinize(&signed).is_err())
         {
             return;
@@ -298,6 +307,10 @@ impl State {
                 }
                 if policy.custody.guards.is_empty() {
                     self.guard_disks();
+                }
+                let dismissed = policy.custody.dismissed.iter();
+                for key in dismissed.filter(|it| !policy.custody.graces.contains_key(it)) {
+                    self.begin_grace(*key);
                 }
             }
             Action::Revoke(revocation) => self.revoke(revocation, &signed.signers)?,

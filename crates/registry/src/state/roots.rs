@@ -37,6 +37,10 @@ impl State {
         match change {
             RootChange::Order => Ok(()),
             RootChange::Retire(below) => self.retire_roots(*below, first_ca),
+            RootChange::Moved(number) => require(
+                *number == self.view.policy.custody.roots.newest(),
+                "the registry has made another root meanwhile: run this again",
+            ),
             _ => Err("only the registry makes and copies its roots".into()),
         }
     }
@@ -48,6 +52,7 @@ impl State {
             below > 0 && below == roots.newest() && !roots.is_due(),
             "the root has been replaced since this was made: see `kedge root list`",
         )?;
+        roots.check_moved(roots.moved)?;
         // † If the order listed them, its drafter could leave out one whose key it has.
         for ca in policy.earlier_own_cas(first_ca) {
             self.pronounce(Subject::ClientCa(ca), true);

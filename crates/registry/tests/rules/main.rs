@@ -10,6 +10,7 @@ mod formats;
 mod joining;
 mod losses;
 mod orders;
+mod papers;
 mod proposals;
 mod reboots;
 mod recovery;

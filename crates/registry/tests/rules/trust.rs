@@ -9,6 +9,7 @@ use kedge_core::{
     ids::{AppName, Hash, NodeId, PublicKey},
     policy::{ClientCa, ClientId, Expiry, Moment, Scope, UriScheme},
     roots::RootChange,
+    session::ToRegistry,
     status::Refusal,
     trust::{AdminSet, Endorsed, Succession},
     view::View,
@@ -18,18 +19,18 @@ use kedge_testkit::keys::*;
 
 use crate::{orders::create, world::World};
 
-fn pay() -> AppName {
+pub fn pay() -> AppName {
     "pay".parse().unwrap()
 }
 
 /// Why an order that only this admin has signed is refused, if it is.
-fn alone(world: &mut World, admin: usize, action: Action) -> Option<String> {
+pub fn alone(world: &mut World, admin: usize, action: Action) -> Option<String> {
     let order = world.draft(action);
     let order = world.keys.sign(order, &world.keys.admins[admin..][..1]);
     refusal(world, &order)
 }
 
-fn refusal(world: &mut World, order: &Endorsed<Order>) -> Option<String> {
+pub fn refusal(world: &mut World, order: &Endorsed<Order>) -> Option<String> {
     match world.submit(order, 9) {
         Answer::Done { .. } | Answer::MayCertify(..) => None,
         Answer::Refused(why) => Some(why),
@@ -475,18 +476,45 @@ fn replicas_roll_off_a_release_that_was_revoked_first() {
     }
 }
 
-/// Papers must be good while the registry is down, so only a withdrawal ends them.
 #[test]
-#[should_panic(expected = "a node runs the release")]
-fn known_issue_the_signatures_of_a_lapsed_proposal_still_allow_its_release() {
-    let (mut world, release) = (World::serving(3), Hash([2; 32]));
-    let mut order = world.draft(Action::AllowRelease(release));
-    order.era += 1;
-    let order = world.keys.endorse(order);
-    assert!(refusal(&mut world, &order).unwrap().contains("has lapsed"));
-    world.nodes[2].release = world.keys.release(release);
-    world.reboot(2);
+fn of_two_replicas_that_are_replaced_at_once_only_one_can_be_spared() {
+    let mut world = World::with_replicas(3);
+    let orders = [0, 1].map(|slot| {
+        let platform = NodeId([slot + 1; 16]);
+        let order = world.draft(Action::ReplaceReplica { slot, platform });
+        world.keys.endorse(order)
+    });
+    for order in orders {
+        let session = world.session(&world.keys.admins[0]);
+        world.begin_call(session, Call::Order(Box::new(order)));
+    }
     world.run(3000);
-    let running = world.slot(2).unwrap().incarnation.clone().unwrap().release;
-    assert!(running != release, "a node runs the release");
+    let policy = world.process(2).unwrap().view().policy.clone();
+    assert_eq!(policy.custody.roots.former_replicas.len(), 1);
+}
+
+#[test]
+fn a_raise_whose_last_signer_leaves_out_the_admins_lets_no_new_node_in() {
+    let mut world = World::at_format(3, Format::V3).with_members(3);
+    let admits = |world: &mut World, node: usize| {
+        let (node, keys) = (&world.nodes[node], &world.keys);
+        let enclave = keys.enclave(&node.credential, &node.release);
+        let attestation = keys.attest(&enclave, Default::default(), Default::default());
+        let ToRegistry::Register(registration) = node.registration(attestation) else {
+            unreachable!()
+        };
+        world
+            .process(0)
+            .unwrap()
+            .check_papers(&registration)
+            .is_ok()
+    };
+    leave_out_the_third(&mut world);
+    world.must(Action::RaiseFormat(Format::V4));
+    let new = world.add_node();
+    assert!(admits(&mut world, 0) && !admits(&mut world, new));
+    world.stop_nodes([new]);
+    leave_out_the_third(&mut world);
+    world.run(500);
+    assert!(admits(&mut world, new));
 }

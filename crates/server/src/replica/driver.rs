@@ -9,7 +9,7 @@ use kedge_core::{
     ids::{ClusterId, IncarnationId},
     lease::Lease,
     roots::Roots,
-    session::{Admission, ToNode},
+    session::{Admission, ToNode, ToRegistry},
     status::Refusal,
     wire,
 };
@@ -36,8 +36,9 @@ use crate::{
     vetting::Vetting,
 };
 
-/// A key node renews its certificate every hour.
-const CERTIFICATE_LIFETIME_MS: u64 = 30 * 24 * 3_600_000;
+/// How long a plain client can take a revoked node for a good one. A node renews every hour, and at once after an outage,
+/// so only clocks need room: a client's certificate is good a day early, and a wrong time zone adds up to 14 hours.
+const CERTIFICATE_LIFETIME_MS: u64 = 2 * 24 * 3_600_000;
 const ROOTS_CHECK: Duration = Duration::from_millis(100);
 const LINK_CHECK: Duration = Duration::from_millis(100);
 const AUTHORITY_CHECK: Duration = Duration::from_secs(1);
@@ -128,6 +129,11 @@ impl Driver {
 
     fn feed(&mut self, clock: Clock, input: Input) -> Result<()> {
         match input {
+            Input::Node(from, ToRegistry::Register(registration), _)
+                if let Err(refusal) = self.registry.check_papers(&registration) =>
+            {
+                self.registry.reject(from, &registration, refusal)
+            }
             Input::Node(from, message, _charge) => self.registry.receive_node(clock, from, message),
             // It shows its evidence again on its next link.
             Input::Unvouched(from, _) if self.registry.view().seat_of(&from).is_some() => {

@@ -75,7 +75,7 @@ pub(super) async fn obtain(
         Guise::WrongMeasurement => measurement = files::measure_self()?,
         Guise::SelfEndorsed => {
             measurement = files::measure_self()?;
-            release = Endorsed::unsigned(Release { measurement }, Vec::new());
+            release = Endorsed::unsigned(Release::of(measurement), Vec::new());
             release = release.signed_by(&signer, &cluster);
         }
         Guise::Borrowed => boot.incarnation = BootKey::generate().id(),

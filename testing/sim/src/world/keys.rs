@@ -101,7 +101,7 @@ impl Keys {
 
     pub fn launch(&self, credential: &PlatformCredential, release: u32) -> StandIn {
         let measurement = measurement(release);
-        let release = self.endorse(Release { measurement });
+        let release = self.endorse(Release::of(measurement));
         StandIn::launch(credential.clone(), measurement, release, &self.trust)
             .expect("the admin signed both")
     }

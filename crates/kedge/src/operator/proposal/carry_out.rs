@@ -47,6 +47,7 @@ impl Change {
             Self::First(first) => first.finish(operator),
             Self::Escrow(escrow) => finish_escrow(operator, escrow),
             Self::Admins(admins) => finish_admins(operator, admins),
+            Self::Raise(order, admins) => finish_raise(operator, order, admins),
         }
     }
 }
@@ -127,6 +128,22 @@ fn finish_admins(operator: &mut Operator, admins: &Endorsed<AdminSet>) -> Result
     Ok(report)
 }
 
+fn finish_raise(
+    operator: &mut Operator,
+    order: &Endorsed<Order>,
+    admins: &Endorsed<AdminSet>,
+) -> Result<Report> {
+    let mut report = submit(operator, order)?;
+    let unfinished =
+        "the format is raised, but no new node can join until you run `kedge format raise` again";
+    report.text += &format!(
+        "\n{}",
+        finish_admins(operator, admins).context(unfinished)?.text
+    );
+    report.json["ended_issuers"] = json!(true);
+    Ok(report)
+}
+
 fn finish_escrow(operator: &mut Operator, escrow: &Endorsed<Escrow>) -> Result<Report> {
     let mut report = order(operator, escrow_action(escrow))?;
     report.text += "\nEarlier backups still open with the earlier holders.";
@@ -141,7 +158,12 @@ fn finish_release(
     if let Some(order) = order {
         submit(operator, order)?;
     }
-    let measurement = release.statement.measurement;
+    let (mut release, measurement) = (release.clone(), release.statement.measurement);
+    if release.statement.awaits_order {
+        let receipt = Registry::connect(operator)?.receipt_for(measurement);
+        let receipt = receipt.context("the release's file is not made yet; run this again")?;
+        (release.signatures).insert(operator.trust().registry, receipt);
+    }
     let file = files::release_path(&operator.releases(), &measurement);
     release.write(&file)?;
     let text = format!(

@@ -40,7 +40,7 @@ impl Change {
         let id = |platform: &Endorsed<Platform>| NodeId::of_platform(&platform.statement.key);
         let (policy, mut slots) = (&status.view.policy, status.view.slots.values());
         Ok(match self {
-            Self::Order(_) => None,
+            Self::Order(_) | Self::Raise(..) => None,
             Self::Escrow(escrow) => {
                 let present = policy.custody.escrow.as_ref();
                 ensure!(

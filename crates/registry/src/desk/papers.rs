@@ -1,0 +1,42 @@
+//! The registry's part in papers, which are otherwise checked while it is down.
+
+use kedge_core::{
+    attest::Listed,
+    format::Format,
+    ids::{Hash, NodeId},
+    policy::ReleaseState,
+    session::Registration,
+    status::Refusal,
+};
+
+use crate::{Registry, admin::Answer};
+
+impl Registry {
+    pub(super) fn receipt_for(&self, release: Hash) -> Answer {
+        // † It completes a paper that no later order can take back.
+        if self.state().view.policy.releases.get(&release) != Some(&ReleaseState::Allowed) {
+            return Answer::Refused(format!("no order has allowed release {release}"));
+        }
+        let key = self.root.signing_key();
+        Answer::Receipt(key.signature(&self.trust.cluster(), &Listed(release)))
+    }
+
+    /// `format raise` names such admins again, in a second order. Until that has passed, no new node comes in.
+    pub fn check_papers(&self, registration: &Registration) -> Result<(), Refusal> {
+        let (state, certificate) = (self.state(), &registration.attestation.certificate);
+        let (view, node) = (
+            &state.view,
+            NodeId::of_platform(&certificate.unverified().key),
+        );
+        // † Its papers may be ones that an `admin set` from before the raise was to end.
+        if view.format >= Format::V4
+            && state.is_open()
+            && self.trust.revives_papers(&view.policy.successions)
+            && view.seat_of_node(&node).is_none()
+        {
+            let why = "the raise of the format is unfinished: run `kedge format raise` again, and then make this node's folder again";
+            return Err(Refusal::Rejected(why.into()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,101 @@
+//! Papers and certificates that outlive the order, or the key, that they came from.
+
+use kedge_core::{
+    attest::{AttestError, Release, StandIn},
+    custody::{CustodyChange, Duty, GRACE_MS},
+    format::Format,
+    ids::{AppName, Hash, PublicKey},
+};
+use kedge_registry::admin::*;
+
+use crate::{
+    orders::create,
+    trust::{pay, refusal},
+    world::World,
+};
+
+#[test]
+fn a_release_that_was_proposed_with_an_order_runs_only_once_that_has_passed() {
+    let (mut world, measurement) = (World::serving(3), Hash([2; 32]));
+    let mut paper = world.keys.endorse(Release {
+        measurement,
+        awaits_order: true,
+    });
+    let (credential, trust) = (world.nodes[2].credential.clone(), world.keys.trust.clone());
+    let launch = |paper| StandIn::launch(credential.clone(), measurement, paper, &trust).err();
+    let mut order = world.draft(Action::AllowRelease(measurement));
+    order.era += 1;
+    let order = world.keys.endorse(order);
+    assert!(refusal(&mut world, &order).unwrap().contains("has lapsed"));
+    assert!(matches!(
+        world.call(Call::Receipt(measurement)),
+        Answer::Refused(_)
+    ));
+    assert_eq!(launch(paper.clone()), Some(AttestError::Unlisted));
+
+    for (allowed, error) in [
+        (Hash([3; 32]), Some(AttestError::Unlisted)),
+        (measurement, None),
+    ] {
+        world.must(Action::AllowRelease(allowed));
+        let Answer::Receipt(receipt) = world.call(Call::Receipt(allowed)) else {
+            panic!("no receipt");
+        };
+        paper.signatures.insert(trust.registry, receipt);
+        assert_eq!(launch(paper.clone()), error);
+    }
+    world.nodes[2].release = paper;
+    world.reboot(2);
+    world.until(3000, |it| {
+        let process = it.slot(2).unwrap().incarnation.clone();
+        process.is_some_and(|it| it.release == measurement)
+    });
+}
+
+const CERTIFIER: PublicKey = PublicKey([7; 32]);
+
+fn grant(world: &mut World, app: &AppName) {
+    let duties = [Duty::Certify(app.clone())].into();
+    world.must(Action::Custody(CustodyChange::Grant(CERTIFIER, duties)));
+}
+
+/// Returns a time by which the grace that this begins is just over.
+fn dismiss(world: &mut World) -> u64 {
+    world.must(Action::Custody(CustodyChange::Dismiss(CERTIFIER)));
+    world.stamp().time_ms + GRACE_MS + 1
+}
+
+fn has_ended(world: &World, app: &AppName, time_ms: u64) -> bool {
+    (world.view().policy.custody).has_ended(&CERTIFIER, app, time_ms)
+}
+
+#[test]
+fn what_a_dismissed_certifier_issued_ends_and_no_other_duty_prolongs_it() {
+    let (mut world, ops) = (World::serving(3), "ops".parse().unwrap());
+    world.must(create(&["pay", "ops"]));
+    grant(&mut world, &pay());
+    let end_ms = dismiss(&mut world);
+    assert!(has_ended(&world, &pay(), end_ms) && !has_ended(&world, &pay(), end_ms - 60_000));
+
+    world.run(5000);
+    grant(&mut world, &ops);
+    assert!(!has_ended(&world, &ops, u64::MAX));
+    let later_ms = dismiss(&mut world);
+    assert!(has_ended(&world, &pay(), end_ms));
+    assert!(has_ended(&world, &ops, later_ms) && !has_ended(&world, &ops, end_ms));
+}
+
+#[test]
+fn the_raise_sets_an_end_for_what_earlier_certifiers_issued() {
+    let mut world = World::at_format(3, Format::V3).with_members(3);
+    world.must(create(&["pay"]));
+    grant(&mut world, &pay());
+    dismiss(&mut world);
+    assert_eq!(Format::needed_by(&*world.view()), Format::V3);
+    world.must(Action::RaiseFormat(Format::V4));
+    assert!(has_ended(
+        &world,
+        &pay(),
+        world.stamp().time_ms + GRACE_MS + 1
+    ));
+}
