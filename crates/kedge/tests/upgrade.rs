@@ -341,8 +341,7 @@ fn a_new_agent_on_the_first_releases_nodes_names_the_cause_and_is_not_healthy() 
 }
 
 #[test]
-#[should_panic(expected = "the present holder can't open its base")]
-fn known_issue_until_the_raise_a_chain_that_already_spans_two_escrows_goes_on() {
+fn a_chain_that_the_last_release_took_past_a_change_of_holders_ends() {
     let old = Old::last();
     let cluster = Cluster::of_release(&old.executable);
     cluster.await_safe();
@@ -353,10 +352,13 @@ fn known_issue_until_the_raise_a_chain_that_already_spans_two_escrows_goes_on() 
     let holder = holder["key"].as_str().unwrap();
     (old.admin(&cluster, &["backup", "escrow", holder, "--threshold", "1"])).ok();
     (old.admin(&cluster, &["backup", "--out", &second, "--after", &full])).ok();
-    let taken = cluster.admin(&["backup", "--json", "--out", &third, "--after", &second]);
-    taken.ok();
-    assert!(
-        taken.json()["after"].is_null(),
-        "the present holder can't open its base"
-    );
+    let follows = |out: &str, after: &str| {
+        let taken = cluster.admin(&["backup", "--json", "--out", out, "--after", after]);
+        !taken.json()["after"].is_null()
+    };
+    assert!(!follows(&third, &second));
+    let [fourth, fifth, sixth] = ["fourth", "fifth", "sixth"].map(path);
+    assert!(follows(&fourth, &third) && follows(&fifth, &fourth));
+    std::fs::remove_file(third).unwrap();
+    assert!(!follows(&sixth, &fifth));
 }

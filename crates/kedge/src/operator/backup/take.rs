@@ -1,6 +1,7 @@
 //! `kedge backup --out`: streams one key node's state into a file, which appears whole or not at all.
 
 use std::{
+    collections::HashMap,
     fs,
     io::{Seek, Write},
     path::Path,
@@ -49,13 +50,13 @@ pub fn take(operator: &Operator, out: &Path, after: Option<&Path>) -> Result<Rep
         fetch(operator, &registry, &members, base, || drafts::file(folder))
             .with_context(|| format!("no backup was written to {}", out.display()))
     };
-    // A lost value may have come back, and an increment would go on without it.
-    let complete = base.as_ref().filter(|it| it.lost_values == 0);
-    let mut draft = fetch(complete.map(Label::as_base))?;
-    let mut why_full = match complete {
-        Some(_) => "the cluster was recovered, rolled back or raised after the earlier one",
-        None => "the earlier one lacks values",
-    };
+    let flaw = base
+        .as_ref()
+        .zip(after)
+        .and_then(|(base, path)| flaw(base, path));
+    let mut draft = fetch(base.as_ref().filter(|_| flaw.is_none()).map(Label::as_base))?;
+    let mut why_full =
+        flaw.unwrap_or("the cluster was recovered, rolled back or raised after the earlier one");
     let first = open::file(draft.path())?.label;
     // The present holders can't open the base, and an increment is worth nothing without it.
     if first.base.is_some() && !base.as_ref().is_some_and(|it| has_same_holders(it, &first)) {
@@ -85,6 +86,38 @@ pub fn take(operator: &Operator, out: &Path, after: Option<&Path>) -> Result<Rep
         text += &format!("\nIt is whole, but `kedge status` may not know of it: {error:#}");
     }
     Ok(Report::new(text, json))
+}
+
+/// Why no increment may follow this backup, whatever the cluster is like now.
+fn flaw(base: &Label, path: &Path) -> Option<&'static str> {
+    // A lost value may have come back, and an increment would go on without it.
+    if base.lost_values > 0 {
+        return Some("the earlier one lacks values");
+    }
+    // Below format 4, release 0.3.0 may have taken the chain past a change of holders.
+    if base.mark.is_some() || base.base.is_none() {
+        return None;
+    }
+    let files = fs::read_dir(files::folder_of(path)).into_iter().flatten();
+    let paths = files
+        .flatten()
+        .map(|it| it.path())
+        .filter(|it| it.is_file());
+    let labels = paths.filter_map(|it| Some(open::file(&it).ok()?.label));
+    let mut labels = HashMap::<_, _>::from_iter(labels.map(|it| (it.id, it)));
+    let mut earlier = base.base;
+    while let Some(id) = earlier {
+        earlier = match labels.remove(&id) {
+            Some(label) if has_same_holders(&label, base) => label.base,
+            Some(_) => return Some("the chain has a backup with other escrow holders"),
+            None => {
+                return Some(
+                    "until the format is raised, only the chain's earlier files show that it has one set of escrow holders, and they are not in its folder",
+                );
+            }
+        };
+    }
+    None
 }
 
 fn has_same_holders(Label { escrow: a, .. }: &Label, Label { escrow: b, .. }: &Label) -> bool {
