@@ -2,8 +2,8 @@
 
 use std::{collections::HashMap, hash::Hash, time::Duration};
 
+use kedge_client::surroundings::uptime;
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 pub(crate) struct Cache<K, V> {
     lifetime: Duration,
@@ -12,7 +12,7 @@ pub(crate) struct Cache<K, V> {
 }
 
 struct State<K, V> {
-    entries: HashMap<K, (Instant, V)>,
+    entries: HashMap<K, (Duration, V)>,
     invalidations: u64,
 }
 
@@ -34,11 +34,11 @@ impl<K: Hash + Eq, V: Clone> Cache<K, V> {
         key: K,
         fetch: impl Future<Output = Result<V, E>>,
     ) -> Result<V, E> {
-        let asked = Instant::now();
+        let asked = uptime();
         let invalidations = {
             let state = self.state.lock();
             match state.entries.get(&key) {
-                Some((at, value)) if asked - *at < self.lifetime => return Ok(value.clone()),
+                Some((at, value)) if asked < *at + self.lifetime => return Ok(value.clone()),
                 _ => state.invalidations,
             }
         };
@@ -50,7 +50,7 @@ impl<K: Hash + Eq, V: Clone> Cache<K, V> {
                 let mut keep = false;
                 state.entries.retain(|_, (at, _)| {
                     keep = !keep;
-                    keep && asked - *at < self.lifetime
+                    keep && asked < *at + self.lifetime
                 });
             }
             state.entries.insert(key, (asked, value.clone()));
@@ -67,6 +67,8 @@ impl<K: Hash + Eq, V: Clone> Cache<K, V> {
 
 #[cfg(test)]
 mod tests {
+    use kedge_client::surroundings::{Dialled, Surroundings, replace};
+
     use super::*;
 
     async fn read(cache: &Cache<u32, u32>, key: u32, fresh: u32) -> u32 {
@@ -76,16 +78,33 @@ mod tests {
             .unwrap()
     }
 
-    #[tokio::test(start_paused = true)]
+    /// A machine that has been suspended for so long, so that no other clock has moved.
+    struct Slept(u64);
+
+    impl Surroundings for Slept {
+        fn clock(&self) -> Duration {
+            Duration::from_secs(self.0)
+        }
+        fn rng(&mut self) -> &mut dyn rand::CryptoRng {
+            unreachable!()
+        }
+        fn dial(&mut self, _: &str, _: kedge_core::hello::Hello) -> Dialled {
+            unreachable!()
+        }
+    }
+
+    #[tokio::test]
     async fn an_entry_lasts_for_the_lifetime_from_when_it_was_asked_for() {
         let cache = Cache::new(Duration::from_secs(5), 8);
+        let wake_at = |seconds| replace(Some(Box::new(Slept(seconds))));
+        wake_at(0);
         let slow = async {
-            tokio::time::advance(Duration::from_secs(4)).await;
+            wake_at(4);
             Ok::<_, ()>(1)
         };
         assert_eq!(cache.get_or(0, slow).await, Ok(1));
         assert_eq!(read(&cache, 0, 2).await, 1);
-        tokio::time::advance(Duration::from_secs(1)).await;
+        wake_at(5);
         assert_eq!(read(&cache, 0, 2).await, 2);
     }
 

@@ -52,7 +52,7 @@ pub(crate) fn random<T>(draw: impl FnOnce(&mut dyn CryptoRng) -> T) -> T {
 }
 
 /// Unlike `Instant`, this clock runs on while the machine is suspended.
-pub(crate) fn uptime() -> Duration {
+pub fn uptime() -> Duration {
     replaced(|it| it.clock()).unwrap_or_else(|| {
         let time = clock_gettime(ClockId::Boottime);
         Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
