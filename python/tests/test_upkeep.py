@@ -38,6 +38,17 @@ def test_a_client_that_makes_no_request_renews(issue):
         wait_until(lambda: profile.with_suffix(".pem").read_text() != before)
 
 
+def test_renewals_that_cannot_be_saved_outlast_the_profiles_certificate(issue, caplog):
+    profile = issue("--renewable", "--lifetime", "20s")
+    pem, end = profile.with_suffix(".pem"), time.time() + 26
+    inline = f"'''{pem.read_text()}'''"
+    profile.write_text(profile.read_text().replace(f'"{pem.name}"', inline))
+    with kedge.Client.login(profile, executable=KEDGE, timeout=PATIENCE) as client:
+        time.sleep(max(0, end - time.time()))
+        assert len(client.derive("k")) == 32
+    assert "lasts only until this process ends" in caplog.text
+
+
 def test_so_does_a_daemon_whose_parent_has_ended(issue):
     profile = issue("--renewable", "--lifetime", "20s")
     pem, client = (

@@ -107,6 +107,18 @@ impl Session {
     }
 }
 
+impl Credential {
+    /// The same key with this certificate, if that is a later renewal of its own.
+    pub fn renewed_as(&self, der: &[u8]) -> Option<Self> {
+        let parse = |der| Some(x509_parser::parse_x509_certificate(der).ok()?.1);
+        let (old, new) = (parse(self.certificate())?, parse(der)?);
+        let is_renewal = new.raw_serial() == old.raw_serial()
+            && new.public_key() == old.public_key()
+            && new.validity().not_after > old.validity().not_after;
+        is_renewal.then(|| Self::of(der.to_vec().into(), self.0.key.clone()))
+    }
+}
+
 /// Pauses between tries, which double and are spread by chance.
 struct Backoff(Duration);
 

@@ -3,6 +3,7 @@ Python's own library can neither make a key nor seal a token."""
 
 import hashlib
 import json
+import logging
 import os
 import random
 import socket
@@ -28,6 +29,7 @@ _ERRORS = {
     "unavailable": Unavailable,
     "overloaded": Unavailable,
 }
+_END = "-----END CERTIFICATE-----"
 _LONGEST_RUN = 30.0
 _LONGEST_PAUSE = 60.0
 # For requests on connections with the old certificate.
@@ -60,6 +62,8 @@ class Login:
         self._command = [executable, "--profile", path, "--json", "login"]
         self._local = PerProcess(_Local)
         self._digest, self._files = b"", [path]
+        # A renewal that the profile could not keep, from which the next goes on.
+        self._unsaved: dict[str, str] = {}
         self._failure: KedgeError | None = None
         self._log_in()
         _logins.add(self)
@@ -101,6 +105,7 @@ class Login:
         try:
             ran = subprocess.run(
                 self._command,
+                env=os.environ | self._unsaved,
                 stdin=subprocess.DEVNULL,
                 capture_output=True,
                 timeout=_LONGEST_RUN,
@@ -116,6 +121,12 @@ class Login:
         if ran.returncode:
             raise _ERRORS.get(answer["code"], Invalid)(
                 f"cannot log in: {answer['message']}"
+            )
+        if why := answer.get("unsaved"):
+            certificate = answer["credential"].partition(_END)[0] + _END
+            self._unsaved = {"KEDGE_LAST_CERTIFICATE": certificate}
+            logging.getLogger("kedge").warning(
+                "the renewed certificate lasts only until this process ends: %s", why
             )
         # While renewals fail the certificate stays the same, and so should the connections.
         digest = hashlib.sha256((answer["ca"] + answer["credential"]).encode()).digest()

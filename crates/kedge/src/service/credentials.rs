@@ -1,13 +1,17 @@
 //! `login`, `renew` and `publish`: what a client asks of the registry itself.
 
 use std::{
-    path::PathBuf,
+    env,
+    path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use kedge_client::{Credential, Issued, Notary, Profile, files::read_text};
+use kedge_client::{
+    Credential, Issued, Notary, Profile,
+    files::{read_text, tidy_pem},
+};
 use kedge_core::{beacon::SEED_PREFIX, policy::CaName};
 use kedge_server::{files, x509::certificate_pem};
 use serde_json::json;
@@ -21,6 +25,8 @@ use crate::{
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
 const SEED_PATIENCE: Duration = Duration::from_millis(400);
+/// The certificate that the last login gave, in PEM, from a program that keeps it in memory.
+const LAST_CERTIFICATE: &str = "KEDGE_LAST_CERTIFICATE";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -53,7 +59,8 @@ impl Command {
         let report = match self {
             Self::Login { out } => log_in(profile, &notary, out, json).await?,
             Self::Renew => {
-                let renewed = renew(profile, &notary, &profile.config()?.credential).await?;
+                let renewed = notary.renew(&profile.config()?.credential).await?;
+                profile.save_renewed(&renewed)?;
                 let expires = end_of(&renewed);
                 Report::new(
                     format!("Renewed until {expires}."),
@@ -83,9 +90,10 @@ async fn log_in(
         credential,
         pem,
         renew_in,
+        unsaved,
     } = match profile.resolved_login() {
         Some(login) => Good::of(login.run(notary).await?),
-        None => Good::by_renewal(profile, notary).await?,
+        None => Good::by_renewal(profile, notary, out.as_deref()).await?,
     };
     let expires = end_of(&credential);
     let mut profile = profile.clone();
@@ -96,6 +104,7 @@ async fn log_in(
     let mut json = json!({
         "expires": expires,
         "renew_in_seconds": renew_in.as_secs_f64(),
+        "unsaved": unsaved,
         "ca": profile.ca_pem(),
         "nodes": profile.seeds,
         "files": Vec::from_iter(profile.files().iter().map(|it| it.to_string_lossy())),
@@ -116,6 +125,8 @@ struct Good {
     credential: Credential,
     pem: Zeroizing<String>,
     renew_in: Duration,
+    /// Why the profile can't keep this renewal.
+    unsaved: Option<String>,
 }
 
 impl Good {
@@ -125,13 +136,17 @@ impl Good {
             pem: Zeroizing::new(certificate_pem(credential.certificate()) + &key),
             renew_in: (credential.term()).map_or(RETRY_PAUSE, |it| it.renewal_after()),
             credential,
+            unsaved: None,
         }
     }
 
     /// Renews the profile's certificate if that is due. One that is still good outlasts an outage.
-    async fn by_renewal(profile: &Profile, notary: &Notary) -> Result<Self> {
+    async fn by_renewal(profile: &Profile, notary: &Notary, out: Option<&Path>) -> Result<Self> {
         let why = "this profile has no [login] table and no renewable certificate; an admin makes one with `kedge ca profile` or `kedge app issue --renewable`";
-        let mut credential = profile.config()?.credential;
+        // Read once, since an admin may replace it meanwhile.
+        let (_, mut pem) = profile.credential_pem()?;
+        let own = Credential::from_pem(&pem).context(why)?;
+        let mut credential = last_given(out, &own).unwrap_or_else(|| own.clone());
         let term = credential
             .term()
             .filter(|it| it.is_renewable)
@@ -141,22 +156,55 @@ impl Good {
         let mut renew_in = term.renewal_after().saturating_sub(since(term.issued_ms));
         if renew_in.is_zero() {
             renew_in = term.renewal_after();
-            match renew(profile, notary, &credential).await {
+            match notary.renew(&credential).await {
                 Ok(renewed) => credential = renewed,
                 Err(error) if since(term.ends_ms).is_zero() => {
-                    let why = report::one_line(&format!("{error:#}"));
+                    let why = report::one_line(&error.to_string());
                     eprintln!("kedge: cannot renew: {why}");
                     renew_in = RETRY_PAUSE.min(renew_in / 8);
                 }
-                Err(error) => return Err(error),
+                Err(error) => return Err(error.into()),
             }
+        }
+        let mut unsaved = None;
+        if credential != own {
+            pem = with_certificate(&pem, credential.certificate())?;
+            unsaved = profile
+                .save_renewed(&credential)
+                .err()
+                .map(|it| it.to_string());
+        }
+        if let Some(why) = &unsaved {
+            eprintln!(
+                "kedge: only this copy of the certificate is renewed: {}",
+                report::one_line(why)
+            );
         }
         Ok(Self {
             credential,
-            pem: profile.credential_pem()?.1,
+            pem,
             renew_in,
+            unsaved,
         })
     }
+}
+
+/// A renewal that the profile could not keep goes on from the copy that its user has.
+fn last_given(out: Option<&Path>, own: &Credential) -> Option<Credential> {
+    let text = match out {
+        Some(out) => read_text(out).ok()?,
+        None => env::var(LAST_CERTIFICATE).ok()?.into(),
+    };
+    own.renewed_as(pem::parse(&*text).ok()?.contents())
+}
+
+fn with_certificate(old: &str, certificate: &[u8]) -> Result<Zeroizing<String>> {
+    let mut pem = Zeroizing::new(certificate_pem(certificate));
+    let blocks = pem::parse_many(&*tidy_pem(old))?;
+    for key in blocks.iter().filter(|it| it.tag() != "CERTIFICATE") {
+        *pem += &Zeroizing::new(files::pem_text(key.tag(), key.contents()));
+    }
+    Ok(pem)
 }
 
 impl Publish {
@@ -200,12 +248,6 @@ impl Publish {
             tokio::time::sleep(failure.map_or(FOLLOW_INTERVAL, |_| RETRY_PAUSE)).await;
         }
     }
-}
-
-async fn renew(profile: &Profile, notary: &Notary, old: &Credential) -> Result<Credential> {
-    let renewed = notary.renew(old).await?;
-    profile.save_renewed(&renewed)?;
-    Ok(renewed)
 }
 
 fn end_of(credential: &Credential) -> String {
