@@ -56,9 +56,9 @@ impl Rendering {
         has_service: bool,
     ) -> Result<(Installed, u64)> {
         let cannot = || format!("cannot render {:?}", self.folder);
-        let folder = self.folder.clone();
+        let Self { folder, prefix } = self.clone();
         // Before the read, so that no other renderer's newer files are replaced by these.
-        let volume = spawn_blocking(move || Volume::lock(folder)).await?;
+        let volume = spawn_blocking(move || Volume::lock(folder, &prefix)).await?;
         let volume = volume.with_context(cannot)?;
         let read = patiently(|| client.read(Selection::prefix(&self.prefix))).await?;
         // `db/pass` gives `password`, as `db/` does.

@@ -21,6 +21,8 @@ const CURRENT: &str = "..data";
 const NEXT: &str = "..data_tmp";
 /// Each version's folder starts so.
 const VERSION: &str = "..kedge-";
+/// In a version's name, before the hash of its prefix. Release 0.3.0 wrote none.
+const OF_PREFIX: &str = "-of-";
 /// After a version's name: an empty folder, which is there until the service has heard of that version.
 const UNTOLD: &str = "-untold";
 /// The owner and the group, which is how a pod's containers share files.
@@ -32,6 +34,8 @@ pub(crate) type Files = BTreeMap<String, Bytes>;
 /// Locked against every other renderer.
 pub(crate) struct Volume {
     folder: PathBuf,
+    /// How the names of its prefix's versions end.
+    ending: String,
     _lock: File,
 }
 
@@ -56,12 +60,23 @@ type Stamps = [Option<(u64, SystemTime)>; 2];
 pub(crate) struct Untold(PathBuf);
 
 impl Volume {
-    pub fn lock(folder: PathBuf) -> io::Result<Self> {
+    pub fn lock(folder: PathBuf, prefix: &str) -> Result<Self> {
         make(&folder)?;
         let lock = File::open(&folder)?;
         lock.lock()?;
+        let ending = format!(
+            "{OF_PREFIX}{:.16}",
+            Hash::of("kedge rendered prefix", prefix)
+        );
+        let version = fs::read_link(folder.join(CURRENT)).unwrap_or_default();
+        let version = version.to_string_lossy();
+        ensure!(
+            !version.contains(OF_PREFIX) || version.ends_with(&ending),
+            "it has the files of another prefix; give each its own folder, or to replace them remove the link {CURRENT} in it"
+        );
         Ok(Self {
             folder,
+            ending,
             _lock: lock,
         })
     }
@@ -113,7 +128,7 @@ impl Volume {
     fn replace(&self, files: &Files, is_news: bool) -> io::Result<()> {
         let (folder, version) = (
             &self.folder,
-            format!("{VERSION}{:016x}", rand::random::<u64>()),
+            format!("{VERSION}{:016x}{}", rand::random::<u64>(), self.ending),
         );
         make(&folder.join(&version))?;
         let write = |(name, value): (&String, &Bytes)| {
@@ -231,7 +246,7 @@ mod tests {
     use super::*;
 
     fn install(folder: &Path, files: &Files) -> Result<bool> {
-        let installed = Volume::lock(folder.into())?.install(files.clone(), false)?;
+        let installed = Volume::lock(folder.into(), "")?.install(files.clone(), false)?;
         installed.untold().told();
         Ok(installed.is_new)
     }
@@ -239,7 +254,7 @@ mod tests {
     #[test]
     fn a_folder_has_one_renderer_at_a_time() {
         let folder = tempfile::tempdir().unwrap();
-        let _held = Volume::lock(folder.path().into()).unwrap();
+        let _held = Volume::lock(folder.path().into(), "").unwrap();
         assert!(File::open(&folder).unwrap().try_lock().is_err());
     }
 

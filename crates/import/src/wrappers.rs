@@ -114,6 +114,20 @@ const REFUSED_EACH: &[(&[&str], &str)] = &[
     ),
 ];
 
+const ENVELOPES: &[&str] = &[
+    "data",
+    "entries",
+    "env",
+    "items",
+    "payload",
+    "response",
+    "result",
+    "results",
+    "secrets",
+    "values",
+    "variables",
+];
+
 /// The secrets inside a known wrapper, or else the object's own fields.
 pub fn parse(text: &str) -> Result<Vec<Entry>, String> {
     let fields = json::fields(text)?;
@@ -148,8 +162,27 @@ pub fn parse(text: &str) -> Result<Vec<Entry>, String> {
     let whole = REFUSED.iter().find(|(names, _)| is_known(names));
     match whole.or_else(|| REFUSED_EACH.iter().find(|(names, _)| wraps_each(names))) {
         Some((_, what)) => Err(refusal(what)),
+        None if is_envelope(&fields) => Err(refusal(
+            "probably some tool's wrapper, whose nested part would become one secret; convert it to one object of names and values",
+        )),
         None => json::entries(fields),
     }
+}
+
+/// By its shape alone: no text beside one nested part, a list of records, or a nested part with an envelope's name.
+fn is_envelope(fields: &[Field]) -> bool {
+    let starts = |start: &'static [char]| {
+        fields
+            .iter()
+            .filter(move |it| it.1.get().starts_with(start))
+    };
+    let wraps = |(name, value): &Field| {
+        let items = value.get().strip_prefix('[');
+        items.is_some_and(|it| it.trim_start().starts_with('{'))
+            || ENVELOPES.iter().any(|it| it.eq_ignore_ascii_case(name))
+    };
+    let nested = || starts(&['{', '[']);
+    (nested().count() == 1 && starts(&['"']).count() == 0) || nested().any(wraps)
 }
 
 /// As in Kubernetes, `stringData` wins over `data`.
