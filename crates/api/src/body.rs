@@ -88,8 +88,9 @@ impl<B: hyper::body::Body<Data = Bytes> + Unpin> BodyReader<B> {
 
     pub async fn finish(mut self, deadline: Instant) -> Result<Bytes, Error> {
         if !self.take_arrived().await? {
-            let late =
-                |_| invalid("the body did not arrive in time; nothing changed, so resend it");
+            // Not 400, which a client that repeats a write would take for that write's outcome.
+            let why = "the body did not arrive in time; this attempt changed nothing, so resend it";
+            let late = |_| Error::new(Code::Unavailable, why);
             let end = tokio::time::timeout_at(deadline, poll_fn(|cx| self.poll_end(cx)));
             // Boxed, so that a request whose body came with its head carries no timer.
             Box::pin(end).await.map_err(late)??;
