@@ -11,6 +11,10 @@ dates.
 **Fix.** The sequencer gives no write an earlier date than the one before, unless the time has gone back by 3 s or more. That is a
 correction, and must not be inherited.
 
-**Cost.** None. A new sequencer starts from its own reckoning, so a date can still fall by a second at a quick handover.
+A new sequencer at first started from its own reckoning, so a date could still fall at a quick handover. It now goes on from the
+date of the last write that it applied.
 
-**Test.** `dates_do_not_fall_when_cluster_time_lags_what_the_node_had_reckoned` in `crates/node/tests/rules/lifetimes.rs`.
+**Cost.** None.
+
+**Test.** `dates_do_not_fall_when_cluster_time_lags_what_the_node_had_reckoned` in `crates/node/tests/rules/lifetimes.rs`, and
+`crates/node/tests/rules/dates.rs`.

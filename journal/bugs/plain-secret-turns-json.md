@@ -22,3 +22,9 @@ older agent deleted has no mark.
 
 **The first fix passed over a mark that the quota refused,** as a model tester showed. The sequencer now takes labels of up to
 five bytes whatever the room, which is the mark alone. Where a secret has labels too and the app has not one byte, the delete is refused.
+
+**A value that `rollback`, the library or an older agent hid had no mark.** The agent now also asks the node whether a hidden newest
+value is a JSON object. The question is a version's number that no version has, since an older node hangs up on a new kind of
+request. That tells a reader one bit of a deleted value, as the mark does. The node goes by the first and last characters, so it takes
+broken JSON for an object. What an older agent destroyed is gone, and nothing can tell its kind.
+`test_a_secret_that_a_rollback_hid_keeps_its_kind` shows it.

@@ -11,9 +11,6 @@ replay. The command believed the claim, and did not look at the history.
 **Fix.** Only the first write lowers it, and only if the time has not gone back. The command also checks the claim: if a history
 shows a change that the nodes don't, it goes by the histories, says so, and exits with 3.
 
-**Cost.** None. A node that starts while the time is set back still claims too much. If the only changes that it missed left no
-history, as an erasure or an undelete does, the rollback exits with 0 and doesn't name them.
+**Cost.** None. A node that started while the time was set back [still claimed too much](rollback-across-a-correction.md).
 
-**Test.** `only_a_replayed_write_lowers_the_floors_date` and
-`known_issue_a_node_that_starts_while_the_time_is_set_back_claims_too_much` in `crates/service/src/history.rs`. The command's
-check has no test of its own.
+**Test.** `only_a_replayed_write_lowers_the_floors_date` in `crates/service/src/history.rs`. The command's check has no test of its own.

@@ -9,8 +9,7 @@ was ready.
 trusting the next node to give it again. A new watch can't, since a share has no version.
 
 **Fix.** `too_old` on a running watch now ends it, in both. A share can also begin while no node holds the watch, so the agent
-reads a folder whose prefix starts with `@` again after each start of its watch. Other watchers can still miss a share that begins
-in such a gap: the manual says so.
+reads a folder whose prefix starts with `@` again after each start of its watch. Other watchers were [mended later](watch-from-before-a-share.md).
 
 **Not taken.** Having the node refuse a watch from before the share. In a quiet cluster a listing has the same version before and
 after it, so the watch would be refused for ever.

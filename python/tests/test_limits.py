@@ -137,11 +137,6 @@ def test_a_rotation_is_not_refused_for_the_read_that_follows(cluster, folder, tm
             vault.secrets.transit.read_key("key")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="only this release's agent notes a secret's kind before hiding it",
-)
 def test_a_secret_that_a_rollback_hid_keeps_its_kind(cluster, agent, direct, folder):
     name, profile = f"{folder}/password", cluster["apps"]["demo"]["profile"]
     direct.put(name, "old")
@@ -149,3 +144,16 @@ def test_a_secret_that_a_rollback_hid_keeps_its_kind(cluster, agent, direct, fol
     subprocess.run([KEDGE, "--profile", profile, *rollback], check=False)
     agent.secrets.kv.v2.create_or_update_secret(name, {"value": "new"})
     assert direct.get(name).text == "new"
+
+
+@pytest.mark.parametrize(("old", "new"), [("old", "new"), ("{}", '{"value":"new"}')])
+def test_it_keeps_its_kind_if_it_is_then_destroyed(
+    cluster, agent, direct, folder, old, new
+):
+    name, profile = f"{folder}/password", cluster["apps"]["demo"]["profile"]
+    direct.put(name, old)
+    rollback = ["rollback", f"{folder}/", "--to", "1h", "--yes"]
+    subprocess.run([KEDGE, "--profile", profile, *rollback], check=False)
+    agent.secrets.kv.v2.destroy_secret_versions(name, [1])
+    agent.secrets.kv.v2.create_or_update_secret(name, {"value": "new"})
+    assert direct.get(name).text == new

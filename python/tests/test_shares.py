@@ -3,11 +3,9 @@
 import subprocess
 
 import kedge
-import pytest
 from conftest import KEDGE, PATIENCE
 
 
-@pytest.mark.xfail(strict=True, reason="a share has no version, so no node can tell")
 def test_a_watch_that_resumes_from_before_a_share_tells_of_it(
     cluster, direct, folder, tmp_path
 ):

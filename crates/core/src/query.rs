@@ -4,11 +4,11 @@ mod timeline;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-pub use timeline::{Change, Shown, Timeline, Turn};
+pub use timeline::{CLOCK_SLACK_S, Change, Shown, Timeline, Turn};
 
 use crate::{
     error::{Code, Error},
-    format::since_3,
+    format::{since_3, since_4},
     limits,
     log::Settings,
     named::{KeyInfo, KeyUses, Used},
@@ -49,6 +49,8 @@ pub struct Period {
     pub after: Option<u64>,
     /// A node that has forgotten some then fails with [`Code::TooOld`].
     pub needs_all: bool,
+    /// The client's own clock.
+    pub clock_s: u32,
 }
 
 /// The secrets with any of these names or prefixes, in name order from `after` on.
@@ -131,6 +133,14 @@ pub struct Kept {
     /// The instance that wrote it, if that is known and [`Values::Writers`] was asked for.
     #[serde(with = "since_3")]
     pub writer: Option<String>,
+    /// Whether it begins and ends as a JSON object does, for the newest if [`Values::KIND`] was asked for, even if it is deleted.
+    #[serde(with = "since_4")]
+    pub is_object: Option<bool>,
+}
+
+impl Values {
+    /// None does, but [`Kept::is_object`] is filled in. To nodes before release 0.4.0 it is a number that no version has.
+    pub const KIND: Self = Self::Number(u64::MAX);
 }
 
 impl Found {

@@ -5,7 +5,7 @@ mod common;
 use std::fs;
 
 use common::{Cluster, Ran, Run, Running, kedge, wait_until};
-use kedge_client::{Client, Profile};
+use kedge_client::{Client, Code, Error, Profile};
 use kedge_core::query::Selection;
 
 fn admin(cluster: &Cluster, line: &str) -> Ran {
@@ -159,4 +159,65 @@ fn a_prefix_that_no_name_has_is_refused() {
         }
     }
     admin(&cluster, "app role demo api --read db/. --derive /db//").ok();
+}
+
+#[test]
+fn a_watch_from_before_a_share_ends_if_its_names_have_changed_their_meaning() {
+    let cluster = Cluster::start();
+    admin(&cluster, "app create other").ok();
+    for (app, profile) in [("shop", "api.toml"), ("mall", "mall.toml")] {
+        admin(&cluster, &format!("app create {app}")).ok();
+        admin(
+            &cluster,
+            &format!("app issue {app} --write --out {profile}"),
+        )
+        .ok();
+    }
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let shop = library(&cluster);
+    let put = |name| runtime.block_on(shop.put(name, "x")).unwrap().version;
+    let share = |line| admin(&cluster, &format!("app share {line}")).ok();
+    // The first name that it tells of.
+    let first = |client: &Client, prefix, after| {
+        let first = async {
+            let mut watch = client.watch(prefix, Some(after)).await?;
+            loop {
+                if let Some(change) = watch.next().await?.changes.first() {
+                    return Ok(change.name.clone());
+                }
+            }
+        };
+        let first = runtime.block_on(tokio::time::timeout(common::PATIENCE, first));
+        first.expect("it stays silent").map_err(|it: Error| it.code)
+    };
+
+    let (_, before) = (put("@demo/own"), put("@other/moved"));
+    runtime.block_on(shop.delete("@other/moved")).unwrap();
+    let moved = put("a");
+    share("other db/ --with shop");
+    put("b");
+    assert_eq!(first(&shop, "", moved), Ok("b".into()));
+    assert_eq!(first(&shop, "@", before), Err(Code::TooOld));
+
+    let before = put("c");
+    share("shop @ --with mall");
+    let shared = put("d");
+    let mut running = runtime.block_on(shop.watch("", Some(shared))).unwrap();
+    share("demo db/ --with shop");
+    let after = put("e");
+    let mall = Profile::load(cluster.path("mall.toml")).unwrap();
+    let mall = Client::new(mall.config().unwrap());
+    cluster.curl("demo", 0).put("db/new", "x").ok();
+    put("@x");
+    for (client, prefix) in [(&shop, ""), (&shop, "@demo/db/"), (&mall, "@shop/@")] {
+        assert_eq!(first(client, prefix, shared), Err(Code::TooOld), "{prefix}");
+    }
+    assert_eq!(first(&shop, "@demo/db/", after), Ok("@demo/db/new".into()));
+    assert_eq!(first(&mall, "@shop/@", after), Ok("@shop/@x".into()));
+    assert_eq!(first(&shop, "e", before), Ok("e".into()));
+    wait_until("the running watch's end", || {
+        let next = runtime.block_on(running.next());
+        next.is_err_and(|it| it.code == Code::TooOld)
+    });
 }

@@ -8,10 +8,12 @@ use std::{
     net::TcpListener,
     os::unix::fs::{MetadataExt, PermissionsExt},
     process::Command,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
 };
 
 use common::{Cluster, Curl, KEDGE, Ran, Run, Running, kedge, own_ip, wait_until};
+use kedge_client::Credential;
 use serde_json::json;
 
 fn admin(cluster: &Cluster, line: &str) {
@@ -271,16 +273,33 @@ fn an_import_leaves_out_only_what_vault_calls_missing_and_reads_only_its_folder(
     for path in ["./kv/pay", "team/kv/pay"] {
         import(&cluster, path, deleted).fails(1, path);
     }
-    let wrapped = br#"{"result": {"name": "value"}}"#;
-    let ran = cluster.kedge("demo").args(["import", "-"]).feed(wrapped);
-    ran.fails(0, "\"result\"");
+}
+
+#[test]
+fn an_unknown_tools_wrapper_is_refused() {
+    let cluster = Cluster::start();
+    let import = |json: &str, options| {
+        let line = format!("echo '{json}' | k import - {options}");
+        shell(&cluster, &line).run()
+    };
+    for wrapped in [
+        r#"{"exported": {"db": "password"}}"#,
+        r#"{"success": true, "count": 1, "found": ["password"]}"#,
+        r#"{"status": "ok", "Result": {"db": "password"}}"#,
+        r#"{"project": "pay", "rows": [{"name": "db", "value": "password"}]}"#,
+    ] {
+        import(wrapped, "").fails(1, "--as-is");
+        import(wrapped, "--as-is --dry-run").ok();
+    }
+    assert_eq!(shell(&cluster, "k list").run().ok(), "");
+    import(r#"{"db": {"user": "a"}, "mail": {"user": "b"}}"#, "").fails(0, "\"db\"");
 }
 
 #[test]
 #[should_panic(expected = "the wrapper was stored as a secret")]
-fn known_issue_an_unknown_tools_wrapper_is_imported_as_secrets() {
+fn known_issue_a_wrapper_that_looks_like_two_secrets_is_imported_as_those() {
     let cluster = Cluster::start();
-    let import = r#"echo '{"exported": {"db": "password"}}' | k import -"#;
+    let import = r#"echo '{"tool": "abc", "exported": {"db": "password"}}' | k import -"#;
     shell(&cluster, import).run();
     let names = shell(&cluster, "k list").run().ok();
     assert!(
@@ -290,44 +309,47 @@ fn known_issue_an_unknown_tools_wrapper_is_imported_as_secrets() {
 }
 
 #[test]
-#[should_panic(expected = "the first renderer's file is gone")]
-fn known_issue_two_prefixes_in_one_folder_replace_each_other() {
+fn a_folder_of_one_prefix_is_not_given_to_another() {
     let cluster = Cluster::start();
-    for prefix in ["db", "mail"] {
+    let render = |prefix: &str| {
         put(&cluster, "demo", &format!("{prefix}/{prefix}-key"), "one");
-        let render = format!("k agent --once --render {prefix}/=folder");
-        shell(&cluster, &render).run();
-    }
-    assert!(
-        cluster.path("folder/db-key").exists(),
-        "the first renderer's file is gone"
-    );
+        let line = format!("k agent --once --render {prefix}/=folder");
+        shell(&cluster, &line).run()
+    };
+    render("db").ok();
+    render("mail").fails(1, "another prefix");
+    assert!(cluster.path("folder/db-key").exists());
+    fs::remove_file(cluster.path("folder/..data")).unwrap();
+    render("mail").ok();
+    assert!(cluster.path("folder/mail-key").exists() && !cluster.path("folder/db-key").exists());
 }
 
 #[test]
-#[should_panic(expected = "the renewal was dropped")]
-fn known_issue_login_drops_a_renewal_that_it_cannot_save() {
+fn login_goes_on_from_a_renewal_that_the_profile_cannot_keep() {
     let cluster = Cluster::start();
     admin(&cluster, "ca renewals on");
-    admin(
-        &cluster,
-        "app issue demo --renewable --lifetime 30s --out job.toml",
-    );
+    let issue = "app issue demo --renewable --out job.toml";
+    admin(&cluster, &format!("{issue} --lifetime 30s"));
     let read = |name| fs::read_to_string(cluster.path(name)).unwrap();
     let inline = read("job.toml").replace(r#""job.pem""#, &format!("'''{}'''", read("job.pem")));
-    fs::write(cluster.path("job.toml"), inline).unwrap();
-    let certificate = |pem: &str| pem.split("-----").nth(2).map(|it| it.replace('\r', ""));
-    let first = certificate(&read("job.pem"));
-    let login = || kedge(cluster.path("job.toml")).arg("login").run();
-    login().ok();
-    wait_until("a renewal", || {
-        let ran = login();
-        assert!(
-            ran.code == Some(0) && !ran.stderr.contains("cannot renew"),
-            "the renewal was dropped: {ran:?}"
-        );
-        certificate(&ran.text()) != first
-    });
+    kedge_client::files::replace(&cluster.path("inline.toml"), inline.as_bytes(), 0o600).unwrap();
+    let login = |profile| {
+        let line = format!("k --profile {profile} login --out out.pem");
+        shell(&cluster, &line).run().ok();
+        Credential::from_pem(&read("out.pem")).unwrap()
+    };
+    let end = std::time::Instant::now() + std::time::Duration::from_secs(36);
+    while std::time::Instant::now() < end {
+        login("inline.toml");
+        thread::sleep(std::time::Duration::from_secs(1));
+    }
+    let renewed = cluster.curl_with(&cluster.path("out.pem"), 0);
+    renewed.derive("key").ok();
+
+    // What an admin issues for that key takes its place.
+    admin(&cluster, &format!("{issue} --renew --lifetime 1h"));
+    let issued = Credential::from_pem(&read("job.pem")).unwrap();
+    assert_eq!(login("job.toml"), issued);
 }
 
 /// A client that may not watch is as blind as one that goes back further than the nodes remember.
@@ -353,4 +375,28 @@ fn known_issue_a_rollback_without_the_recent_changes_misses_an_erased_secret() {
         ran.text().contains("db/erased"),
         "the erased secret is not named"
     );
+}
+
+#[test]
+fn a_long_page_is_of_one_moment() {
+    let cluster = Cluster::start();
+    let import = "seq -f 'N%04g=x' 0 4999 | k import -";
+    shell(&cluster, import).run().ok();
+    let is_done = AtomicBool::new(false);
+    let is_of_its_version = |_| {
+        let page = (cluster.curl("demo", 0)).request("GET", "/v1/secrets?limit=9000", &[], b"");
+        let page = page.json();
+        let mut listed = page["secrets"].as_array().into_iter().flatten();
+        listed.all(|it| it["version"].as_u64() <= page["version"].as_u64())
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Relaxed) {
+                put(&cluster, "demo", "N4999", "y");
+            }
+        });
+        let are_right = (0..40).all(is_of_its_version);
+        is_done.store(true, Relaxed);
+        assert!(are_right);
+    });
 }

@@ -13,7 +13,7 @@ use kedge_core::{
     error::{Code, Error},
     frames::Change,
     ids::{AppId, Hash},
-    log::{Block, ERA_SHIFT, Header},
+    log::{Block, ERA_SHIFT, Header, Space},
     query::{Period, Timeline, Turn},
     status::Refusal,
 };
@@ -58,6 +58,8 @@ struct AppChanges {
     floor: u64,
     floor_s: u32,
     bytes: usize,
+    /// The version at which each `@OWNER/` came to mean another app's secrets.
+    mounts: HashMap<Box<str>, u64>,
     changed: watch::Sender<()>,
 }
 
@@ -98,8 +100,12 @@ impl History {
         // Only an app's destruction deletes with no writer.
         let block_s = LazyCell::new(|| written_s.or_else(&now_s).unwrap_or(0));
         for entry in block.entries() {
+            let (app, space, name) = entry.key();
+            if space == Space::Settings && name.starts_with(b"@") {
+                let mounts = &mut recent.apps.entry(app).or_default().mounts;
+                mounts.insert(String::from_utf8_lossy(name).into(), entry.version());
+            }
             if let Some(exists) = entry.leaves_secret() {
-                let (app, _, name) = entry.key();
                 recent.push(
                     app,
                     name,
@@ -162,6 +168,14 @@ impl History {
             }
         }
         Ok(found)
+    }
+
+    /// Each `@OWNER/` that has come to mean another app's secrets since this version, which [`Self::since`] has taken.
+    pub fn mounts_since(&self, app: AppId, after: u64) -> Vec<Box<str>> {
+        let recent = self.0.read();
+        let mounts = recent.apps.get(&app).into_iter().flat_map(|it| &it.mounts);
+        let later = mounts.filter(|(_, version)| **version > after);
+        later.map(|(mount, _)| mount.clone()).collect()
     }
 
     /// The period's prefix is as the app stores it.
@@ -346,6 +360,7 @@ mod tests {
             after_s,
             after: None,
             needs_all: true,
+            clock_s: 0,
         };
         history.timeline(app, &period).is_ok()
     }
@@ -380,22 +395,6 @@ mod tests {
         assert_eq!(floor_after(&[(50, 101)]), Some(50));
         assert_eq!(floor_after(&[(50, 50), (51, 120)]), Some(100));
         assert_eq!(floor_after(&[(110, 110), (50, 120)]), Some(100));
-    }
-
-    #[test]
-    #[should_panic(expected = "it claims changes from before its start")]
-    fn known_issue_a_node_that_starts_while_the_time_is_set_back_claims_too_much() {
-        let history = History::default();
-        let copied = block_after(&Header::genesis(), &[(BUSY, "a")]);
-        history.skip_to(copied.header());
-        let idle = block_after(copied.header(), &[]);
-        // It is 100 in truth.
-        history.apply(&idle, || Some(50));
-        history.apply(&block_after(idle.header(), &[]), || Some(101));
-        assert!(
-            !has_all(&history, BUSY, 70),
-            "it claims changes from before its start"
-        );
     }
 
     #[test]

@@ -257,7 +257,7 @@ impl Reader {
             }
             if is_full {
                 return Some(Stop {
-                    last: sight.name(&last[NAME_START..]),
+                    last: sight.next(&last[NAME_START..]),
                     has_room: hidden == MAX_HIDDEN,
                 });
             }
@@ -275,6 +275,7 @@ impl Reader {
         let locate = |value: ValueRef| Some(state.locate(entry.placed(value)?));
         let labels = details.and_then(|details| locate(details.labels?));
         let (newest, for_writers) = (record.revisions.last(), values == Values::Writers);
+        let for_kind = values == Values::KIND;
         if for_writers && self.2 == Source::Cache && record.revisions.len() > QUICK_READS / 4 {
             return Err(ReadError::NotCached);
         }
@@ -286,6 +287,7 @@ impl Reader {
         let wanted = |revision: &Revision| {
             let value = match values {
                 Values::None => None,
+                Values::KIND => revision.value.filter(|_| Some(revision) == newest),
                 Values::Newest => revision.readable().filter(|_| Some(revision) == newest),
                 Values::Number(number) => revision.readable().filter(|_| revision.number == number),
                 Values::All => revision.readable(),
@@ -305,7 +307,9 @@ impl Reader {
         let kept = |(revision, located): (&Revision, _)| {
             let (value, writer): (Option<Bytes>, Option<Bytes>) = match read(located) {
                 // Neither promises every version's, and the history is needed to mend this one.
-                Err(ReadError::Lost) if for_writers || values == Values::All => (None, None),
+                Err(ReadError::Lost) if for_writers || for_kind || values == Values::All => {
+                    (None, None)
+                }
                 read => read?,
             };
             let writer = writer.filter(|_| for_writers);
@@ -315,8 +319,12 @@ impl Reader {
                 created_s: revision.created_s,
                 deleted_s: revision.deleted_s,
                 is_destroyed: revision.value.is_none(),
-                // † Deleted values were read too, for their writers' names.
-                value: value.filter(|_| !for_writers),
+                is_object: value
+                    .as_deref()
+                    .filter(|_| for_kind)
+                    .map(looks_like_an_object),
+                // † Deleted values were read too, for their writers' names or their kind.
+                value: value.filter(|_| !for_writers && !for_kind),
                 writer: writer.map(|name| String::from_utf8_lossy(&name).into()),
             })
         };
@@ -332,6 +340,14 @@ impl Reader {
             updated_s: details.map_or(time(newest), |it| it.updated_s),
         }))
     }
+}
+
+/// Key nodes parse no value.
+fn looks_like_an_object(value: &[u8]) -> bool {
+    let [b'{', inner @ .., b'}'] = value.trim_ascii() else {
+        return false;
+    };
+    matches!(inner.trim_ascii(), [] | [b'"', ..])
 }
 
 /// The names and prefixes in order, without those that a prefix covers. Each says whether it is a prefix.

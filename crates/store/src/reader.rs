@@ -164,7 +164,7 @@ impl Reader {
                     return false;
                 }
                 Some(version) => page.secrets.push((name(), version)),
-                None if hidden == MAX_HIDDEN => page.next = Some(name()),
+                None if hidden == MAX_HIDDEN => page.next = Some(sight.next(&key[NAME_START..])),
                 None => hidden += 1,
             }
             page.next.is_none()
@@ -190,9 +190,15 @@ impl Reader {
                 if !found.starts_with(&prefix) {
                     return false;
                 }
-                start = sight.skip(&found[NAME_START..]).map(|name| key(&name));
-                entry.held.expired |= !sight.fits(&found[NAME_START..]);
-                start.is_none() && visit(found, self.as_seen(entry))
+                let name = &found[NAME_START..];
+                start = sight.skip(name).map(|name| key(&name));
+                if start.is_some() || sight.fits(name) {
+                    return start.is_none() && visit(found, self.as_seen(entry));
+                }
+                // No later name with this stem fits either, and the next page could not start among them.
+                entry.held.expired = true;
+                start = visit(found, entry).then(|| [key(sight.stem(name)), vec![0xff]].concat());
+                false
             });
         }
     }

@@ -68,7 +68,7 @@ pub(super) async fn write(backend: &Backend, name: &str, fields: Fields) -> Answ
     let is_edit = cas > Some(0);
     let mut history = None;
     if is_edit || plain::is_like(&document) {
-        history = match backend.client.history(name, Values::All).await {
+        history = match plain::history(backend, name).await {
             // A client that may only write has read nothing to write back.
             Err(error) if error.code == Code::Forbidden => None,
             found => found?,

@@ -3,14 +3,15 @@
 //! Vault's clients roll back and patch by writing what they have read. Stored as JSON, that would
 //! hand Kedge's own clients `{"value":"hunter2"}` where they had `hunter2`.
 //!
-//! No client can read a value that is deleted or destroyed. So its kind is first marked, if the history
-//! would no longer tell it, by white space after the labels' JSON, which every release passes over.
+//! No client can read a value that is deleted or destroyed, and only this release's nodes tell a deleted one's kind.
+//! So that is first marked, if the history would no longer tell it, by white space after the labels' JSON, which every
+//! release passes over.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use kedge_client::{Code, Error};
 use kedge_core::{
-    query::{History, Values},
+    query::{History, Kept, Values},
     revise::{Revise, SettingsChange},
 };
 
@@ -26,6 +27,18 @@ const WAS_JSON: u8 = b'\t';
 /// Whether the document looks like a plain value.
 pub(super) fn is_like(document: &Document) -> bool {
     document.len() == 1 && has_field(document)
+}
+
+/// With all that it can tell of the secret's kind.
+pub(super) async fn history(backend: &Backend, name: &str) -> Result<Option<History>, Error> {
+    let mut history = backend.client.history(name, Values::All).await?;
+    let newest = history.as_mut().and_then(|it| it.revisions.last_mut());
+    if let Some(hidden) = newest.filter(|it| it.deleted_s.is_some() && !it.is_destroyed) {
+        let told = backend.client.history(name, Values::KIND).await?;
+        let told = told.and_then(|mut it| it.revisions.pop());
+        hidden.is_object = told.and_then(|it| it.is_object);
+    }
+    Ok(history)
 }
 
 /// `is_edit` says that the writer has read the secret first.
@@ -59,7 +72,7 @@ pub(super) async fn remember(
         return Ok(());
     }
     for attempt in 1..=PATCH_ATTEMPTS {
-        let Some(mut history) = backend.client.history(name, Values::All).await? else {
+        let Some(mut history) = history(backend, name).await? else {
             return Ok(());
         };
         let (is_plain, newest) = (
@@ -69,7 +82,7 @@ pub(super) async fn remember(
         for kept in &mut history.revisions {
             let is_meant = *revise == Revise::Delete(None) && Some(kept.number) == newest;
             if is_meant || revise.numbers().contains(&kept.number) {
-                kept.value = None;
+                (kept.value, kept.is_object) = (None, None);
             }
         }
         if has_plain_readers(&history) == is_plain {
@@ -117,7 +130,8 @@ fn marked(labels: &[u8], mark: u8) -> Bytes {
 
 /// By the newest value, or else by its mark, or else by the newest that can be read.
 fn has_plain_readers(history: &History) -> bool {
-    let mut kinds = (history.revisions.iter().rev()).map(|it| it.value.as_deref().map(is_plain));
+    let kind = |it: &Kept| (it.value.as_deref().map(is_plain)).or(it.is_object.map(|it| !it));
+    let mut kinds = history.revisions.iter().rev().map(kind);
     let newest = kinds.next().flatten();
     let marked = mark_of(history).map(|it| it == WAS_PLAIN);
     newest.or(marked).or_else(|| kinds.flatten().next()) == Some(true)

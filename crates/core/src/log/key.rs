@@ -19,7 +19,7 @@ pub enum Space {
     Secret,
     /// What a write with an `Idempotency-Key` answered, under that key.
     Idempotency,
-    /// An app's own [`Settings`], under the empty name.
+    /// An app's own [`Settings`], under the empty name, and its [mounts](Key::mount).
     Settings,
     /// [Named keys](crate::named).
     Key,
@@ -49,6 +49,14 @@ impl Key {
         Self {
             space: Space::Settings,
             ..Self::secret(app, "")
+        }
+    }
+
+    /// From format 4. Its record's version is where in the log `@OWNER/` came to mean the owner's secrets in this app.
+    pub fn mount(app: AppId, owner: &str) -> Self {
+        Self {
+            name: format!("@{owner}/").into(),
+            ..Self::settings(app)
         }
     }
 }

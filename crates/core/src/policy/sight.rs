@@ -82,6 +82,26 @@ impl Sight<'_> {
         self.mount.len() + stored.len() <= MAX_NAME_BYTES
     }
 
+    /// Whether a share has put this name out of reach.
+    pub fn is_mounted_over(&self, stored: &str) -> bool {
+        (self.rules).is_some_and(|it| it.policy.mount_of(it.owner, stored).is_some())
+    }
+
+    /// As much of a stored name as fits with the mount, in whole characters.
+    pub fn stem<'n>(&self, stored: &'n [u8]) -> &'n str {
+        let part = &stored[..stored.len().min(MAX_NAME_BYTES - self.mount.len())];
+        part.utf8_chunks().next().map_or("", |it| it.valid())
+    }
+
+    /// For a page that ends at this stored name. For one that does not fit, it is the last text before it that does.
+    pub fn next(&self, stored: &[u8]) -> String {
+        let mut next = self.name(self.stem(stored).as_bytes());
+        if !self.fits(stored) {
+            next.push_str(["", "\x7f", "\u{7ff}", "\u{ffff}"][MAX_NAME_BYTES - next.len()]);
+        }
+        next
+    }
+
     /// If the client may not learn of this name: the least later one that it might. So a scan steps
     /// over a hidden folder at once, and neither its pages nor its time tell what is in there.
     pub fn skip(&self, stored: &[u8]) -> Option<String> {

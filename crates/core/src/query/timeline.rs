@@ -2,7 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::{Effect, Entry, Revision, ValueRef};
+use super::Period;
+use crate::{
+    error::{Code, Error},
+    log::{Effect, Entry, Revision, ValueRef},
+};
+
+/// How far a client's clock may be from cluster time.
+pub const CLOCK_SLACK_S: u32 = 60;
+/// How far a write's date can be ahead of cluster time.
+const DATES_LEAD_S: u32 = 5;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
@@ -33,6 +42,27 @@ pub enum Shown {
     Nothing,
     /// With 32 bits of its keyed hash, or 0 if those are not known.
     Value(u32),
+}
+
+impl Period {
+    /// Whether dates can tell what came after its time. `corrections` are the policy's.
+    pub fn check_dates(&self, corrections: &[(u32, u32)], now_s: u32) -> Result<(), Error> {
+        let doubt = |why: &str| Err(Error::new(Code::TooOld, why));
+        if self.after_s > now_s.saturating_add(DATES_LEAD_S)
+            || self.clock_s > now_s.saturating_add(CLOCK_SLACK_S)
+        {
+            return doubt("cluster time is behind this machine's clock, so dates may be too early");
+        }
+        let spans = corrections
+            .iter()
+            .map(|&(from, to)| from.min(to)..from.max(to));
+        // Dates that are still in the future show by themselves that they are wrong.
+        let mut past = spans.filter(|it| it.end <= self.clock_s.saturating_add(CLOCK_SLACK_S));
+        match past.any(|it| it.contains(&self.after_s)) {
+            true => doubt("cluster time was set across that time, so dates near it may be wrong"),
+            false => Ok(()),
+        }
+    }
 }
 
 impl Turn {
@@ -121,4 +151,23 @@ impl Shown {
     fn hashed(hash: [u8; ValueRef::SHORT_HASH_BYTES]) -> Self {
         Self::Value(u32::from_le_bytes(hash))
     }
+}
+
+#[test]
+fn dates_are_in_doubt_where_cluster_time_was_set_or_is_behind() {
+    let is_sure = |after_s, corrections: &[_], now_s| {
+        let period = Period {
+            prefix: String::new(),
+            after_s,
+            after: None,
+            needs_all: true,
+            clock_s: 1000,
+        };
+        period.check_dates(corrections, now_s).is_ok()
+    };
+    let back_and_mended = [(100, 50), (80, 130)];
+    let sure = [49, 70, 110, 130].map(|it| is_sure(it, &back_and_mended, 1000));
+    assert_eq!(sure, [true, false, false, true]);
+    assert!(is_sure(900, &[(90_000, 800)], 1000));
+    assert!(is_sure(900, &[], 950) && !is_sure(990, &[], 950) && !is_sure(700, &[], 800));
 }

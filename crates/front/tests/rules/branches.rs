@@ -5,7 +5,7 @@ use kedge_core::frames::{LEASE_IS_STALE, Reply, ReplyFrame, RequestFrame, Which}
 use super::*;
 
 /// The message of the error that it gets.
-fn refusal_of(port: &mut Port, epoch: u64, request: frames::Request<'_>) -> String {
+pub fn refusal_of(port: &mut Port, epoch: u64, request: frames::Request<'_>) -> String {
     let (mut stream, mut bytes) = (port.connect(vec![frames::ALPN.into()]), Vec::new());
     let id = 1;
     frames::encode(&RequestFrame { id, epoch, request }, &mut bytes);

@@ -1,8 +1,10 @@
 //! The client port's safety rules, in front of a scripted node that confirms only when told to.
 
 mod branches;
+mod held;
 mod leases;
 mod memory;
+mod truth;
 
 use std::{
     io::{self, BufRead, BufReader, Read, Write},

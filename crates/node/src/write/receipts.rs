@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use kedge_core::{
+    audit::WriteRecord,
     log::Block,
     timing::RECEIPTS_KEPT_FOR,
     write::{Outcome, Receipt},
@@ -21,6 +22,7 @@ pub(crate) struct Receipts {
     /// node at once each time that it doubled.
     blocks: VecDeque<(u64, Duration, Box<[Receipt]>)>,
     count: usize,
+    last_date_ms: u64,
 }
 
 /// Whether it decides later attempts under the same id. Any other leaves the id free for a receipt that does.
@@ -40,11 +42,18 @@ impl Receipts {
         self.since
     }
 
+    /// Of the last write among them, from which the next sequencer's dates go on.
+    pub fn last_date_ms(&self) -> u64 {
+        self.last_date_ms
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Receipt> {
         self.blocks.iter().flat_map(|(.., receipts)| receipts)
     }
 
     pub fn push(&mut self, block: &Block, now: Duration, mut forget: impl FnMut(Receipt)) {
+        let written = WriteRecord::all(block.audit()).next();
+        self.last_date_ms = written.map_or(self.last_date_ms, |it| it.time_ms);
         self.count += block.receipts().len();
         self.blocks
             .push_back((block.head().height, now, block.receipts().into()));

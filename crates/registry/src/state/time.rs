@@ -1,6 +1,6 @@
 //! The admins' correction of cluster time, which is the only way back.
 
-use kedge_core::format::Format;
+use kedge_core::{format::Format, policy::PolicyChange};
 use serde::{Deserialize, Serialize};
 
 use super::State;
@@ -8,6 +8,9 @@ use crate::admin::SetTime;
 
 /// Time must have room to move on after the smallest correction.
 const LEAST_ROOM_MS: u64 = 10_000;
+/// A smaller step is within the usual lag of cluster time, and no date follows it back.
+const LEAST_NOTED_MS: u64 = 2000;
+const MOST_NOTED: usize = 32;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Corrections {
@@ -45,6 +48,24 @@ impl State {
             disowned_above_ms: (time_ms < self.time_ms)
                 .then(|| time_ms + room_ms(self.time_ms - time_ms)),
         };
+        if self.view.format >= Format::V4 && time_ms.abs_diff(self.time_ms) >= LEAST_NOTED_MS {
+            self.note_correction(time_ms);
+        }
         self.time_ms = time_ms;
+    }
+
+    fn note_correction(&mut self, to_ms: u64) {
+        let (early_ms, late_ms) = (to_ms.min(self.time_ms), to_ms.max(self.time_ms));
+        // The last dates before it may be a little ahead of the time.
+        let seconds = |ms: u64| u32::try_from(ms / 1000).unwrap_or(u32::MAX);
+        let mut all = self.view.policy.time_corrections.clone();
+        all.push((seconds(early_ms), seconds(late_ms + LEAST_NOTED_MS)));
+        if all.len() > MOST_NOTED {
+            // The two that end first become one, so none is forgotten.
+            all.sort_by_key(|it| it.1);
+            let first = all.remove(0);
+            all[0].0 = all[0].0.min(first.0);
+        }
+        self.set(PolicyChange::TimeCorrections(all));
     }
 }

@@ -412,3 +412,29 @@ fn known_issue_a_restart_with_most_clocks_ahead_takes_time_along() {
     restart(&mut world);
     assert!(lead(&world) < MINUTE, "live secrets are hidden");
 }
+
+/// Returns a second that it passed over.
+fn set_by(world: &mut World, step_ms: i64) -> u32 {
+    let cluster_ms = world.stamp().time_ms;
+    world.must(Action::SetTime(SetTime {
+        cluster_ms,
+        clock_ms: cluster_ms.saturating_add_signed(step_ms),
+    }));
+    (cluster_ms.saturating_add_signed(step_ms / 2) / 1000) as u32
+}
+
+#[test]
+fn no_correction_is_forgotten_and_none_is_noted_before_the_raise() {
+    let mut world = World::serving(3);
+    let steps = [-60_000, 600_000].repeat(20);
+    let passed = Vec::from_iter(steps.into_iter().map(|it| set_by(&mut world, it)));
+    let noted = &world.view().policy.time_corrections;
+    assert_eq!(noted.len(), 32);
+    for second in passed {
+        assert!(noted.iter().any(|it| (it.0..it.1).contains(&second)));
+    }
+
+    let mut world = World::at_format(3, Format::V3).with_members(3);
+    set_by(&mut world, -60_000);
+    assert_eq!(world.view().policy.time_corrections, []);
+}

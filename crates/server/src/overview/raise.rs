@@ -50,6 +50,15 @@ const RISKS_BEFORE: &[(Format, &str)] = &[
     (Format::V4, "cut links are not shown here"),
     (
         Format::V4,
+        "while a member is down, a new node that reaches no peer can stop writes",
+    ),
+    (Format::V4, "a watch that resumes can miss a new share"),
+    (
+        Format::V4,
+        "after `time set`, `rollback` can miss a change and exit with 0",
+    ),
+    (
+        Format::V4,
         "while servers' clocks disagree, what has expired may be served",
     ),
     (

@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use super::{Client, Order};
-use crate::{account::Rate, call::Call, shares::Held, ticket::Need, turns};
+use crate::{account::Rate, call::Call, history::Changes, shares::Held, ticket::Need, turns};
 
 /// Leaves time for a confirm within the promised interval.
 const HEARTBEAT: Duration = WATCH_HEARTBEAT.saturating_sub(Duration::from_millis(200));
@@ -48,6 +48,17 @@ impl Client {
         permit.version_for_watch(&self.caller, prefix)?;
         let Place { app, name, .. } = service.gate.allow(&self.caller, Right::Watch, prefix)?;
         service.history.check_current(permit.head)?;
+        if let Some(view) = service
+            .gate
+            .standing()
+            .view
+            .as_ref()
+            .filter(|_| period.needs_all)
+        {
+            let now_s = (service.gate.time_ms() / 1000) as u32;
+            // † A node dates its memory by cluster time, so one that began while that was set back claims too much.
+            period.check_dates(&view.policy.time_corrections, now_s)?;
+        }
         turns::pause().await;
         let stored = Period {
             prefix: name.into(),
@@ -59,6 +70,7 @@ impl Client {
         if service
             .gate
             .show_changes(&self.caller, prefix, &mut shown)?
+            .0
             != app
         {
             return Err(remounted());
@@ -78,7 +90,7 @@ impl Client {
 }
 
 fn remounted() -> Error {
-    let why = "these names are now another app's; list them, and watch again";
+    let why = "a share has changed what these names mean; list them, and watch again";
     Error::new(Code::TooOld, why)
 }
 
@@ -96,17 +108,14 @@ impl Watch {
         let round = client.confirm_read(1, call).await?;
         let permit = round.permit().await?;
         let now = permit.version_for_watch(&client.caller, &prefix)?;
-        let Place { app, mount, name } =
-            service.gate.allow(&client.caller, Right::Watch, &prefix)?;
+        let Place { app, mount, .. } = service.gate.allow(&client.caller, Right::Watch, &prefix)?;
         let (mount_bytes, after) = (mount.len(), after.unwrap_or(now));
         if after > now {
             let why = format!("a watch cannot start in the future; the newest version is {now}");
             return Err(Error::new(Code::Invalid, why));
         }
         service.history.check_current(permit.head)?;
-        service.history.since(app, name, after)?;
-        client.record(Event::Watch { prefix: &prefix });
-        Ok(Self {
+        let watch = Self {
             changed: client.app.changes(service, app),
             mount_bytes,
             client,
@@ -116,14 +125,49 @@ impl Watch {
             confirm_at: Instant::now() + HEARTBEAT,
             owes_heartbeat: true,
             _held: held,
-        })
+        };
+        watch.changes()?;
+        let prefix = &watch.prefix;
+        watch.client.record(Event::Watch { prefix });
+        Ok(watch)
+    }
+
+    /// The next that the client may learn of.
+    fn changes(&self) -> Result<Changes, Error> {
+        let (service, caller) = (&self.client.lane.service, &self.client.caller);
+        let stored = &self.prefix[self.mount_bytes..];
+        let mut found = service.history.since(self.app, stored, self.after);
+        let mut none = Vec::new();
+        let changes = found.as_mut().map_or(&mut none, |it| &mut it.changes);
+        // † After the history was read, so by a view no older than the floor of these changes.
+        let (app, hides) = (service.gate).show_changes(caller, &self.prefix, changes)?;
+        if app != self.app || hides || self.is_remounted(stored)? {
+            return Err(remounted());
+        }
+        found
+    }
+
+    /// Whether a share has brought or hidden names since, which no change tells of.
+    fn is_remounted(&self, stored: &str) -> Result<bool, Error> {
+        let service = &self.client.lane.service;
+        let mounts = |app| service.history.mounts_since(app, self.after);
+        let mount = &self.prefix[..self.mount_bytes];
+        if !mount.is_empty() && mounts(self.client.caller.app.id()).contains(&mount.into()) {
+            return Ok(true);
+        }
+        if stored.is_empty() || stored.starts_with('@') {
+            for mount in mounts(self.app) {
+                if mount.starts_with(stored) && service.gate.stores_under(self.app, &mount)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// The next changes, or none as a heartbeat, and the version through which all have been told.
     pub async fn next(&mut self) -> Result<(Vec<Change>, u64), Error> {
-        let Self {
-            client, changed, ..
-        } = self;
+        let client = self.client.clone();
         let service = &client.lane.service;
         loop {
             if client.has_order(Order::Leave) {
@@ -138,17 +182,8 @@ impl Watch {
                 self.owes_heartbeat = true;
             }
             turns::pause().await;
-            changed.mark_unchanged();
-            let stored = &self.prefix[self.mount_bytes..];
-            let mut found = service.history.since(self.app, stored, self.after);
-            let mut none = Vec::new();
-            let changes = found.as_mut().map_or(&mut none, |it| &mut it.changes);
-            // † After the history was read, so by a view no older than the floor of these changes.
-            let app = (service.gate).show_changes(&client.caller, &self.prefix, changes)?;
-            if app != self.app {
-                return Err(remounted());
-            }
-            let found = found?;
+            self.changed.mark_unchanged();
+            let found = self.changes()?;
             self.after = found.through;
             if !found.changes.is_empty() || (self.owes_heartbeat && !found.more) {
                 self.owes_heartbeat &= found.more;
@@ -160,7 +195,7 @@ impl Watch {
             }
             tokio::select! {
                 () = client.ordered(Order::Leave) => {}
-                _ = changed.changed() => {}
+                _ = self.changed.changed() => {}
                 () = sleep_until(self.confirm_at) => {}
             }
         }

@@ -17,7 +17,7 @@ use clap::Args;
 use futures_util::{StreamExt as _, TryStreamExt as _, stream};
 use kedge_client::{Action, Client, Code, Condition, Error, History, Kept, Values, Write};
 use kedge_core::{
-    query::{Found, Period, Query},
+    query::{CLOCK_SLACK_S, Found, Period, Query},
     revise::{COPIES_FOLDER, Revise},
 };
 use serde_json::{Value, json};
@@ -30,8 +30,6 @@ use crate::{
 };
 
 const AT_ONCE: usize = 64;
-/// How far this machine's clock may be behind cluster time.
-const CLOCK_SLACK: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
 pub struct Rollback {
@@ -121,7 +119,7 @@ impl Asker<'_> {
         let unlisted = changes.keys().filter(|it| !histories.contains_key(*it));
         let mut unlisted = self.histories(Vec::from_iter(unlisted.cloned())).await?;
         histories.append(&mut unlisted);
-        // A node that started while the time was set back takes its memory for longer than it is.
+        // Below format 4, a node that started while the time was set back takes its memory for longer than it is.
         let is_missed = |(name, it)| has_changed_since(it, time_s) && !changes.contains_key(name);
         if plan.blind.is_none() && histories.iter().any(is_missed) {
             let why = "the key nodes don't remember a change that a history shows";
@@ -129,10 +127,7 @@ impl Asker<'_> {
         }
         let judge = Judge {
             time_s,
-            latest_s: (now() + CLOCK_SLACK)
-                .as_secs()
-                .try_into()
-                .unwrap_or(u32::MAX),
+            latest_s: now_s().saturating_add(CLOCK_SLACK_S),
             sees_all: plan.blind.is_none(),
         };
         let needed = async |(name, history): (String, History)| {
@@ -179,6 +174,7 @@ impl Asker<'_> {
             after_s,
             after: None,
             needs_all,
+            clock_s: now_s(),
         };
         loop {
             let ask = || self.client.query(Query::Timeline(period.clone()));
@@ -346,7 +342,7 @@ impl Plan {
         }
         if let Some(error) = &self.blind {
             text += &format!(
-                "Secrets that were erased or undeleted since then may be missing here, or misjudged: {error}."
+                "Secrets that were erased or undeleted since then may be missing here, and others misjudged: {error}."
             );
         }
         let mut errors = outcomes
@@ -398,6 +394,10 @@ fn now() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
+fn now_s() -> u32 {
+    now().as_secs().try_into().unwrap_or(u32::MAX)
+}
+
 fn parse_time(text: &str) -> Result<u32> {
     let how = "give a time in UTC, such as 2030-01-31T14:05:00Z, Unix seconds, or how long ago, such as 20m";
     let text = text.trim();
@@ -413,7 +413,7 @@ fn parse_time(text: &str) -> Result<u32> {
     };
     let time = time.context(how)?;
     ensure!(
-        time < now() + CLOCK_SLACK,
+        time < now() + Duration::from_secs(CLOCK_SLACK_S.into()),
         "that is in the future; times are in UTC"
     );
     Ok(time.as_secs().try_into()?)

@@ -145,20 +145,30 @@ impl Permit {
 
 impl Gate {
     /// Judges a watch of `prefix`. Of its changes it keeps those that the caller may learn of, under
-    /// the names by which the caller knows them. Returns the app that `prefix` now lies in.
+    /// the names by which the caller knows them. Returns the app that `prefix` now lies in, and whether a
+    /// share has hidden any of them.
     pub fn show_changes(
         &self,
         caller: &Caller,
         prefix: &str,
         changes: &mut Vec<Change>,
-    ) -> Result<AppId, Error> {
+    ) -> Result<(AppId, bool), Error> {
         let standing = self.standing();
         let view = standing.reading()?.1;
         let app = self.judge(view, caller)?;
         let (sight, _) = view.policy.sight(app, caller, Right::Watch, prefix)?;
+        let hides = changes.iter().any(|it| sight.is_mounted_over(&it.name));
         changes.retain(|it| sight.shows(&it.name));
         (changes.iter_mut()).for_each(|it| it.name.insert_str(0, sight.mount));
-        Ok(sight.app)
+        Ok((sight.app, hides))
+    }
+
+    /// Whether the app may have secrets of its own whose names start so.
+    pub fn stores_under(&self, app: AppId, mount: &str) -> Result<bool, Error> {
+        let standing = self.standing();
+        let page = standing.reading()?.0.reader.list(app, mount, None, 1);
+        let page = page.map_err(Failure::Store)?;
+        Ok(!page.secrets.is_empty() || page.next.is_some())
     }
 }
 

@@ -4,6 +4,7 @@ mod append;
 mod decided;
 mod forgotten;
 mod lifetimes;
+mod mounts;
 mod named;
 mod overlay;
 mod purge;
@@ -23,7 +24,7 @@ use kedge_core::{
     ids::{AppId, AppName, Hash, Nonce},
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
     log::{Block, DigestKey, ERA_SHIFT, Effect, Header, Key, Record, Settings, Space, ValueRef},
-    policy::{App, Policy},
+    policy::{App, Apps, Policy},
     wire,
     write::{Outcome, Receipt},
 };
@@ -74,6 +75,8 @@ pub(super) struct Draft {
     steady: forgotten::Steady,
     /// Where the search for destroyed apps goes on.
     purged_through: Option<AppName>,
+    /// The apps whose shares all have their records.
+    mounted: Option<Apps>,
     decided: Decided,
 }
 
@@ -85,6 +88,8 @@ impl Draft {
         fresh: SecretKey,
         receipts: &Receipts,
     ) -> Self {
+        let mut lifetimes = Lifetimes::default();
+        lifetimes.date_ms = receipts.last_date_ms();
         Self {
             digest_key,
             fresh,
@@ -101,9 +106,10 @@ impl Draft {
             recall: Recall::default(),
             usage: HashMap::new(),
             settings: HashMap::new(),
-            lifetimes: Lifetimes::default(),
+            lifetimes,
             steady: Default::default(),
             purged_through: None,
+            mounted: None,
             decided: Decided::new(receipts.iter()),
         }
     }
@@ -251,7 +257,7 @@ impl Draft {
         }
         let answer = Bytes::from(wire::encode(&(request, outcome)));
         let hashed = (answer.clone(), self.digest_key.value_hash(&answer));
-        let version = self.put(key, old, hashed, Some(expires_ms), facts);
+        let version = self.put_key(key, old, hashed, expires_ms, facts);
         self.answers.push_back((version, answer));
         Some(outcome)
     }

@@ -284,6 +284,7 @@ impl Sequencer {
         if !is_beat_due && !is_work_due {
             return;
         }
+        self.draft.note_mounts(facts);
         // A host that holds this clock still does not hold back expiries.
         if cx.now >= self.next_sweep.0 || facts.time_ms != self.next_sweep.1 {
             self.next_sweep = (cx.now + IDLE_BLOCK_PERIOD / 2, facts.time_ms);

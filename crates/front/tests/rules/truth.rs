@@ -1,0 +1,80 @@
+//! Answers that a client could take for more than they say.
+
+use kedge_core::{
+    ids::AppName,
+    limits::MAX_NAME_BYTES,
+    policy::Quota,
+    query::{Period, Query},
+};
+
+use super::*;
+
+const START_S: u32 = 1_800_000_000;
+
+#[test]
+fn a_body_that_comes_late_settles_nothing() {
+    let mut port = Port::start();
+    let mut stream = port.connect(Vec::new());
+    let head = "PUT /v1/secrets/a HTTP/1.1\r\nHost: kedge\r\nContent-Length: 9\r\n\r\nhalf";
+    stream.write_all(head.as_bytes()).unwrap();
+    let answer = port.while_confirming(|| BufReader::new(stream).lines().next());
+    assert_eq!(answer.unwrap().unwrap(), "HTTP/1.1 503 Service Unavailable");
+}
+
+#[test]
+fn a_page_that_ends_among_names_too_long_for_their_share_can_be_followed() {
+    let (mut port, owner) = (Port::start(), "owner".parse::<AppName>().unwrap());
+    let share = PolicyChange::Share(owner.clone(), caller().app, [String::new()].into());
+    for change in [PolicyChange::App(owner.clone(), Quota::default()), share] {
+        port.script.change_policy(change);
+    }
+    port.script.confirm();
+    // The limit falls within the wide character, and the other name of each pair just fits.
+    let stem = |number: u32| format!("{number:05}{}", "n".repeat(MAX_NAME_BYTES - 13));
+    let long = (0..17_000).map(|it| stem(it) + "é");
+    let fitting = Vec::from_iter((16_380..16_390).map(|it| stem(it) + "z"));
+    let names = long.chain(fitting.clone());
+    port.store_under(names.map(|it| Key::secret(owner.id(), &it)), "x");
+
+    let (mut after, mut listed) = (Some(String::new()), Vec::new());
+    while let Some(from) = after {
+        let from = String::from_iter(from.bytes().map(|it| format!("%{it:02x}")));
+        let (mut stream, mut page) = (port.connect(Vec::new()), String::new());
+        let head = "HTTP/1.1\r\nHost: kedge\r\nConnection: close\r\n\r\n";
+        write!(stream, "GET /v1/secrets?prefix=@owner/&after={from} {head}").unwrap();
+        let _ = port.while_confirming(|| stream.read_to_string(&mut page));
+        assert!(page.starts_with("HTTP/1.1 200"), "{page}");
+        let texts = |start| {
+            page.split(start)
+                .skip(1)
+                .flat_map(|it| it.split('"').next())
+        };
+        listed.extend(texts(r#""name":"@owner/"#).map(String::from));
+        after = texts(r#""next":""#).next().map(String::from);
+    }
+    assert_eq!(listed, fitting);
+}
+
+#[test]
+fn a_node_vouches_for_no_timeline_from_a_time_that_was_set_back_over() {
+    let mut port = Port::start();
+    port.script.stamp.time_ms = 1000 * u64::from(START_S + 130);
+    (port.script).change_policy(PolicyChange::TimeCorrections(vec![(
+        START_S + 50,
+        START_S + 100,
+    )]));
+    port.script.confirm();
+    let mut refusal = |after_s| {
+        let period = Period {
+            prefix: String::new(),
+            after_s,
+            after: None,
+            needs_all: true,
+            clock_s: START_S + 130,
+        };
+        let request = frames::Request::Query(Query::Timeline(period));
+        branches::refusal_of(&mut port, 0, request)
+    };
+    assert!(refusal(START_S + 70).contains("was set across"));
+    assert_eq!(refusal(START_S + 110), "");
+}

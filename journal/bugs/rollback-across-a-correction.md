@@ -1,0 +1,22 @@
+# `rollback` trusted dates that `time set` had made wrong
+
+**Found** while fixing [a model tester's find](rollback-trusted-a-lowered-floor.md).
+
+**How it showed.** A key node started while cluster time was set back, and so took its memory of changes for longer than it was. A
+rollback to before that start exited with 0, and did not name a secret that had been erased. A bad write made while the time was
+back was likewise taken for one from before.
+
+**Cause.** Every judgement goes by dates, and nothing recorded that cluster time had passed the time asked for twice, or never.
+
+**Fix.** From format 4 the registry notes each correction's span in the policy. A node vouches for no timeline from within one,
+nor while its time is behind the time asked for, or a minute behind the client's clock. The command then says so, and exits with 3.
+A span whose end is still to come is spared, since dates in the future show by themselves. Past 32 spans the oldest are merged.
+
+**Not taken.** Measuring the leap by the node's monotonic clock: a node that starts after the mend, and replays, sees none. The
+highest date in each block's header: one time that was far ahead would mask all later corrections.
+
+**Cost.** A rollback to a time within a correction never exits with 0, even if nothing was written then. Below format 4 only the
+two checks of the present time hold, and `status` says so.
+
+**Test.** `a_node_vouches_for_no_timeline_from_a_time_that_was_set_back_over` in `crates/front/tests/rules/truth.rs`, and
+`no_correction_is_forgotten_and_none_is_noted_before_the_raise` in `crates/registry/tests/rules/time.rs`.
