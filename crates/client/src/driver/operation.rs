@@ -46,6 +46,8 @@ pub(crate) enum Operation {
 pub(crate) struct Identified {
     /// Made at the first attempt, and the same for all.
     pub id: Option<WriteId>,
+    /// When its author first tried it, if that was another program.
+    pub dated_ms: Option<u64>,
     write: Write,
 }
 
@@ -92,7 +94,11 @@ impl Derive {
 
 impl Operation {
     pub fn write(write: Write) -> Self {
-        Self::Write(Box::new(Identified { id: None, write }))
+        Self::Write(Box::new(Identified {
+            id: None,
+            dated_ms: None,
+            write,
+        }))
     }
 
     pub(super) fn pace(&self) -> Pace {
@@ -126,7 +132,8 @@ impl Operation {
             },
             Self::Write(write) => Request::Write {
                 id: *write.id.get_or_insert_with(|| {
-                    let clock_ms = unix_ms();
+                    let clock_ms =
+                        unix_ms().map(|now| write.dated_ms.map_or(now, |it| it.min(now)));
                     random(|mut rng| WriteId::new(lease.height(), clock_ms, &mut rng))
                 }),
                 write: write.write.clone(),
