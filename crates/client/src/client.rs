@@ -227,10 +227,20 @@ impl Client {
 
     /// Any write. It is applied at most once, however often the client has to retry it.
     pub async fn write(&self, write: Write) -> Result<Written, Error> {
+        self.write_dated(write, None).await
+    }
+
+    /// For a write that another program first tried at this Unix time.
+    #[doc(hidden)]
+    pub async fn write_dated(&self, write: Write, dated_ms: Option<u64>) -> Result<Written, Error> {
         write.check()?;
         let is_of_key = matches!(write.action, Action::Key(_));
         self.writes.fetch_add(1, Relaxed);
-        let answer = self.call(Operation::write(write)).await;
+        let mut operation = Operation::write(write);
+        if let Operation::Write(write) = &mut operation {
+            write.dated_ms = dated_ms;
+        }
+        let answer = self.call(operation).await;
         if (answer.as_ref()).is_err_and(|it| it.code != Code::OutcomeUnknown) {
             self.writes.fetch_sub(1, Relaxed);
         }

@@ -48,7 +48,7 @@ pub struct Trust {
     pub(crate) signer: Option<PublicKey>,
     pub(crate) petition_key: OnceLock<PetitionKey>,
     nodes: Arc<NodeVerifier>,
-    rosters: Mutex<VecDeque<(Hash, Arc<Roster>)>>,
+    pub(crate) rosters: Mutex<VecDeque<(Hash, Arc<Roster>)>>,
 }
 
 impl Trust {
