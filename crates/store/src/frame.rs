@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use crate::{
     chain::History,
     index::{Index, PackedKey, Place, Placed, SavedLeaf},
+    parity::Sum,
 };
 
 /// Replaying a frame over a state that already includes it does no harm.
@@ -46,6 +47,8 @@ pub enum Frame {
     },
     /// Followed by these values from a peer, in a segment of their own. Only [`Frame::Spliced`] says whose they are.
     Loose(Vec<ValueRef>),
+    /// Among a checkpoint's leaves, from format 4.
+    Parity(Sum),
 }
 
 /// The variant's number.

@@ -25,6 +25,7 @@ mod log;
 mod maintenance;
 mod named;
 mod open;
+mod parity;
 mod past;
 mod queries;
 mod reader;

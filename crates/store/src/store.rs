@@ -150,6 +150,7 @@ impl Store {
             stored.block.inspect(|block| self.note_written(block));
         }
         self.check_digest();
+        self.echo_later(block);
         if !may_wait {
             self.log.require_all();
         }
@@ -161,6 +162,7 @@ impl Store {
     /// The old state is given up, so call this only when a peer has the new one.
     pub fn begin_copy(&mut self, header: &Header) {
         self.opened_damaged = false;
+        self.end_echoes();
         self.advance(header);
         self.log.require_all();
         self.restart_copy();

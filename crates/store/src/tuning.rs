@@ -73,11 +73,16 @@ impl Tuning {
         }
     }
 
-    /// A checkpoint's frames are written twice while both begin within this. Nodes that have lost different frames
-    /// can pool their records, but a small index has so few that they would lose the same.
+    /// A checkpoint's frames are written twice while both begin within this. Later ones have sums, which are
+    /// smaller, but outlast less damage.
     pub(crate) fn twinned_bytes(&self) -> u64 {
         // The first frame lists the recent blocks.
         16 * (self.checkpoint_frame_bytes + self.history_blocks) as u64
+    }
+
+    /// What a disk loses at once.
+    pub(crate) fn sector_bytes(&self) -> u64 {
+        self.checkpoint_frame_bytes as u64 / 4
     }
 
     pub(crate) fn batch(&self) -> Room {

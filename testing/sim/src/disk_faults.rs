@@ -115,29 +115,48 @@ fn takes_write(world: &mut World, write: Write) -> bool {
     world.clients.operations[number].answer.is_some()
 }
 
-#[test]
-#[should_panic(expected = "no write is taken")]
-fn known_issue_a_record_that_every_disk_has_lost_stops_all_writes() {
-    let mut world = cluster(3, 0).unwrap();
+/// Stores the secret `junk`, and then damages the same frames on every disk: those that `is_hit` picks, by
+/// their file's name, their number in it and the size of their values.
+fn lose_frames(settles: Duration, is_hit: impl Fn(&str, usize, usize) -> bool) -> Checked<World> {
+    let mut world = cluster(3, 0)?;
     world.set_load(None);
-    for (name, size) in [("junk", LARGE), ("later", 10)] {
-        let write = world.put(name.into(), size);
-        assert!(takes_write(&mut world, write));
-    }
+    world.run_for(2 * SECOND)?;
+    let write = world.put("junk".into(), LARGE);
+    world.begin(PROBE_CLIENT, Kind::Write(write), None);
+    world.run_for(settles)?;
+    let mut hits = 0;
     for (machine, disk) in copy_disks(&world, world.nodes()) {
         for (name, bytes) in disk.contents() {
             let field = |at: usize| u32::from_le_bytes(bytes[at..][..4].try_into().unwrap());
-            let mut at = 0;
+            let (mut at, mut number) = (0, 0);
             while name.contains("-v1-") && at < bytes.len() {
                 let [frame, values] = [8, 12].map(|it| field(at + it) as usize);
-                if values >= LARGE || (name.starts_with("index-") && at > 0) {
-                    disk.corrupt(&name, at as u64 + 20);
+                if is_hit(&name, number, values) {
+                    hits += usize::from(disk.corrupt(&name, at as u64 + 20));
                 }
-                at += 16 + frame + values;
+                (at, number) = (at + 16 + frame + values, number + 1);
             }
         }
         restart_from(&mut world, machine, &disk);
     }
+    assert!(hits >= 3);
+    Ok(world)
+}
+
+#[test]
+fn a_block_that_every_disk_has_lost_stops_only_reads_of_its_values() -> Checked {
+    let mut world = lose_frames(SECOND, |_, _, values| values >= LARGE)?;
+    world.demand_progress(PATIENCE)?;
+    assert!(!reads_junk(&mut world)?);
+    Ok(())
+}
+
+/// Nothing on any disk then says which keys there were: see journal/bugs/one-lost-record-stops-all.md.
+#[test]
+#[should_panic(expected = "no write is taken")]
+fn known_issue_damage_to_every_copy_of_a_record_on_every_disk_stops_all_writes() {
+    let is_hit = |name: &str, number, _| name.starts_with("index-") && number > 0;
+    let mut world = lose_frames(40 * SECOND, is_hit).unwrap();
     world.run_for(20 * SECOND).unwrap();
     let write = world.put("other".into(), 10);
     assert!(takes_write(&mut world, write), "no write is taken");

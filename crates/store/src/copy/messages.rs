@@ -15,7 +15,7 @@ use crate::index::{Entry, PackedKey, Summary};
 /// A record's bytes on the wire for each two revisions, roughly, but for its key.
 pub(super) const RECORD_BYTES: usize = 80;
 
-pub(super) fn record_bytes(key: &[u8], entry: &Entry) -> usize {
+pub fn record_bytes(key: &[u8], entry: &Entry) -> usize {
     key.len() + RECORD_BYTES * entry.held.revisions.len().div_ceil(2).max(1)
 }
 

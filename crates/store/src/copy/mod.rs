@@ -22,7 +22,7 @@ use std::{
 
 use kedge_core::log::Block;
 pub use lost::Inquest;
-pub use messages::{CopyReply, CopyRequest};
+pub use messages::{CopyReply, CopyRequest, record_bytes};
 use messages::{Question, Wanted};
 pub use pool::Pool;
 use recent::RecentKeys;

@@ -19,7 +19,11 @@ pub fn pack(key: &Key) -> PackedKey {
 }
 
 pub fn pack_parts(app: AppId, space: Space, name: &str) -> PackedKey {
-    [&app.0[..], &[space as u8], name.as_bytes()].concat()
+    pack_bytes(app, space, name.as_bytes())
+}
+
+pub fn pack_bytes(app: AppId, space: Space, name: &[u8]) -> PackedKey {
+    [&app.0[..], &[space as u8], name].concat()
 }
 
 pub fn unpack(key: &[u8]) -> Key {

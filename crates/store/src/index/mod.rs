@@ -19,7 +19,9 @@ use std::{
 
 use ends::Ends;
 pub use ends::Queue;
-pub use entry::{END, Entry, NAME_START, PackedKey, Place, Placed, owner, pack, pack_parts};
+pub use entry::{
+    END, Entry, NAME_START, PackedKey, Place, Placed, owner, pack, pack_bytes, pack_parts, unpack,
+};
 use kedge_core::log::{Digest, DigestKey, Key, Record};
 use leaf::Leaf;
 pub use leaf::SavedLeaf;

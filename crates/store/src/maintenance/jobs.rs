@@ -10,6 +10,7 @@ use crate::{
     file::{DataFile, FlushError},
     frame::Frame,
     index::{PackedKey, Place},
+    parity::Parity,
     state::Shared,
     tuning::Room,
 };
@@ -33,7 +34,7 @@ pub struct Maintained(pub(super) Outcome);
 pub(super) enum Task {
     /// Looks for files that are gone, cut short, replaced or not ours.
     Audit(Vec<Arc<DataFile>>),
-    /// With whether its first frames are to be written twice.
+    /// With whether it gets twins and sums of its frames.
     WriteCheckpoint(Arc<DataFile>, Arc<Frame>, bool),
     CommitCheckpoint(Arc<DataFile>),
     /// The files are closed here too, since that is when a large one is freed.
@@ -149,7 +150,7 @@ fn write_checkpoint(
 ) -> Result<(), FlushError> {
     let name = draft_name(file);
     file.append(start.alone());
-    let mut next = Some(Vec::new());
+    let (mut next, mut parity) = (Some(Vec::new()), Parity::default());
     while let Some(from) = next {
         let leaves;
         (leaves, next) = shared
@@ -158,8 +159,11 @@ fn write_checkpoint(
             .index
             .save(&from, shared.tuning.checkpoint_frame_bytes);
         let frame = Frame::Leaves(leaves);
-        file.append(frame.alone());
-        if has_twins && file.size() < shared.tuning.twinned_bytes() {
+        match has_twins {
+            true => parity.append(file, &frame, next.is_none()),
+            false => drop(file.append(frame.alone())),
+        }
+        if has_twins && next.is_some() && file.size() < shared.tuning.twinned_bytes() {
             file.append(frame.alone());
         }
         if next.is_none() || file.size() - file.durable() >= CHECKPOINT_SYNC_BYTES {

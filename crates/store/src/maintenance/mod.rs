@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod compaction;
+mod echo;
 mod jobs;
 mod salvage;
 mod scrub;
@@ -12,6 +13,7 @@ use std::{collections::BTreeSet, mem, sync::Arc};
 
 pub(crate) use checkpoint::Checkpoints;
 use compaction::Compaction;
+use echo::Echo;
 pub(crate) use jobs::sweep;
 pub use jobs::{Maintained, MaintenanceJob};
 use jobs::{Outcome, Task};
@@ -34,6 +36,7 @@ const RETRY_TICKS: u64 = 10;
 pub(crate) struct Maintenance {
     checkpoints: Checkpoints,
     compaction: Compaction,
+    echo: Echo,
     salvage: Salvage,
     scrub: Scrub,
     turnover: Turnover,
@@ -100,6 +103,7 @@ impl Store {
         if !mem::take(&mut self.maintenance.has_just_finished) {
             self.maintenance.ticks += 1;
             self.copy.tick();
+            self.echo();
         }
         self.take_damage_reports();
         // A file that is yet to be linked must not be removed.

@@ -3,7 +3,7 @@
 //! Files are read in pieces. The index is built in parts, each a range of keys: a change concerns one
 //! key alone, so each part takes its own changes in the log's order, whatever the others do.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use kedge_core::log::{DigestKey, Head, Header, ValueRef};
 use rustc_hash::FxHashMap;
@@ -17,6 +17,7 @@ use crate::{
     frame::{self, Change, Frame},
     index::{Index, PackedKey, Parts, Place, Placed, pack},
     log::Replay,
+    parity,
     state::State,
 };
 
@@ -88,7 +89,14 @@ pub(super) fn recover(
         ends_unread: false,
     };
     if let Some(checkpoint) = checkpoint {
-        recovery.load(checkpoint, digest_key);
+        recovery.load(checkpoint, &BTreeMap::new(), digest_key);
+        if !recovery.is_clean
+            && let rebuilt = parity::rebuild(checkpoint)
+            && !rebuilt.is_empty()
+        {
+            recovery.parts = Parts::new(Index::new(digest_key.clone()));
+            recovery.load(checkpoint, &rebuilt, digest_key);
+        }
     }
     recovery.ends_unread = !recovery.is_clean && recovery.applied.height == 0;
     let from = checkpoint.map_or(0, |file| file.order);
@@ -111,24 +119,31 @@ pub(super) fn recover(
 }
 
 impl Recovery<'_> {
-    fn load(&mut self, file: &DataFile, digest_key: &DigestKey) {
+    fn load(&mut self, file: &DataFile, rebuilt: &BTreeMap<u64, Frame>, digest_key: &DigestKey) {
         let part_bytes = file.durable().div_ceil(MAX_PARTS).max(self.piece_bytes);
         // Twins must lie in one part.
         let part_bytes = part_bytes.max(self.tuning.twinned_bytes());
-        let load = |range| {
+        let load = |range: Range<u64>| {
             let (mut index, mut start, mut last) = (Index::new(digest_key.clone()), None, None);
-            let stretch = file.read_stretch(range, |found| match found.frame {
-                Frame::Start { applied, history } => start = Some((applied, history)),
-                Frame::Leaves(leaves) => {
-                    let bound = leaves.first().map(|leaf| leaf.bound.clone());
-                    if std::mem::replace(&mut last, bound.clone()) == bound {
-                        return;
-                    }
+            let mut take = |frame: &Frame| {
+                let Frame::Leaves(leaves) = frame else { return };
+                let bound = leaves.first().map(|leaf| leaf.bound.clone());
+                if std::mem::replace(&mut last, bound.clone()) != bound {
                     let exists = |placed| exists(&self.lengths, placed);
                     leaves.iter().for_each(|leaf| index.load(leaf, exists));
                 }
-                _ => {}
+            };
+            let mut rebuilt = rebuilt.range(range.clone()).peekable();
+            let stretch = file.read_stretch(range, |found| {
+                while let Some((_, frame)) = rebuilt.next_if(|(at, _)| **at < found.offset) {
+                    take(frame);
+                }
+                match found.frame {
+                    Frame::Start { applied, history } => start = Some((applied, history)),
+                    frame => take(&frame),
+                }
             });
+            rebuilt.for_each(|(_, frame)| take(frame));
             (index, start, stretch)
         };
         let mut reached = 0;
@@ -208,7 +223,7 @@ impl Recovery<'_> {
                     .join()
                     .load_range((&start, &end), &leaves, exists);
             }
-            Frame::Loose(_) | Frame::Start { .. } | Frame::Leaves(_) => {}
+            Frame::Loose(_) | Frame::Start { .. } | Frame::Leaves(_) | Frame::Parity(_) => {}
         }
     }
 

@@ -137,14 +137,49 @@ fn the_scrub_replaces_a_rotten_checkpoint_without_any_peer() {
 
 #[test]
 fn a_small_checkpoint_outlasts_a_damaged_byte_without_any_peer() {
-    let (truth, mut node) = (history(60, 8), Node::new(1));
+    outlasts_damage_to_its_checkpoint(history(60, 8), 1, 97);
+}
+
+#[test]
+fn a_large_checkpoint_outlasts_a_damaged_sector_without_any_peer() {
+    outlasts_damage_to_its_checkpoint(history(2000, 2), 256, 499);
+}
+
+/// A block with a new key, a new value and a delete. The damage is at its frame's start, or all around it.
+#[test]
+fn a_block_that_is_lost_from_the_log_costs_only_its_values() {
+    for (idle_blocks, around) in [(2, 0), (60, 1500)] {
+        let (mut truth, mut node) = (history(100, 1), Node::tuned(1, Tuning::default()));
+        let mut go_on = |writes: &[Write], idle_blocks| {
+            for writes in std::iter::once(writes).chain(vec![&[][..]; idle_blocks]) {
+                truth.block(writes);
+                node.follow(&truth);
+                node.tick();
+            }
+            node.disk.contents().pop_first().unwrap()
+        };
+        let at = go_on(&[], 100).1.len();
+        let writes = [Write::Put(500, 9), Write::Put(1, 9), Write::Delete(2)];
+        let (name, _) = go_on(&writes, idle_blocks);
+        (node.disk).edit(&name, |it| it[at - around..at + 20 + around].fill(0));
+        node.reopen();
+        node.follow(&truth);
+        assert!(node.store.has_all_records());
+        assert_eq!((node.store.missing_values(), node.check(&truth)), (2, 2));
+    }
+}
+
+fn outlasts_damage_to_its_checkpoint(truth: Truth, bytes: usize, step: usize) {
+    let mut node = Node::new(1);
     node.store.allow_twin_frames();
     node.follow(&truth);
     node.settle();
     let (name, whole) = (node.files("index").remove(0), (*node.disk).clone());
-    for offset in (0..whole.contents()[&name].len() as u64).step_by(97) {
+    for offset in (0..whole.contents()[&name].len()).step_by(step) {
         node.disk.restore(&whole);
-        node.disk.corrupt(&name, offset);
+        for offset in (offset..).take(bytes) {
+            node.disk.corrupt(&name, offset as u64);
+        }
         node.reopen();
         node.assert_holds(&truth);
     }

@@ -1,0 +1,80 @@
+//! Writing the records that blocks have changed once more, a little further on in the log.
+//!
+//! Every node's log has the same blocks, so damage to one place can take the same block from all. Nothing would then say
+//! which keys it wrote, and no key could be trusted. With its records repeated, only its values are lost.
+
+use std::collections::BTreeMap;
+
+use kedge_core::log::Block;
+
+use crate::{
+    Store,
+    copy::record_bytes,
+    frame::{Change, Frame},
+    index::{PackedKey, pack_bytes, unpack},
+};
+
+/// A flood goes without, since its checkpoints follow within seconds.
+const BATCHES_WAITING: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Echo(BTreeMap<PackedKey, Written>);
+
+struct Written {
+    /// In the log, after the frame that applied it.
+    position: u64,
+    /// It has been repeated once, but too near to be on another sector.
+    is_repeated: bool,
+}
+
+impl Store {
+    /// For a block that has just been applied.
+    pub(crate) fn echo_later(&mut self, block: &Block) {
+        let waiting = &mut self.maintenance.echo.0;
+        if waiting.len() + block.entries().len() > BATCHES_WAITING * self.shared.tuning.batch_items
+        {
+            return waiting.clear();
+        }
+        let (position, is_repeated) = (self.log.appended_bytes(), false);
+        for (app, space, name) in block.entries().map(|it| it.key()) {
+            let written = Written {
+                position,
+                is_repeated,
+            };
+            waiting.insert(pack_bytes(app, space, name), written);
+        }
+    }
+
+    /// For when records change by other means than a block.
+    pub(crate) fn end_echoes(&mut self) {
+        self.maintenance.echo.0.clear();
+    }
+
+    pub(super) fn echo(&mut self) {
+        if !self.has_all_records() {
+            return self.end_echoes();
+        }
+        let (state, tuning, log) = (self.shared.state.read(), &self.shared.tuning, &self.log);
+        let (mut changes, mut room) = (Vec::new(), tuning.batch());
+        self.maintenance.echo.0.retain(|key, written| {
+            let is_far = log.appended_bytes() >= written.position + tuning.sector_bytes();
+            // A power loss must not leave the record without the header that it belongs to.
+            let is_due = log.is_durable(written.position) && (is_far || !written.is_repeated);
+            if !is_due || room.is_used_up() {
+                return true;
+            }
+            let entry = state.index.get(key);
+            room.take(1, entry.as_ref().map_or(0, |it| record_bytes(key, it)));
+            changes.push(match entry {
+                Some(entry) => Change::Put(entry.record(key)),
+                None => Change::Delete(unpack(key), 0),
+            });
+            written.is_repeated = true;
+            !is_far
+        });
+        drop(state);
+        if !changes.is_empty() {
+            self.log.append_lazily(Frame::Merged(changes).alone());
+        }
+    }
+}

@@ -1,0 +1,27 @@
+# Damage to the same place on every disk stopped all reads and writes
+
+**Found by** a model tester, beside [one lost value](one-lost-value-stops-all.md).
+
+**How it showed.** One bad byte in the same block's frame on each node, or in the same part of each large checkpoint. No node's index had the anchored digest, and pooling could not help, since all lacked the same.
+
+**Cause.** A record was on each disk once, and nodes lay their disks out alike.
+
+**Why the node can't just go on.** A digest says that some record is wrong, but not which. The lost block may have replaced or deleted any key, so any answer could be stale. Local hints, such as the range of a
+lost checkpoint frame, prove nothing about the other keys: a host could roll one of those back and hide that behind the damage. So the only fix is not to lose the record.
+
+**Fix.** Records are now on each disk more than once.
+
+- The records that blocks have changed are written again about 0.3 s later, and once more if that was within 4 KiB. A lost block then costs only its values, which fail only their own reads.
+  The frame is the one that a copy already uses, so this needs no new format.
+- From format 4 a checkpoint has four interleaved XOR sums for each 32 frames. A start that meets damage makes the frames again from them.
+
+**What was weighed.** Repeating a block's own frame would need a second replay and a new format. A record is repeated only once the header that applied it is durable, since a torn tail
+could otherwise turn a whole older state into a broken one. Writing all of a checkpoint twice would cost 100% instead of 12%.
+
+**What is left.** Damage that takes every copy, on every disk, still stops reads and writes until a backup is restored: `known_issue_damage_to_every_copy_of_a_record_on_every_disk_stops_all_writes`. Records of
+the last half second, and those of a flood of over about 25,000 keys a second, are in the log once until the next checkpoint.
+
+**Cost,** not measured. Each written record takes its bytes in the log twice, or three times on a quiet cluster, and a lookup on the protocol's thread. Checkpoints are an eighth larger.
+
+**Tests.** The store's `damage::a_block_that_is_lost_from_the_log_costs_only_its_values` and `a_large_checkpoint_outlasts_a_damaged_sector_without_any_peer`, and the simulator's
+`disk_faults::a_block_that_every_disk_has_lost_stops_only_reads_of_its_values`.
