@@ -8,8 +8,9 @@
 
 **Fix.** A log whose records open, and whose state has a known format, is read whatever that byte says.
 
-**What is left.** The one number above the newest is still believed. The header rises before the snapshot does, so the records can't rule out that the next release wrote them, and running on those would be worse.
+**The first fix** still believed the one number above the newest. The header rises before the snapshot does, so the records could not rule out that the next release wrote them.
+Now each format from 4 on seals its log under keys of its own, so the key that fits says what the number was. A later release must keep to that.
 
 **Cost.** None.
 
-**Test.** `damage_leaves_a_prefix_and_other_keys_open_nothing`.
+**Tests.** `damage_leaves_a_prefix_and_other_keys_open_nothing` and `a_later_releases_log_is_told_from_one_whose_number_is_damaged`.

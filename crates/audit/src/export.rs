@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     batch::{Header, PREFIX_BYTES},
     files::Name,
+    log,
 };
 
 const PIECE_BYTES: u64 = 4 << 20;
@@ -61,13 +62,13 @@ impl Unseen {
 
     fn open(&self, name: Name, folder: &Folder) -> io::Result<BufReader<File>> {
         let mut file = BufReader::new(folder.file(&name.to_string())?);
-        if name.is_kept && self.seen.kept.contains(&name.chain) {
+        // † A hard link looks like any file, and may lead to the platform's key.
+        let is_own = begins_a_trail(&peek(&mut file)?, name);
+        if !is_own || (name.is_kept && self.seen.kept.contains(&name.chain)) {
             file.seek(io::SeekFrom::End(0))?;
         }
         while let Some(head) = self.seen.chains.get(&name.chain) {
-            let mut start = Vec::new();
-            let read = (&mut file).take(HEADER_BYTES).read_to_end(&mut start)? as i64;
-            file.seek_relative(-read)?;
+            let start = peek(&mut file)?;
             let is_seen = |it: Header| it.number < head.batches || it.first_record < head.records;
             let Some(length) = start
                 .first_chunk()
@@ -98,6 +99,21 @@ impl Unseen {
         }
         Ok(Some(piece))
     }
+}
+
+/// Whoever plants a file picks its name, and can guess how a text begins. But no text begins with so small a length.
+fn begins_a_trail(start: &[u8], name: Name) -> bool {
+    let length = start.first_chunk().map(|it| u32::from_le_bytes(*it));
+    length.is_some_and(|it| (it as usize) < 2 * log::CAPACITY)
+        && Header::of(start).is_some_and(|it| (it.node, it.chain) == (name.node, name.chain))
+}
+
+/// Enough for the header of the batch that comes next.
+fn peek(file: &mut BufReader<File>) -> io::Result<Vec<u8>> {
+    let mut start = Vec::new();
+    let read = file.take(HEADER_BYTES).read_to_end(&mut start)? as i64;
+    file.seek_relative(-read)?;
+    Ok(start)
 }
 
 impl Iterator for Unseen {

@@ -3,7 +3,10 @@
 use std::{fs, os::unix::fs::symlink};
 
 use kedge_audit::{Name, Seen, Unseen};
-use kedge_core::ids::{NodeId, Nonce};
+use kedge_core::{
+    ids::{NodeId, Nonce},
+    wire,
+};
 
 #[test]
 fn an_export_follows_no_link() {
@@ -16,10 +19,15 @@ fn an_export_follows_no_link() {
         first_batch: 0,
     };
     let (name, private) = (name.to_string(), b"private");
-    for folder in ["audit", "elsewhere"] {
+    for folder in ["audit", "elsewhere", "hard"] {
         fs::create_dir(path(folder)).unwrap();
     }
-    fs::write(path("elsewhere").join(&name), private).unwrap();
+    // A length, and then a header that names this node and chain.
+    let header = [&wire::encode(&NodeId([1; 16]))[..], &[0; 128], private].concat();
+    let batch = |length: &[u8]| [length, &header].concat();
+    fs::write(path("elsewhere").join(&name), batch(&[200, 0, 0, 0])).unwrap();
+    fs::write(path("key"), batch(b"----")).unwrap();
+    fs::hard_link(path("key"), path("hard").join(&name)).unwrap();
     symlink(path("elsewhere").join(&name), path("audit").join(&name)).unwrap();
     symlink(path("elsewhere"), path("linked")).unwrap();
     let exported = |folder| {
@@ -29,7 +37,7 @@ fn an_export_follows_no_link() {
         pieces.any(|piece| piece.unwrap().ends_with(private))
     };
     assert_eq!(
-        ["elsewhere", "audit", "linked"].map(exported),
-        [true, false, false]
+        ["elsewhere", "audit", "linked", "hard"].map(exported),
+        [true, false, false, false]
     );
 }

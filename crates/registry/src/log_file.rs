@@ -85,12 +85,12 @@ impl LogFile {
 
     /// The records up to the first that is damaged: to the group, damage is a rollback.
     pub fn open(&self, file: &[u8]) -> Result<Vec<Vec<u8>>, StartError> {
-        let records = match (Self::open_with(&self.key, file)?, &self.first_key) {
-            (records, Some(key)) if records.is_empty() => Self::open_with(key, file)?,
+        let records = match (Self::open_with(&self.key, file), &self.first_key) {
+            (records, Some(key)) if records.is_empty() => Self::open_with(key, file),
             (records, _) => records,
         };
         match file.strip_prefix(MAGIC).and_then(<[u8]>::first) {
-            // A later release may seal its records in another way.
+            // A later format seals its records under another key.
             Some(&format) if records.is_empty() && format > Format::NEWEST.0 => {
                 Err(StartError::Format(format))
             }
@@ -98,31 +98,31 @@ impl LogFile {
         }
     }
 
-    fn open_with(key: &SecretKey, file: &[u8]) -> Result<Vec<Vec<u8>>, StartError> {
-        let (salt, mut rest) = match file.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
-            // The next release's raise may be in the records, and not yet in their snapshot.
-            Some((&format, _)) if format == Format::NEWEST.0 + 1 => {
-                return Err(StartError::Format(format));
-            }
-            // Any other that is unknown is damage, unless the snapshot has it too.
-            Some((_, rest)) => rest.split_first_chunk().unwrap_or((&[0; 16], &[])),
-            None => return Ok(Vec::new()),
+    fn open_with(key: &SecretKey, file: &[u8]) -> Vec<Vec<u8>> {
+        let after_format = file.strip_prefix(MAGIC).and_then(|it| it.get(1..));
+        let Some((salt, body)) = after_format.and_then(<[u8]>::split_first_chunk) else {
+            return Vec::new();
         };
-        let cipher = cipher(key, Nonce(*salt));
-        let next = |number| {
-            let (len, body) = rest.split_first_chunk()?;
-            let (sealed, after) = body.split_at_checked(u32::from_be_bytes(*len) as usize)?;
-            rest = after;
-            cipher.open(number, &[], sealed.to_vec())
+        let open = |format: u8| {
+            let (cipher, mut rest) = (cipher(key, Nonce(*salt), Format(format)), body);
+            let next = |number| {
+                let (len, body) = rest.split_first_chunk()?;
+                let (sealed, after) = body.split_at_checked(u32::from_be_bytes(*len) as usize)?;
+                rest = after;
+                cipher.open(number, &[], sealed.to_vec())
+            };
+            Some(Vec::from_iter((1..).map_while(next))).filter(|it| !it.is_empty())
         };
-        Ok((1..).map_while(next).collect())
+        // The header's number may be damaged, so the key that fits says what it was.
+        let mut formats = (Format::V3.0..=Format::NEWEST.0).rev();
+        formats.find_map(open).unwrap_or_default()
     }
 
     pub fn seal(&mut self, mut write: Write, rng: &mut impl CryptoRng) -> Store {
         let mut bytes = Vec::new();
         if write.replace {
             let salt = Nonce::random(rng);
-            (self.current, self.records) = (Some(cipher(&self.key, salt)), 0);
+            (self.current, self.records) = (Some(cipher(&self.key, salt, self.format)), 0);
             bytes = [MAGIC, &[self.format.0], &salt.0].concat();
         }
         let cipher = self.current.as_ref().expect("the first write replaces");
@@ -139,8 +139,13 @@ impl LogFile {
     }
 }
 
-fn cipher(key: &SecretKey, salt: Nonce) -> Cipher {
-    Cipher::new(&key.subkey("file", &salt.0))
+/// From format 4 on, each has its own keys.
+fn cipher(key: &SecretKey, salt: Nonce, format: Format) -> Cipher {
+    let key = key.subkey("file", &salt.0);
+    match format >= Format::V4 {
+        true => Cipher::new(&key.subkey("format", &[format.0])),
+        false => Cipher::new(&key),
+    }
 }
 
 #[cfg(test)]
@@ -170,14 +175,23 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the replica does not start")]
-    fn known_issue_damage_that_gives_the_next_formats_number_stops_the_replica() {
+    fn a_later_releases_log_is_told_from_one_whose_number_is_damaged() {
         let mut rng = ChaCha20Rng::seed_from_u64(1);
         let (root, key) = (RegistryRoot::random(&mut rng), SecretKey::random(&mut rng));
-        let mut file = first_log(&TrustRoot::empty(Format::NEWEST), &root, &key, &mut rng);
-        file[MAGIC.len()] += 1;
-        let records = LogFile::new(Format::NEWEST, &root, &key).open(&file);
-        assert!(records.is_ok(), "the replica does not start");
+        let next = Format(Format::NEWEST.0 + 1);
+        let opens = [Format::V3, Format::NEWEST, next].map(|format| {
+            let mut log = LogFile::new(Format::NEWEST, &root, &key);
+            log.raise(format);
+            let write = Write {
+                ticket: Ticket::default(),
+                replace: true,
+                record: b"first".into(),
+            };
+            let mut file = log.seal(write, &mut rng).bytes;
+            file[MAGIC.len()] = next.0;
+            log.open(&file).ok().map(|records| records.len())
+        });
+        assert_eq!(opens, [Some(1), Some(1), None]);
     }
 
     #[test]
@@ -203,9 +217,6 @@ mod tests {
             let read = log.open(&flipped).unwrap();
             assert!(records[..1].starts_with(&read) || (at == MAGIC.len() && read == records));
         }
-        let mut newer = file.clone();
-        newer[MAGIC.len()] = Format::NEWEST.0 + 1;
-        assert!(log.open(&newer).is_err());
         let other = LogFile::new(Format::NEWEST, &root, &SecretKey::random(&mut rng));
         assert!(other.open(&file).unwrap().is_empty());
     }

@@ -14,6 +14,7 @@
 //! | [`Store::maintain`] | every 100 ms, and after each finish | [`Store::finish`] |
 //! | [`Store::next_copy_request`] | after every event; a peer runs [`Reader::serve_copy`] | [`Store::unpack`] and [`Store::merge_unpacked`], or [`Store::copy_failed`] |
 
+mod ballast;
 mod chain;
 mod copy;
 mod disk;

@@ -78,9 +78,14 @@ impl SyncJob {
     }
 
     fn write(&self) -> Result<(), (Option<u32>, FlushError)> {
-        let disk = &*self.shared.disk;
+        let (shared, disk) = (&self.shared, &*self.shared.disk);
         let flush = |(segment, end): &(Arc<DataFile>, u64)| {
-            (segment.flush(disk, &segment.name, *end)).map_err(|error| (Some(segment.id), error))
+            let attempt = || segment.flush(disk, &segment.name, *end);
+            let bytes = end.saturating_sub(segment.durable());
+            let has_room = |error| shared.ballast.give(disk, error, bytes, &shared.tuning);
+            let outcome = attempt();
+            let is_retried = matches!(&outcome, Err(FlushError::Io(error)) if has_room(error));
+            if is_retried { attempt() } else { outcome }.map_err(|error| (Some(segment.id), error))
         };
         let mut segments = self.segments.iter().peekable();
         // A state is linked once it is all on disk, and before anything that replaces it is.

@@ -99,6 +99,7 @@ impl Store {
         let shared = Arc::new(Shared {
             disk,
             tuning,
+            ballast: Default::default(),
             state: RwLock::new(state),
             damaged: Default::default(),
             snapshots: Default::default(),

@@ -11,6 +11,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     Disk, ReadError, Tuning,
+    ballast::Ballast,
     file::{DataFile, Source},
     index::{Entry, Index, PackedKey, Place, Placed, pack},
 };
@@ -21,6 +22,7 @@ const MAX_DAMAGE_REPORTS: usize = 4096;
 pub struct Shared {
     pub disk: Arc<dyn Disk>,
     pub tuning: Tuning,
+    pub ballast: Ballast,
     pub state: RwLock<State>,
     /// Values that a reader could not read, until the store marks them as missing.
     pub damaged: Mutex<Vec<(PackedKey, Place)>>,

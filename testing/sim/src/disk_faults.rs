@@ -1,8 +1,11 @@
 //! Faults that strike every key node's disk at once.
 
+mod storms;
+
 use std::time::Duration;
 
 use kedge_core::write::{Action, Condition, Write};
+use kedge_store::Disk;
 use kedge_testkit::{BadReads, MemDisk};
 
 use crate::{
@@ -163,18 +166,22 @@ fn known_issue_damage_to_every_copy_of_a_record_on_every_disk_stops_all_writes()
 }
 
 #[test]
-#[should_panic(expected = "no delete is taken")]
-fn known_issue_disks_that_something_else_has_filled_take_no_delete() {
-    let mut world = cluster(3, 0).unwrap();
+fn disks_that_something_else_has_filled_take_deletes() -> Checked {
+    let mut world = cluster(3, 0)?;
     world.set_load(None);
+    for machine in world.nodes() {
+        world.machines[machine].disk.set_size(1 << 30);
+    }
     for name in ["junk", "more"] {
         let write = world.put(name.into(), LARGE);
         assert!(takes_write(&mut world, write));
     }
     for machine in world.nodes() {
-        world.machines[machine].disk.set_full(true);
+        // The simulator's tuning keeps only enough for a second.
+        world.machines[machine].disk.set_ballast(1 << 20).unwrap();
+        world.machines[machine].disk.fill();
     }
     let deletes = ["junk", "more"].map(|it| Write::new(it, Action::Delete, Condition::Always));
-    let are_taken = deletes.map(|it| takes_write(&mut world, it));
-    assert!(are_taken == [true; 2], "no delete is taken");
+    assert_eq!(deletes.map(|it| takes_write(&mut world, it)), [true; 2]);
+    Ok(())
 }

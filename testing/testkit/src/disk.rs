@@ -38,6 +38,10 @@ pub enum BadReads {
 struct Faults {
     reads: Option<BadReads>,
     syncs_fail: bool,
+    /// It counts in no size.
+    ballast: u64,
+    /// On a disk that something else fills: what the ballast has given since the last sync.
+    given: Option<u64>,
 }
 
 #[derive(Default)]
@@ -146,6 +150,13 @@ impl MemDisk {
     /// While the disk is full, files can't be created, and a write that grows one stops half way.
     pub fn set_full(&self, full: bool) {
         self.full.store(full, Relaxed);
+        self.faults.lock().given = None;
+    }
+
+    /// Like [`Self::set_full`], but room that the ballast gives can be used, until the next sync.
+    pub fn fill(&self) {
+        self.set_full(true);
+        self.faults.lock().given = Some(0);
     }
 
     pub fn set_bad_reads(&self, reads: Option<BadReads>) {
@@ -255,7 +266,7 @@ impl Disk for MemDisk {
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        if self.full.load(Relaxed) {
+        if self.full.load(Relaxed) && self.faults.lock().given.is_none() {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let file = self.file(Vec::new());
@@ -295,7 +306,19 @@ impl Disk for MemDisk {
     }
 
     fn free_bytes(&self) -> Option<u64> {
-        Some((*self.size.lock())?.saturating_sub(self.used_bytes()))
+        let free = (*self.size.lock())?.saturating_sub(self.used_bytes());
+        Some(self.faults.lock().given.unwrap_or(free))
+    }
+
+    fn ballast(&self) -> u64 {
+        self.faults.lock().ballast
+    }
+
+    fn set_ballast(&self, bytes: u64) -> io::Result<()> {
+        let faults = &mut *self.faults.lock();
+        let freed = std::mem::replace(&mut faults.ballast, bytes).saturating_sub(bytes);
+        faults.given = faults.given.map(|it| it + freed);
+        Ok(())
     }
 
     fn link_aside(&self, label: &str, names: &[String]) -> io::Result<()> {
@@ -362,7 +385,8 @@ impl File for MemFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.content.lock().is_stranded = false;
         let (stored, start) = (&mut self.content.lock().bytes, offset as usize);
-        let no_room = self.full.load(Relaxed) && start + bytes.len() > stored.len();
+        let given = self.faults.lock().given.unwrap_or(0) as usize;
+        let no_room = self.full.load(Relaxed) && start + bytes.len() > stored.len() + given;
         let written = if no_room {
             &bytes[..bytes.len() / 2]
         } else {
@@ -380,6 +404,7 @@ impl File for MemFile {
 
     fn sync(&self) -> io::Result<()> {
         let mut content = self.content.lock();
+        self.faults.lock().given.iter_mut().for_each(|it| *it = 0);
         if self.faults.lock().syncs_fail {
             content.is_stranded = true;
             return Err(io::Error::other("a sync failed"));

@@ -1,6 +1,10 @@
 //! Whether the key nodes' disks hold what is stored, and what the quotas promise.
 
-use kedge_core::status::{DiskSpace, Lost, of_most};
+use kedge_core::{
+    policy::Quota,
+    revise::KEPT_BY_PUT,
+    status::{DiskSpace, Lost, of_most},
+};
 use kedge_registry::admin::Status;
 
 use super::{
@@ -93,14 +97,13 @@ fn room(status: &Status) -> Vec<Finding> {
             "enlarge the disks, or have apps delete secrets",
         ));
     }
-    // The value before the newest takes the disk, but not the quota.
-    let quotas = status.view.policy.apps.values().map(|app| app.quota.bytes);
-    let promised = quotas.fold(0, u64::saturating_add).saturating_mul(2);
+    let quotas = status.view.policy.apps.values().map(|app| app.quota);
+    let promised = quotas.map(promised).fold(0, u64::saturating_add);
     if promised > capacity {
         findings.push(finding(
             Health::Safe,
             format!(
-                "the apps' quotas promise {}, with previous values, but the disks hold {}",
+                "the apps' quotas promise {}, with older versions, but the disks hold {}",
                 size(promised),
                 size(capacity)
             ),
@@ -110,9 +113,30 @@ fn room(status: &Status) -> Vec<Finding> {
     findings
 }
 
+/// The value before the newest counts in no quota, and nor do older ones, up to three quarters of it.
+fn promised(quota: Quota) -> u64 {
+    let older = u64::from(quota.versions > KEPT_BY_PUT) * (quota.bytes / 4 * 3);
+    quota.bytes.saturating_mul(2).saturating_add(older)
+}
+
 fn size(bytes: u64) -> String {
     match bytes >> 20 {
         mebibytes @ ..10_240 => format!("{mebibytes} MiB"),
         mebibytes => format!("{} GiB", mebibytes >> 10),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quota_promises_room_for_the_versions_that_it_does_not_count() {
+        let quota = |versions| Quota {
+            secrets: 1,
+            bytes: 400,
+            versions,
+        };
+        assert_eq!([0, 2, 10].map(quota).map(promised), [800, 800, 1100]);
     }
 }

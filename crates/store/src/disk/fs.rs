@@ -8,14 +8,19 @@ use std::{
 };
 
 use kedge_folder::{Folder, if_found};
+use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, fallocate};
 
 use super::{Disk, File};
 
 const ASIDE: &str = "set-aside";
+const BALLAST: &str = "ballast";
 
 #[derive(Debug)]
 pub struct FsDisk {
     folder: PathBuf,
+    /// The one that this process made. Any other might be a hard link to a file that matters.
+    ballast: Mutex<Option<fs::File>>,
 }
 
 impl FsDisk {
@@ -23,7 +28,8 @@ impl FsDisk {
     pub fn new(folder: impl AsRef<Path>) -> io::Result<Self> {
         let folder = std::path::absolute(folder)?;
         make_folder(&folder)?;
-        Ok(Self { folder })
+        let ballast = Mutex::default();
+        Ok(Self { folder, ballast })
     }
 
     /// Anew each time, since an operator may replace it.
@@ -67,6 +73,21 @@ impl Disk for FsDisk {
                 .blocks_available()
                 .saturating_mul(about.fragment_size()),
         )
+    }
+
+    fn ballast(&self) -> u64 {
+        let about = self.folder().and_then(|it| it.file(BALLAST)?.metadata());
+        about.map_or(0, |it| it.len())
+    }
+
+    fn set_ballast(&self, bytes: u64) -> io::Result<()> {
+        let mut own = self.ballast.lock();
+        if let Some(file) = own.as_ref().filter(|_| bytes < self.ballast()) {
+            return file.set_len(bytes);
+        }
+        *own = None;
+        let file = own.insert(self.folder()?.create(BALLAST)?);
+        Ok(fallocate(file, FallocateFlags::empty(), 0, bytes)?)
     }
 
     fn link_aside(&self, label: &str, names: &[String]) -> io::Result<()> {
@@ -176,6 +197,22 @@ mod tests {
             assert_eq!(aside.read("file", 100).unwrap(), b"first");
         }
         assert_eq!(aside.names().unwrap(), ["file"]);
+    }
+
+    #[test]
+    fn ballast_takes_real_room_and_writes_through_no_link() {
+        let outer = tempfile::tempdir().unwrap();
+        let path = |name: &str| outer.path().join(name);
+        let disk = FsDisk::new(path("data")).unwrap();
+        fs::write(path("key"), "private").unwrap();
+        fs::hard_link(path("key"), path("data/ballast")).unwrap();
+        for bytes in [1, 1 << 20, 1 << 16] {
+            disk.set_ballast(bytes).unwrap();
+            assert_eq!(disk.ballast(), bytes);
+            let taken = 512 * fs::metadata(path("data/ballast")).unwrap().blocks();
+            assert!(taken >= bytes);
+        }
+        assert_eq!(fs::read(path("key")).unwrap(), b"private");
     }
 
     #[test]

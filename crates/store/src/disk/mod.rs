@@ -22,6 +22,9 @@ pub trait Disk: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// How many more bytes it would take, if it can tell.
     fn free_bytes(&self) -> Option<u64>;
+    /// How many bytes it holds back from all other use.
+    fn ballast(&self) -> u64;
+    fn set_ballast(&self, bytes: u64) -> io::Result<()>;
     /// Durably gives those of these files that exist a second name, in the folder `set-aside/LABEL`.
     fn link_aside(&self, label: &str, names: &[String]) -> io::Result<()>;
     /// The labels of all that is set aside.

@@ -29,6 +29,9 @@ pub use parts::Parts;
 pub use splice::Built;
 pub use totals::Totals;
 
+/// Leaves under one lock. A step of the scrub passes fewer, unless their records have no values.
+const HASHED_AT_ONCE: usize = 64;
+
 /// The lowest key that a leaf may hold. Most fit inline, which saves a cache miss at each comparison.
 type Bound = smallvec::SmallVec<[u8; 32]>;
 
@@ -147,6 +150,43 @@ impl Index {
             });
         }
         summary
+    }
+
+    /// The bounds of the first leaves that begin in this range and whose records don't have their digests.
+    pub fn misdigested(&self, start: &[u8], end: &[u8]) -> Vec<PackedKey> {
+        let leaves = self.leaves.range::<[u8], _>((Included(start), Unbounded));
+        let leaves = leaves.take_while(|(bound, _)| bound.as_slice() < end);
+        let wrong = (leaves.take(HASHED_AT_ONCE)).filter(|(_, it)| self.hash(it) != it.digest);
+        wrong.map(|(bound, _)| bound.to_vec()).collect()
+    }
+
+    /// Gives the leaves with these keys the digests of their records.
+    pub fn digest_anew(&mut self, keys: &[PackedKey]) {
+        for key in keys {
+            let (bound, leaf) = self.leaf_of(key);
+            let (bound, digest) = (Bound::from(bound), self.hash(leaf));
+            if let Some(leaf) = self.leaves.get_mut(&bound) {
+                self.totals.digest ^= std::mem::replace(&mut leaf.digest, digest);
+                self.totals.digest ^= digest;
+            }
+        }
+    }
+
+    fn hash(&self, leaf: &Leaf) -> Digest {
+        let mut digest = Digest::default();
+        leaf.scan(&[], &mut |key, entry| {
+            digest ^= self.digest_key.record(&entry.record(key));
+            true
+        });
+        digest
+    }
+
+    /// Into an empty index, as a bug would.
+    #[cfg(test)]
+    pub fn put_unnoticed(&mut self, record: &Record) {
+        self.put(record, Place::MISSING);
+        self.totals.digest = Digest::default();
+        (self.leaves.values_mut()).for_each(|leaf| leaf.digest = Digest::default());
     }
 
     /// Cuts a range into at most `parts` of like size. `None` if it is too small to be worth it.

@@ -24,7 +24,9 @@ pub(super) struct Compaction {
 
 impl Store {
     pub(super) fn compaction_task(&mut self) -> Option<Task> {
-        if self.is_disk_behind() || !self.may_remove_files() {
+        // Moving values would use up what is left for deletes.
+        let is_cramped = self.shared.ballast.is_in_use() && self.maintenance.lost.is_empty();
+        if self.is_disk_behind() || is_cramped || !self.may_remove_files() {
             return None;
         }
         if self.maintenance.compaction.round.is_none() {

@@ -9,7 +9,7 @@ use super::salvage::{Search, Searched};
 use crate::{
     file::{DataFile, FlushError},
     frame::Frame,
-    index::{PackedKey, Place},
+    index::{END, PackedKey, Place},
     parity::Parity,
     state::Shared,
     tuning::Room,
@@ -61,7 +61,8 @@ pub(super) enum Outcome {
     Removed(bool),
     Compacted(Sweep),
     Searched(Searched),
-    ValuesScrubbed(Sweep),
+    /// With the bounds of the leaves whose records don't have their digests.
+    ValuesScrubbed(Sweep, Vec<PackedKey>),
     /// With the offset to go on from, or `None` after damage.
     FramesScrubbed(Arc<DataFile>, Option<u64>),
 }
@@ -82,6 +83,7 @@ impl MaintenanceJob {
             Task::Audit(mut files) => {
                 let ours = files.iter().map(|file| file.durable()).sum();
                 let space = disk.free_bytes().map(|free| (free, ours));
+                space.inspect(|it| shared.ballast.refill(disk, *it, &shared.tuning));
                 files.retain(|file| !file.is_on_disk(disk, &file.name, file.durable()));
                 Outcome::Audited {
                     lost: files,
@@ -120,7 +122,10 @@ impl MaintenanceJob {
                     items: 256,
                     bytes: 1 << 20,
                 };
-                Outcome::ValuesScrubbed(sweep(shared, start, room, |_| true))
+                let sweep = sweep(shared, start.clone(), room, |_| true);
+                let end = sweep.next.as_deref().unwrap_or(END);
+                let misdigested = shared.state.read().index.misdigested(&start, end);
+                Outcome::ValuesScrubbed(sweep, misdigested)
             }
             Task::ScrubFrames(file, offset) => {
                 let step = |offset, _| {

@@ -150,7 +150,10 @@ impl Store {
             Outcome::Removed(is_ok) => self.maintenance.note_outcome(is_ok),
             Outcome::Compacted(sweep) => self.compacted(sweep),
             Outcome::Searched(searched) => self.searched(searched),
-            Outcome::ValuesScrubbed(sweep) => self.values_scrubbed(sweep),
+            Outcome::ValuesScrubbed(sweep, misdigested) => {
+                self.digest_anew(&misdigested);
+                self.values_scrubbed(sweep)
+            }
             Outcome::FramesScrubbed(file, next) => self.frames_scrubbed(&file, next),
         }
     }

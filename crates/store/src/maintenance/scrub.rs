@@ -1,4 +1,4 @@
-//! A slow, endless walk over all that a read or a restart would need: first values, then frames.
+//! A slow, endless walk over all that a read or a restart would need: first records and values, then frames.
 
 use std::sync::Arc;
 
@@ -64,6 +64,17 @@ impl Store {
         });
     }
 
+    /// Most digests are taken from blocks, so a record that a bug or bad memory has made wrong would pass for whole.
+    pub(super) fn digest_anew(&mut self, bounds: &[PackedKey]) {
+        if !bounds.is_empty() {
+            self.shared.state.write().index.digest_anew(bounds);
+            self.maintenance.damage_found += 1;
+            self.end_echoes();
+            self.restart_copy();
+            self.rewrite();
+        }
+    }
+
     pub(super) fn frames_scrubbed(&mut self, file: &DataFile, next: Option<u64>) {
         let Some(next) = next else {
             self.maintenance.damage_found += 1;
@@ -76,5 +87,31 @@ impl Store {
                 *offset = 0;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_core::{
+        crypto::SecretKey,
+        ids::AppId,
+        log::{DigestKey, Key, Record},
+    };
+
+    use crate::{FsDisk, Store};
+
+    #[test]
+    fn a_record_that_its_digest_does_not_cover_is_found() {
+        let (folder, key) = (tempfile::tempdir().unwrap(), SecretKey::from_bytes([1; 32]));
+        let disk = std::sync::Arc::new(FsDisk::new(&folder).unwrap());
+        let keys = [key.clone()];
+        let mut store = Store::open(disk, &keys, DigestKey::new(&key), &key).unwrap();
+        let record = Record::empty(Key::secret(AppId::default(), "wrong"));
+        store.shared.state.write().index.put_unnoticed(&record);
+        assert!(store.is_whole());
+        while let Some(job) = store.maintain() {
+            store.finish(job.run());
+        }
+        assert!(!store.has_all_records() && store.next_copy_request().is_some());
     }
 }

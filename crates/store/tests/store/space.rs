@@ -1,6 +1,6 @@
 //! A disk that is too small for all that is offered to it.
 
-use kedge_store::Tuning;
+use kedge_store::{Disk, Tuning};
 use kedge_testkit::store::*;
 
 const SIZE: u64 = 400 << 10;
@@ -131,4 +131,26 @@ fn a_copy_of_quite_other_data_fits_a_disk_of_the_documented_size() {
         assert!(node.disk.used_bytes() < size);
     }
     node.assert_holds(&truth);
+}
+
+#[test]
+fn a_disk_that_something_else_has_filled_takes_deletes_and_offers_no_room() {
+    let (mut node, mut truth) = (Node::tuned(1, Tuning::default()), history(300, 1));
+    node.disk.set_size(1 << 30);
+    node.follow(&truth);
+    node.settle();
+    let ballast = node.disk.ballast();
+    node.disk.fill();
+    for n in 0..300 {
+        truth.block(&[Write::Delete(n)]);
+        node.follow(&truth);
+        assert!(node.sync());
+        node.tick();
+    }
+    assert_eq!(node.store.space().unwrap().room, 0);
+    node.crash();
+    node.assert_holds(&truth);
+    node.disk.set_full(false);
+    node.settle();
+    assert_eq!(node.disk.ballast(), ballast);
 }

@@ -82,6 +82,14 @@ impl Disk for Mount {
         self.disk.free_bytes()
     }
 
+    fn ballast(&self) -> u64 {
+        self.disk.ballast()
+    }
+
+    fn set_ballast(&self, bytes: u64) -> io::Result<()> {
+        self.disk.set_ballast(bytes)
+    }
+
     fn link_aside(&self, label: &str, names: &[String]) -> io::Result<()> {
         self.fuse.spend()?;
         self.disk.link_aside(label, names)
