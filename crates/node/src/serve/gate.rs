@@ -323,7 +323,7 @@ impl Gate {
         let standing = self.standing();
         let view = standing.deriving()?.1;
         let app = self.judge(view, caller)?;
-        let role = view.policy.role_of(app, caller)?.cloned();
+        let role = view.policy.role_for_keys(app, caller)?.cloned();
         if self.budget.fetch_sub(count as i64, SeqCst) < count as i64 {
             let why = "this node has answered all that it may without news from the registry; try another node";
             return Err(Error::new(Code::Unavailable, why));
